@@ -20,6 +20,7 @@ use tuplelog_protocol::ids::Digest;
 use tuplelog_protocol::message::Role;
 
 use crate::error::ClusterFileError;
+use crate::signature_cache::get_caching_algorithms;
 
 pub(crate) const ROLES: [Role; 3] = [Role::Client, Role::Agent, Role::Server];
 
@@ -129,6 +130,7 @@ fn build_configs(
     let provider = Arc::new(CryptoProvider {
         cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
         kx_groups: vec![ring::kx_group::X25519],
+        signature_verification_algorithms: get_caching_algorithms(),
         ..ring::default_provider()
     });
     let mut client = ClientConfig::builder_with_provider(provider.clone())

@@ -23,6 +23,7 @@ mod handshake;
 mod listener;
 mod publication;
 mod rendezvous;
+mod signature_cache;
 mod socket;
 mod tls;
 
