@@ -32,7 +32,7 @@ pub enum Role {
 pub enum Channel {
     /// Everything but chunks.
     Interactive,
-    /// Requests to chunk shards.
+    /// Requests to chunk shards, except `Fence` and `Gather`.
     Bulk,
 }
 

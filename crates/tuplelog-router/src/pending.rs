@@ -61,21 +61,31 @@ impl PendingRequest {
         Some(Stall { shard: self.get_shard()?, since: self.healthy_at, cause: self.busy_cause })
     }
 
+    /// The session row on a chunk shard is small, and a second connection to every server for it
+    /// would double the handshakes of a recovery.
     pub fn get_channel(&self) -> Channel {
-        self.get_shard().map_or(Channel::Interactive, |shard| shard.kind.into())
+        match &self.message.body {
+            ClientMessageBody::Shard(_, Request::Fence(_) | Request::Gather { .. })
+            | ClientMessageBody::Server(_) => Channel::Interactive,
+            ClientMessageBody::Shard(shard, _) => shard.kind.into(),
+        }
     }
 
     pub fn needs_leader(&self) -> bool {
         matches!(&self.message.body, ClientMessageBody::Shard(_, request) if !request.is_fetch())
     }
 
-    /// Returns how long after `now` to ask who leads. A checkpoint waits for its turn together with
-    /// thousands of others, and delays no call.
+    /// Returns how long after `now` to ask who leads. The control leader holds thousands of
+    /// checkpoint admissions and polls of agents at a time, and neither delays a call.
     pub fn get_query_interval(&self, now: Instant) -> Duration {
         match &self.message.body {
             ClientMessageBody::Shard(_, Request::Control(request))
                 if self.target.is_some()
-                    && matches!(**request, ControlRequest::AdmitCheckpoint { .. }) =>
+                    && matches!(
+                        **request,
+                        ControlRequest::AdmitCheckpoint { .. }
+                            | ControlRequest::PollAssignments { .. }
+                    ) =>
             {
                 MAX_QUERY_INTERVAL
             }

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::call::Fence;
 use tuplelog_protocol::chunk::{ChunkId, ChunkOwner};
 use tuplelog_protocol::cluster::{Pressure, ShardRoute};
 use tuplelog_protocol::ids::{CheckpointId, ProcessId, ShardId, StoreId, Term, TupleId};
@@ -275,4 +276,15 @@ fn slow_leader_that_answers_queries_gets_few_of_them() {
     fixture.advance(300);
     assert_eq!(collect_queries(&mut fixture, 650), []);
     assert_eq!(collect_queries(&mut fixture, 200), [STORES[0]]);
+}
+
+#[test]
+fn fence_of_a_chunk_shard_needs_no_bulk_connection() {
+    let mut fixture = Fixture::new();
+    let route = ShardRoute { shard: ShardId::chunk(0), ..fixture.route.clone() };
+    fixture.router.handle_routes(fixture.now, STORES[0], vec![route]);
+    let (space, process, incarnation, checkpoint) = Default::default();
+    let fence = Request::Fence(Fence { space, process, incarnation, checkpoint });
+    fixture.router.send(fixture.now, ShardId::chunk(0), fence);
+    assert_eq!(fixture.router.poll_transmit().unwrap().channel, Channel::Interactive);
 }
