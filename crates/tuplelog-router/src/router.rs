@@ -60,7 +60,7 @@ pub struct Router {
     /// The moving average of the time in which requests to shards complete.
     mean_latency: Duration,
     /// No later than the first timer of any request. It is exact only after `handle_timeout`, which
-    /// spares the driver from moving its timer for every request.
+    /// spares a scan of the requests for every reply. It has no meaning while none is pending.
     timeout: Option<Instant>,
     pressure: Option<(Pressure, Instant)>,
     random: fastrand::Rng,
@@ -197,7 +197,7 @@ impl Router {
 
     fn insert(&mut self, request: PendingRequest) {
         let timeout = request.send_at.min(request.query_at);
-        self.timeout = Some(self.timeout.map_or(timeout, |earliest| earliest.min(timeout)));
+        self.timeout = Some(self.poll_timeout().map_or(timeout, |earliest| earliest.min(timeout)));
         self.pending.insert(request.message.id.number, request);
     }
 
@@ -401,7 +401,7 @@ impl Endpoint for Router {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        self.timeout
+        self.timeout.filter(|_| !self.pending.is_empty())
     }
 
     fn poll_transmit(&mut self) -> Option<Transmit> {

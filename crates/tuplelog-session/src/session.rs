@@ -174,6 +174,9 @@ impl Session {
         if let Err(error) = self.dispatch_replies() {
             self.fail(error);
         }
+        if self.get_stage() == Stage::Idle && !self.has_background_work() {
+            self.stall_monitor.stop_checking();
+        }
     }
 
     fn dispatch_replies(&mut self) -> Result<(), Error> {

@@ -38,6 +38,11 @@ impl StallMonitor {
         self.check_at.get_or_insert(now + CHECK_INTERVAL);
     }
 
+    /// Stops the checks at once, so that they do not wake a program that computes.
+    pub fn stop_checking(&mut self) {
+        self.check_at = None;
+    }
+
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.check_at
     }

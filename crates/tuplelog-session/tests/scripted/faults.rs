@@ -105,3 +105,13 @@ fn only_a_process_with_a_job_renews_a_lease() {
         assert!(expected_counts.contains(&script.lease_renewals.len()));
     }
 }
+
+#[test]
+fn completed_call_leaves_no_timer() {
+    let mut script = Script::open();
+    script.start_call(Call::Put(vec![tuple!["lock", 1]]));
+    assert!(script.session.poll_timeout().is_some());
+    let put = script.take_request();
+    script.reply(&put, Response::Done);
+    assert_eq!(script.session.poll_timeout(), None);
+}

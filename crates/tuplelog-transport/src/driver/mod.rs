@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use tokio::time::{Sleep, sleep};
+use tokio::time::{Sleep, sleep, sleep_until};
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::Channel;
 use tuplelog_router::{Endpoint, Transmit};
@@ -38,7 +38,7 @@ pub struct Driver<E> {
     discovery: Option<BoxFuture<'static, Result<(), ConnectError>>>,
     /// What the endpoint was last told.
     servers: Vec<StoreId>,
-    timer: Pin<Box<Sleep>>,
+    timer: Pin<Box<Option<Sleep>>>,
     /// When `timer` fires, unless it has fired.
     timer_deadline: Option<Instant>,
     timer_waker: Waker,
@@ -60,7 +60,7 @@ impl<E: Endpoint> Driver<E> {
             discovery: Some(wait_for_servers(dialer.clone(), None).boxed()),
             dialer,
             servers: Vec::new(),
-            timer: Box::pin(sleep(Duration::ZERO)),
+            timer: Box::pin(None),
             timer_deadline: None,
             timer_waker: ready_list.create_waker(Source::Timer),
             ready_list,
@@ -182,15 +182,19 @@ impl<E: Endpoint> Driver<E> {
         }
     }
 
-    /// The timer moves only to an earlier time; firing early costs less than moving it per request.
+    /// Replaces the timer whenever the deadline changes. After `Sleep::reset` to a later time, tokio
+    /// would still wake the thread at the earlier one, and a wakeup costs as much as a call.
     fn arm_timer(&mut self) {
-        let Some(deadline) = self.endpoint.poll_timeout() else { return };
-        if self.timer_deadline.is_none_or(|armed| deadline < armed) {
-            self.timer_deadline = Some(deadline);
-            self.timer.as_mut().reset(deadline.into());
-            if self.timer.poll_unpin(&mut Context::from_waker(&self.timer_waker)).is_ready() {
-                self.timer_waker.wake_by_ref();
-            }
+        let deadline = self.endpoint.poll_timeout();
+        if deadline == self.timer_deadline {
+            return;
+        }
+        self.timer_deadline = deadline;
+        self.timer.set(deadline.map(|deadline| sleep_until(deadline.into())));
+        if let Some(timer) = self.timer.as_mut().as_pin_mut()
+            && timer.poll(&mut Context::from_waker(&self.timer_waker)).is_ready()
+        {
+            self.timer_waker.wake_by_ref();
         }
     }
 }
