@@ -4,6 +4,7 @@
 //! `tuplelog-agent`. It starts nodes by running the `tuplelog` executable.
 
 mod cluster;
+mod cores;
 mod error;
 mod node;
 mod options;
@@ -11,6 +12,7 @@ mod startup;
 mod temporary;
 
 pub use cluster::LocalCluster;
+pub use cores::CoreAssignment;
 pub use error::LocalError;
 pub use node::{Node, NodeRole, Worker};
 pub use options::LocalOptions;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tuplelog_protocol::cluster::ClusterSettings;
 
 use crate::cluster::read_json;
+use crate::cores::CoreAssignment;
 use crate::error::LocalError;
 
 pub(crate) const OPTIONS_FILE: &str = "options.json";
@@ -29,6 +30,12 @@ pub struct LocalOptions {
     pub settings: Option<ClusterSettings>,
     /// Further arguments of `tuplelog server`. They override the generated ones.
     pub server_arguments: Vec<String>,
+    /// Further environment variables of the agents, which their workers inherit.
+    #[serde(default)]
+    pub agent_environment: Vec<(String, String)>,
+    /// The cores that the nodes run on.
+    #[serde(default)]
+    pub core_assignment: CoreAssignment,
 }
 
 impl Default for LocalOptions {
@@ -41,6 +48,8 @@ impl Default for LocalOptions {
             spare_slot_count: 1,
             settings: None,
             server_arguments: Vec::new(),
+            agent_environment: Vec::new(),
+            core_assignment: CoreAssignment::default(),
         }
     }
 }

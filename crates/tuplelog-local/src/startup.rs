@@ -111,7 +111,8 @@ impl LocalCluster {
         };
         let mut command = self.build_command(node);
         command.stdin(Stdio::null()).stdout(open_log()?).stderr(open_log()?);
-        ProcessHandle::spawn(command, &self.get_record_path(node), &node.name)
+        (self.options.core_assignment.restrict_command(&mut command, node.role))
+            .and_then(|()| ProcessHandle::spawn(command, &self.get_record_path(node), &node.name))
             .map_err(LocalError::for_path(&self.executable))
     }
 
@@ -129,6 +130,7 @@ impl LocalCluster {
                 .arg(self.directory.join("witness"))
                 .args(&self.options.server_arguments),
             NodeRole::Agent => command
+                .envs(self.options.agent_environment.iter().cloned())
                 .args(["--source-ip", &node.ip.to_string()])
                 .args(["--slots", &self.options.slot_count.to_string()])
                 .args(["--spare-slots", &self.options.spare_slot_count.to_string()]),
@@ -136,10 +138,11 @@ impl LocalCluster {
         command
     }
 
+    /// With fewer than two, one network thread limits the server that has the hottest key.
     fn get_server_thread_count(&self) -> usize {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         let server_count = self.nodes.iter().filter(|node| node.role == NodeRole::Server).count();
-        (core_count / server_count).max(1)
+        (core_count / server_count).max(2)
     }
 
     fn wait_until_ready(&self, started: &[Node], is_new: bool) -> Result<(), LocalError> {

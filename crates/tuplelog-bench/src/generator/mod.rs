@@ -43,9 +43,6 @@ pub fn run_generator(options: &GeneratorOptions) -> Result<()> {
             std::process::exit(1);
         });
     }
-    if group.has_process_per_worker() && !options.exit_with_driver {
-        lower_priority();
-    }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     LocalSet::new().block_on(&runtime, async {
         let id = (group.number, options.rank);
@@ -59,13 +56,6 @@ pub fn run_generator(options: &GeneratorOptions) -> Result<()> {
         channel.send_event(&event).await?;
         channel.close().await
     })
-}
-
-/// Lets the servers of a local cluster run as if they had machines of their own. Linux shares the
-/// cores equally among sessions, and each worker and server is one, so the busiest server would
-/// otherwise get no more than one worker. Without privileges, Linux refuses most of these writes.
-fn lower_priority() {
-    let _ = std::fs::write("/proc/self/autogroup", "15");
 }
 
 fn is_fenced(error: &anyhow::Error) -> bool {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
-use tuplelog_local::{LocalOptions, Node, NodeRole, Signal};
+use tuplelog_local::{CoreAssignment, LocalOptions, Node, NodeRole, Signal};
 
 use crate::channel::Recovery;
 use crate::driver::{Bench, Results, Run};
@@ -52,6 +52,9 @@ impl JobOptions {
             rack_count: Some(rack_count),
             slot_count,
             spare_slot_count: slot_count.div_ceil((rack_count - 1).max(1)),
+            // With huge pages an agent or a worker occupies 9 MB instead of 2 MB.
+            agent_environment: vec![("MIMALLOC_ALLOW_THP".into(), "0".into())],
+            core_assignment: CoreAssignment::Split,
             ..LocalOptions::default()
         }
     }

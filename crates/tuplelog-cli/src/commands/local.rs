@@ -95,6 +95,7 @@ impl StartArguments {
             } else {
                 previous.server_arguments
             },
+            ..previous
         })
     }
 }
