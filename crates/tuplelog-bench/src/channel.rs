@@ -33,6 +33,8 @@ pub enum Event {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recovery {
     pub worker_name: String,
+    /// When the new process called `open`.
+    pub start_time: SystemTime,
     /// When `open` returned, with the checkpoint and the determinants.
     pub open_time: SystemTime,
     /// When the restored checkpoint was written, and its size.

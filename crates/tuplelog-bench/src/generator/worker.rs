@@ -46,9 +46,11 @@ impl OpenWorker {
     /// Opens the worker with `index`, and restores its state or puts its initial items.
     pub async fn open(setup: Rc<Setup>, index: u32) -> Result<Self> {
         let worker_name = setup.group.get_worker_name(index);
+        let start_time = SystemTime::now();
         let process = setup.options.clone().name(&worker_name).open_async().await?;
         let mut recovery = Recovery {
             worker_name,
+            start_time,
             open_time: SystemTime::now(),
             checkpoint: None,
             replayed_call_count: 0,

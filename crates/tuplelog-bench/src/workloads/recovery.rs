@@ -245,6 +245,9 @@ fn add_recovery_details(
     add_maximum("recovery_overhead_seconds_max", &|elapsed, recovery| {
         elapsed.saturating_sub(recovery.recomputation_time).as_secs_f64()
     });
+    add_maximum("process_start_seconds_max", &|_, recovery| {
+        get_seconds(recovery.start_time, fault.time)
+    });
     add_maximum("replay_start_seconds_max", &|_, recovery| {
         get_seconds(recovery.open_time, fault.time)
     });
