@@ -8,9 +8,11 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::encoding::{deserialize_entries, serialize_entries};
 
-const PAGE_LENGTH: u64 = u64::BITS as u64;
+/// One less than a power of two, so that the slots and the two counts of their `Arc` fit a size class
+/// of the allocator. With 64 slots, a page of tuple records would occupy an eighth more.
+const PAGE_LENGTH: u64 = 63;
 
-/// The values of 64 consecutive ids.
+/// The values of [`PAGE_LENGTH`] consecutive ids.
 #[derive(Clone, Debug)]
 struct Page<V> {
     /// One bit for each id that has a slot. The rank of the bit is the index of the slot.
@@ -23,7 +25,7 @@ struct Page<V> {
 impl<V: Clone> Page<V> {
     fn new() -> Self {
         Self {
-            slot_mask: u64::MAX,
+            slot_mask: (1 << PAGE_LENGTH) - 1,
             slots: (0..PAGE_LENGTH).map(|_| None).collect(),
             value_count: 0,
         }
@@ -70,7 +72,7 @@ impl<V: Clone> Page<V> {
 /// An ordered map from ids that are allocated in increasing order.
 ///
 /// It stores no keys and does not search within a page, so a lookup touches one value. A clone costs
-/// one reference count for each 64 ids, and shares each page until one of the maps writes to it.
+/// one reference count for each 63 ids, and shares each page until one of the maps writes to it.
 #[derive(Clone, Debug)]
 pub struct IdMap<K, V> {
     /// Keyed by `id / PAGE_LENGTH`. No page is empty.
@@ -178,7 +180,8 @@ impl<K: From<u64> + Into<u64>, V: Clone> IdMap<K, V> {
     /// Returns the lowest and the highest id, rounded outward to the bounds of their pages.
     pub fn get_id_bounds(&self) -> Option<(K, K)> {
         let (first, last) = (self.pages.first_key_value()?.0, self.pages.last_key_value()?.0);
-        Some((K::from(first * PAGE_LENGTH), K::from(last * PAGE_LENGTH + (PAGE_LENGTH - 1))))
+        let last_id = (last * PAGE_LENGTH).saturating_add(PAGE_LENGTH - 1);
+        Some((K::from(first * PAGE_LENGTH), K::from(last_id)))
     }
 }
 

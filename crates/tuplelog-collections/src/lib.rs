@@ -1,10 +1,13 @@
-//! Ordered maps with copy-on-write pages, so that a snapshot of a replica copies one pointer per page.
+//! Compact ordered collections for the state of a replica. The maps have copy-on-write pages, so that
+//! a snapshot copies one pointer per page.
 //!
 //! This crate depends on no other tuplelog crate.
 
 mod encoding;
 mod id_map;
+mod packed_set;
 mod paged_map;
 
 pub use id_map::IdMap;
+pub use packed_set::PackedSet;
 pub use paged_map::PagedMap;

@@ -39,7 +39,7 @@ pub trait StateMachine: Default + Send + 'static {
     /// to `snapshot`.
     fn restore_snapshot(snapshot: &Bytes) -> Result<Self, DecodeError>;
 
-    /// Estimates the memory that the state occupies, in constant time.
+    /// Estimates the memory that the state occupies, without visiting its tuples.
     fn estimate_memory_bytes(&self) -> u64;
 
     /// Does a bounded amount of work on derived data, such as building an index, and returns

@@ -3,17 +3,20 @@
 //! An index only makes a lookup faster. The records that it does not cover yet are scanned, and
 //! every candidate is compared with the template, so no result depends on which indexes exist.
 
-use std::collections::{BTreeMap, BTreeSet, btree_set};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tuplelog_collections::PackedSet;
 use tuplelog_protocol::ids::{SpaceId, TupleId};
 use tuplelog_protocol::key::{Fields, TemplateKey};
 
+use super::index_entries::{Entry, IndexEntries};
 use super::shape::{Shape, hash_template};
 use super::store::{TupleRecord, TupleStore};
 
 /// The records that one command adds to an incomplete index, or that one maintenance step frees.
-const STEP_LENGTH: usize = if cfg!(test) { 4 } else { 2048 };
+/// A step of a build takes about 2 ms.
+const STEP_LENGTH: usize = if cfg!(test) { 4 } else { 1 << 15 };
 /// A store with at most this many records is scanned faster than a log entry commits.
 const MAX_SCAN_LENGTH: usize = 128;
 /// Every put updates each index of its space that has its types. This bounds that cost.
@@ -23,10 +26,6 @@ const MAX_INDEX_COUNT_PER_SPACE: usize = if cfg!(test) { 4 } else { 64 };
 const MIN_IDLE_COMMAND_COUNT: u64 = if cfg!(test) { 16 } else { 1 << 20 };
 const IDLE_COMMANDS_PER_RECORD: u64 = if cfg!(test) { 0 } else { 8 };
 const EXPIRY_INTERVAL_COMMANDS: u64 = MIN_IDLE_COMMAND_COUNT / 4;
-/// An entry is 16 bytes, in B-tree nodes that are a little more than half full.
-const ENTRY_BYTES: u64 = 32;
-
-type Entry = (u64, TupleId);
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Index {
@@ -35,23 +34,26 @@ struct Index {
     last_use: u64,
     /// The live tuples of the shape, by the hash of their bound fields and then by age.
     #[serde(skip)]
-    entries: BTreeSet<Entry>,
+    entries: IndexEntries,
     /// The records from this one on are not in `entries` yet.
     #[serde(skip)]
     build_cursor: Option<TupleId>,
 }
 
 impl Index {
-    fn make_entry(&self, space: SpaceId, (id, record): (TupleId, &TupleRecord)) -> Option<Entry> {
-        Some((self.shape.hash_tuple(record.get_live_key(space)?.fields())?, id))
+    fn new(shape: Shape, last_use: u64) -> Self {
+        let build_cursor = Some(TupleId::default());
+        Self { shape, last_use, entries: IndexEntries::default(), build_cursor }
     }
 
-    fn advance_build(&mut self, space: SpaceId, store: &TupleStore) {
+    /// Adds at most `record_count` of the records that the index does not cover yet.
+    fn advance_build(&mut self, space: SpaceId, store: &TupleStore, record_count: usize) {
         let Some(cursor) = self.build_cursor else { return };
         let mut records = store.iter_from(cursor);
-        for record in records.by_ref().take(STEP_LENGTH) {
-            self.entries.extend(self.make_entry(space, record));
-        }
+        let make_entry = |(id, record): (TupleId, &TupleRecord)| -> Option<Entry> {
+            Some((self.shape.hash_tuple(record.get_live_key(space)?.fields())?, id))
+        };
+        self.entries.insert_all(records.by_ref().take(record_count).filter_map(make_entry));
         self.build_cursor = records.next().map(|(id, _)| id);
     }
 }
@@ -64,20 +66,13 @@ pub(super) struct TupleIndexes {
     command_count: u64,
     /// The entries of dropped indexes, which maintenance frees in steps.
     #[serde(skip)]
-    garbage: Vec<btree_set::IntoIter<Entry>>,
-    #[serde(skip)]
-    entry_count: usize,
+    garbage: Vec<PackedSet>,
 }
 
 impl TupleIndexes {
     /// Returns a copy without entries, for a snapshot.
     pub fn clone_definitions(&self) -> Self {
-        let clone_definition = |index: &Index| Index {
-            shape: index.shape.clone(),
-            last_use: index.last_use,
-            entries: BTreeSet::new(),
-            build_cursor: None,
-        };
+        let clone_definition = |index: &Index| Index::new(index.shape.clone(), index.last_use);
         let spaces = self.spaces.iter();
         Self {
             spaces: spaces
@@ -92,10 +87,8 @@ impl TupleIndexes {
     pub fn rebuild(&mut self, store: &TupleStore) {
         for (&space, indexes) in &mut self.spaces {
             for index in indexes {
-                let records = store.iter_from(TupleId::default());
-                index.entries =
-                    records.filter_map(|entry| index.make_entry(space, entry)).collect();
-                self.entry_count += index.entries.len();
+                index.build_cursor = Some(TupleId::default());
+                index.advance_build(space, store, usize::MAX);
             }
         }
     }
@@ -107,17 +100,14 @@ impl TupleIndexes {
         let position = indexes.iter().position(|index| index.shape == shape).unwrap_or_else(|| {
             if indexes.len() == MAX_INDEX_COUNT_PER_SPACE {
                 indexes.sort_by_key(|index| index.last_use);
-                self.garbage.push(indexes.remove(0).entries.into_iter());
+                self.garbage.extend(indexes.remove(0).entries.into_sets());
             }
-            let build_cursor = Some(TupleId::default());
-            indexes.push(Index { shape, last_use: 0, entries: BTreeSet::new(), build_cursor });
+            indexes.push(Index::new(shape, 0));
             indexes.len() - 1
         });
         let index = &mut indexes[position];
         index.last_use = self.command_count;
-        let previous_length = index.entries.len();
-        index.advance_build(space, store);
-        self.entry_count += index.entries.len() - previous_length;
+        index.advance_build(space, store, STEP_LENGTH);
     }
 
     /// Returns whether [`Self::find_matches`] needs no long scan for `template`.
@@ -140,8 +130,7 @@ impl TupleIndexes {
         let hash = hash_template(template);
         let indexed_matches = index
             .into_iter()
-            .flat_map(move |index| index.entries.range((hash, TupleId::default())..))
-            .map_while(move |&(entry_hash, id)| (entry_hash == hash).then_some(id))
+            .flat_map(move |index| index.entries.iter_candidates(hash))
             .filter(move |&id| store.get(id).is_some_and(is_match));
         let scanned_matches = index
             .map_or(Some(TupleId::default()), |index| index.build_cursor)
@@ -157,7 +146,7 @@ impl TupleIndexes {
             if index.build_cursor.is_none()
                 && let Some(hash) = index.shape.hash_tuple(fields.clone())
             {
-                self.entry_count += usize::from(index.entries.insert((hash, id)));
+                index.entries.insert((hash, id));
             }
         }
     }
@@ -165,14 +154,14 @@ impl TupleIndexes {
     pub fn remove(&mut self, space: SpaceId, id: TupleId, fields: Fields<'_>) {
         for index in self.spaces.get_mut(&space).into_iter().flatten() {
             if let Some(hash) = index.shape.hash_tuple(fields.clone()) {
-                self.entry_count -= usize::from(index.entries.remove(&(hash, id)));
+                index.entries.remove((hash, id));
             }
         }
     }
 
     pub fn remove_space(&mut self, space: SpaceId) {
         let indexes = self.spaces.remove(&space).into_iter().flatten();
-        self.garbage.extend(indexes.map(|index| index.entries.into_iter()));
+        self.garbage.extend(indexes.flat_map(|index| index.entries.into_sets()));
     }
 
     /// Advances the logical clock by one command, and drops the indexes that have become idle.
@@ -186,7 +175,7 @@ impl TupleIndexes {
         self.spaces.retain(|_, indexes| {
             let idle_indexes =
                 indexes.extract_if(.., |index| self.command_count - index.last_use > idle_limit);
-            self.garbage.extend(idle_indexes.map(|index| index.entries.into_iter()));
+            self.garbage.extend(idle_indexes.flat_map(|index| index.entries.into_sets()));
             !indexes.is_empty()
         });
     }
@@ -194,14 +183,16 @@ impl TupleIndexes {
     /// Frees some entries of dropped indexes, and returns whether more remain.
     pub fn free_garbage(&mut self) -> bool {
         if let Some(entries) = self.garbage.last_mut() {
-            self.entry_count -= entries.take(STEP_LENGTH).count();
-            self.garbage.pop_if(|entries| entries.len() == 0);
+            entries.remove_lowest(STEP_LENGTH);
+            self.garbage.pop_if(|entries| entries.is_empty());
         }
         !self.garbage.is_empty()
     }
 
     pub fn estimate_memory_bytes(&self) -> u64 {
-        self.entry_count as u64 * ENTRY_BYTES
+        let indexes = self.spaces.values().flatten();
+        let index_bytes = indexes.map(|index| index.entries.estimate_memory_bytes());
+        index_bytes.chain(self.garbage.iter().map(PackedSet::estimate_memory_bytes)).sum()
     }
 
     fn get_index(&self, space: SpaceId, template: &TemplateKey) -> Option<&Index> {

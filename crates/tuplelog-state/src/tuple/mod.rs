@@ -4,6 +4,7 @@ mod calls;
 mod cleanup;
 mod determinants;
 mod index;
+mod index_entries;
 mod queries;
 mod shape;
 mod store;
