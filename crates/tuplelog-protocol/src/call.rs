@@ -46,11 +46,15 @@ pub enum Operation {
     /// match". This is `try_take`, `try_read`, a timeout, and a part of `read_all`. The response is
     /// `Determinants`.
     Try(Selector),
-    /// One attempt of a scatter. A miss records no determinant. The response is `Attempted`.
+    /// One attempt of a scatter, which also cancels an earlier one that is parked. A miss records no
+    /// determinant. The response is `Attempted`.
     Attempt(Selector, AttemptNumber),
     /// Records a determinant at index 0 unless there is one: the encoded value of `record` as its
     /// only match, or "no match" for `None`. The response is `Determinants`.
     Record(Option<Payload>),
+    /// An attempt that waits for a match instead of missing. The response is `Attempted`, once a put
+    /// has handed it a tuple, or a later attempt or the leader has cancelled it.
+    Park(Selector, AttemptNumber),
 }
 
 /// A tuple in a put.
@@ -142,7 +146,7 @@ impl MatchBody {
     }
 }
 
-/// The result of [`Operation::Attempt`].
+/// The result of [`Operation::Attempt`] and of [`Operation::Park`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttemptResult {
     /// The determinant of the call on this shard, or `None` for a miss.

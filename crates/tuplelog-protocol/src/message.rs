@@ -222,7 +222,10 @@ pub enum Response {
     /// The outcome of a scatter attempt.
     Attempted(AttemptResult),
     /// The watched template probably has a match.
-    Hint,
+    Hint {
+        /// The takers that the shard did not wake, because it had no match for them.
+        idle_taker_count: u32,
+    },
     /// The result of a probe.
     Probed(ProbeResult),
     /// More matches of a determinant.

@@ -14,11 +14,19 @@ use crate::shard::STORE;
 pub struct Client(pub(crate) u64);
 
 impl Cluster {
+    /// Sets [`SessionOptions::min_idle_takers_per_shard`] for the sessions that open from now on.
+    pub fn set_min_idle_takers_per_shard(&mut self, count: u32) {
+        self.min_idle_takers_per_shard = Some(count);
+    }
+
     /// Starts to open a new incarnation of the process `name`.
     pub fn start_open(&mut self, name: &str) -> Client {
         self.client_count += 1;
         let client = Client(self.client_count);
-        let options = SessionOptions::new(SPACE_NAME, name, client.0);
+        let mut options = SessionOptions::new(SPACE_NAME, name, client.0);
+        if let Some(count) = self.min_idle_takers_per_shard {
+            options.min_idle_takers_per_shard = count;
+        }
         let mut session = Session::new(options, self.now).expect("the name is valid");
         session.handle_servers(self.now, vec![STORE]);
         self.sessions.insert(client, session);

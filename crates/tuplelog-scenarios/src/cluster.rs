@@ -39,6 +39,8 @@ pub struct Cluster {
     pub(crate) shards: BTreeMap<ShardId, Box<dyn AnyShard>>,
     pub(crate) sessions: BTreeMap<Client, Session>,
     pub(crate) client_count: u64,
+    /// Replaces the default of the sessions that open from now on.
+    pub(crate) min_idle_takers_per_shard: Option<u32>,
     in_flight: VecDeque<Message>,
     should_hold: Box<dyn Fn(&Message) -> bool>,
     held: Vec<Message>,
@@ -61,6 +63,7 @@ impl Default for Cluster {
             shards,
             sessions: BTreeMap::new(),
             client_count: 0,
+            min_idle_takers_per_shard: None,
             in_flight: VecDeque::new(),
             should_hold: Box::new(|_| false),
             held: Vec::new(),

@@ -28,7 +28,7 @@ pub(crate) fn validate_call(Call { header, operation }: &Call) -> Result<(), Ref
             selectors.iter().try_for_each(validate_selector)
         }
         Operation::Try(selector) => validate_selector(selector),
-        Operation::Attempt(selector, attempt) => {
+        Operation::Attempt(selector, attempt) | Operation::Park(selector, attempt) => {
             require_range("the attempt number", attempt.0, 1..=u64::MAX)?;
             validate_selector(selector)
         }

@@ -32,6 +32,10 @@ pub struct SessionOptions {
     /// fails with `Unavailable`; less than 3 s counts as 3 s. Waiting for a tuple does not count.
     /// With `None`, calls wait until the cluster returns.
     pub deadline: Option<Duration>,
+    /// A scatter parks its attempts while at least this many other takers are idle for each of its
+    /// shards. With fewer, most tuples would arrive at another shard and the attempt would be
+    /// cancelled again. Only tests change it, so that a few processes park.
+    pub min_idle_takers_per_shard: u32,
     /// Tells this session apart from the others on the same connections.
     pub handle: u32,
     /// The only source of randomness. It yields the token of the open, so two sessions of one
@@ -49,6 +53,7 @@ impl SessionOptions {
             assignment: None,
             mode: OpenMode::default(),
             deadline: None,
+            min_idle_takers_per_shard: 4,
             handle: 0,
             seed,
         }

@@ -111,7 +111,12 @@ impl Process {
                 gather.handle_response(context, shard, response)?;
             }
             Purpose::Step(request) => self.executor.handle_response(shard, request, response)?,
-            Purpose::Watch { slot } => self.executor.watches.handle_hint(context, slot, shard),
+            Purpose::Watch { slot } => {
+                let Response::Hint { idle_taker_count } = response else {
+                    return Err(reject_response(shard, "a hint"));
+                };
+                self.executor.watches.handle_hint(context, slot, shard, idle_taker_count);
+            }
             Purpose::DeclineHint => {}
             Purpose::Fetch(fetch) => {
                 self.executor.fetcher.handle_response(context, shard, fetch, response)?;

@@ -2,12 +2,15 @@
 //!
 //! Attempts go one at a time to shards that a hint names. An attempt is resolved before the next
 //! starts, and before "no match" is recorded, so the call has at most one determinant.
+//!
+//! While many takers are idle, an attempt parks: it waits on its shard, and a put hands over its
+//! tuple in the same log entry. The next attempt on that shard resolves a parked one.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::{
-    AttemptResult, Call, CallHeader, Determinant, Operation, Probe, ProbeResult, Selector,
+    Access, AttemptResult, Call, CallHeader, Determinant, Operation, Probe, ProbeResult, Selector,
 };
 use tuplelog_protocol::ids::{AttemptNumber, LogIndex, ShardId};
 use tuplelog_protocol::key::TemplateKey;
@@ -26,6 +29,7 @@ pub(crate) enum ScatterResult {
 enum AttemptState {
     Idle,
     Pending,
+    Parked(ShardId),
     Hit(ShardId, Determinant),
 }
 
@@ -72,7 +76,7 @@ impl Scatter {
         self.attempt = match determinant {
             Some(determinant) => AttemptState::Hit(shard, determinant),
             None => {
-                watches.forget_old_hints();
+                watches.handle_miss();
                 AttemptState::Idle
             }
         };
@@ -97,6 +101,17 @@ impl Scatter {
         self.has_expired |= self.expires_at.take_if(|time| *time <= context.now).is_some();
         let result = match std::mem::replace(&mut self.attempt, AttemptState::Pending) {
             AttemptState::Pending => return None,
+            AttemptState::Parked(shard) if self.has_expired || watches.has_hint() => {
+                // The shard decides between a match and the cancellation, in whichever order it
+                // gets the two attempts, and the response to the later one carries that (R11).
+                context.cancel(|purpose| matches!(purpose, Purpose::Step(StepRequest::Attempt)));
+                self.send_attempt(context, shard, Operation::Attempt);
+                return None;
+            }
+            parked @ AttemptState::Parked(_) => {
+                self.attempt = parked;
+                return None;
+            }
             AttemptState::Hit(shard, determinant) => ScatterResult::Match(shard, determinant),
             AttemptState::Idle if self.proof.is_complete() => ScatterResult::NoMatch,
             AttemptState::Idle => {
@@ -120,12 +135,31 @@ impl Scatter {
         if self.has_expired && self.proof.pending_count == 0 && !is_first_attempt {
             self.proof.start_round(context, &self.selector.template);
         }
+        // A put hands a parked attempt one tuple, which would defeat the batching of `take_many`.
+        let is_single_take = self.selector.access == Access::Take && self.selector.max_count == 1;
+        if is_single_take
+            && !self.has_expired
+            && !watches.has_hint()
+            && let Some(shard) = watches.take_parking_shard()
+        {
+            self.send_attempt(context, shard, Operation::Park);
+            return AttemptState::Parked(shard);
+        }
         let Some(shard) = hinted_shard else { return AttemptState::Idle };
+        self.send_attempt(context, shard, Operation::Attempt);
+        AttemptState::Pending
+    }
+
+    fn send_attempt(
+        &mut self,
+        context: &mut Context,
+        shard: ShardId,
+        create_operation: fn(Selector, AttemptNumber) -> Operation,
+    ) {
         self.last_attempt = self.last_attempt.next();
-        let operation = Operation::Attempt(self.selector.clone(), self.last_attempt);
+        let operation = create_operation(self.selector.clone(), self.last_attempt);
         let request = Request::Call(Call { header: self.header, operation });
         context.send(shard, request, Purpose::Step(StepRequest::Attempt));
-        AttemptState::Pending
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {

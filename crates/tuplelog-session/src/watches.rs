@@ -14,6 +14,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::context::{Context, Purpose};
 
+/// How many attempts a taker parks after one hint. Parked takers get every tuple of their shard, so
+/// each must then wait for a hint again, which goes to any idle taker with the same probability.
+const PARKED_ATTEMPTS_PER_HINT: u32 = 16;
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Hint {
     Absent,
@@ -36,12 +40,20 @@ struct Slot {
     /// Where the search for a hint starts. It moves past each attempted shard, so none starves.
     next_index: usize,
     last_activation: u64,
+    /// How many more attempts may be parked.
+    park_budget: u32,
 }
 
 impl Slot {
     fn get_candidate(&mut self, shard: ShardId) -> &mut Candidate {
         let mut candidates = self.candidates.iter_mut();
         candidates.find(|candidate| candidate.shard == shard).expect("only candidates are asked")
+    }
+
+    fn forget_remembered_hints(&mut self) {
+        for candidate in self.candidates.iter_mut().filter(|entry| entry.hint == Hint::Remembered) {
+            candidate.hint = Hint::Absent;
+        }
     }
 
     /// Passes the unused hints on to other takers. They stay as remembered hints, because in a full
@@ -76,7 +88,12 @@ impl Watches {
             None => self.insert_slot(context, selector, candidates),
         };
         self.activation_count += 1;
-        self.slots[index].last_activation = self.activation_count;
+        let slot = &mut self.slots[index];
+        slot.last_activation = self.activation_count;
+        if slot.park_budget > 0 {
+            // Other takers are idle, so they have used the hints that this one declined.
+            slot.forget_remembered_hints();
+        }
         self.active = Some((index, context.now));
     }
 
@@ -95,6 +112,7 @@ impl Watches {
             next_index: xxh3_64(&context.process.0.to_le_bytes()) as usize % candidates.len(),
             candidates,
             last_activation: 0,
+            park_budget: 0,
         };
         let indexes = 0..self.slots.len();
         match indexes.min_by_key(|&index| self.slots[index].last_activation) {
@@ -167,23 +185,47 @@ impl Watches {
         Some(slot.candidates[index].shard)
     }
 
+    pub fn has_hint(&mut self) -> bool {
+        self.get_active_slot().candidates.iter().any(|candidate| candidate.hint != Hint::Absent)
+    }
+
+    /// Returns the shard on which to park an attempt, if the last hint allows one more. It is the
+    /// shard of the last attempt, so takers gather where the tuples arrive.
+    pub fn take_parking_shard(&mut self) -> Option<ShardId> {
+        let slot = self.get_active_slot();
+        slot.park_budget = slot.park_budget.checked_sub(1)?;
+        let candidate_count = slot.candidates.len();
+        Some(slot.candidates[(slot.next_index + candidate_count - 1) % candidate_count].shard)
+    }
+
+    /// Notes that `shard` has a match for which it has woken nobody, so no taker is idle.
     pub fn add_hint(&mut self, shard: ShardId) {
-        let candidate = self.get_active_slot().get_candidate(shard);
+        let slot = self.get_active_slot();
+        slot.park_budget = 0;
+        let candidate = slot.get_candidate(shard);
         candidate.hint = candidate.hint.max(Hint::Remembered);
     }
 
     /// After a miss the other remembered hints are probably stale too. A watch checks one without a
-    /// log entry, and all of them in parallel.
-    pub fn forget_old_hints(&mut self) {
-        for candidate in &mut self.get_active_slot().candidates {
-            if candidate.hint == Hint::Remembered {
-                candidate.hint = Hint::Absent;
-            }
+    /// log entry, and all of them in parallel. Parking resumes only with a new hint.
+    pub fn handle_miss(&mut self) {
+        self.get_active_slot().forget_remembered_hints();
+        if !self.has_hint() {
+            self.get_active_slot().park_budget = 0;
         }
     }
 
     /// Handles the response to a watch.
-    pub fn handle_hint(&mut self, context: &mut Context, slot: usize, shard: ShardId) {
+    pub fn handle_hint(
+        &mut self,
+        context: &mut Context,
+        slot: usize,
+        shard: ShardId,
+        idle_taker_count: u32,
+    ) {
+        let idle_takers_per_shard = idle_taker_count / self.slots[slot].candidates.len() as u32;
+        let should_park = idle_takers_per_shard >= context.options.min_idle_takers_per_shard;
+        self.slots[slot].park_budget = if should_park { PARKED_ATTEMPTS_PER_HINT } else { 0 };
         let candidate = self.slots[slot].get_candidate(shard);
         candidate.is_watched = false;
         candidate.hint = Hint::Assigned;

@@ -101,6 +101,10 @@ impl Job {
             environment.random.u64(..),
         );
         options.space_settings.chunk_threshold_bytes = CHUNK_THRESHOLD_BYTES;
+        // A scenario has too few workers to reach the default.
+        if options.seed.is_multiple_of(2) {
+            options.min_idle_takers_per_shard = 0;
+        }
         let other_executions = self
             .executions
             .values_mut()

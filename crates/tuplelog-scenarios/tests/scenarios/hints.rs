@@ -27,7 +27,7 @@ fn count_completed(cluster: &mut Cluster, workers: &[Client]) -> usize {
 }
 
 fn is_hint(message: &Message) -> bool {
-    message.as_reply() == Some(&Ok(Response::Hint))
+    matches!(message.as_reply(), Some(Ok(Response::Hint { .. })))
 }
 
 fn inspect_activity(cluster: &mut Cluster, shard: ShardId) -> ShardActivity {

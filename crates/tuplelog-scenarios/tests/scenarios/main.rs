@@ -2,6 +2,7 @@
 
 mod hints;
 mod limits;
+mod parking;
 mod random_faults;
 mod replay;
 mod rules;

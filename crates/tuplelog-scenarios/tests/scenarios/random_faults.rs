@@ -100,8 +100,8 @@ impl Worker {
     }
 }
 
-fn run_bag_of_tasks(seed: u64) {
-    let (mut cluster, mut random) = (Cluster::default(), fastrand::Rng::with_seed(seed));
+fn run_bag_of_tasks(mut cluster: Cluster, seed: u64) {
+    let mut random = fastrand::Rng::with_seed(seed);
     cluster.hold_messages(|_| true);
     let mut workers: Vec<_> = (0..WORKER_COUNT)
         .map(|rank| Worker {
@@ -169,5 +169,14 @@ fn verify_results(cluster: &mut Cluster, seed: u64) {
 
 #[test]
 fn every_task_is_done_once_and_nothing_leaks() {
-    (0..SEED_COUNT).for_each(run_bag_of_tasks);
+    (0..SEED_COUNT).for_each(|seed| run_bag_of_tasks(Cluster::default(), seed));
+}
+
+#[test]
+fn every_task_is_done_once_and_nothing_leaks_with_parked_attempts() {
+    for seed in 0..SEED_COUNT {
+        let mut cluster = Cluster::default();
+        cluster.set_min_idle_takers_per_shard(0);
+        run_bag_of_tasks(cluster, seed);
+    }
 }

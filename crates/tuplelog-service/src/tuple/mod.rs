@@ -1,5 +1,6 @@
 //! The leader of a tuple shard.
 
+mod parking;
 mod probes;
 mod responses;
 mod sampling;
@@ -20,9 +21,10 @@ use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
 use tuplelog_state::session::Delivery;
 use tuplelog_state::tuple::{TupleCommand, TupleOutput, TupleState};
 
+use self::parking::ParkingLeases;
 use self::probes::ProbeTrackers;
 use self::sampling::Sampler;
-use self::waits::BlockedWaits;
+use self::waits::{AwaitedOutcome, BlockedWaits};
 use self::watches::Watches;
 use crate::admission::PutAdmission;
 use crate::validation::{refuse_wrong_shard, validate_call, validate_watch_slot};
@@ -44,6 +46,7 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Debug)]
 pub struct TupleService {
     waits: BlockedWaits,
+    parking: ParkingLeases,
     watches: Watches,
     probes: ProbeTrackers,
     sampler: Sampler,
@@ -141,11 +144,20 @@ impl TupleService {
         let result = match operation {
             Operation::Put(_) => Ok(Response::Done),
             Operation::Wait(selectors) => {
-                return self.waits.attach_origin(leader, origin, *header, selectors);
+                let indexes = selectors.iter().map(|selector| selector.index).collect();
+                let outcome = AwaitedOutcome::Determinants(indexes);
+                return self.waits.attach_origin(leader, origin, *header, outcome);
+            }
+            Operation::Park(selector, attempt)
+                if leader.state().get_parked_attempt(header.process) == Some(*attempt) =>
+            {
+                self.parking.grant_lease(leader.now(), header.process, origin.connection);
+                let outcome = AwaitedOutcome::Attempt { index: selector.index, number: *attempt };
+                return self.waits.attach_origin(leader, origin, *header, outcome);
             }
             Operation::Try(selector) => respond_with_determinant(selector.index),
             Operation::Record(_) => respond_with_determinant(0),
-            Operation::Attempt(selector, _) => {
+            Operation::Attempt(selector, _) | Operation::Park(selector, _) => {
                 let Selector { index, ref template, access, .. } = *selector;
                 let has_more = self.watches.has_unclaimed_match(
                     leader.state(),
@@ -212,6 +224,7 @@ impl Service for TupleService {
         let mut random = fastrand::Rng::with_seed(seed);
         Self {
             waits: BlockedWaits::default(),
+            parking: ParkingLeases::new(now),
             watches: Watches::new(random.fork()),
             probes: ProbeTrackers::default(),
             sampler: Sampler::new(now, random),
@@ -292,14 +305,17 @@ impl Service for TupleService {
 
     fn handle_disconnect(&mut self, connection: ConnectionId) {
         self.watches.handle_disconnect(connection);
+        self.parking.handle_disconnect(connection);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        self.watches.poll_timeout().into_iter().chain([self.next_housekeeping]).min()
+        let timeouts = self.watches.poll_timeout().into_iter().chain(self.parking.poll_timeout());
+        timeouts.chain([self.next_housekeeping]).min()
     }
 
     fn handle_timeout(&mut self, leader: &mut impl Leader<Self>) {
         self.watches.handle_timeout(leader);
+        self.parking.handle_timeout(leader);
         let now = leader.now();
         if now >= self.next_housekeeping {
             self.next_housekeeping = now + HOUSEKEEPING_INTERVAL;
@@ -342,9 +358,9 @@ fn find_missing_index(state: &TupleState, request: &Request) -> Option<TupleComm
         Request::Call(Call { header, operation }) => match operation {
             Operation::Wait(selectors) => (selectors.iter().take(MAX_PREPARED_SELECTOR_COUNT))
                 .find_map(|selector| check_index(header.space, &selector.template)),
-            Operation::Try(selector) | Operation::Attempt(selector, _) => {
-                check_index(header.space, &selector.template)
-            }
+            Operation::Try(selector)
+            | Operation::Attempt(selector, _)
+            | Operation::Park(selector, _) => check_index(header.space, &selector.template),
             Operation::Put(_) | Operation::Record(_) => None,
         },
         Request::Watch(watch) => check_index(watch.space, &watch.template),
@@ -366,7 +382,9 @@ fn is_applied(state: &TupleState, Call { header, operation }: &Call) -> Result<b
             state.sessions().get_row(header.process)?.incarnation == header.incarnation
                 && selectors.iter().all(|selector| state.is_started(header, selector.index))
         }
-        Operation::Try(_) | Operation::Attempt(..) | Operation::Record(_) => false,
+        Operation::Try(_) | Operation::Attempt(..) | Operation::Park(..) | Operation::Record(_) => {
+            false
+        }
     })
 }
 

@@ -75,10 +75,12 @@ impl Sampler {
                 }
             }
             Operation::Try(selector) => self.sample_key(header.space, selector.template.fields()),
-            Operation::Attempt(selector, _) if self.should_sample() => {
+            Operation::Attempt(selector, _) | Operation::Park(selector, _)
+                if self.should_sample() =>
+            {
                 self.current.scatters.add_sample(header.space, selector.template.clone());
             }
-            Operation::Attempt(..) | Operation::Record(_) => {}
+            Operation::Attempt(..) | Operation::Park(..) | Operation::Record(_) => {}
         }
     }
 

@@ -107,13 +107,13 @@ impl Watches {
         )?;
         let id = (watch.process, watch.slot);
         // This request may be a delayed duplicate, and the one that it replaces the current one.
-        if let Some(replaced) = self.remove_watch(id).filter(|replaced| *replaced != origin) {
-            leader.reply(replaced, Ok(Response::Hint));
+        if let Some((replaced, _)) = self.remove_watch(id).filter(|replaced| replaced.0 != origin) {
+            leader.reply(replaced, Ok(Response::Hint { idle_taker_count: 0 }));
         }
         let state = leader.state();
 
         if self.has_unclaimed_match(state, watch.space, &watch.template, watch.access) {
-            leader.reply(origin, Ok(Response::Hint));
+            leader.reply(origin, Ok(Response::Hint { idle_taker_count: 0 }));
             return Ok(());
         }
         if self.registrations.len() == MAX_WATCH_COUNT {
@@ -172,7 +172,7 @@ impl Watches {
                 });
             }
         }
-        woken.into_iter().for_each(|id| self.answer_watch(leader, id, Ok(Response::Hint)));
+        woken.into_iter().for_each(|id| self.send_hint(leader, id));
     }
 
     /// Wakes up to `taker_count` takers of `template`. The choice is random because an idle taker
@@ -189,7 +189,7 @@ impl Watches {
             let Some(&id) = group.and_then(|group| self.random.choice(&group.takers)) else {
                 break;
             };
-            self.answer_watch(leader, id, Ok(Response::Hint));
+            self.send_hint(leader, id);
         }
     }
 
@@ -222,7 +222,7 @@ impl Watches {
     ) {
         for id in (0..WATCH_SLOT_COUNT).map(|slot| (process, slot)) {
             if self.registrations.get(&id).is_some_and(|old| old.watch.incarnation < current) {
-                self.answer_watch(leader, id, Err(Refusal::Fenced { current }));
+                self.refuse_watch(leader, id, Refusal::Fenced { current });
             }
         }
     }
@@ -232,7 +232,7 @@ impl Watches {
         let sessions = leader.state().sessions();
         let ids = self.by_connection.iter().map(|&(_, id)| id);
         let finished: Vec<_> = ids.filter(|&(process, _)| sessions.is_finished(process)).collect();
-        finished.into_iter().for_each(|id| self.answer_watch(leader, id, Err(Refusal::Finished)));
+        finished.into_iter().for_each(|id| self.refuse_watch(leader, id, Refusal::Finished));
     }
 
     pub fn iter_blocked_calls(&self) -> impl Iterator<Item = BlockedCall> {
@@ -269,20 +269,28 @@ impl Watches {
         }
     }
 
-    fn answer_watch(
-        &mut self,
-        leader: &mut impl Leader<TupleService>,
-        id: WatchId,
-        result: Result<Response, Refusal>,
-    ) {
-        if let Some(origin) = self.remove_watch(id) {
-            leader.reply(origin, result);
+    fn send_hint(&mut self, leader: &mut impl Leader<TupleService>, id: WatchId) {
+        if let Some((origin, idle_taker_count)) = self.remove_watch(id) {
+            leader.reply(origin, Ok(Response::Hint { idle_taker_count }));
         }
     }
 
-    fn remove_watch(&mut self, id: WatchId) -> Option<Origin> {
+    fn refuse_watch(
+        &mut self,
+        leader: &mut impl Leader<TupleService>,
+        id: WatchId,
+        refusal: Refusal,
+    ) {
+        if let Some((origin, _)) = self.remove_watch(id) {
+            leader.reply(origin, Err(refusal));
+        }
+    }
+
+    /// Returns the origin of the watch, and the number of takers that remain in its group.
+    fn remove_watch(&mut self, id: WatchId) -> Option<(Origin, u32)> {
         let Registration { watch, origin, member_index } = self.registrations.remove(&id)?;
         self.by_connection.remove(&(origin.connection, id));
+        let mut taker_count = 0;
         self.groups.retain_one(watch.space, &watch.template, |group| {
             let members = group.get_members(watch.access);
             members.swap_remove(member_index);
@@ -290,8 +298,9 @@ impl Watches {
             if let Some(moved) = moved_id.and_then(|id| self.registrations.get_mut(id)) {
                 moved.member_index = member_index;
             }
+            taker_count = group.takers.len() as u32;
             group.is_needed()
         });
-        Some(origin)
+        Some((origin, taker_count))
     }
 }

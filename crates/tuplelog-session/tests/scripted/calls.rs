@@ -164,7 +164,7 @@ fn take_each_returns_tuples_in_the_order_of_the_templates() {
     }
     let watches = script.take_requests();
     assert!(watches.iter().all(|sent| matches!(sent.request, Request::Watch(_))));
-    script.reply(&watches[0], Response::Hint);
+    script.reply(&watches[0], Response::Hint { idle_taker_count: 0 });
     let attempt = script.take_request();
     assert_eq!(attempt.get_call().header.sequence, Sequence(2));
     crate::scatter::answer_attempt(&mut script, &attempt, Some(tuple!["task", 9, 0]), false);

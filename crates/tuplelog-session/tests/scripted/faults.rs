@@ -51,7 +51,9 @@ fn fenced_session_refuses_everything_and_goes_silent() {
 
 #[test]
 fn response_of_the_wrong_kind_is_fatal() {
-    for response in [Response::Hint, Response::Done, Response::Determinants(Vec::new())] {
+    for response in
+        [Response::Hint { idle_taker_count: 0 }, Response::Done, Response::Determinants(Vec::new())]
+    {
         let mut script = Script::open();
         script.start_call(create_take(template!["lock", ANY], None));
         let take = script.take_request();

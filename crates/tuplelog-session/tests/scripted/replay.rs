@@ -295,7 +295,7 @@ fn frontier_scatter_with_a_determinant_is_not_sent() {
     let mut recording = Recording::new();
     recording.script.start_call(scatter());
     let watch = recording.script.take_requests().remove(2);
-    recording.script.reply(&watch, Response::Hint);
+    recording.script.reply(&watch, Response::Hint { idle_taker_count: 0 });
     let attempt = recording.script.take_request();
     let determinant = create_determinant(attempt.get_call().header, 0, vec![inline(&tuple![1, 2])]);
     recording.log_row(&attempt).determinants.push(determinant);

@@ -70,8 +70,8 @@ fn attempts_are_sequential_and_numbered() {
     let watches = take_watches(&mut script);
     assert_eq!(watches.len(), TUPLE_SHARD_COUNT);
     script.assert_no_request();
-    script.reply(&watches[0], Response::Hint);
-    script.reply(&watches[1], Response::Hint);
+    script.reply(&watches[0], Response::Hint { idle_taker_count: 0 });
+    script.reply(&watches[1], Response::Hint { idle_taker_count: 0 });
     let first = script.take_request();
     assert_eq!(first.shard, watches[0].shard);
     answer_attempt(&mut script, &first, None, false);
@@ -87,7 +87,7 @@ fn full_bag_costs_one_request_per_take_and_rotates_over_its_shards() {
     let mut script = Script::open();
     script.start_call(take_task(None));
     for watch in take_watches(&mut script) {
-        script.reply(&watch, Response::Hint);
+        script.reply(&watch, Response::Hint { idle_taker_count: 0 });
     }
     let attempt = script.take_request();
     answer_with_task(&mut script, &attempt, true);
@@ -109,11 +109,11 @@ fn watches_stand_across_calls_and_an_unneeded_hint_is_declined() {
     let mut script = Script::open();
     script.start_call(take_task(None));
     let watches = take_watches(&mut script);
-    script.reply(&watches[0], Response::Hint);
+    script.reply(&watches[0], Response::Hint { idle_taker_count: 0 });
     let attempt = script.take_request();
     answer_with_task(&mut script, &attempt, false);
     assert!(script.session.has_background_work());
-    script.reply(&watches[1], Response::Hint);
+    script.reply(&watches[1], Response::Hint { idle_taker_count: 0 });
     let decline = script.take_request();
     assert!(matches!(decline.request, Request::DeclineHint { .. }));
     assert_eq!(decline.shard, watches[1].shard);
@@ -128,7 +128,7 @@ fn new_template_replaces_the_least_recently_used_slot() {
     let mut use_template = |tag: i64| {
         script.start_call(create_take(template![tag, FieldType::Int, ANY], None));
         let watch = take_watches(&mut script).remove(0);
-        script.reply(&watch, Response::Hint);
+        script.reply(&watch, Response::Hint { idle_taker_count: 0 });
         let attempt = script.take_request();
         answer_with_task(&mut script, &attempt, false);
         let Request::Watch(watch) = watch.request else { unreachable!() };
@@ -184,7 +184,7 @@ fn no_match_is_not_recorded_while_an_attempt_is_unresolved() {
     let watches = take_watches(&mut script);
     script.advance_time(Duration::from_secs(1));
     let probes = script.take_requests();
-    script.reply(&watches[0], Response::Hint);
+    script.reply(&watches[0], Response::Hint { idle_taker_count: 0 });
     let attempt = script.take_request();
     probes.iter().for_each(|probe| script.reply(probe, Response::Probed(EMPTY)));
     script.advance_time(Duration::from_secs(10));
@@ -197,7 +197,7 @@ fn taker_that_loses_every_race_still_times_out() {
     let mut script = Script::open();
     script.start_call(take_task(Some(Duration::from_secs(1))));
     let watches = take_watches(&mut script);
-    script.reply(&watches[0], Response::Hint);
+    script.reply(&watches[0], Response::Hint { idle_taker_count: 0 });
     let first = script.take_request();
     script.advance_time(Duration::from_secs(1));
     answer_attempt(&mut script, &first, None, true);

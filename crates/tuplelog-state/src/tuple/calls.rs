@@ -25,6 +25,20 @@ impl TupleSession {
         effects: &mut Effects<'_>,
     ) {
         self.attempt = AttemptNumber::default();
+        self.cancel_waiters(process, waiters, effects);
+    }
+
+    /// Returns the number of the attempt that waits for a tuple, if there is one.
+    pub(super) fn get_parked_attempt(&self) -> Option<AttemptNumber> {
+        (self.attempt > AttemptNumber(0) && !self.waiters.is_empty()).then_some(self.attempt)
+    }
+
+    fn cancel_waiters(
+        &mut self,
+        process: ProcessId,
+        waiters: &mut WaiterTable,
+        effects: &mut Effects<'_>,
+    ) {
         if !self.waiters.is_empty() {
             effects.unblocked.push(process);
             for waiter in mem::take(&mut self.waiters).into_values() {
@@ -79,13 +93,30 @@ impl TupleState {
                 self.complete_selector(header, selector, &matches, effects);
             }
             Operation::Attempt(selector, attempt) => {
-                self.apply_attempt(header, selector, *attempt, effects);
+                if self.begin_attempt(header, selector, *attempt, effects) {
+                    self.try_match(header, selector, effects);
+                }
+            }
+            Operation::Park(selector, attempt) => {
+                if self.begin_attempt(header, selector, *attempt, effects) {
+                    self.match_or_wait(header, selector, effects);
+                }
             }
             Operation::Record(_) if self.has_determinant(header, 0) => {}
             Operation::Record(value) => self.record_value(header, value.take(), effects),
         }
         self.trim_after_call(self.determinant_totals.row_count - previous_row_count, effects);
         Ok(())
+    }
+
+    pub(super) fn unpark_attempts(&mut self, processes: &[ProcessId], effects: &mut Effects<'_>) {
+        for &process in processes {
+            if let Some(session) = self.sessions.get_mut(process)
+                && session.data.get_parked_attempt().is_some()
+            {
+                session.data.cancel_waiters(process, &mut self.waiters, effects);
+            }
+        }
     }
 
     /// Checks `header`, and makes it the last call of its process.
@@ -118,10 +149,23 @@ impl TupleState {
         live_key.is_some()
     }
 
-    fn match_or_wait(&mut self, header: &CallHeader, selector: &Selector, effects: &mut Effects) {
+    /// Completes `selector` if it has a match, and returns whether it has.
+    fn try_match(
+        &mut self,
+        header: &CallHeader,
+        selector: &Selector,
+        effects: &mut Effects,
+    ) -> bool {
         let matches = self.find_matches(header.space, selector);
         if !matches.is_empty() {
-            return self.complete_selector(header, selector, &matches, effects);
+            self.complete_selector(header, selector, &matches, effects);
+        }
+        !matches.is_empty()
+    }
+
+    fn match_or_wait(&mut self, header: &CallHeader, selector: &Selector, effects: &mut Effects) {
+        if self.try_match(header, selector, effects) {
+            return;
         }
         let waiter = self.waiters.insert(Waiter {
             space: header.space,
@@ -133,27 +177,24 @@ impl TupleState {
         self.sessions.get_or_create(header.process).data.waiters.insert(selector.index, waiter);
     }
 
-    /// Runs an attempt only once. After its miss the client may take a tuple on another shard, so a
-    /// duplicate that ran again would take a second one.
-    fn apply_attempt(
+    /// Returns whether to run `attempt`. It runs only once, and not after a later one: after a miss
+    /// the client may take a tuple on another shard, so running again would take a second one. For
+    /// the same reason no earlier attempt stays parked.
+    fn begin_attempt(
         &mut self,
         header: &CallHeader,
         selector: &Selector,
         attempt: AttemptNumber,
         effects: &mut Effects<'_>,
-    ) {
+    ) -> bool {
         let session = &mut self.sessions.get_or_create(header.process).data;
         if attempt <= session.attempt {
-            return;
+            return false;
         }
         session.attempt = attempt;
+        session.cancel_waiters(header.process, &mut self.waiters, effects);
         self.attempt_count += 1;
-        if !self.has_determinant(header, selector.index) {
-            let matches = self.find_matches(header.space, selector);
-            if !matches.is_empty() {
-                self.complete_selector(header, selector, &matches, effects);
-            }
-        }
+        !self.has_determinant(header, selector.index)
     }
 
     /// Stores `value` as a tuple that is already removed, so that only its determinant keeps it.

@@ -56,6 +56,8 @@ pub enum TupleCommand {
     BuildIndex(SpaceId, TemplateKey),
     /// Frees a bounded part of what trimming, finishing and deleting have made unreachable.
     CollectGarbage,
+    /// Turns the parked attempts of these processes into misses.
+    Unpark(Vec<ProcessId>),
 }
 
 /// The result of a [`TupleCommand`]. It holds no determinants: the leader reads those from the
@@ -72,7 +74,8 @@ pub struct TupleOutput {
 /// What a tuple shard keeps with each session row.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TupleSession {
-    /// The last scatter attempt of the last call by the current incarnation.
+    /// The last scatter attempt of the last call by the current incarnation. It is parked if the call
+    /// has a waiter.
     attempt: AttemptNumber,
     /// The waiters of the last call, by operation index.
     waiters: BTreeMap<u32, WaiterId>,
@@ -114,6 +117,7 @@ impl TupleState {
                 self.indexes.prepare_index(*space, template, &self.store);
             }
             TupleCommand::CollectGarbage => self.collect_garbage(effects.payload_changes),
+            TupleCommand::Unpark(processes) => self.unpark_attempts(processes, effects),
         }
         Ok(())
     }

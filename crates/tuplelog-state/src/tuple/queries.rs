@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use tuplelog_protocol::call::{Determinant, DeterminantPosition, Gathered, Match};
 use tuplelog_protocol::chunk::ReleaseBatch;
-use tuplelog_protocol::ids::{PayloadId, ProcessId, SpaceId, TupleId};
+use tuplelog_protocol::ids::{AttemptNumber, PayloadId, ProcessId, SpaceId, TupleId};
 use tuplelog_protocol::inspect::{BlockedCall, SessionRetention, ShardStatistics};
 use tuplelog_protocol::key::{TemplateKey, TupleKey};
 use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
@@ -45,6 +45,17 @@ impl TupleState {
     /// Returns whether the last call of `process` has a waiter.
     pub fn is_waiting(&self, process: ProcessId) -> bool {
         self.sessions.get(process).is_some_and(|session| !session.data.waiters.is_empty())
+    }
+
+    /// Returns the number of the parked attempt of the last call of `process`, if it has one.
+    pub fn get_parked_attempt(&self, process: ProcessId) -> Option<AttemptNumber> {
+        self.sessions.get(process)?.data.get_parked_attempt()
+    }
+
+    /// Iterates over the processes that have a parked attempt.
+    pub fn iter_parked_processes(&self) -> impl Iterator<Item = ProcessId> {
+        let processes = self.waiters.iter().map(|waiter| waiter.process);
+        processes.filter(|&process| self.get_parked_attempt(process).is_some())
     }
 
     /// Returns the determinant at `position` unless it is trimmed, with its first `max_match_count`

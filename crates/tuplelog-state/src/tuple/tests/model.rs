@@ -55,6 +55,9 @@ impl Model {
                 }
                 self.tuples.retain(|tuple| !update.deleted_spaces.contains(&tuple.1));
             }
+            TupleCommand::Unpark(processes) => self.waiters.retain(|(process, ..)| {
+                !processes.contains(process) || self.rows[process].attempt == AttemptNumber(0)
+            }),
             _ => {}
         }
         true
@@ -117,9 +120,16 @@ impl Model {
                     self.record_determinant(process, selector.index, Vec::new());
                 }
             }
-            Operation::Attempt(selector, attempt) if *attempt > row.attempt => {
+            Operation::Attempt(selector, attempt) | Operation::Park(selector, attempt)
+                if *attempt > row.attempt =>
+            {
                 row.attempt = *attempt;
-                self.try_match(process, space, selector);
+                self.waiters.retain(|waiter| waiter.0 != process);
+                if !self.try_match(process, space, selector)
+                    && matches!(operation, Operation::Park(..))
+                {
+                    self.waiters.push((process, space, selector.clone()));
+                }
             }
             Operation::Record(value) if !self.has_determinant(process, 0) => {
                 let tuples = value.iter().map(|_| self.allocate_tuple_id()).collect();

@@ -63,6 +63,7 @@ impl Workload {
             80 => self.delete_spaces(vec![space]),
             81..85 => TupleCommand::CollectGarbage,
             85..90 => TupleCommand::BuildIndex(space, self.generate_template()),
+            90..95 => TupleCommand::Unpark(vec![self.processes[rank].header.process]),
             _ => self.start_call(rank),
         };
         self.history.push(command.clone());
@@ -101,7 +102,8 @@ impl Workload {
             }
             5..8 => Operation::Wait(parts.map(|index| self.generate_selector(index)).collect()),
             8 => Operation::Try(self.generate_selector(0)),
-            9..11 => Operation::Attempt(self.generate_selector(0), AttemptNumber(2)),
+            9 => Operation::Attempt(self.generate_selector(0), AttemptNumber(2)),
+            10 => Operation::Park(self.generate_selector(0), AttemptNumber(2)),
             _ => Operation::Record(self.random.bool().then(|| Payload(Bytes::from("value")))),
         };
         self.processes[rank].operation = Some(operation.clone());
@@ -116,8 +118,9 @@ impl Workload {
             Operation::Wait(mut selectors) if self.random.bool() => {
                 Operation::Try(selectors.remove(0))
             }
-            Operation::Attempt(selector, _) => {
-                Operation::Attempt(selector, AttemptNumber(self.random.u64(1..5)))
+            Operation::Attempt(selector, _) | Operation::Park(selector, _) => {
+                let create = if self.random.bool() { Operation::Attempt } else { Operation::Park };
+                create(selector, AttemptNumber(self.random.u64(1..5)))
             }
             operation => operation,
         };
