@@ -59,6 +59,11 @@ impl<K: Ord + Copy, V: Clone> PagedMap<K, V> {
         self.pages.first_key_value()?.1.front()
     }
 
+    /// Returns the entry with the highest key.
+    pub fn get_last(&self) -> Option<&(K, V)> {
+        self.pages.last_key_value()?.1.back()
+    }
+
     /// Returns the entry with the highest key that is at most `key`.
     pub fn get_floor(&self, key: K) -> Option<&(K, V)> {
         let (page_key, page) = self.find_page(key)?;
