@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tuplelog_protocol::control::{ControlRequest, ControlResponse, JobChange, Opened};
+use tuplelog_protocol::control::{
+    ControlRequest, ControlResponse, JobChange, Opened, SpaceTableVersion,
+};
 use tuplelog_protocol::ids::{JobId, ProcessId, ShardId, SpaceId};
 use tuplelog_protocol::inspect::{
     ClusterStatus, Inspection, JobSummary, ProcessFilter, ProcessSummary, Report,
@@ -129,9 +131,18 @@ impl Admin {
 
     /// Creates the space `name` unless it exists, and returns it with its actual settings.
     pub async fn create_space(&self, name: &str, settings: SpaceSettings) -> Result<Space> {
-        let request = ControlRequest::CreateSpace { name: name.into(), settings };
-        let space = request_variant!(self, request => Spaces)?.pop();
-        space.ok_or_else(|| AdminError::NoSpace(name.into()))
+        let mut version = SpaceTableVersion::default();
+        loop {
+            let settings = settings.clone();
+            let request = ControlRequest::CreateSpace { name: name.into(), settings, version };
+            match self.request_control(request).await? {
+                Some(ControlResponse::SpacesChanged(current)) => version = current,
+                Some(ControlResponse::Spaces(mut spaces)) => {
+                    return spaces.pop().ok_or_else(|| AdminError::NoSpace(name.into()));
+                }
+                _ => return Err(RequestError::UnexpectedResponse.into()),
+            }
+        }
     }
 
     /// Deletes `space` with its tuples, processes and jobs.

@@ -72,7 +72,7 @@ impl Launcher {
             .env(environment::PROCESS, &assignment.name)
             .env(environment::RANK, assignment.rank.to_string())
             .env(environment::SIZE, assignment.size.to_string())
-            .env(environment::ASSIGNMENT, assignment.epoch.to_string())
+            .env(environment::ASSIGNMENT, assignment.get_id().to_string())
             .env_remove(environment::READ_ONLY_REPLAY);
         if let Some(source_ip) = self.source_ip {
             command.env(environment::SOURCE_IP, source_ip.to_string());

@@ -16,13 +16,12 @@ use crate::job::{AgentDescriptor, Assignment, AssignmentList, ExitReport, JobSpe
 use crate::space::{Space, SpaceLimits, SpaceSettings};
 
 /// A request to the control shard. Every one is safe to repeat. A delayed copy changes nothing,
-/// except that `Open` and `CreateSpace` act on a name even after its space was deleted, and that
-/// `SetSpaceLimits` and `ChangeServer` take effect in the order of their arrival.
+/// except that `SetSpaceLimits` and `ChangeServer` take effect in the order of their arrival.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum ControlRequest {
-    /// Starts a new incarnation. The response is `Opened` or `IncarnationChanged`.
-    Open(Open),
+    /// Starts a new incarnation. The response is `Opened`, `IncarnationChanged` or `SpacesChanged`.
+    Open(Open, OpenGuard),
     /// Returns what `Open` would, but for the current incarnation and without changing anything.
     Describe { space: String, name: String },
     /// Reports the progress of a recovery, for status and for counting repeated failures.
@@ -56,8 +55,9 @@ pub enum ControlRequest {
     ListJobs,
     /// The response is `Processes`: one page, in order of id, starting after `after`.
     ListProcesses { filter: ProcessFilter, after: ProcessId },
-    /// Creates a space unless it exists. The response is `Spaces`, with that space.
-    CreateSpace { name: String, settings: SpaceSettings },
+    /// Creates a space unless it exists. The response is `Spaces`, with that space, or
+    /// `SpacesChanged`.
+    CreateSpace { name: String, settings: SpaceSettings, version: SpaceTableVersion },
     /// Replaces the limits of a space.
     SetSpaceLimits { space: SpaceId, limits: SpaceLimits },
     /// Deletes a space with its tuples, processes and jobs.
@@ -95,6 +95,28 @@ pub enum ControlResponse {
     Spaces(Vec<Space>),
     /// Servers, agents and shards.
     Status(ClusterStatus),
+    /// The request had no effect, because its space may have been deleted since the version that it
+    /// names. This is the current version.
+    SpacesChanged(SpaceTableVersion),
+}
+
+/// A point in the history of the spaces. The name of a deleted space can be used again, so a request
+/// that names a space also says when its sender last looked. The default precedes every space.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpaceTableVersion {
+    /// The highest id of any space, deleted or not.
+    pub last_space: SpaceId,
+    /// The number of deleted spaces.
+    pub deletion_count: u64,
+}
+
+/// Keeps an [`Open`] that outlives its space from acting on the same names again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OpenGuard {
+    /// The names must still denote this process, which an assignment gave.
+    Process(ProcessId),
+    /// No space of that name may have been deleted since this version.
+    Spaces(SpaceTableVersion),
 }
 
 /// A compare-and-swap of the incarnation of a process. It creates the space and the process if

@@ -1,5 +1,8 @@
 //! Jobs, and the messages between agents and the control shard.
 
+use std::fmt;
+use std::str::FromStr;
+
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{AgentId, AssignmentEpoch, Incarnation, JobId, ProcessId};
@@ -17,7 +20,7 @@ pub mod environment {
     pub const RANK: &str = "TUPLELOG_RANK";
     /// The number of processes in the group.
     pub const SIZE: &str = "TUPLELOG_SIZE";
-    /// The assignment epoch, which the client passes to `open`.
+    /// The [`AssignmentId`](super::AssignmentId), which the client passes to `open`.
     pub const ASSIGNMENT: &str = "TUPLELOG_ASSIGNMENT";
     /// The local IP address to connect from.
     pub const SOURCE_IP: &str = "TUPLELOG_SOURCE_IP";
@@ -118,6 +121,43 @@ pub struct Assignment {
     pub launch: Launch,
     /// See [`JobSpec::output_directory`].
     pub output_directory: Option<String>,
+}
+
+impl Assignment {
+    /// Returns what the worker presents in `open`.
+    pub fn get_id(&self) -> AssignmentId {
+        AssignmentId { process: self.process, epoch: self.epoch }
+    }
+}
+
+/// Identifies an assignment, also among spaces that have had the same name. As text it is
+/// `PROCESS:EPOCH`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AssignmentId {
+    /// The process.
+    pub process: ProcessId,
+    /// The epoch, which each process counts by itself.
+    pub epoch: AssignmentEpoch,
+}
+
+impl fmt::Display for AssignmentId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:{}", self.process, self.epoch)
+    }
+}
+
+impl FromStr for AssignmentId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let numbers = text.split_once(':').map(|(left, right)| (left.parse(), right.parse()));
+        match numbers {
+            Some((Ok(process), Ok(epoch))) => {
+                Ok(Self { process: ProcessId(process), epoch: AssignmentEpoch(epoch) })
+            }
+            _ => Err("expected PROCESS:EPOCH, as an agent of the same release sets it"),
+        }
+    }
 }
 
 /// Everything that is assigned to one agent. A process stays assigned after `finish` until its exit

@@ -168,7 +168,7 @@ impl ControlRequest {
         match self {
             Self::ServerHeartbeat(_) | Self::GetFeed { .. } => role == Role::Server,
             Self::PollAssignments { .. } | Self::ReportExit(_) => role == Role::Agent,
-            Self::Open(_)
+            Self::Open(..)
             | Self::Describe { .. }
             | Self::ReportRecovery { .. }
             | Self::AdmitCheckpoint { .. }

@@ -6,7 +6,7 @@ use tuplelog_protocol::cluster::{
     ClusterMap, ClusterSettings, LeadershipStatus, Pressure, ReplicaStatus, ServerDescriptor,
     ServerHeartbeat,
 };
-use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse, SpaceTableVersion};
 use tuplelog_protocol::ids::{LogIndex, MapVersion, ShardId};
 use tuplelog_protocol::inspect::{Inspection, Report, ShardStatistics};
 use tuplelog_protocol::message::{Request, Response};
@@ -82,7 +82,8 @@ impl Cluster {
     /// Returns the routing of the space, which it creates if needed.
     pub fn get_routing(&mut self) -> KeyRouting {
         let (name, settings) = (SPACE_NAME.to_owned(), SpaceSettings::default());
-        match self.send_control_request(ControlRequest::CreateSpace { name, settings }) {
+        let version = SpaceTableVersion::default();
+        match self.send_control_request(ControlRequest::CreateSpace { name, settings, version }) {
             ControlResponse::Spaces(spaces) => KeyRouting::new(&spaces[0]),
             response => panic!("the control shard answered {response:?}"),
         }

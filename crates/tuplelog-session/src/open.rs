@@ -1,6 +1,8 @@
 //! The first step of recovery: becoming the next incarnation of a process.
 
-use tuplelog_protocol::control::{ControlRequest, ControlResponse, Open, Opened};
+use tuplelog_protocol::control::{
+    ControlRequest, ControlResponse, Open, OpenGuard, Opened, SpaceTableVersion,
+};
 use tuplelog_protocol::ids::{Incarnation, ShardId};
 use tuplelog_protocol::message::Response;
 
@@ -10,11 +12,13 @@ use crate::error::Error;
 /// A compare-and-swap of the incarnation, repeated until it succeeds.
 pub(crate) struct Opening {
     token: u64,
+    spaces_version: SpaceTableVersion,
 }
 
 impl Opening {
     pub fn start(context: &mut Context) -> Self {
-        let opening = Self { token: context.random.u64(..) };
+        let opening =
+            Self { token: context.random.u64(..), spaces_version: SpaceTableVersion::default() };
         if context.is_read_only() {
             context.send_describe(Purpose::Open);
         } else {
@@ -24,7 +28,7 @@ impl Opening {
     }
 
     pub fn handle_response(
-        &self,
+        &mut self,
         context: &mut Context,
         response: Response,
     ) -> Result<Option<Opened>, Error> {
@@ -32,6 +36,12 @@ impl Opening {
             ControlResponse::Opened(opened) => Ok(Some(opened)),
             ControlResponse::IncarnationChanged(current) if !context.is_read_only() => {
                 self.send_open(context, current);
+                Ok(None)
+            }
+            // The open has not returned, so it may take effect after the deletion.
+            ControlResponse::SpacesChanged(version) if !context.is_read_only() => {
+                self.spaces_version = version;
+                self.send_open(context, Incarnation(0));
                 Ok(None)
             }
             _ => Err(reject_response(ShardId::CONTROL, "the result of an open")),
@@ -46,8 +56,12 @@ impl Opening {
             name: options.name.clone(),
             expected_incarnation,
             token: self.token,
-            assignment: options.assignment,
+            assignment: options.assignment.map(|assignment| assignment.epoch),
         };
-        context.send_control(ControlRequest::Open(open), Purpose::Open);
+        let guard = match options.assignment {
+            Some(assignment) => OpenGuard::Process(assignment.process),
+            None => OpenGuard::Spaces(self.spaces_version),
+        };
+        context.send_control(ControlRequest::Open(open, guard), Purpose::Open);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tuplelog_protocol::ids::AssignmentEpoch;
+use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::space::SpaceSettings;
 
 /// Whether a session becomes the process, or only reads its log.
@@ -25,7 +25,7 @@ pub struct SessionOptions {
     /// The settings of the space, if the open creates it.
     pub space_settings: SpaceSettings,
     /// The assignment of a worker that an agent started.
-    pub assignment: Option<AssignmentEpoch>,
+    pub assignment: Option<AssignmentId>,
     /// Whether to become the process.
     pub mode: OpenMode,
     /// How long an unavailable or full cluster may hold up the open, a call or a checkpoint before the session

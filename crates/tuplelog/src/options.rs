@@ -8,7 +8,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{env, fmt};
 
-use tuplelog_protocol::ids::AssignmentEpoch;
 use tuplelog_protocol::job::environment;
 use tuplelog_protocol::space::SpaceSettings;
 use tuplelog_session::{OpenMode, SessionOptions};
@@ -165,8 +164,7 @@ impl OpenOptions {
             variables(environment::READ_ONLY_REPLAY).map(|_| OpenMode::ReadOnlyReplay);
         let options = SessionOptions {
             space_settings: self.space_settings.clone(),
-            assignment: parse_variable(&own_variables, environment::ASSIGNMENT)?
-                .map(AssignmentEpoch),
+            assignment: parse_variable(&own_variables, environment::ASSIGNMENT)?,
             mode: self.mode.or(default_mode).unwrap_or_default(),
             deadline: self.deadline,
             ..SessionOptions::new(
@@ -223,7 +221,7 @@ mod tests {
             environment::PROCESS => "worker-7",
             environment::RANK => "7",
             environment::SIZE => "8",
-            environment::ASSIGNMENT => "3",
+            environment::ASSIGNMENT => "7:3",
             _ => return None,
         };
         Some(value.to_owned())
@@ -234,7 +232,7 @@ mod tests {
         for options in [OpenOptions::new(), OpenOptions::new().space("ocean").name("worker-7")] {
             let (session, position) = options.resolve_session(&read_worker_variable).unwrap();
             assert_eq!((&*session.space, &*session.name), ("ocean", "worker-7"));
-            assert_eq!(session.assignment, Some(AssignmentEpoch(3)));
+            assert_eq!(session.assignment.map(|id| (id.process.0, id.epoch.0)), Some((7, 3)));
             assert_eq!(position, Some(GroupPosition { rank: 7, size: 8 }));
         }
         for options in [OpenOptions::new().name("observer"), OpenOptions::new().space("other")] {

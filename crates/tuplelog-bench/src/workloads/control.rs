@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use tuplelog_protocol::call::CheckpointMark;
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::LeaseHolder;
-use tuplelog_protocol::control::{ControlRequest, ControlResponse, Open};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse, Open, OpenGuard};
 use tuplelog_protocol::ids::{AgentId, CheckpointId, Digest, JobId, Sequence};
 use tuplelog_protocol::job::{AgentDescriptor, Assignment, Launch, ProcessGroup};
 use tuplelog_protocol::message::ServerRequest;
@@ -232,7 +232,8 @@ async fn run_process(
         token: fastrand::u64(..),
         assignment: Some(assignment.epoch),
     };
-    let response = client.request_control(ControlRequest::Open(open)).await?;
+    let guard = OpenGuard::Process(assignment.process);
+    let response = client.request_control(ControlRequest::Open(open, guard)).await?;
     let Some(ControlResponse::Opened(opened)) = response else {
         bail!("the response to an open is {response:?}");
     };

@@ -12,7 +12,7 @@ use tuplelog_protocol::message::*;
 use tuplelog_transport::{ClusterFile, Connection, Dialer, Purpose};
 
 use crate::backlog::*;
-use crate::support::TestCluster;
+use crate::support::{Background, EXECUTABLE, TestCluster, wait_until};
 
 const QUOTA_BYTES: u64 = 256 << 20;
 
@@ -232,4 +232,30 @@ fn client_that_never_reads_its_replies_costs_bounded_memory_and_blocks_no_other(
         println!("{} used {peak_bytes} bytes", node.name);
         assert!(peak_bytes < 1 << 30);
     }
+}
+
+#[test]
+fn default_memory_limit_is_half_of_the_limit_of_an_enclosing_cgroup() {
+    let cluster = start_cluster("");
+    // As under Slurm, the limit is on the job, and the process is in a step below it.
+    let root = cluster.0.directory().join("cgroup");
+    for (cgroup, limit) in [("", "max"), ("job", "536870912"), ("job/step", "max")] {
+        std::fs::create_dir(root.join(cgroup)).unwrap();
+        for (name, content) in [("max", limit), ("current", "0"), ("stat", "anon 0")] {
+            std::fs::write(root.join(cgroup).join(format!("memory.{name}")), content).unwrap();
+        }
+    }
+    let mount = format!("1 1 0:1 / {} rw - cgroup2 cgroup2 rw\n", root.display());
+    std::fs::write(root.join("mountinfo"), mount).unwrap();
+    std::fs::write(root.join("cgroup"), "0::/job/step\n").unwrap();
+    let script = "mount --bind mountinfo /proc/$$/mountinfo && mount --bind cgroup /proc/$$/cgroup \
+        && exec \"$0\" server --cluster ../server.toml --data-dir data --witness-dir witness \
+        --listen 127.0.0.1 --threads 1 > log 2>&1";
+    let mut command = std::process::Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", script, EXECUTABLE]).current_dir(&root);
+    let _server = Background::spawn(&mut command);
+    let log = wait_until("the server serves", || {
+        std::fs::read_to_string(root.join("log")).ok().filter(|log| log.contains("serving"))
+    });
+    assert!(log.contains("memory_limit=256.0 MiB"), "{log}");
 }

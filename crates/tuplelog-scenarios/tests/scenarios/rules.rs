@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::ids::{ShardId, SpaceId};
 use tuplelog_protocol::message::Refusal;
-use tuplelog_scenarios::Cluster;
+use tuplelog_scenarios::{Cluster, Message};
 use tuplelog_session::{Call, CallOutput, DivergenceCause, Error, Event};
 
 use crate::support::*;
@@ -399,4 +401,23 @@ fn r16_read_all_joins_its_parts_in_shard_order() {
     let reader = cluster.open_process("reader");
 
     assert_eq!(cluster.run_call(reader, read_all), first_result);
+}
+
+#[test]
+fn copies_of_opens_from_before_a_deletion_leave_the_new_space_of_that_name_alone() {
+    let mut cluster = Cluster::default();
+    let is_open =
+        |message: &Message| matches!(message.as_control_request(), Some(ControlRequest::Open(..)));
+    cluster.open_process("worker");
+    let old_worker = cluster.open_process("worker");
+    let opens = cluster.list_sent_requests(old_worker, is_open);
+    let deletion = ControlRequest::DeleteSpace { space: SpaceId(1) };
+    cluster.send_request(ShardId::CONTROL, deletion.into()).unwrap();
+
+    cluster.deliver_messages(&opens);
+    let spaces = cluster.send_control_request(ControlRequest::ListSpaces);
+    assert_eq!(spaces, ControlResponse::Spaces(Vec::new()));
+    let worker = cluster.open_process("worker");
+    cluster.deliver_messages(&opens);
+    cluster.commit_checkpoint(worker, "not fenced");
 }

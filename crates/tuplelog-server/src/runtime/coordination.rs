@@ -40,7 +40,7 @@ impl Coordination<'_> {
         self,
         mut inbox: UnboundedReceiver<CoordinatorMail>,
     ) -> Result<(), ServerError> {
-        let ServerConfig { name, rack, listen_address, settings, .. } = self.config;
+        let ServerConfig { name, rack, listen_address, settings, memory_limit, .. } = self.config;
         let store = self.directory.store();
         let catch = |kind| signal(kind).map_err(ServerError::from_io("handle signals"));
         let (mut terminate, mut interrupt) =
@@ -50,7 +50,7 @@ impl Coordination<'_> {
         let address = listener.local_address();
         let _publication = Publication::publish(&self.dialer, store, address)
             .map_err(ServerError::from_io("publish the address"))?;
-        tracing::info!(name, rack, %store, %address, "serving");
+        tracing::info!(name, rack, %store, %address, %memory_limit, "serving");
         tokio::task::spawn_local(accept_connections(listener, Arc::clone(&self.mailboxes)));
         self.found_cluster_if_first(address)
             .map_err(ServerError::from_io("claim the bootstrap token"))?;

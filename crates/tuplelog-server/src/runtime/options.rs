@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
 use tuplelog_protocol::ids::{ShardKind, StoreId};
 use tuplelog_protocol::tuple::{ArgumentError, validate_name};
@@ -48,7 +49,8 @@ pub struct ServerOptions {
     /// The most disk space for tuples and chunks, such as 750GB [default: the free space]
     #[arg(long, value_name = "SIZE")]
     pub disk_quota: Option<ByteSize>,
-    /// The most memory for the tuple index; puts wait above it [default: half of the memory]
+    /// The most memory for the tuple index; puts wait above it [default: half of the memory of the
+    /// machine or the cgroup]
     #[arg(long, value_name = "SIZE")]
     pub memory_limit: Option<ByteSize>,
     /// The memory for recently written payloads [default: 128MiB for each log]
@@ -87,7 +89,7 @@ pub(super) struct ServerConfig {
     pub initial_layout: EngineLayout,
     pub disk_quota: Option<ByteSize>,
     pub bulk_queue_size: ByteSize,
-    memory_limit: ByteSize,
+    pub memory_limit: ByteSize,
     cache_size: Option<ByteSize>,
     scrub_period: Option<Duration>,
 }
@@ -105,7 +107,6 @@ impl ServerConfig {
         }
         let thread_count = options.thread_count.unwrap_or_else(count_cores);
         let user_id = rustix::process::getuid().as_raw();
-        let memory = rustix::system::sysinfo();
         Ok(Self {
             settings: cluster.settings().expect("a server file has settings").clone(),
             data_directory: options.data_directory,
@@ -123,8 +124,7 @@ impl ServerConfig {
             },
             disk_quota: options.disk_quota,
             bulk_queue_size: options.bulk_queue_size,
-            memory_limit: (options.memory_limit)
-                .unwrap_or(ByteSize(memory.totalram * u64::from(memory.mem_unit) / 2)),
+            memory_limit: options.memory_limit.unwrap_or_else(|| ByteSize(get_memory_bytes() / 2)),
             cache_size: options.cache_size,
             scrub_period: options.scrub_period,
         })
@@ -164,6 +164,20 @@ impl ServerConfig {
 fn count_cores() -> NonZeroU32 {
     let core_count = std::thread::available_parallelism().ok();
     core_count.and_then(|count| count.try_into().ok()).unwrap_or(NonZeroU32::MIN)
+}
+
+/// Returns the lowest limit of the cgroup of this process and its ancestors, such as a Slurm job, or
+/// else the memory of the machine.
+fn get_memory_bytes() -> u64 {
+    let pid = Pid::from_u32(std::process::id());
+    let cgroup_limits = System::new().ok().and_then(|mut system| {
+        let details = ProcessRefreshKind::nothing();
+        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, details);
+        system.process(pid)?.cgroup_limits()
+    });
+    let machine = rustix::system::sysinfo();
+    cgroup_limits
+        .map_or(machine.totalram * u64::from(machine.mem_unit), |limits| limits.total_memory)
 }
 
 /// Returns an address of this machine, preferring one that other machines can reach.

@@ -179,12 +179,12 @@ impl ControlService {
     ) {
         use {ControlCommand as Command, ControlRequest as Request};
         let command = match request {
-            Request::Open(_) | Request::SubmitJob { .. } | Request::CreateSpace { .. }
+            Request::Open(..) | Request::SubmitJob { .. } | Request::CreateSpace { .. }
                 if !leader.state().cluster().is_initialized() =>
             {
                 return leader.reply(origin, Err(Refusal::Busy(BusyCause::Initializing)));
             }
-            Request::Open(open) => Command::Open(open),
+            Request::Open(open, guard) => Command::Open(open, guard),
             Request::ReportRecovery { process, incarnation, progress } => {
                 Command::ReportRecovery { process, incarnation, progress }
             }
@@ -198,7 +198,9 @@ impl ControlService {
             Request::ChangeJob { job, revision, change } => {
                 Command::ChangeJob { job, revision, change }
             }
-            Request::CreateSpace { name, settings } => Command::CreateSpace { name, settings },
+            Request::CreateSpace { name, settings, version } => {
+                Command::CreateSpace { name, settings, version }
+            }
             Request::SetSpaceLimits { space, limits } => Command::SetSpaceLimits { space, limits },
             Request::DeleteSpace { space } => Command::DeleteSpace { space },
             Request::ChangeServer { store, change } => {

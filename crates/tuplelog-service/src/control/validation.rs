@@ -27,7 +27,7 @@ const MAX_DURATION: Duration = Duration::from_secs(365 * 24 * 3600);
 
 pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> {
     match request {
-        ControlRequest::Open(open) => {
+        ControlRequest::Open(open, _) => {
             validate_name("process", &open.name)?;
             validate_space(&open.space, &open.space_settings)
         }
@@ -56,7 +56,7 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
             validate_name("rack", &agent.rack)
         }
         ControlRequest::SubmitJob { spec, .. } => validate_job(spec),
-        ControlRequest::CreateSpace { name, settings } => validate_space(name, settings),
+        ControlRequest::CreateSpace { name, settings, .. } => validate_space(name, settings),
         ControlRequest::SetSpaceLimits { limits, .. } => validate_limits(limits),
         _ => Ok(()),
     }

@@ -18,7 +18,7 @@ fn create_options_with_deadline() -> SessionOptions {
 #[test]
 fn open_repeats_its_token_with_the_current_incarnation() {
     let get_open = |sent: &Sent| match sent.get_control_request() {
-        ControlRequest::Open(open) => (open.expected_incarnation, open.token),
+        ControlRequest::Open(open, _) => (open.expected_incarnation, open.token),
         request => panic!("{request:?}"),
     };
     let mut script = Script::new(create_options());

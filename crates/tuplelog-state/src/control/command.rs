@@ -4,7 +4,9 @@ use serde::{Deserialize, Serialize};
 use tuplelog_protocol::call::CallHeader;
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
-use tuplelog_protocol::control::{JobChange, Open, RecoveryProgress, ServerChange};
+use tuplelog_protocol::control::{
+    JobChange, Open, OpenGuard, RecoveryProgress, ServerChange, SpaceTableVersion,
+};
 use tuplelog_protocol::ids::{
     AgentId, AssignmentEpoch, Incarnation, JobId, PlacementVersion, ProcessId, ShardId, SpaceId,
     StoreId,
@@ -17,7 +19,8 @@ use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the requests describe the variants and their fields")]
 pub enum ControlCommand {
-    Open(Open),
+    /// Only in logs of release 0.1.
+    UnguardedOpen(Open),
     ReportRecovery {
         process: ProcessId,
         incarnation: Incarnation,
@@ -46,7 +49,8 @@ pub enum ControlCommand {
         revision: u64,
         change: JobChange,
     },
-    CreateSpace {
+    /// Only in logs of release 0.1.
+    UnguardedCreateSpace {
         name: String,
         settings: SpaceSettings,
     },
@@ -68,6 +72,12 @@ pub enum ControlCommand {
     ExpireLeases(LeaseExpiry),
     /// Changes servers or placements.
     Cluster(ClusterCommand),
+    Open(Open, OpenGuard),
+    CreateSpace {
+        name: String,
+        settings: SpaceSettings,
+        version: SpaceTableVersion,
+    },
 }
 
 /// What the leader concluded from the leases in its memory.

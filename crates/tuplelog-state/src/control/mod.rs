@@ -85,7 +85,8 @@ impl ControlState {
     fn execute_command(&mut self, command: ControlCommand) -> Result<Response, Refusal> {
         use ControlCommand as Command;
         let response = match command {
-            Command::Open(open) => self.open_process(open)?,
+            Command::Open(open, guard) => self.open_guarded_process(open, guard)?,
+            Command::UnguardedOpen(open) => self.open_process(open)?,
             Command::ReportExit(report) => ControlResponse::Restart(self.report_exit(report)),
             Command::SubmitJob { token, spec } => {
                 let job = self.submit_job(token, spec)?;
@@ -95,7 +96,13 @@ impl ControlState {
                 self.change_job(job, revision, change)?;
                 self.schedule_and_summarize(job)?
             }
-            Command::CreateSpace { name, settings } => {
+            Command::CreateSpace { name, version, .. }
+                if self.tables.spaces.may_have_deleted(&name, version) =>
+            {
+                ControlResponse::SpacesChanged(self.tables.spaces.get_version())
+            }
+            Command::CreateSpace { name, settings, .. }
+            | Command::UnguardedCreateSpace { name, settings } => {
                 let space = self.get_or_create_space(name, settings)?;
                 ControlResponse::Spaces(vec![self.tables.spaces.get(space)?.space.clone()])
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::call::{CallHeader, LastCall};
 use tuplelog_protocol::chunk::CheckpointManifest;
-use tuplelog_protocol::control::{ControlResponse, Open, Opened, RecoveryProgress};
+use tuplelog_protocol::control::{ControlResponse, Open, OpenGuard, Opened, RecoveryProgress};
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, Incarnation, JobId, ProcessId, SpaceId};
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::message::Refusal;
@@ -134,6 +134,23 @@ impl ControlState {
             return Err(Refusal::Fenced { current: process.incarnation });
         }
         Ok(process)
+    }
+
+    pub(super) fn open_guarded_process(
+        &mut self,
+        open: Open,
+        guard: OpenGuard,
+    ) -> Result<ControlResponse, Refusal> {
+        let spaces = &self.tables.spaces;
+        match guard {
+            OpenGuard::Process(id) if self.find_process_id(&open.space, &open.name) != Some(id) => {
+                Err(Refusal::Finished)
+            }
+            OpenGuard::Spaces(version) if spaces.may_have_deleted(&open.space, version) => {
+                Ok(ControlResponse::SpacesChanged(spaces.get_version()))
+            }
+            _ => self.open_process(open),
+        }
     }
 
     pub(super) fn open_process(&mut self, open: Open) -> Result<ControlResponse, Refusal> {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
+use tuplelog_protocol::control::SpaceTableVersion;
 use tuplelog_protocol::ids::{ProcessId, SpaceId};
 use tuplelog_protocol::message::{BusyCause, Refusal};
 use tuplelog_protocol::space::{Space, SpaceLimits, SpaceSettings};
@@ -26,6 +27,19 @@ pub(super) struct SpaceRecord {
 impl Spaces {
     pub fn find_id(&self, name: &str) -> Option<SpaceId> {
         self.ids.get(name).copied()
+    }
+
+    pub fn get_version(&self) -> SpaceTableVersion {
+        let deletion_count = self.last_id.0 - self.records.len() as u64;
+        SpaceTableVersion { last_space: self.last_id, deletion_count }
+    }
+
+    /// Returns false if no space called `name` was deleted after `version`. Deleted names are not
+    /// kept, so any deletion counts, unless the space of that name already existed at `version`.
+    /// That exception keeps the deletions of other spaces from delaying a recovery.
+    pub fn may_have_deleted(&self, name: &str, version: SpaceTableVersion) -> bool {
+        self.get_version().deletion_count != version.deletion_count
+            && self.find_id(name).is_none_or(|id| id > version.last_space)
     }
 
     pub fn get(&self, space: SpaceId) -> Result<&SpaceRecord, Refusal> {

@@ -111,7 +111,7 @@ fn answer_request(body: ClientMessageBody) -> (Option<Response>, Option<Observat
         ),
         ClientMessageBody::Server(_) => (Some(Response::Routes(list_routes())), None),
         ClientMessageBody::Shard(_, Request::Control(request)) => match *request {
-            ControlRequest::Open(open) => (Some(answer_open(open).into()), None),
+            ControlRequest::Open(open, _) => (Some(answer_open(open).into()), None),
             ControlRequest::CommitCheckpoint { .. } => (done, Some(Observation::CheckpointCommit)),
             ControlRequest::Finish { .. } => (done, Some(Observation::Finish)),
             _ => (done, None),

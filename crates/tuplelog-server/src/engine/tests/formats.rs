@@ -12,7 +12,7 @@ use tuplelog_protocol::call::*;
 use tuplelog_protocol::chunk::*;
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor, ServerHeartbeat};
 use tuplelog_protocol::codec::Payload;
-use tuplelog_protocol::control::{ControlRequest, ControlResponse, Open};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse, Open, OpenGuard};
 use tuplelog_protocol::ids::*;
 use tuplelog_protocol::inspect::{Inspection, ProcessFilter, ProcessState, Report};
 use tuplelog_protocol::job::{AgentDescriptor, JobSpec, Launch, ProcessGroup};
@@ -191,14 +191,15 @@ impl TestStore {
             max_failure_count: 3,
         };
         self.query_control(ControlRequest::SubmitJob { token: run.0, spec });
-        self.query_control(ControlRequest::Open(Open {
+        let open = Open {
             space,
             space_settings,
             name: "worker-0".into(),
             expected_incarnation: Incarnation(0),
             token: run.0,
             assignment: Some(AssignmentEpoch(1)),
-        }));
+        };
+        self.query_control(ControlRequest::Open(open, OpenGuard::Process(run.get_process())));
     }
 
     fn write_run(&mut self, run: Run) {

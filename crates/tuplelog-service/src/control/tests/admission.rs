@@ -57,7 +57,7 @@ fn turn_ends_with_disconnect_new_incarnation_or_timeout() {
     assert_eq!(count_admitted(&harness), 3);
     let open =
         Open { expected_incarnation: Incarnation(1), token: 2, ..build_open(&first_name, None) };
-    harness.call_control(ControlRequest::Open(open));
+    harness.call_control(ControlRequest::Open(open, GUARD));
     harness.run_for_seconds(4.0);
     assert_eq!(count_admitted(&harness), 4);
     harness.run_for_seconds(1.5);

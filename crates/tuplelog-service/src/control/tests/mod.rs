@@ -11,7 +11,8 @@ use bytes::Bytes;
 use tuplelog_protocol::cluster::{
     ClusterSettings, LeadershipStatus, Pressure, ReplicaStatus, ServerDescriptor, ShardRoute,
 };
-use tuplelog_protocol::control::{Open, Opened};
+use tuplelog_protocol::control::{Open, OpenGuard, Opened, SpaceTableVersion};
+use tuplelog_protocol::ids::SpaceId;
 use tuplelog_protocol::ids::{
     AgentId, AssignmentEpoch, Incarnation, MapVersion, PayloadId, StoreId, Term,
 };
@@ -99,6 +100,9 @@ fn build_job(count: u32) -> JobSpec {
         max_failure_count: 3,
     }
 }
+
+const GUARD: OpenGuard =
+    OpenGuard::Spaces(SpaceTableVersion { last_space: SpaceId(0), deletion_count: 0 });
 
 fn build_open(name: &str, assignment: Option<AssignmentEpoch>) -> Open {
     Open {
@@ -189,7 +193,7 @@ impl Harness {
     }
 
     fn open_process(&mut self, name: &str, assignment: Option<AssignmentEpoch>) -> Opened {
-        match self.call_control(ControlRequest::Open(build_open(name, assignment))) {
+        match self.call_control(ControlRequest::Open(build_open(name, assignment), GUARD)) {
             ControlResponse::Opened(opened) => opened,
             other => panic!("expected `Opened`, got {other:?}"),
         }

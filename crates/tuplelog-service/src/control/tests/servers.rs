@@ -22,7 +22,7 @@ fn cluster_adopts_settings_of_founder_and_initializes_without_timer() {
     harness.start_server(1, 1);
     harness.settings = ClusterSettings::new(3);
     harness.start_server(0, 0);
-    let open = ControlRequest::Open(build_open("a", None));
+    let open = ControlRequest::Open(build_open("a", None), GUARD);
     assert_eq!(harness.call(open), Err(Refusal::Busy(BusyCause::Initializing)));
     assert_eq!(harness.get_status().shards.len(), 1);
 

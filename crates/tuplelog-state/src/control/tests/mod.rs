@@ -5,11 +5,14 @@ mod feed;
 mod jobs;
 mod processes;
 mod properties;
+mod spaces;
 
 use tuplelog_protocol::call::{CallHeader, CheckpointMark};
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
-use tuplelog_protocol::control::{JobChange, Open, Opened, RecoveryProgress};
+use tuplelog_protocol::control::{
+    JobChange, Open, OpenGuard, Opened, RecoveryProgress, SpaceTableVersion,
+};
 use tuplelog_protocol::ids::{
     AgentId, AssignmentEpoch, CallHash, CheckpointId, Digest, Incarnation, PlacementVersion,
     Sequence, ShardId, StoreId,
@@ -55,6 +58,11 @@ fn build_open(name: &str, expected_incarnation: u64, token: u64) -> Open {
         token,
         assignment: None,
     }
+}
+
+/// Returns `open` as a client sends it before it has learned a version.
+fn build_first_open(open: Open) -> ControlCommand {
+    ControlCommand::Open(open, OpenGuard::Spaces(SpaceTableVersion::default()))
 }
 
 fn build_job(group: &str, count: u32) -> JobSpec {
@@ -119,7 +127,8 @@ impl ControlState {
     fn open_next(&mut self, name: &str, epoch: Option<AssignmentEpoch>) -> Result<Opened, Refusal> {
         let current = self.describe_process(SPACE, name).map_or(0, |opened| opened.incarnation.0);
         let open = Open { assignment: epoch, ..build_open(name, current, current) };
-        match self.send_request(ControlCommand::Open(open))? {
+        let guard = OpenGuard::Spaces(self.tables.spaces.get_version());
+        match self.send_request(ControlCommand::Open(open, guard))? {
             ControlResponse::Opened(opened) => Ok(opened),
             other => panic!("expected `Opened`, got {other:?}"),
         }

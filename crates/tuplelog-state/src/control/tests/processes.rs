@@ -19,7 +19,7 @@ fn open_waits_for_initialization() {
 #[test]
 fn repeated_open_returns_same_incarnation_and_delayed_open_fences_nobody() {
     let mut state = create_state();
-    let first = ControlCommand::Open(build_open("a", 0, 7));
+    let first = build_first_open(build_open("a", 0, 7));
     assert_eq!(state.send_request(first.clone()), state.send_request(first.clone()));
     assert_eq!(state.open_next("a", None).unwrap().incarnation, Incarnation(2));
     assert_eq!(state.send_request(first), Ok(ControlResponse::IncarnationChanged(Incarnation(2))));
@@ -28,7 +28,7 @@ fn repeated_open_returns_same_incarnation_and_delayed_open_fences_nobody() {
 #[test]
 fn failed_open_creates_nothing() {
     let mut state = create_state();
-    let response = state.send_request(ControlCommand::Open(build_open("a", 4, 7)));
+    let response = state.send_request(build_first_open(build_open("a", 4, 7)));
     assert_eq!(response, Ok(ControlResponse::IncarnationChanged(Incarnation(0))));
     assert_eq!(state.open_next("a", Some(AssignmentEpoch(1))), Err(Refusal::Finished));
     assert!(state.list_spaces().is_empty());

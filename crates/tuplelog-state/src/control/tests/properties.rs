@@ -14,7 +14,7 @@ fn build_command((kind, first, second, third): (u8, u64, u64, u64)) -> ControlCo
     match kind {
         0..3 => {
             let assignment = (third > 0).then_some(AssignmentEpoch(third));
-            ControlCommand::Open(Open { assignment, ..build_open(&name, second % 2, third) })
+            build_first_open(Open { assignment, ..build_open(&name, second % 2, third) })
         }
         3 => {
             let manifest = build_manifest(second, third, first);
