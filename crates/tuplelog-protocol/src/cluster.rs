@@ -95,7 +95,7 @@ pub struct ShardRoute {
     pub term: Term,
     /// The leader, if one is known.
     pub leader: Option<StoreId>,
-    /// The stores that have a replica.
+    /// The stores that have a replica. A server may leave out those that it believes to be down.
     pub replicas: Vec<StoreId>,
 }
 
@@ -185,4 +185,6 @@ pub struct HeartbeatReply {
     pub map: Option<ClusterMap>,
     /// The best known route of every shard.
     pub routes: Vec<ShardRoute>,
+    /// The stores whose heartbeats have stopped.
+    pub silent_stores: Vec<StoreId>,
 }

@@ -17,6 +17,8 @@ pub(super) struct RouteDirectory {
     local_routes: BTreeMap<ShardId, ShardRoute>,
     remote_routes: BTreeMap<ShardId, ShardRoute>,
     remote_routes_expire_at: Option<Instant>,
+    /// What the control shard reported together with `remote_routes`.
+    silent_stores: Vec<StoreId>,
 }
 
 impl RouteDirectory {
@@ -26,6 +28,7 @@ impl RouteDirectory {
             local_routes: BTreeMap::new(),
             remote_routes: BTreeMap::new(),
             remote_routes_expire_at: None,
+            silent_stores: Vec::new(),
         }
     }
 
@@ -57,7 +60,13 @@ impl RouteDirectory {
         announcements
     }
 
-    pub fn replace_remote_routes(&mut self, now: Instant, routes: Vec<ShardRoute>) {
+    pub fn replace_remote_routes(
+        &mut self,
+        now: Instant,
+        routes: Vec<ShardRoute>,
+        silent_stores: Vec<StoreId>,
+    ) {
+        self.silent_stores = silent_stores;
         self.remote_routes = routes.into_iter().map(|route| (route.shard, route)).collect();
         self.remote_routes_expire_at = Some(now + REMOTE_LEADER_DURATION);
     }
@@ -73,13 +82,46 @@ impl RouteDirectory {
     }
 
     fn get_route(&self, now: Instant, shard: ShardId) -> Option<ShardRoute> {
+        let is_expired = self.remote_routes_expire_at.is_none_or(|expiry| expiry <= now);
         let mut remote = self.remote_routes.get(&shard).cloned();
         if let Some(route) = &mut remote {
-            let is_expired = self.remote_routes_expire_at.is_none_or(|expiry| expiry <= now);
             route.leader.take_if(|leader| is_expired || *leader == self.store);
         }
         // `max_by_key` returns the last of equal elements, so the local route wins a tie.
         let candidates = remote.into_iter().chain(self.local_routes.get(&shard).cloned());
-        candidates.max_by_key(|route| (route.leader.is_some(), route.term, route.replicas.len()))
+        let mut route = candidates
+            .max_by_key(|route| (route.leader.is_some(), route.term, route.replicas.len()))?;
+        // A worker that lost its rack would otherwise wait for its checkpoint at that rack's server.
+        // Without a leader, a client has to keep asking every replica.
+        if let Some(leader) = route.leader.filter(|_| !is_expired) {
+            route.replicas.retain(|store| *store == leader || !self.silent_stores.contains(store));
+        }
+        Some(route)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tuplelog_protocol::ids::Term;
+
+    use super::*;
+
+    #[test]
+    fn route_with_a_leader_omits_silent_followers_while_the_report_is_current() {
+        let stores = [1, 2, 3].map(StoreId);
+        let (mut directory, now) = (RouteDirectory::new(StoreId(4)), Instant::now());
+        let create_route = |number, leader| ShardRoute {
+            shard: ShardId::chunk(number),
+            term: Term(1),
+            leader,
+            replicas: stores.to_vec(),
+        };
+        let routes = vec![create_route(0, Some(stores[0])), create_route(1, None)];
+        directory.replace_remote_routes(now, routes, vec![stores[0], stores[2]]);
+        let list_replicas =
+            |now, number| directory.get_route(now, ShardId::chunk(number)).unwrap().replicas;
+        assert_eq!(list_replicas(now, 0), stores[..2]);
+        assert_eq!(list_replicas(now, 1), stores);
+        assert_eq!(list_replicas(now + REMOTE_LEADER_DURATION, 0), stores);
     }
 }

@@ -182,7 +182,7 @@ impl Coordinator {
             self.fast_heartbeats_until = now + FAST_HEARTBEAT_DURATION;
             self.events.push_back(CoordinatorEvent::MapChanged(Arc::clone(&self.map)));
         }
-        self.directory.replace_remote_routes(now, reply.routes);
+        self.directory.replace_remote_routes(now, reply.routes, reply.silent_stores);
     }
 
     fn collect_backlogs(&self) -> BTreeMap<ShardId, Backlog> {

@@ -256,6 +256,7 @@ impl ControlService {
         let reply = HeartbeatReply {
             map: (is_outdated && has_map).then(|| state.build_map()),
             routes: self.servers.list_routes(state.cluster()),
+            silent_stores: self.servers.list_silent_stores(state.cluster(), now),
         };
         leader.reply(origin, Ok(ControlResponse::Heartbeat(reply).into()));
     }

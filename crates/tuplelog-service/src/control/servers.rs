@@ -123,6 +123,15 @@ impl ServerMonitor {
         cluster.placements().iter().map(build_route).collect()
     }
 
+    pub fn list_silent_stores(&self, cluster: &Cluster, now: Uptime) -> Vec<StoreId> {
+        let is_silent = |store: &StoreId| now - self.get_last_heard(*store) >= HEARTBEAT_TIMEOUT;
+        cluster.servers().keys().copied().filter(is_silent).collect()
+    }
+
+    fn get_last_heard(&self, store: StoreId) -> Uptime {
+        self.servers.get(&store).map_or(self.last_arrival, |last| last.received_at)
+    }
+
     /// Returns the next change of servers or placements, if one is needed.
     pub fn plan_command(&mut self, cluster: &Cluster, now: Uptime) -> Option<ClusterCommand> {
         let is_obsolete = |server: &&Server| {
@@ -185,9 +194,7 @@ impl ServerMonitor {
         now: Uptime,
     ) -> Health {
         let store = server.descriptor.store;
-        let last_heard =
-            self.servers.get(&store).map_or(self.last_arrival, |last| last.received_at);
-        let silence = now - last_heard.max(self.last_mass_silence);
+        let silence = now - self.get_last_heard(store).max(self.last_mass_silence);
         match server.state {
             ServerState::Lost => Health::Dead,
             ServerState::Active if self.is_up(store, now) => Health::Up,

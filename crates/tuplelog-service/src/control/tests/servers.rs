@@ -126,3 +126,19 @@ fn server_that_is_declared_lost_is_published_and_repaired_at_once() {
     harness.run_for_seconds(3.0);
     assert_eq!(count_replicas(&harness, 3), 0);
 }
+
+#[test]
+fn only_a_server_without_heartbeats_is_reported_as_silent() {
+    let mut harness = Harness::start(4);
+    let list_silent_stores = |harness: &Harness| {
+        let (cluster, now) = (harness.leader.state.cluster(), harness.service.clock.now());
+        harness.service.servers.list_silent_stores(cluster, now)
+    };
+    harness.live_servers.remove(&StoreId(3));
+    harness.run_for_seconds(4.0);
+    assert_eq!(list_silent_stores(&harness), [StoreId(3)]);
+    harness.change_leader();
+    assert_eq!(list_silent_stores(&harness), []);
+    harness.run_for_seconds(4.0);
+    assert_eq!(list_silent_stores(&harness), [StoreId(3)]);
+}
