@@ -73,6 +73,7 @@ impl Process {
         }
         self.executor.start_call(call)?;
         self.checkpointer.schedule.stop_computing(context.now);
+        self.supervision.handle_call_start(context);
         self.stage = Stage::Calling;
         Ok(())
     }

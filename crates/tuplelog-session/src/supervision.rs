@@ -14,6 +14,8 @@ use crate::context::{Context, Purpose};
 
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(1750);
 const MAX_RENEWAL_JITTER: Duration = Duration::from_millis(500);
+/// A call sends a renewal that is due within this time, which spares the process a wakeup.
+const EARLY_RENEWAL_WINDOW: Duration = Duration::from_millis(500);
 
 pub(crate) struct Supervision {
     job: Option<JobId>,
@@ -37,11 +39,17 @@ impl Supervision {
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
-        if self.renew_at.is_none_or(|renew_at| renew_at > context.now) {
-            return;
-        }
+        self.renew_lease_due_by(context, context.now);
+    }
+
+    pub fn handle_call_start(&mut self, context: &mut Context) {
+        self.renew_lease_due_by(context, context.now + EARLY_RENEWAL_WINDOW);
+    }
+
+    fn renew_lease_due_by(&mut self, context: &mut Context, deadline: Instant) {
+        let Some(due_at) = self.renew_at.filter(|due_at| *due_at <= deadline) else { return };
         let jitter = MAX_RENEWAL_JITTER.mul_f64(context.random.f64());
-        self.renew_at = Some(context.now + MIN_RENEWAL_INTERVAL + jitter);
+        self.renew_at = Some(due_at.max(context.now) + MIN_RENEWAL_INTERVAL + jitter);
         context.cancel(|purpose| matches!(purpose, Purpose::Lease));
         let holder = LeaseHolder::Process(context.process, context.incarnation);
         context.send_to_any_server(ServerRequest::RenewLease(holder, self.job), Purpose::Lease);

@@ -117,3 +117,18 @@ fn completed_call_leaves_no_timer() {
     script.reply(&put, Response::Done);
     assert_eq!(script.session.poll_timeout(), None);
 }
+
+#[test]
+fn call_sends_a_renewal_that_is_nearly_due() {
+    let opened = Opened { job: Some(JobId(1)), ..create_opened(1) };
+    let mut script = Script::open_with(create_options(), opened);
+    script.assert_no_request();
+    let renewal = script.lease_renewals.pop().unwrap();
+    script.deliver(renewal, Ok(Response::LeaseRenewed { suspension_revision: None }));
+    let due_at = script.session.poll_timeout().unwrap();
+    script.advance_time(due_at - script.now - Duration::from_millis(100));
+    assert_eq!(script.lease_renewals, []);
+    script.start_call(Call::Put(vec![tuple!["lock", 1]]));
+    script.take_request();
+    assert_eq!(script.lease_renewals.len(), 1);
+}
