@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::timer::Timer;
 use crate::channel::Recovery;
 use crate::measurement::{Measurement, Sample};
 use crate::plan::Schedule;
@@ -37,6 +38,7 @@ pub struct Pacer {
     pub period: Duration,
     /// The intended start of the next call, or `None` before the first new one.
     pub next_start: Option<Instant>,
+    pub timer: Timer,
 }
 
 /// A recovery in progress, and where to report its end.
@@ -87,7 +89,7 @@ impl Meter {
         if let Some(pacer) = self.pacer.as_mut().filter(|_| !is_replayed) {
             intended_at = *pacer.next_start.get_or_insert(started_at);
             if intended_at > started_at {
-                tokio::time::sleep_until(intended_at.into()).await;
+                pacer.timer.sleep_until(intended_at).await;
                 started_at = Instant::now();
             }
         }

@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod meter;
+mod timer;
 mod worker;
 
 use std::rc::Rc;

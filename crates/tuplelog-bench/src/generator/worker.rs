@@ -13,6 +13,7 @@ use tuplelog::{AsyncProcess, Bytes, OpenOptions, Tuple};
 
 use super::checkpoint::{State, decode_checkpoint, encode_checkpoint};
 use super::meter::{Interval, Meter, Pacer, Replay, Transfer};
+use super::timer::Timer;
 use crate::channel::Recovery;
 use crate::data::{self, Ledger, Selector, TAGS};
 use crate::plan::{CheckpointPolicy, Group, Pattern, Shape};
@@ -108,11 +109,12 @@ impl OpenWorker {
             let period = Duration::from_secs_f64(f64::from(setup.group.worker_count) / rate);
             // The phases spread the calls of the workers evenly over the period.
             let phase = period * index / setup.group.worker_count;
-            Pacer { period, next_start: recovery.is_none().then(|| Instant::now() + phase) }
+            let next_start = recovery.is_none().then(|| Instant::now() + phase);
+            Timer::new(&setup.group).map(|timer| Pacer { period, next_start, timer })
         });
         // The sender is dropped here or after the recovery, which lets the generator close its channel.
         let replay = recovery.map(|recovery| Replay { recovery, sender });
-        let meter = Meter::new(interval, pacer, replay);
+        let meter = Meter::new(interval, pacer.transpose()?, replay);
         let name = setup.group.get_worker_name(index);
         let rng = Rng::with_seed(0);
         let worker = Worker { setup, index, process, state, meter, rng, has_joined_storm: false };
