@@ -66,6 +66,10 @@ impl<K: Ord + Copy, V: Clone> PagedMap<K, V> {
 
     /// Returns the entry with the highest key that is at most `key`.
     pub fn get_floor(&self, key: K) -> Option<&(K, V)> {
+        // The last entry is the usual answer, and finding it reads no key of the directory.
+        if let Some(last) = self.get_last().filter(|last| last.0 <= key) {
+            return Some(last);
+        }
         let (page_key, page) = self.find_page(key)?;
         match search_page(page, key) {
             Ok(offset) => page.get(offset),

@@ -1,6 +1,7 @@
 //! Requests to tuple shards, and the session records that chunk shards share with them.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::chunk::ChunkedValue;
 use crate::codec::Payload;
@@ -34,14 +35,18 @@ pub struct Call {
     pub operation: Operation,
 }
 
+/// The tuples or selectors of one [`Call`]. Most have one, which each replica then decodes without an
+/// allocation.
+pub type Batch<T> = SmallVec<[T; 1]>;
+
 /// What a [`Call`] does on its shard. Sending one again never repeats its effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
     /// Adds tuples. The response is `Done`.
-    Put(Vec<NewTuple>),
+    Put(Batch<NewTuple>),
     /// Each selector returns its determinant, or matches, or waits. The response is `Determinants`,
     /// in the order of the selectors, once every selector has one.
-    Wait(Vec<Selector>),
+    Wait(Batch<Selector>),
     /// The selector returns its determinant, or else drops its waiter and matches or records "no
     /// match". This is `try_take`, `try_read`, a timeout, and a part of `read_all`. The response is
     /// `Determinants`.

@@ -90,7 +90,7 @@ fn create_put(tuple: &Tuple) -> ClientMessage {
     };
     let new_tuple =
         NewTuple { key: tuple.into(), body: TupleBody::Inline(Payload(tuple.encode())) };
-    let request = Request::Call(Call { header, operation: Operation::Put(vec![new_tuple]) });
+    let request = Request::Call(Call { header, operation: Operation::Put(vec![new_tuple].into()) });
     ClientMessage {
         id: RequestId { handle: 0, number: 1 },
         body: ClientMessageBody::Shard(ShardId::tuple(0), request),
@@ -204,7 +204,7 @@ fn bounded_decoding_accepts_the_largest_put_and_nothing_after_it() {
         ChunkedValue { process: ProcessId(u64::MAX), owner, length: u64::MAX, shard_count: 16_384 };
     let key = TupleKey::from(&Tuple(vec![Value::Int(i64::MAX); 64]));
     let tuple = NewTuple { key, body: TupleBody::Chunked(Box::new(value)) };
-    let operation = Operation::Put(vec![tuple; MAX_CALL_PART_COUNT]);
+    let operation = Operation::Put(vec![tuple; MAX_CALL_PART_COUNT].into());
     let encoded = codec::encode(&operation);
     assert!(encoded.len() > MAX_STRUCTURE_BYTES);
     assert!(codec::decode_bounded(&encoded) == Ok(operation));

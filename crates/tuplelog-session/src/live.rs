@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use smallvec::SmallVec;
 use tuplelog_protocol::call::{
-    Call, CallHeader, Determinant, NewTuple, Operation, Selector, TupleBody,
+    Batch, Call, CallHeader, Determinant, NewTuple, Operation, Selector, TupleBody,
 };
 use tuplelog_protocol::chunk::{ChunkOwner, ChunkedValue};
 use tuplelog_protocol::codec::Payload;
@@ -129,7 +129,7 @@ impl LiveStep {
         &mut self,
         context: &mut Context,
         mut items: Routed<T>,
-        create_operation: fn(Vec<T>) -> Operation,
+        create_operation: fn(Batch<T>) -> Operation,
     ) {
         items.sort_by_key(|(shard, _)| *shard);
         let groups: SmallVec<[_; 8]> = items

@@ -117,7 +117,7 @@ impl Shard {
 fn make_put(key: i64) -> Operation {
     let payload = Bytes::from_static(&[0; 64]);
     let key = TupleKey::from(&tuple!["result", key, payload.clone()]);
-    Operation::Put(vec![NewTuple { key, body: TupleBody::Inline(Payload(payload)) }])
+    Operation::Put([NewTuple { key, body: TupleBody::Inline(Payload(payload)) }].into())
 }
 
 fn make_keyed_template(key: i64) -> TemplateKey {
@@ -126,7 +126,7 @@ fn make_keyed_template(key: i64) -> TemplateKey {
 
 fn make_take(key: i64) -> Operation {
     let template = make_keyed_template(key);
-    Operation::Wait(vec![Selector { index: 0, template, access: Access::Take, max_count: 1 }])
+    Operation::Wait([Selector { index: 0, template, access: Access::Take, max_count: 1 }].into())
 }
 
 fn read_resident_bytes() -> i64 {

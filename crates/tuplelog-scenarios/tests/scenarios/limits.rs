@@ -36,7 +36,8 @@ fn invalid_calls_are_refused_before_they_are_logged() {
         unreachable!()
     };
     let TupleBody::Chunked(value) = &tuples[0].body else { unreachable!() };
-    let put_body = |body| Operation::Put(vec![NewTuple { key: tuples[0].key.clone(), body }]);
+    let put_body =
+        |body| Operation::Put(vec![NewTuple { key: tuples[0].key.clone(), body }].into());
     let put_value = |value| put_body(TupleBody::Chunked(Box::new(value)));
     let applied_index = cluster.get_applied_index(shard);
 
@@ -45,8 +46,8 @@ fn invalid_calls_are_refused_before_they_are_logged() {
         put_value(ChunkedValue { shard_count: 0, ..**value }),
         put_value(ChunkedValue { process: ProcessId(99), ..**value }),
         put_body(TupleBody::Inline(make_payload(MAX_INLINE_BYTES + 1))),
-        Operation::Put(vec![tuples[0].clone(); MAX_CALL_PART_COUNT + 1]),
-        Operation::Wait(Vec::new()),
+        Operation::Put(vec![tuples[0].clone(); MAX_CALL_PART_COUNT + 1].into()),
+        Operation::Wait(Vec::new().into()),
         Operation::Record(Some(make_payload(MAX_RECORD_BYTES + 1))),
     ] {
         let result = cluster.send_request(shard, Request::Call(call::Call { header, operation }));

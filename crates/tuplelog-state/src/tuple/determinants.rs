@@ -35,6 +35,14 @@ struct Row {
     tuple: TupleId,
 }
 
+/// What the last row of a determinant says.
+pub(super) struct DeterminantSummary {
+    pub call_hash: CallHash,
+    pub match_count: u64,
+    /// Meaningless if `match_count` is 0.
+    pub last_match: TupleId,
+}
+
 /// One row per matched tuple, which it pins, and one per "no match".
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct DeterminantLog {
@@ -74,11 +82,13 @@ impl DeterminantLog {
         self.rows.get_last().map(|(key, _)| key.position())
     }
 
-    /// Returns the call hash and the match count of the determinant at `position`.
-    pub fn get(&self, position: DeterminantPosition) -> Option<(CallHash, u64)> {
+    /// Describes the determinant at `position`.
+    pub fn get(&self, position: DeterminantPosition) -> Option<DeterminantSummary> {
         let (key, row) = self.rows.get_floor(RowKey::new(position, u32::MAX))?;
         let match_count = if row.tuple == NO_TUPLE { 0 } else { u64::from(key.offset) + 1 };
-        (key.position() == position).then_some((row.call_hash, match_count))
+        let summary =
+            DeterminantSummary { call_hash: row.call_hash, match_count, last_match: row.tuple };
+        (key.position() == position).then_some(summary)
     }
 
     /// Iterates over the positions of the determinants from `start` on.

@@ -95,16 +95,18 @@ impl TupleIndexes {
 
     /// Creates the index for `template` if it is missing, and builds one more step of it.
     pub fn prepare_index(&mut self, space: SpaceId, template: &TemplateKey, store: &TupleStore) {
-        let shape = Shape::from(template);
         let indexes = self.spaces.entry(space).or_default();
-        let position = indexes.iter().position(|index| index.shape == shape).unwrap_or_else(|| {
-            if indexes.len() == MAX_INDEX_COUNT_PER_SPACE {
-                indexes.sort_by_key(|index| index.last_use);
-                self.garbage.extend(indexes.remove(0).entries.into_sets());
-            }
-            indexes.push(Index::new(shape, 0));
-            indexes.len() - 1
-        });
+        let position = indexes
+            .iter()
+            .position(|index| index.shape.is_shape_of(template))
+            .unwrap_or_else(|| {
+                if indexes.len() == MAX_INDEX_COUNT_PER_SPACE {
+                    indexes.sort_by_key(|index| index.last_use);
+                    self.garbage.extend(indexes.remove(0).entries.into_sets());
+                }
+                indexes.push(Index::new(Shape::from(template), 0));
+                indexes.len() - 1
+            });
         let index = &mut indexes[position];
         index.last_use = self.command_count;
         index.advance_build(space, store, STEP_LENGTH);
@@ -196,7 +198,6 @@ impl TupleIndexes {
     }
 
     fn get_index(&self, space: SpaceId, template: &TemplateKey) -> Option<&Index> {
-        let shape = Shape::from(template);
-        self.spaces.get(&space)?.iter().find(|index| index.shape == shape)
+        self.spaces.get(&space)?.iter().find(|index| index.shape.is_shape_of(template))
     }
 }

@@ -10,7 +10,7 @@ use tuplelog_protocol::key::{TemplateKey, TupleKey};
 use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 use tuplelog_protocol::message::Refusal;
 
-use super::determinants::DeterminantLog;
+use super::determinants::{DeterminantLog, DeterminantSummary};
 use super::{TupleSession, TupleState};
 use crate::session::SessionTable;
 
@@ -67,8 +67,11 @@ impl TupleState {
         max_match_count: usize,
     ) -> Option<Determinant> {
         let log = self.get_untrimmed_log(process, position)?;
-        let (call_hash, match_count) = log.get(position)?;
-        let matches = self.describe_matches(log, position, 0, max_match_count);
+        let DeterminantSummary { call_hash, match_count, last_match } = log.get(position)?;
+        let matches = match match_count {
+            1 if max_match_count > 0 => vec![self.store.describe_match(last_match)],
+            _ => self.describe_matches(log, position, 0, max_match_count),
+        };
         let DeterminantPosition { sequence, index } = position;
         Some(Determinant { sequence, index, call_hash, match_count, matches })
     }

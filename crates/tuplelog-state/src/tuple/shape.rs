@@ -32,6 +32,11 @@ impl From<&TemplateKey> for Shape {
 }
 
 impl Shape {
+    /// Returns whether `template` has this shape, without building its own.
+    pub fn is_shape_of(&self, template: &TemplateKey) -> bool {
+        template.fields().map(FieldShape::from).eq(self.0.iter().copied())
+    }
+
     /// Hashes the fields of a tuple that this shape binds. Returns `None` if no template of this
     /// shape matches the tuple.
     pub fn hash_tuple(&self, mut fields: Fields<'_>) -> Option<u64> {

@@ -28,8 +28,7 @@ impl<V> TemplateMap<V> {
     /// Returns the value of `template`.
     pub fn get_mut(&mut self, space: SpaceId, template: &TemplateKey) -> Option<&mut V> {
         let tables = self.spaces.get_mut(&space)?;
-        let shape = Shape::from(template);
-        let (_, table) = tables.iter_mut().find(|entry| entry.0 == shape)?;
+        let (_, table) = tables.iter_mut().find(|entry| entry.0.is_shape_of(template))?;
         let (_, value) = table.find_mut(hash_template(template), |entry| entry.0 == *template)?;
         Some(value)
     }
@@ -42,11 +41,11 @@ impl<V> TemplateMap<V> {
         create: impl FnOnce() -> V,
     ) -> &mut V {
         let tables = self.spaces.entry(space).or_default();
-        let shape = Shape::from(template);
-        let table_index = tables.iter().position(|entry| entry.0 == shape).unwrap_or_else(|| {
-            tables.push((shape, Table::new()));
-            tables.len() - 1
-        });
+        let table_index =
+            tables.iter().position(|entry| entry.0.is_shape_of(template)).unwrap_or_else(|| {
+                tables.push((Shape::from(template), Table::new()));
+                tables.len() - 1
+            });
         let entry = tables[table_index].1.entry(
             hash_template(template),
             |entry| entry.0 == *template,
@@ -63,8 +62,9 @@ impl<V> TemplateMap<V> {
         update: impl FnOnce(&mut V) -> bool,
     ) {
         let Some(tables) = self.spaces.get_mut(&space) else { return };
-        let shape = Shape::from(template);
-        let Some((_, table)) = tables.iter_mut().find(|entry| entry.0 == shape) else { return };
+        let Some((_, table)) = tables.iter_mut().find(|entry| entry.0.is_shape_of(template)) else {
+            return;
+        };
         if let Ok(mut entry) =
             table.find_entry(hash_template(template), |entry| entry.0 == *template)
             && !update(&mut entry.get_mut().1)

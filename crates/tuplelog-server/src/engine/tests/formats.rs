@@ -215,11 +215,11 @@ impl TestStore {
             });
         tuples[2].body = TupleBody::Chunked(Box::new(run.build_large_value()));
         let operations = [
-            Operation::Put(tuples.into()),
+            Operation::Put(tuples.into_iter().collect()),
             Operation::Attempt(build_take("taken"), AttemptNumber(1)),
             Operation::Try(build_take("absent")),
             Operation::Record(Some(Payload(Bytes::from("recorded")))),
-            Operation::Wait(vec![build_take("absent")]),
+            Operation::Wait(vec![build_take("absent")].into()),
         ];
         for (operation, sequence) in operations.into_iter().zip(1..) {
             let call = Call { header: run.build_header(sequence), operation };
