@@ -166,8 +166,10 @@ pub struct ServerHeartbeat {
     pub settings: ClusterSettings,
     /// The version of the map that the sender has.
     pub map_version: MapVersion,
-    /// Every replica on the sender.
+    /// Every running replica on the sender.
     pub replicas: Vec<ReplicaStatus>,
+    /// The replicas on the sender that have lost data or keep stopping, and should be replaced.
+    pub failed_replicas: Vec<(ShardId, ReplicaId)>,
     /// The holders that renewed their lease at the sender since its last acknowledged heartbeat.
     pub renewals: Vec<LeaseHolder>,
     /// The bytes that the store occupies.

@@ -66,26 +66,19 @@ pub enum StoreFailure {
     /// A write or a sync failed.
     #[error(transparent)]
     Io(#[from] IoError),
-    /// A peer knows of writes that the disk does not have.
-    #[error(
-        "the log is an old copy: store {peer} has seen later writes to shard {shard}; \
-         the replicas must be rebuilt from their peers"
-    )]
+    /// A peer knows of writes that neither the disk nor its witness has.
+    #[error("the log is an old copy: store {peer} has seen later writes to shard {shard}")]
     Stale {
         /// The shard whose peer has the evidence.
         shard: ShardId,
         /// That peer.
         peer: StoreId,
     },
-    /// Synced data that a replica needs fails its checksum.
-    #[error(
-        "entry {index} of shard {shard} is corrupt; the replicas must be rebuilt from their peers"
-    )]
-    CorruptEntry {
+    /// Synced data of a replica that has no other copy fails its checksum.
+    #[error("an entry or the snapshot of shard {shard} is corrupt, and replica_count is 1")]
+    CorruptReplica {
         /// The shard.
         shard: ShardId,
-        /// The entry.
-        index: LogIndex,
     },
     /// A record has a valid checksum, but this release cannot decode it.
     #[error("cannot recover shard {shard}: {cause}; run the release that wrote it")]
@@ -97,15 +90,25 @@ pub enum StoreFailure {
     },
 }
 
+/// What a server with replicated shards does after a [`StoreFailure`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Remedy {
+    /// It stops and keeps its data.
+    Stop,
+    /// It removes the witnesses of the store and opens it again. Each replica then has to be
+    /// verified by its peers, and those that have lost data are retired.
+    DiscardWitnesses,
+    /// The whole directory is old or unusable, so the server rejoins empty under a new store id.
+    RetireStore,
+}
+
 impl StoreFailure {
-    /// Returns whether the disk is old or corrupt, so that the server must retire the whole store
-    /// and rejoin under a new id. After any other failure it stops and keeps its data.
-    pub fn requires_retirement(&self) -> bool {
-        matches!(
-            self,
-            Self::Open(OpenError::Stale { .. } | OpenError::Corrupt { .. })
-                | Self::Stale { .. }
-                | Self::CorruptEntry { .. }
-        )
+    /// Returns what the server does next.
+    pub fn get_remedy(&self) -> Remedy {
+        match self {
+            Self::Open(OpenError::Stale { .. } | OpenError::Corrupt(_)) => Remedy::RetireStore,
+            Self::Stale { .. } => Remedy::DiscardWitnesses,
+            _ => Remedy::Stop,
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::panic::{self, AssertUnwindSafe};
 
 use bytes::Bytes;
 use tuplelog_protocol::codec::DecodeError;
-use tuplelog_protocol::ids::{Digest, ShardId};
+use tuplelog_protocol::ids::{Digest, ReplicaId, ShardId, StoreId};
 use tuplelog_storage::{FileSystem, JobQueue};
 
 /// Why one replica stops while its host continues.
@@ -19,6 +19,10 @@ pub(crate) enum ReplicaFault {
     Serialize(#[from] std::io::Error),
     #[error("its log has an invalid membership change: {0}")]
     Membership(#[from] raft::Error),
+    #[error("store {peer} has seen writes that its log lacks")]
+    Stale { peer: StoreId },
+    #[error("an entry or the snapshot that it needs is corrupt")]
+    Corrupt,
 }
 
 /// Runs `function`, which must touch nothing that is used again after a fault of its replica.
@@ -32,6 +36,8 @@ pub(crate) enum Computed {
     Serialized { index: u64, state: Bytes, digest: Digest },
     /// The state machine of the transfer at `index`, or `None` if its bytes have the wrong digest.
     Restored { index: u64, state: Option<Box<dyn Any + Send>> },
+    /// The `SavedReplica` from which the stopped `replica` is reopened.
+    Reloaded { replica: ReplicaId, saved: Result<Box<dyn Any + Send>, ReplicaFault> },
     /// A state has been freed.
     Dropped,
 }

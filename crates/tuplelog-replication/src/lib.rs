@@ -11,6 +11,7 @@ mod host;
 mod job;
 mod leadership;
 mod log_view;
+mod marks;
 mod membership;
 mod message;
 mod peers;
@@ -19,7 +20,7 @@ mod replica;
 mod transfer;
 
 pub use config::HostConfig;
-pub use event::{Event, StoreFailure};
+pub use event::{Event, Remedy, StoreFailure};
 pub use host::ReplicaHost;
 pub use job::{DiskCompletion, DiskJob};
 pub use message::PeerMessage;

@@ -1,12 +1,10 @@
 //! What a replica knows of the other replicas of its shard.
 
-use std::collections::BTreeMap;
-
 use tuplelog_protocol::cluster::{Member, Pressure};
-use tuplelog_protocol::ids::{ReplicaId, StoreId};
-use tuplelog_storage::LogMark;
+use tuplelog_protocol::ids::ReplicaId;
 
 use crate::config::count_ticks;
+use crate::marks::PeerMarks;
 use crate::message::CheckResponse;
 
 /// A peer that sent nothing for this long is silent.
@@ -38,8 +36,7 @@ impl Peer {
 #[derive(Default)]
 pub(crate) struct Peers {
     peers: Vec<Peer>,
-    /// The highest mark that each store has reported.
-    pub marks: BTreeMap<StoreId, LogMark>,
+    pub marks: PeerMarks,
 }
 
 impl Peers {
@@ -68,16 +65,12 @@ impl Peers {
         Some(peer)
     }
 
-    pub fn record_mark(&mut self, store: StoreId, mark: LogMark) {
-        let highest_mark = self.marks.entry(store).or_default();
-        *highest_mark = mark.max(*highest_mark);
-    }
-
     /// Forgets the peers that have not been registered for a while, and their marks.
     pub fn forget_former_peers(&mut self, tick: u64) {
         self.peers.retain(|peer| tick - peer.relevant_tick < FORGET_TICKS);
         if tick > FORGET_TICKS {
-            self.marks.retain(|store, _| self.peers.iter().any(|peer| peer.member.store == *store));
+            self.marks
+                .retain_stores(|store| self.peers.iter().any(|peer| peer.member.store == store));
         }
     }
 

@@ -133,6 +133,7 @@ impl Cluster {
             },
             map_version: MapVersion(0),
             replicas: replicas.collect(),
+            failed_replicas: Vec::new(),
             renewals: Vec::new(),
             disk_used_bytes: 0,
             disk_capacity_bytes: 1 << 40,

@@ -1,25 +1,22 @@
 //! The faults.
 //!
-//! Crashes, pauses, partitions and I/O errors come in any number and combination. A fault that
-//! destroys synced data waits until the cluster has recovered from the previous such fault, because
-//! the promises cover the loss of a minority only.
+//! Crashes, pauses, partitions and I/O errors come in any number and combination. The faults that
+//! destroy synced data are in [`crate::disk_faults`].
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::control::ServerChange;
-use tuplelog_storage::FileSystem;
 use tuplelog_storage::fs::{Fault, MemoryFileSystem};
 
 use crate::Violation;
+use crate::disk_faults::Backup;
 use crate::environment::Node;
 use crate::scenario::choose;
-use crate::server::{Disk, Server};
+use crate::server::Server;
 use crate::world::World;
 
 const MAX_SERVER_COUNT: usize = 7;
-/// Longer than any delayed message, so that a status cannot predate the last loss of data.
-const SETTLING_TIME: Duration = Duration::from_secs(4);
 
 macro_rules! define_fault_kinds {
     ($($variant:ident: $name:literal,)*) => {
@@ -56,6 +53,7 @@ define_fault_kinds! {
     WipeDisk: "disk wiped",
     RestoreDisk: "old disk restored",
     RestoreQuorumDisk: "old disk restored while the only other copy is cut off",
+    RollBackWitness: "old disk restored with its old witness",
     MoveDisk: "witness missing",
     CorruptDisk: "synced byte corrupted",
     DestroyServer: "server lost for good",
@@ -67,10 +65,10 @@ define_fault_kinds! {
 #[derive(Default)]
 pub(crate) struct FaultState {
     pub paused_until: BTreeMap<Node, Instant>,
-    network_heals_at: Option<Instant>,
+    pub network_heals_at: Option<Instant>,
     disks_empty_at: Option<Instant>,
-    data_lost_at: Option<Instant>,
-    backups: BTreeMap<usize, Disk>,
+    pub data_lost_at: Option<Instant>,
+    pub backups: BTreeMap<usize, Backup>,
 }
 
 impl World {
@@ -88,11 +86,12 @@ impl World {
             return Ok(());
         };
         let index = random.usize(..self.servers.len());
-        let is_applied = if kind == FaultKind::RestoreQuorumDisk {
-            self.restore_quorum_disk(index)?
-        } else {
-            self.apply_fault(kind, index).is_some()
-        };
+        let is_applied =
+            if matches!(kind, FaultKind::RestoreQuorumDisk | FaultKind::RollBackWitness) {
+                self.restore_quorum_disk(kind, index)?
+            } else {
+                self.apply_fault(kind, index).is_some()
+            };
         if is_applied {
             tracing::debug!(?kind, server = index, "fault");
             self.environment.increment_count(kind.get_name());
@@ -100,28 +99,8 @@ impl World {
         Ok(())
     }
 
-    /// Makes the vote of an old disk decisive, which independent faults almost never do. Server
-    /// `index` commits with one peer while another is cut off. It then forgets those commits, and
-    /// the two peers swap sides. Returns whether the fault applies now.
-    fn restore_quorum_disk(&mut self, index: usize) -> Result<bool, Violation> {
-        let mut peers: Vec<_> = (0..self.servers.len()).filter(|peer| *peer != index).collect();
-        self.environment.random.shuffle(&mut peers);
-        let [lagging_peer, current_peer, ..] = peers[..] else { return Ok(false) };
-        if !self.is_data_loss_tolerable(FaultKind::RestoreDisk) {
-            return Ok(false);
-        }
-        self.faults.backups.insert(index, self.servers[index].disk.copy());
-        self.isolate_server(lagging_peer);
-        self.run_for(Duration::from_secs(2))?;
-        self.damage_disk(FaultKind::RestoreDisk, index);
-        self.servers[index].schedule_start(&mut self.environment, Duration::from_millis(100));
-        self.isolate_server(current_peer);
-        self.faults.network_heals_at = Some(self.environment.now + Duration::from_secs(4));
-        Ok(true)
-    }
-
     /// Cuts every link of server `index`, and no other.
-    fn isolate_server(&mut self, index: usize) {
+    pub fn isolate_server(&mut self, index: usize) {
         let server = Node::Server(index);
         let others = self.list_nodes().into_iter().filter(|node| *node != server);
         self.environment.cut_links =
@@ -219,10 +198,12 @@ impl World {
                     .get(&index)
                     .is_none_or(|backup| backup.store != server.disk.store) =>
             {
-                self.faults.backups.insert(index, server.disk.copy());
+                self.faults.backups.insert(index, Backup::create(&server.disk));
                 return None;
             }
-            FaultKind::RestoreQuorumDisk => unreachable!("this fault takes time"),
+            FaultKind::RestoreQuorumDisk | FaultKind::RollBackWitness => {
+                unreachable!("these faults take time")
+            }
             FaultKind::WipeDisk
             | FaultKind::RestoreDisk
             | FaultKind::MoveDisk
@@ -232,58 +213,6 @@ impl World {
                 self.damage_disk(kind, index)?;
                 self.servers[index].schedule_start(&mut self.environment, mean_duration);
             }
-        }
-        Some(())
-    }
-
-    fn is_data_loss_tolerable(&self, kind: FaultKind) -> bool {
-        let replica_count = self.environment.scenario.settings.replica_count as usize;
-        let remaining_count = self.servers.iter().filter(|server| !server.is_destroyed).count();
-        // The control shard has 5 replicas from 5 servers on.
-        let min_server_count = if self.servers.len() >= 5 { 5 } else { replica_count };
-        let settled_at =
-            self.faults.data_lost_at.map_or(self.started_at, |time| time + SETTLING_TIME);
-        let is_intact = |store| {
-            self.servers.iter().any(|server| server.disk.store == store && server.is_running())
-        };
-        // A damaged disk counts even without replicas: it may have got some since the last status,
-        // and it loses them all when the damage is found.
-        replica_count > 1
-            && self.servers.iter().all(|server| server.is_destroyed || !server.disk.is_damaged)
-            && self.operator.is_fully_replicated(settled_at, is_intact)
-            && (kind != FaultKind::DestroyServer || remaining_count > min_server_count)
-    }
-
-    fn damage_disk(&mut self, kind: FaultKind, index: usize) -> Option<()> {
-        let (environment, server) = (&mut self.environment, &mut self.servers[index]);
-        self.faults.data_lost_at = Some(environment.now);
-        if kind != FaultKind::CorruptDisk || environment.random.bool() {
-            server.kill(environment, false);
-        }
-        match kind {
-            FaultKind::WipeDisk => server.disk = Disk::format(environment, server.layout),
-            FaultKind::RestoreDisk => {
-                let is_moved = environment.random.bool();
-                for (log, backup) in
-                    server.disk.logs.iter().zip(self.faults.backups.remove(&index)?.logs)
-                {
-                    log.clear_fault();
-                    log.sync_witness().expect("no fault is pending");
-                    log.restore_files(&backup);
-                    if is_moved {
-                        log.remove_witness();
-                    }
-                }
-                server.disk.is_damaged = true;
-            }
-            FaultKind::MoveDisk => {
-                server.disk.logs.iter().for_each(MemoryFileSystem::remove_witness)
-            }
-            FaultKind::CorruptDisk => {
-                server.disk.is_damaged |=
-                    environment.random.choice(&server.disk.logs)?.corrupt_random_byte()
-            }
-            _ => server.is_destroyed = true,
         }
         Some(())
     }

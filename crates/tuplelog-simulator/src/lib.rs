@@ -7,8 +7,11 @@
 //!
 //! Nothing depends on this crate.
 
+mod disk;
+mod disk_faults;
 mod environment;
 mod faults;
+mod finish;
 mod operator;
 mod oracle;
 mod program;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, ServerChange};
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::inspect::{ClusterStatus, Inspection, Report, ShardStatistics};
@@ -47,15 +48,23 @@ impl Operator {
     }
 
     /// Returns whether a status that was asked for after `since` shows every shard settled at its
-    /// full replica count, on stores for which `is_intact` holds.
-    pub fn is_fully_replicated(&self, since: Instant, is_intact: impl Fn(StoreId) -> bool) -> bool {
+    /// full replica count, on replicas for which `is_intact` holds.
+    pub fn is_fully_replicated(
+        &self,
+        since: Instant,
+        is_intact: impl Fn(ShardId, Member) -> bool,
+    ) -> bool {
         self.status.as_ref().is_some_and(|(status, sent_at)| {
             *sent_at > since
                 && status.is_initialized
                 && status.shards.iter().all(|shard| {
                     shard.current_replica_count >= shard.target_replica_count
                         && shard.placement.retiring.is_empty()
-                        && shard.placement.members.iter().all(|member| is_intact(member.store))
+                        && shard
+                            .placement
+                            .members
+                            .iter()
+                            .all(|member| is_intact(shard.placement.shard, *member))
                 })
         })
     }

@@ -129,7 +129,7 @@ impl Oracle {
         logical_call: &LogicalCall,
     ) -> Result<(), Violation> {
         let Some((output, completed_at)) = &logical_call.result else {
-            // The next incarnation learns from `open` that an unanswered `finish` committed.
+            // An unanswered `finish` has committed, as `FinishHistory` has checked.
             ensure!(logical_call.call == Call::Finish, "call {id:?} never completed");
             return Ok(());
         };

@@ -8,7 +8,7 @@ use tuplelog_protocol::cluster::{Pressure, ServerDescriptor};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::{Channel, ClientMessage, ClientMessageBody, ServerMessage};
-use tuplelog_replication::{PeerMessage, StoreFailure};
+use tuplelog_replication::{PeerMessage, Remedy, StoreFailure};
 use tuplelog_server::coordinator::{Coordinator, CoordinatorEvent};
 use tuplelog_server::engine::{
     Engine, EngineConfig, EngineInput, EngineLayout, EngineOutput, create_founding_map, open_engine,
@@ -16,28 +16,9 @@ use tuplelog_server::engine::{
 use tuplelog_service::{ConnectionId, Origin};
 use tuplelog_storage::fs::MemoryFileSystem;
 
+use crate::disk::{DamageKind, Disk};
 use crate::environment::{Address, EndpointEvent, Environment, Event, Node, ServerEvent};
 use crate::{Violation, ensure};
-
-/// A store and its logs.
-pub(crate) struct Disk {
-    pub store: StoreId,
-    pub logs: Vec<MemoryFileSystem>,
-    /// Whether a fault has made the disk old or corrupt. Only then may the server retire it.
-    pub is_damaged: bool,
-}
-
-impl Disk {
-    pub fn format(environment: &mut Environment, layout: EngineLayout) -> Self {
-        let random = &mut environment.random;
-        let logs = layout.engines().map(|_| MemoryFileSystem::new(random.u64(..))).collect();
-        Self { store: StoreId(random.u64(..)), logs, is_damaged: false }
-    }
-
-    pub fn copy(&self) -> Self {
-        Self { logs: self.logs.iter().map(MemoryFileSystem::deep_copy).collect(), ..*self }
-    }
-}
 
 struct EngineSlot {
     engine: Box<dyn Engine>,
@@ -200,6 +181,7 @@ impl Server {
             environment.random.u64(..),
         );
         environment.stores.insert(store, self.index);
+        self.disk.record_discovery(now, DamageKind::Corruption);
         self.boot_count += 1;
         self.process = Some(Process {
             engines,
@@ -220,20 +202,31 @@ impl Server {
         let index = self.index;
         tracing::debug!(index, %failure, "server failed");
         self.kill(environment, false);
-        if failure.requires_retirement() {
-            ensure!(self.disk.is_damaged, "server {index} retired an intact disk: {failure}");
-            environment.increment_count("store retired");
-            self.disk = Disk::format(environment, self.layout);
-        } else {
-            ensure!(
-                self.expects_io_error || self.disk.is_damaged,
-                "server {index} stopped: {failure}"
-            );
-            environment.increment_count("server stopped by an I/O error");
-            if environment.random.bool() {
-                self.cut_power(environment);
+        match failure.get_remedy() {
+            Remedy::RetireStore => {
+                ensure!(
+                    self.disk.is_old,
+                    "server {index} retired a disk that is not old: {failure}"
+                );
+                environment.increment_count("store retired");
+                self.disk = Disk::format(environment, self.layout);
             }
-            self.disk.logs.iter().for_each(MemoryFileSystem::clear_fault);
+            Remedy::DiscardWitnesses => {
+                ensure!(
+                    self.disk.is_damaged(),
+                    "server {index} distrusted an intact disk: {failure}"
+                );
+                environment.increment_count("witnesses discarded");
+                self.disk.logs.iter().for_each(MemoryFileSystem::remove_witness);
+            }
+            Remedy::Stop => {
+                ensure!(self.expects_io_error, "server {index} stopped: {failure}");
+                environment.increment_count("server stopped by an I/O error");
+                if environment.random.bool() {
+                    self.cut_power(environment);
+                }
+                self.disk.logs.iter().for_each(MemoryFileSystem::clear_fault);
+            }
         }
         self.schedule_start(environment, Duration::from_millis(500));
         Ok(())
@@ -424,6 +417,9 @@ impl Server {
                 );
             }
             EngineOutput::Report(report) => {
+                for _ in 0..self.disk.check_report(environment.now, engine_index, &report)? {
+                    environment.increment_count("replica retired");
+                }
                 process.engines[engine_index].payload_bytes =
                     report.replicas.iter().map(|replica| replica.payload_bytes).sum();
                 process.coordinator.handle_report(environment.now, report);
@@ -445,6 +441,7 @@ impl Server {
             match event {
                 CoordinatorEvent::MapChanged(map) => {
                     self.founding_store = None;
+                    self.disk.record_map(&map);
                     self.broadcast_input(environment, || EngineInput::Map(map.clone()));
                 }
                 CoordinatorEvent::LeadersChanged(routes) => {

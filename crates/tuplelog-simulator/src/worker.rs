@@ -8,23 +8,16 @@ use tuplelog_protocol::message::Channel;
 use tuplelog_session::{Call, Error, Event as SessionEvent, Session, SessionOptions};
 
 use crate::environment::{Address, Environment, Event, Node, ServerEvent};
+use crate::finish::FinishHistory;
 use crate::oracle::Oracle;
 use crate::program::{CHUNK_THRESHOLD_BYTES, Program, format_process_name};
 use crate::script::{Script, Step, generate_scripts};
 use crate::{Violation, ensure};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Stage {
-    NotSpawned,
-    Running,
-    /// An execution has called `finish`, which may have committed.
-    Finishing,
-    Finished,
-}
-
 struct LogicalProcess {
     script: Script,
-    stage: Stage,
+    is_spawned: bool,
+    finish: FinishHistory,
     /// The number of calls in the newest checkpoint that is known to be committed.
     committed_call_count: usize,
 }
@@ -51,8 +44,12 @@ pub(crate) struct Job {
 
 impl Job {
     pub fn new(environment: &mut Environment) -> Self {
-        let create_process =
-            |script| LogicalProcess { script, stage: Stage::NotSpawned, committed_call_count: 0 };
+        let create_process = |script| LogicalProcess {
+            script,
+            is_spawned: false,
+            finish: FinishHistory::default(),
+            committed_call_count: 0,
+        };
         let processes =
             generate_scripts(&environment.scenario).into_iter().map(create_process).collect();
         let mut job = Self {
@@ -67,7 +64,7 @@ impl Job {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.processes.iter().all(|process| process.stage == Stage::Finished)
+        self.processes.iter().all(|process| process.finish.is_finished())
     }
 
     pub fn list_executions(&self) -> Vec<usize> {
@@ -88,8 +85,7 @@ impl Job {
     }
 
     fn spawn_process(&mut self, environment: &mut Environment, process_index: usize) {
-        if self.processes[process_index].stage == Stage::NotSpawned {
-            self.processes[process_index].stage = Stage::Running;
+        if !std::mem::replace(&mut self.processes[process_index].is_spawned, true) {
             self.start_execution(environment, process_index);
         }
     }
@@ -146,7 +142,7 @@ impl Job {
         }
         let has_execution =
             self.executions.values().any(|other| other.process_index == process_index);
-        if !has_execution && self.processes[process_index].stage != Stage::Finished {
+        if !has_execution && !self.processes[process_index].finish.is_finished() {
             self.start_execution(environment, process_index);
         }
     }
@@ -197,8 +193,8 @@ impl Job {
         }
         let process = &mut self.processes[*process_index];
         let call = program.create_call(&process.script, scenario, random.i64(..));
-        if call == Call::Finish && process.stage == Stage::Running {
-            process.stage = Stage::Finishing;
+        if call == Call::Finish {
+            process.finish.record_call(session.incarnation());
         }
         tracing::trace!(process_index, index, call = program.call_count, step = ?program.get_step(&process.script), "call started");
         self.oracle.record_start(now, (*process_index, program.call_count), &call)?;
@@ -217,8 +213,10 @@ impl Job {
         {
             let process_index = execution.process_index;
             let process = &mut self.processes[process_index];
+            let incarnation = execution.session.incarnation();
             match event {
                 SessionEvent::Opened { restored_checkpoint } => {
+                    process.finish.record_open(incarnation)?;
                     if let Some(checkpoint) = restored_checkpoint {
                         environment.increment_count("checkpoint restored");
                         execution.program =
@@ -254,7 +252,7 @@ impl Job {
                     match step {
                         Step::Spawn(child_index) => self.spawn_process(environment, child_index),
                         Step::Finish => {
-                            process.stage = Stage::Finished;
+                            process.finish.record_acknowledgement(incarnation)?;
                             self.end_execution(environment, index);
                         }
                         _ => {}
@@ -269,10 +267,9 @@ impl Job {
                         Error::Fenced { .. } if execution.has_concurrent_execution => {
                             environment.increment_count("execution fenced")
                         }
-                        Error::AlreadyFinished { .. }
-                            if matches!(process.stage, Stage::Finishing | Stage::Finished) =>
-                        {
-                            process.stage = Stage::Finished
+                        Error::AlreadyFinished { .. } => {
+                            environment.increment_count("finished process refused");
+                            process.finish.record_refusal(incarnation)?
                         }
                         _ => {
                             return Err(Violation(format!(

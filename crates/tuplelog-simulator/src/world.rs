@@ -3,6 +3,7 @@
 use std::hash::{Hash, Hasher};
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::cluster::Member;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::environment::{Environment, Event, Node};
@@ -80,9 +81,7 @@ impl World {
 
     /// Describes what the cluster still has to free or to repair.
     fn find_remainder(&self, since: Instant) -> Option<String> {
-        let is_running = |store| {
-            self.servers.iter().any(|server| server.disk.store == store && server.is_running())
-        };
+        let is_running = |_, member: Member| self.find_running_server(member.store).is_some();
         if !self.operator.is_fully_replicated(since, is_running) {
             return Some(format!("redundancy was not restored: {:#?}", self.operator.status));
         }

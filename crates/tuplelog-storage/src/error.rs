@@ -48,19 +48,28 @@ impl Operation {
     }
 }
 
+/// Synced data that is damaged or missing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{file_name} is corrupt: {reason}")]
+pub struct Corruption {
+    file_name: String,
+    reason: String,
+}
+
+impl Corruption {
+    pub(crate) fn new(file: impl fmt::Display, reason: impl fmt::Display) -> Self {
+        Self { file_name: file.to_string(), reason: reason.to_string() }
+    }
+}
+
 /// Why a log cannot be opened.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     /// Synced data is damaged or missing. The log was not modified.
-    #[error("{file_name} is corrupt: {reason}; the replicas must be rebuilt from their peers")]
-    Corrupt {
-        /// The damaged file.
-        file_name: String,
-        /// The check that failed.
-        reason: String,
-    },
-    /// The log lacks writes that were acknowledged: it is an old copy, or its last frame is
-    /// damaged. Neither it nor the witness was modified.
+    #[error(transparent)]
+    Corrupt(#[from] Corruption),
+    /// The log lacks writes that were acknowledged: it is an old copy. Neither it nor the witness
+    /// was modified.
     #[error(
         "the log lacks acknowledged writes: it ends at {log:?} and its witness is at {witness:?}; \
          the replicas must be rebuilt from their peers"
@@ -90,14 +99,20 @@ pub enum OpenError {
 }
 
 impl OpenError {
-    pub(crate) fn from_corruption(file: impl fmt::Display, reason: impl fmt::Display) -> Self {
-        Self::Corrupt { file_name: file.to_string(), reason: reason.to_string() }
+    /// Moves a corruption into the inner result, because it need not affect the whole log.
+    pub(crate) fn separate_corruption<T>(
+        result: Result<T, Self>,
+    ) -> Result<Result<T, Corruption>, Self> {
+        match result {
+            Err(Self::Corrupt(corruption)) => Ok(Err(corruption)),
+            result => result.map(Ok),
+        }
     }
 
     pub(crate) fn from_format_error(file: impl fmt::Display, error: FormatError) -> Self {
         match error {
             FormatError::Invalid => {
-                Self::from_corruption(file, "its checksum or layout is invalid")
+                Corruption::new(file, "its checksum or layout is invalid").into()
             }
             FormatError::UnsupportedVersion(version) => Self::UnsupportedVersion {
                 file_name: file.to_string(),

@@ -24,9 +24,9 @@ mod table;
 mod types;
 mod writer;
 
-pub use error::{IoError, OpenError, ReadError};
+pub use error::{Corruption, IoError, OpenError, ReadError};
 pub use fs::FileSystem;
 pub use job::{DiskCompletion, DiskJob, JobQueue};
-pub use options::Options;
+pub use options::{CorruptionPolicy, Options};
 pub use store::LogStore;
 pub use types::*;

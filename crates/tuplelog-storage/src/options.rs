@@ -21,6 +21,17 @@ pub struct Options {
     /// The time in which the scrub reads every retained payload, and every file that recovery
     /// would read, once. `None` disables it.
     pub scrub_period: Option<Duration>,
+    /// What an open does about damage to synced data.
+    pub corruption_policy: CorruptionPolicy,
+}
+
+/// What an open does about damage to synced data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CorruptionPolicy {
+    /// It fails and modifies nothing. This is for a log whose replicas have no other copy.
+    Fail,
+    /// It retires the replicas that may have lost data, and recovers the others.
+    RetireReplicas,
 }
 
 impl Default for Options {
@@ -32,6 +43,7 @@ impl Default for Options {
             tail_bytes: 32 << 20,
             quota_bytes: None,
             scrub_period: Some(Duration::from_hours(24)),
+            corruption_policy: CorruptionPolicy::Fail,
         }
     }
 }
@@ -47,6 +59,7 @@ impl Options {
             tail_bytes: 1 << 10,
             quota_bytes: None,
             scrub_period: Some(Duration::from_secs(10)),
+            corruption_policy: CorruptionPolicy::Fail,
         }
     }
 }

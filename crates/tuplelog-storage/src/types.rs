@@ -113,8 +113,24 @@ pub enum Trust {
 pub struct Recovered {
     /// The verdict of the witness.
     pub trust: Trust,
-    /// The replicas, in shard order.
+    /// The replicas that are not retired, in shard order.
     pub replicas: Vec<RecoveredReplica>,
+    /// Whether damage has destroyed the end of the log. Every replica that is known is retired, but
+    /// the log may have had others.
+    pub has_lost_tail: bool,
+}
+
+/// A replica that has lost data, and waits for its removal.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RetiredReplica {
+    /// The id that it was created with.
+    pub replica: ReplicaId,
+    /// The metadata that it was created with.
+    pub metadata: Bytes,
+    /// Its last known term.
+    pub term: Term,
+    /// Its last known lazy record.
+    pub lazy_record: Bytes,
 }
 
 /// A replica after recovery. Its payload table is that of its snapshot, so the caller applies
@@ -194,6 +210,8 @@ pub enum Event {
         /// The payload.
         payload: PayloadId,
     },
+    /// The result of `reload_replica`. A save of the snapshot that was under way interrupts it.
+    ReplicaReloaded(ShardId, Result<Box<RecoveredReplica>, ReadError>),
     /// A sync or a log write failed. Nothing becomes durable any more; the server must stop.
     Failed(IoError),
 }

@@ -52,9 +52,23 @@ fn corrupt_item(directory: &Path, id: i64) {
     assert!(copy_count > 0, "{directory:?} does not have item {id}");
 }
 
+fn wait_for_intact_item(directory: &Path, id: i64) {
+    let payload = create_payload(id, 1000);
+    wait_until("the server has an intact copy of the item", || {
+        let mut contents = list_files(directory).into_iter().flat_map(|(path, _)| fs::read(path));
+        contents.any(|content| content.windows(1000).any(|window| window == payload)).then_some(())
+    });
+}
+
+/// What a damage costs.
+enum Loss {
+    Store,
+    Replicas,
+}
+
 /// Damages the disk of each server in turn, so that at the end every copy has been rebuilt. `damage`
 /// gets the data directory and a copy of it from before the last puts.
-fn damage_each_server(damage: impl Fn(&Path, &Path, i64)) {
+fn damage_each_server(loss: Loss, damage: impl Fn(&Path, &Path, i64)) {
     let mut cluster = start_cluster("");
     put_items(&cluster, 0..100);
     for (start, name) in (100..).step_by(100).zip(SERVERS) {
@@ -80,6 +94,11 @@ fn damage_each_server(damage: impl Fn(&Path, &Path, i64)) {
         cluster.0.kill_node(name).unwrap();
         damage(&directory, &copy, start + 1);
         cluster.0.spawn_node(name).unwrap();
+        if matches!(loss, Loss::Replicas) {
+            wait_for_intact_item(&directory, start + 1);
+            assert_eq!(find_store(&cluster), old_store);
+            continue;
+        }
         wait_for_status(&cluster, "a new store has replaced the damaged one", |status| {
             let mut servers = status.servers.iter();
             status.healthy
@@ -94,20 +113,22 @@ fn damage_each_server(damage: impl Fn(&Path, &Path, i64)) {
 
 #[test]
 fn server_with_an_empty_disk_rejoins_and_catches_up() {
-    damage_each_server(|directory, _, _| fs::remove_dir_all(directory).unwrap());
+    damage_each_server(Loss::Store, |directory, _, _| fs::remove_dir_all(directory).unwrap());
 }
 
 #[test]
 fn server_with_an_old_disk_rejoins_and_catches_up() {
-    damage_each_server(|directory, copy, _| {
+    damage_each_server(Loss::Store, |directory, copy, _| {
         fs::remove_dir_all(directory).unwrap();
         fs::rename(copy, directory).unwrap();
     });
 }
 
 #[test]
-fn server_with_a_corrupt_log_rejoins_and_catches_up() {
-    damage_each_server(|directory, _, recent_id| corrupt_item(directory, recent_id));
+fn server_with_a_corrupt_log_keeps_its_store_and_rebuilds_the_damaged_replicas() {
+    damage_each_server(Loss::Replicas, |directory, _, recent_id| {
+        corrupt_item(directory, recent_id)
+    });
 }
 
 /// Returns `None` if a copy of the log in `directory` cannot be made or opened.
@@ -129,14 +150,7 @@ fn scrub_repairs_corrupt_payloads_from_a_peer() {
         let directory = get_data_directory(&cluster, name);
         for id in [10, 11] {
             corrupt_item(&directory, id);
-            let payload = create_payload(id, 1000);
-            wait_until("the payload is repaired", || {
-                let mut contents =
-                    list_files(&directory).into_iter().flat_map(|(path, _)| fs::read(path));
-                contents
-                    .any(|content| content.windows(1000).any(|window| window == payload))
-                    .then_some(())
-            });
+            wait_for_intact_item(&directory, id);
         }
     }
     // The repair is durable once a snapshot has replaced the corrupt entry.

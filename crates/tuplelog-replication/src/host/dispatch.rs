@@ -5,16 +5,17 @@ use std::time::Instant;
 use tuplelog_protocol::cluster::{Member, Pressure, ShardPlacement};
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_state::StateMachine;
-use tuplelog_storage::{Event as StoreEvent, Trust};
+use tuplelog_storage::{Event as StoreEvent, RetiredReplica, Trust};
 
 use super::ReplicaHost;
 use crate::config::count_ticks;
 use crate::context::{Address, Context};
 use crate::event::Event;
 use crate::job::{Completion, Computed, ReplicaFault};
+use crate::marks::PeerMarks;
 use crate::membership::Membership;
 use crate::message::{Body, CheckResponse, PeerMessage, ReplicaView};
-use crate::replica::Replica;
+use crate::replica::{Replica, is_removal_of_retired_replica};
 
 impl<M: StateMachine, T> ReplicaHost<M, T> {
     /// Calls `function` on the running replica of `shard`, if any, and stops it on a fault.
@@ -28,11 +29,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             return None;
         }
         let result = function(replica, &mut self.context);
-        if let Err(fault) = &result {
-            tracing::error!(%shard, %fault, "stopping a replica until the server restarts");
-            replica.stop(&mut self.context);
-        }
-        result.ok()
+        result.map_err(|fault| self.handle_fault(shard, fault)).ok()
     }
 
     /// Gives an input to the replica of `shard`, which then advances in the next `process`.
@@ -57,39 +54,55 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
 
     pub(super) fn remove_replica_if_unlisted(&mut self, placement: &ShardPlacement) {
         let shard = placement.shard;
-        if self.replicas.get(&shard).is_some_and(|replica| replica.is_removed_by(placement))
-            && let Some(mut replica) = self.replicas.remove(&shard)
-        {
-            tracing::info!(%shard, replica = %replica.get_id(), "deleting a replica");
-            replica.stop(&mut self.context);
-            self.context.resources.store.remove_replica(shard, replica.get_id());
-            self.context.resources.drop_later(shard, replica.into_state());
+        let retired = self.context.resources.store.get_retired_replica(shard);
+        let removed = match self.replicas.get(&shard) {
+            Some(replica) if replica.is_removed_by(placement) => self.discard_replica(shard),
+            _ => retired
+                .filter(|own| is_removal_of_retired_replica(placement, own))
+                .map(|own| own.replica),
+        };
+        if let Some(replica) = removed {
+            tracing::info!(%shard, %replica, "deleting a replica");
+            self.context.resources.store.remove_replica(shard, replica);
             self.is_store_active = true;
         }
     }
 
-    /// A deleted replica has forgotten its votes, so its id never returns.
-    pub(super) fn create_replica_if_listed(&mut self, placement: &ShardPlacement) {
+    /// Returns whether it created one. A deleted or retired replica has forgotten its votes, so its
+    /// id never returns.
+    pub(super) fn create_replica_if_listed(&mut self, placement: &ShardPlacement) -> bool {
         let (shard, context) = (placement.shard, &mut self.context);
         if !self.replicas.contains_key(&shard)
             && let Some(member) = placement.members.iter().find(|own| own.store == context.store_id)
             && Some(member.replica) > context.resources.store.get_tombstone(shard)
+            && context.resources.store.get_retired_replica(shard).is_none()
             && Membership::from_placement(placement).is_well_formed()
         {
             tracing::debug!(%shard, replica = %member.replica, "creating a replica");
             let replica = Replica::create(context, placement, member.replica);
             self.replicas.insert(shard, Box::new(replica));
+            return true;
         }
+        false
     }
 
-    /// A store without a replica of the shard answers too, so that its peers need not wait for it.
+    /// A store without a replica of the shard answers too, so that its peers need not wait for it. A
+    /// retired replica still gives the evidence that it has.
     pub(super) fn answer_check_request(&mut self, from: Member, message: &PeerMessage) {
-        let boot_id = message.mark.boot_id;
-        let mut response = match self.replicas.get(&message.shard) {
-            Some(replica) => replica.build_check_response(from, boot_id),
-            None => CheckResponse { boot_id, ..Default::default() },
+        let (boot_id, store) = (message.mark.boot_id, &self.context.resources.store);
+        let retired = store.get_retired_replica(message.shard);
+        let mut response = match (self.replicas.get(&message.shard), &retired) {
+            (Some(replica), _) => replica.build_check_response(from, boot_id),
+            (None, Some(RetiredReplica { term, lazy_record, .. })) => {
+                let evidence =
+                    PeerMarks::decode(lazy_record).unwrap_or_default().get_evidence(from);
+                CheckResponse { boot_id, evidence, term: term.0, ..Default::default() }
+            }
+            (None, None) => CheckResponse { boot_id, ..Default::default() },
         };
-        if self.context.resources.store.get_tombstone(message.shard) >= Some(message.to) {
+        if store.get_tombstone(message.shard) >= Some(message.to)
+            && retired.is_none_or(|retired| retired.replica != message.to)
+        {
             response.view = ReplicaView::Deleted;
         }
         let address = Address { shard: message.shard, replica: message.to };
@@ -107,6 +120,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             resources.transfer_budget_bytes.min(0) + refill_bytes as i64;
         self.is_store_active = true;
         self.update_all_replicas(Replica::handle_tick);
+        self.reload_stopped_replicas();
         // Without a map, an old disk could lack a replica that it once had.
         if self.context.resources.trust == Trust::WitnessMissing
             && self.has_cluster_map
@@ -134,13 +148,17 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
                 // At once, so that the events of an import cannot reach one that supersedes it.
                 self.dispatch_store_events();
             }
+            Completion::Compute(shard, Ok(Computed::Reloaded { replica, saved })) => {
+                let saved = saved.map(|saved| *saved.downcast().expect("this host decoded it"));
+                self.reopen_replica(shard, replica, saved);
+            }
             Completion::Compute(shard, result) => self.update_replica(shard, |replica, context| {
                 let tick = context.resources.tick;
                 match result? {
                     Computed::Serialized { index, state, digest } => {
                         replica.handle_serialized(tick, index, state, digest);
                     }
-                    Computed::Dropped => {}
+                    Computed::Dropped | Computed::Reloaded { .. } => {}
                     Computed::Restored { index, state } => {
                         replica.handle_restored(tick, index, state)
                     }
@@ -165,8 +183,8 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             }
             StoreEvent::Failed(error) => self.context.fail_store(error.into()),
             StoreEvent::EntriesRead { read, shard, result } => {
-                self.notify_replica(shard, |replica, context| {
-                    replica.handle_entries_read(context, read, result);
+                self.update_replica(shard, |replica, context| {
+                    replica.handle_entries_read(context, read, result)
                 });
             }
             StoreEvent::SnapshotRequested(shard) => {
@@ -192,6 +210,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             StoreEvent::ImportFailed(shard) => self.notify_replica(shard, |replica, context| {
                 replica.handle_import_failed(context.resources.tick);
             }),
+            StoreEvent::ReplicaReloaded(shard, result) => self.handle_reloaded(shard, result),
             StoreEvent::PayloadCorrupt { shard, payload } => {
                 self.notify_replica(shard, |replica, _| replica.handle_payload_corrupt(payload));
             }

@@ -1,6 +1,7 @@
 //! The replicas of one log, and the interface through which a server drives them.
 
 mod dispatch;
+mod faults;
 mod query;
 #[cfg(test)]
 mod tests;
@@ -12,14 +13,15 @@ use rustc_hash::FxHashMap;
 use tuplelog_protocol::cluster::{Member, ShardPlacement};
 use tuplelog_protocol::ids::{PayloadId, ShardId, StoreId};
 use tuplelog_state::StateMachine;
-use tuplelog_storage::{FileSystem, LogStore, ReadId};
+use tuplelog_storage::{CorruptionPolicy, FileSystem, LogStore, ReadId, Trust};
 
+use self::faults::FaultHistory;
 use crate::config::{HostConfig, TICK_INTERVAL};
 use crate::context::{Context, Resources};
 use crate::event::{Event, StoreFailure};
 use crate::job::{DiskCompletion, DiskJob, Job};
 use crate::message::{Body, PeerMessage};
-use crate::replica::{Activity, Replica};
+use crate::replica::{Activity, Replica, SavedReplica};
 
 /// The replicas that share one log, all running the state machine `M`. `T` is the token with which
 /// the caller recognizes the event that ends a request.
@@ -37,6 +39,11 @@ pub struct ReplicaHost<M: StateMachine, T> {
     /// Whether the store may have an event.
     is_store_active: bool,
     has_cluster_map: bool,
+    /// The verdict of the witness when the log was opened.
+    opening_trust: Trust,
+    /// Whether the log may have lost replicas without a trace, and no map has named them yet.
+    has_lost_tail: bool,
+    fault_histories: BTreeMap<ShardId, FaultHistory>,
     next_tick_time: Instant,
 }
 
@@ -46,11 +53,15 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
     pub fn open(
         file_system: &dyn FileSystem,
         store_id: StoreId,
-        config: HostConfig,
+        mut config: HostConfig,
         seed: u64,
         now: Instant,
     ) -> Result<Self, StoreFailure> {
         let mut rng = fastrand::Rng::with_seed(seed);
+        config.storage.corruption_policy = match config.replica_count {
+            1 => CorruptionPolicy::Fail,
+            _ => CorruptionPolicy::RetireReplicas,
+        };
         let (store, recovered) = LogStore::open(file_system, config.storage.clone(), rng.u64(..))?;
         let next_tick_time = now + TICK_INTERVAL.mul_f64(rng.f64());
         let resources = Resources {
@@ -78,9 +89,9 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         let mut replicas = BTreeMap::new();
         for recovered in recovered.replicas {
             let shard = recovered.shard;
-            let replica = Replica::recover(&mut context, recovered)
+            let saved = SavedReplica::decode(recovered)
                 .map_err(|cause| StoreFailure::Undecodable { shard, cause })?;
-            replicas.insert(shard, Box::new(replica));
+            replicas.insert(shard, Box::new(Replica::recover(&mut context, saved)));
         }
         Ok(Self {
             context,
@@ -90,6 +101,9 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             payload_reads: FxHashMap::default(),
             is_store_active: true,
             has_cluster_map: false,
+            opening_trust: recovered.trust,
+            has_lost_tail: recovered.has_lost_tail,
+            fault_histories: BTreeMap::new(),
             next_tick_time,
         })
     }
@@ -106,13 +120,23 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         }
         self.context.lost_stores = lost_stores.to_vec();
         self.has_cluster_map = true;
+        let has_lost_tail = std::mem::take(&mut self.has_lost_tail);
+        let mut has_created_replica = false;
         for placement in placements {
             self.remove_replica_if_unlisted(placement);
-            self.create_replica_if_listed(placement);
+            has_created_replica |= self.create_replica_if_listed(placement);
+            if has_lost_tail {
+                self.retire_replica(placement.shard);
+            }
             self.notify_replica(placement.shard, |replica, context| {
                 replica.handle_placement(context, placement)
             });
         }
+        let store = &mut self.context.resources.store;
+        if has_created_replica {
+            store.write_manifest();
+        }
+        store.release_retired_files();
     }
 
     /// Handles a message that the store `from` sent.

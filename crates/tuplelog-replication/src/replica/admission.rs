@@ -90,24 +90,26 @@ impl<M: StateMachine, T> Replica<M, T> {
             && (self.applied_index > 0 || self.placement.is_some());
         let has_heard_all = knows_peers && self.list_awaited_peers(context).is_empty();
         let Resources { config, tick, trust, .. } = &context.resources;
-        let has_timed_out = *tick >= count_ticks(config.peer_check_timeout.as_millis() as u64);
+        let has_timed_out = *tick >= self.check_deadline_tick;
         // No peer can tell a former sole voter that the group has moved on without it. That is
         // acceptable only where shards have no redundancy anyway.
-        let is_verified = match self.list_required_peers().is_empty() {
-            true => has_heard_all && has_timed_out && config.replica_count == 1,
+        let is_sole_member = self.list_required_peers().is_empty();
+        let is_verified = match is_sole_member {
+            true => has_heard_all && config.replica_count == 1,
             false => has_heard_all || self.is_proven_non_voter(),
         };
         match trust {
-            Trust::Trusted if has_heard_all || has_timed_out => {
-                self.admission = Admission::Admitted
+            Trust::Trusted if is_verified || has_timed_out => self.admission = Admission::Admitted,
+            Trust::WitnessMissing if is_verified && (has_timed_out || !is_sole_member) => {
+                self.restrict_voting()
             }
-            Trust::WitnessMissing if is_verified => self.restrict_voting(),
             Trust::Trusted | Trust::WitnessMissing => {}
         }
     }
 
     pub(super) fn warn_of_long_check(&self, context: &Context<M, T>) {
-        if context.resources.tick.is_multiple_of(WARNING_INTERVAL_TICKS) {
+        let tick = context.resources.tick;
+        if tick > self.check_deadline_tick && tick.is_multiple_of(WARNING_INTERVAL_TICKS) {
             let peers = self.list_awaited_peers(context);
             let stores: Vec<_> = peers.iter().map(|member| member.store.to_string()).collect();
             tracing::warn!(

@@ -8,7 +8,7 @@ use super::{Activity, Replica};
 use crate::config::count_ticks;
 use crate::context::Context;
 use crate::entry::{EntryBody, decode_entry};
-use crate::event::{Event, StoreFailure};
+use crate::event::Event;
 use crate::job::{ReplicaFault, catch_panic};
 
 /// The most that one replica applies before the others get their turn.
@@ -52,22 +52,22 @@ impl<M: StateMachine, T> Replica<M, T> {
         context: &mut Context<M, T>,
         read: ReadId,
         result: Result<Vec<Entry>, ReadError>,
-    ) {
+    ) -> Result<(), ReplicaFault> {
         self.update_leadership(context);
         if self.apply_read.take_if(|apply_read| *apply_read == read).is_none() {
-            return self.handle_follower_entries_read(read, result);
+            self.handle_follower_entries_read(read, result);
+            return Ok(());
         }
         let (shard, index) = (self.address.shard, LogIndex(self.applied_index + 1));
         match result {
             Ok(entries) => self.read_entries = entries,
-            Err(ReadError::Corrupt) => {
-                context.fail_store(StoreFailure::CorruptEntry { shard, index })
-            }
+            Err(ReadError::Corrupt) => return Err(ReplicaFault::Corrupt),
             Err(error) => {
                 tracing::warn!(%shard, %index, %error, "cannot read a committed entry; retrying");
                 self.next_apply_read_tick = context.resources.tick + READ_RETRY_TICKS;
             }
         }
+        Ok(())
     }
 
     fn apply_entries(

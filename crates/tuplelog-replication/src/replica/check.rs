@@ -1,14 +1,13 @@
 //! The exchange in which a replica asks its peers what they know of its disk and of the membership.
 
 use tuplelog_protocol::cluster::Member;
-use tuplelog_protocol::codec;
 use tuplelog_state::StateMachine;
 use tuplelog_storage::Trust;
 
 use super::Replica;
 use crate::config::count_ticks;
 use crate::context::{Context, Resources};
-use crate::event::StoreFailure;
+use crate::job::ReplicaFault;
 use crate::message::{Body, CheckResponse, ReplicaView};
 use crate::raft_message::MAX_COUNTER;
 
@@ -57,7 +56,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         };
         CheckResponse {
             boot_id,
-            evidence: self.peers.marks.get(&asker.store).copied(),
+            evidence: self.peers.marks.get_evidence(asker),
             term: self.node.raft.term,
             position: self.get_position(log.last_index()),
             view,
@@ -69,11 +68,10 @@ impl<M: StateMachine, T> Replica<M, T> {
         context: &mut Context<M, T>,
         from: Member,
         mut response: CheckResponse,
-    ) {
+    ) -> Result<(), ReplicaFault> {
         let Resources { store, tick, .. } = &context.resources;
         if response.evidence.is_some_and(|mark| !store.contains_mark(mark)) {
-            return context
-                .fail_store(StoreFailure::Stale { shard: self.address.shard, peer: from.store });
+            return Err(ReplicaFault::Stale { peer: from.store });
         }
         if response.boot_id == store.get_mark().boot_id
             && response.term < MAX_COUNTER
@@ -89,12 +87,13 @@ impl<M: StateMachine, T> Replica<M, T> {
             peer.check = Some(response);
             self.finish_checking(context);
         }
+        Ok(())
     }
 
     /// Lets the marks of the peers reach the disk with the next write. After a power loss of the
     /// whole cluster they may be newer than the witnesses, which are flushed once a second.
     pub(super) fn save_marks(&self, resources: &mut Resources) {
-        resources.store.set_lazy_record(self.address.shard, codec::encode(&self.peers.marks));
+        resources.store.set_lazy_record(self.address.shard, self.peers.marks.encode());
     }
 
     /// Saves the marks that arrive after the last write of a shard. An idle shard saves none: each

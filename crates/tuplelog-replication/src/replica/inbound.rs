@@ -9,7 +9,6 @@ use super::Replica;
 use super::admission::Admission;
 use crate::config::ELECTION_TICKS;
 use crate::context::Context;
-use crate::event::StoreFailure;
 use crate::job::{ReplicaFault, catch_panic};
 use crate::message::{Body, LogPosition, PeerMessage};
 use crate::raft_message::{RaftKind, RaftMessage};
@@ -24,8 +23,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         let tick = context.resources.tick;
         let Some(peer) = self.peers.register_peer(from, tick) else { return Ok(()) };
         if let Body::CheckResponse(response) = message.body {
-            self.handle_check_response(context, from, response);
-            return Ok(());
+            return self.handle_check_response(context, from, response);
         }
         if peer.check.is_none() || self.admission == Admission::Checking {
             self.check_peers(context);
@@ -36,7 +34,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         }
         (peer.heard_tick, peer.pressure) = (Some(tick), message.pressure);
         peer.is_trusted = message.is_trusted;
-        self.peers.record_mark(from.store, message.mark);
+        self.peers.marks.record_mark(from, message.mark);
         let resources = &mut context.resources;
         match message.body {
             Body::Raft(message) => self.handle_raft_message(context, from, message)?,
@@ -70,11 +68,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         let is_acceptable = match message.kind {
             // A leader announces only a commit index that this replica has acknowledged.
             RaftKind::Heartbeat if message.term >= raft.term && message.commit > last_index => {
-                context.fail_store(StoreFailure::Stale {
-                    shard: self.address.shard,
-                    peer: from.store,
-                });
-                false
+                return Err(ReplicaFault::Stale { peer: from.store });
             }
             // Each heartbeat response reopens the window of the leader, so that does not bound the
             // entries that wait for a stalled disk.

@@ -25,6 +25,7 @@ use tuplelog_state::StateMachine;
 use tuplelog_storage::{Entry, ReadId, Trust, WriteTicket};
 
 use self::admission::Admission;
+pub(crate) use self::open::{SavedReplica, is_removal_of_retired_replica};
 use self::persist::Writes;
 use crate::context::{Address, Context};
 use crate::event::Event;
@@ -67,6 +68,8 @@ pub(crate) struct Replica<M, T> {
     creation_version: PlacementVersion,
     peers: Peers,
     admission: Admission,
+    /// With a witness, the replica waits for its peers only until this tick.
+    check_deadline_tick: u64,
     /// The term and the commit index at the last two saves of the marks of the peers.
     saved_progress: VecDeque<(u64, u64)>,
 

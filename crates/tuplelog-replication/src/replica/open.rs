@@ -9,14 +9,15 @@ use tuplelog_protocol::cluster::ShardPlacement;
 use tuplelog_protocol::codec::{self, DecodeError};
 use tuplelog_protocol::ids::{LogIndex, PlacementVersion, ReplicaId, ShardKind, Term};
 use tuplelog_state::StateMachine;
-use tuplelog_storage::{Entry, HardState, LogStore, RecoveredReplica, WriteTicket};
+use tuplelog_storage::{Entry, HardState, LogStore, RecoveredReplica, RetiredReplica, WriteTicket};
 
 use super::Replica;
 use super::admission::Admission;
 use super::persist::Writes;
-use crate::config::{APPEND_MESSAGE_BYTES, ELECTION_TICKS, HEARTBEAT_TICKS};
-use crate::context::{Address, Context};
+use crate::config::{APPEND_MESSAGE_BYTES, ELECTION_TICKS, HEARTBEAT_TICKS, count_ticks};
+use crate::context::{Address, Context, Resources};
 use crate::log_view::LogView;
+use crate::marks::PeerMarks;
 use crate::membership::Membership;
 use crate::peers::Peers;
 use crate::transfer::SnapshotHeader;
@@ -34,6 +35,41 @@ struct Creation {
     founders: Option<Membership>,
 }
 
+/// The decoded records and snapshot of a replica.
+pub(crate) struct SavedReplica<M> {
+    address: Address,
+    creation: Creation,
+    snapshot: Option<(SnapshotHeader, M)>,
+    marks: PeerMarks,
+}
+
+impl<M: StateMachine> SavedReplica<M> {
+    pub fn decode(recovered: RecoveredReplica) -> Result<Self, DecodeError> {
+        let mut snapshot = None;
+        if let Some(stored) = recovered.snapshot {
+            let membership = codec::decode(&stored.metadata)?;
+            let header = SnapshotHeader { index: stored.index.0, term: stored.term.0, membership };
+            snapshot = Some((header, M::restore_snapshot(&stored.state)?));
+        }
+        Ok(Self {
+            address: Address { shard: recovered.shard, replica: recovered.replica },
+            creation: codec::decode(&recovered.metadata)?,
+            snapshot,
+            marks: PeerMarks::decode(&recovered.lazy_record)?,
+        })
+    }
+}
+
+/// Returns whether `placement` proves that the group no longer needs `retired`.
+pub(crate) fn is_removal_of_retired_replica(
+    placement: &ShardPlacement,
+    retired: &RetiredReplica,
+) -> bool {
+    let mut members = placement.members.iter().chain(&placement.retiring);
+    codec::decode(&retired.metadata).is_ok_and(|own: Creation| placement.version >= own.version)
+        && members.all(|member| member.replica != retired.replica)
+}
+
 impl<M: StateMachine, T> Replica<M, T> {
     /// Creates replica `id` of `placement` in the store.
     pub fn create(context: &mut Context<M, T>, placement: &ShardPlacement, id: ReplicaId) -> Self {
@@ -43,27 +79,31 @@ impl<M: StateMachine, T> Replica<M, T> {
         let creation = Creation { version: placement.version, founders };
         let store = &mut context.resources.store;
         let ticket = store.create_replica(address.shard, id, codec::encode(&creation));
-        Self::new(context, address, creation, None, ticket)
+        let mut replica = Self::new(context, address, creation, None, ticket);
+        if placement.version == FOUNDING_VERSION && placement.members.len() == 1 {
+            // It has no peer to wait for.
+            replica.check_deadline_tick = context.resources.tick;
+        }
+        replica
     }
 
-    pub fn recover(
-        context: &mut Context<M, T>,
-        recovered: RecoveredReplica,
-    ) -> Result<Self, DecodeError> {
-        let address = Address { shard: recovered.shard, replica: recovered.replica };
-        let creation = codec::decode(&recovered.metadata)?;
-        let mut snapshot = None;
-        if let Some(stored) = recovered.snapshot {
-            let membership = codec::decode(&stored.metadata)?;
-            let header = SnapshotHeader { index: stored.index.0, term: stored.term.0, membership };
-            snapshot = Some((header, M::restore_snapshot(&stored.state)?));
-        }
+    pub fn recover(context: &mut Context<M, T>, saved: SavedReplica<M>) -> Self {
+        let SavedReplica { address, creation, snapshot, marks } = saved;
         let mut replica = Self::new(context, address, creation, snapshot, WriteTicket::default());
-        if !recovered.lazy_record.is_empty() {
-            replica.peers.marks = codec::decode(&recovered.lazy_record)?;
-        }
+        replica.peers.marks = marks;
         replica.check_peers(context);
-        Ok(replica)
+        replica
+    }
+
+    /// Restarts a stopped replica, whose writes must be durable. It keeps only what it knows of others.
+    pub fn reopen(&mut self, context: &mut Context<M, T>, saved: SavedReplica<M>) {
+        let marks = std::mem::take(&mut self.peers.marks);
+        let SavedReplica { address, creation, snapshot, .. } = saved;
+        let reopened = Self::new(context, address, creation, snapshot, WriteTicket::default());
+        let stopped = std::mem::replace(self, reopened);
+        (self.peers.marks, self.placement) = (marks, stopped.placement);
+        context.resources.drop_later(address.shard, stopped.state);
+        self.check_peers(context);
     }
 
     fn new(
@@ -73,7 +113,8 @@ impl<M: StateMachine, T> Replica<M, T> {
         snapshot: Option<(SnapshotHeader, M)>,
         mut ticket: WriteTicket,
     ) -> Self {
-        let store = &mut context.resources.store;
+        let Resources { store, config, tick, .. } = &mut context.resources;
+        let check_deadline_tick = *tick + count_ticks(config.peer_check_timeout.as_millis() as u64);
         let (header, state) = snapshot.unwrap_or_else(|| {
             let index = u64::from(creation.founders.is_some());
             if store.get_last_index(address.shard).0 < index {
@@ -97,6 +138,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             creation_version: creation.version,
             peers: Peers::default(),
             admission: Admission::Checking,
+            check_deadline_tick,
             saved_progress: VecDeque::new(),
             election_timeout_ticks: context.rng.usize(ELECTION_TICKS),
             timeout_now: None,

@@ -9,6 +9,8 @@ pub struct Controller {
     pub placements: Vec<ShardPlacement>,
     pub lost_stores: Vec<StoreId>,
     converged_versions: Vec<PlacementVersion>,
+    /// The stores that get a new replica of a shard when it has converged.
+    vacated_stores: Vec<(usize, StoreId)>,
     last_replica: ReplicaId,
 }
 
@@ -57,6 +59,18 @@ impl Controller {
         }
     }
 
+    /// Removes a failed replica, and gives its store a new one once the removal has converged.
+    pub fn replace_replica(&mut self, shard: ShardId, failed: Member) {
+        let shard = shard.number as usize;
+        let members = &self.placements[shard].members;
+        if members.contains(&failed) && members.len() > 2 {
+            let mut stores = self.list_stores(shard);
+            stores.retain(|store| *store != failed.store);
+            self.move_shard(shard, &stores);
+            self.vacated_stores.push((shard, failed.store));
+        }
+    }
+
     pub fn list_stores(&self, shard: usize) -> Vec<StoreId> {
         self.placements[shard].members.iter().map(|member| member.store).collect()
     }
@@ -68,6 +82,11 @@ impl Controller {
         {
             self.converged_versions[shard] = leadership.converged_version;
             self.placements[shard].retiring.clear();
+            let vacated = self.vacated_stores.extract_if(.., |(other, _)| *other == shard);
+            let stores: Vec<_> = vacated.map(|(_, store)| store).collect();
+            if !stores.is_empty() {
+                self.move_shard(shard, &[self.list_stores(shard), stores].concat());
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! A state machine that records its history and keeps a queue of payloads.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io;
 
@@ -12,10 +13,21 @@ use tuplelog_state::{PayloadChange, StateMachine, StateSnapshot};
 /// The number of payloads that a state retains.
 const QUEUE_LENGTH: usize = 100;
 
+thread_local! {
+    /// How many more applications of [`Command::Panic`] do panic. Each test has its own thread.
+    pub static REMAINING_PANIC_COUNT: Cell<u32> = const { Cell::new(0) };
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Command {
-    Put { command_id: u64, payload: Payload },
-    Panic,
+    Put {
+        command_id: u64,
+        payload: Payload,
+    },
+    /// A put of command 0, which panics halfway if [`REMAINING_PANIC_COUNT`] allows.
+    Panic {
+        payload: Payload,
+    },
 }
 
 impl Command {
@@ -45,8 +57,15 @@ impl StateMachine for Recorder {
     type Output = usize;
 
     fn apply(&mut self, command: Command, payload_changes: &mut Vec<PayloadChange>) -> usize {
-        let Command::Put { command_id, payload } = command else { panic!("as the test asked") };
+        let (command_id, payload) = match command {
+            Command::Put { command_id, payload } => (command_id, payload),
+            Command::Panic { payload } => (0, payload),
+        };
         self.history.push(command_id);
+        if command_id == 0 && REMAINING_PANIC_COUNT.get() > 0 {
+            REMAINING_PANIC_COUNT.set(REMAINING_PANIC_COUNT.get() - 1);
+            panic!("as the test asked");
+        }
         let payload_id = PayloadId(self.history.len() as u64);
         self.payloads.push_back((payload_id, command_id));
         payload_changes.push(PayloadChange::Retain(payload_id, payload.0));

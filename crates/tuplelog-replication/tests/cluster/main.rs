@@ -1,8 +1,10 @@
 //! Hosts on in-memory disks, connected by a simulated network.
 
 mod controller;
+mod damage;
 mod machine;
 mod network;
+mod panics;
 mod random;
 mod scenarios;
 mod simulation;

@@ -93,6 +93,7 @@ fn faults_and_moves_lose_nothing_and_retire_no_store() {
         let simulation = run_faults_and_moves(seed);
         for node in &simulation.nodes {
             assert!(node.failure.is_none(), "{:?}", node.failure);
+            assert!(node.failed_shards.is_empty(), "{:?}", node.failed_shards);
         }
         assert!(simulation.confirmation_count > 0);
     }
@@ -129,7 +130,7 @@ fn old_disk_among_other_faults_loses_nothing() {
         heal_cluster(&mut simulation);
         simulation.run_for(3_000);
         if simulation.nodes[victim].failure.is_some() {
-            simulation.retire_store(victim);
+            simulation.apply_remedy(victim);
         }
         simulation.verify_convergence();
         assert!(simulation.nodes.iter().all(|node| node.failure.is_none()));

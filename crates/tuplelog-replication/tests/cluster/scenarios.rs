@@ -223,17 +223,6 @@ fn corrupt_payload_is_repaired_from_peer() {
 }
 
 #[test]
-fn panic_in_apply_stops_only_its_shard() {
-    let mut simulation = Simulation::new(1, 1, &[&[0], &[0]]);
-    simulation.run_for(1_000);
-    simulation.get_host(0).propose(SHARD, &Command::Panic, Token::Put { command_id: 0 });
-    simulation.run_for(100);
-    assert!(simulation.get_state(0, 0).is_none() && simulation.find_leader(0).is_none());
-    let length = simulation.histories[1].len();
-    simulation.run_until(1_000, |this| this.histories[1].len() > length);
-}
-
-#[test]
 fn leader_reports_memory_pressure_of_follower() {
     let mut simulation = start_shard(3);
     assert_eq!(simulation.get_host(0).get_pressure(SHARD), Pressure::Normal);
@@ -273,7 +262,7 @@ fn restarted_peer_proves_disk_old_that_was_rolled_back_with_its_witness() {
     (0..3).for_each(|index| simulation.start_node(index));
     simulation.run_for(100);
     assert!(matches!(simulation.nodes[1].failure, Some(StoreFailure::Stale { .. })));
-    simulation.retire_store(1);
+    simulation.apply_remedy(1);
     simulation.verify_convergence();
 }
 
@@ -288,7 +277,7 @@ fn peers_remember_recent_marks_through_power_loss_of_whole_cluster() {
         simulation.nodes[1].disk = copy;
         (0..3).for_each(|index| simulation.start_node(index));
         simulation.run_for(100);
-        simulation.retire_store(1);
+        simulation.apply_remedy(1);
         simulation.verify_convergence();
     }
 }
@@ -305,8 +294,7 @@ fn disk_without_witness_does_not_vote_until_every_peer_has_responded() {
         assert!(simulation.find_leader(0).is_none() && simulation.get_state(1, 0).is_none());
     }
     simulation.start_node(0);
-    simulation.run_until(1_000, |this| this.nodes[1].failure.is_some());
-    simulation.retire_store(1);
+    simulation.run_until(1_000, |this| this.nodes[1].failed_shards.contains(&0));
     simulation.verify_convergence();
 }
 
@@ -419,7 +407,7 @@ fn copy_from_time_as_sole_voter_is_found_old_before_it_leads() {
     simulation.network.blocked_links.clear();
     simulation.run_until(2_000, |this| {
         assert!(this.nodes[0].led_shards.is_empty());
-        this.nodes[0].failure.is_some()
+        this.nodes[0].failed_shards.contains(&0)
     });
 }
 
@@ -457,7 +445,7 @@ fn old_copy_whose_peers_have_all_been_replaced_waits_for_cluster_map() {
     simulation.run_for(5_000);
     assert!(simulation.get_state(0, 0).is_none());
     simulation.network.blocked_links.clear();
-    simulation.run_until(2_000, |this| this.nodes[0].failure.is_some());
+    simulation.run_until(2_000, |this| this.nodes[0].failed_shards.contains(&0));
 }
 
 #[test]

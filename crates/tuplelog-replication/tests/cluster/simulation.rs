@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
-use tuplelog_replication::{DiskJob, Event, HostConfig, ReplicaHost, StoreFailure};
+use tuplelog_replication::{DiskJob, Event, HostConfig, Remedy, ReplicaHost, StoreFailure};
 use tuplelog_storage::fs::MemoryFileSystem;
 
 use crate::controller::Controller;
@@ -35,6 +36,8 @@ pub struct Node {
     pub host: Option<ReplicaHost<Recorder, Token>>,
     pub led_shards: BTreeSet<ShardId>,
     pub failure: Option<StoreFailure>,
+    /// The shards of which the node has ever reported a failed replica.
+    pub failed_shards: BTreeSet<u32>,
     pub is_disk_stalled: bool,
     /// The jobs, each with the time at which it runs.
     jobs: Vec<(u64, DiskJob)>,
@@ -105,6 +108,7 @@ impl Simulation {
             host: None,
             led_shards: BTreeSet::new(),
             failure: None,
+            failed_shards: BTreeSet::new(),
             is_disk_stalled: false,
             jobs: Vec::new(),
         }
@@ -147,12 +151,17 @@ impl Simulation {
         self.nodes[index].disk.crash();
     }
 
-    /// Gives a node whose store has failed an empty disk and a new store id, as a server does.
-    pub fn retire_store(&mut self, index: usize) {
-        let new = self.format_node();
-        let old = std::mem::replace(&mut self.nodes[index], new);
-        assert!(old.failure.is_some_and(|failure| failure.requires_retirement()));
-        self.controller.replace_store(old.store, self.nodes[index].store);
+    /// Restarts a node whose store has failed, as a server does.
+    pub fn apply_remedy(&mut self, index: usize) {
+        match self.nodes[index].failure.take().expect("the store has failed").get_remedy() {
+            Remedy::Stop => panic!("node {index} has stopped"),
+            Remedy::DiscardWitnesses => self.nodes[index].disk.remove_witness(),
+            Remedy::RetireStore => {
+                let new = self.format_node();
+                let old = std::mem::replace(&mut self.nodes[index], new);
+                self.controller.replace_store(old.store, self.nodes[index].store);
+            }
+        }
         self.start_node(index);
     }
 
@@ -263,12 +272,17 @@ impl Simulation {
         for (_, job) in node.jobs.extract_if(.., is_due) {
             host.handle_disk_completion(job.run(&node.disk));
         }
+        let failed_replicas = host.list_failed_replicas();
+        node.failed_shards.extend(failed_replicas.iter().map(|(shard, _)| shard.number));
         if self.delivers_maps
             && (self.time_ms + 37 * index as u64).is_multiple_of(HEARTBEAT_INTERVAL_MS)
         {
             host.get_replica_statuses()
                 .iter()
                 .for_each(|status| self.controller.handle_status(status));
+            for (shard, replica) in failed_replicas {
+                self.controller.replace_replica(shard, Member { replica, store: node.store });
+            }
             if self.rng.u32(..100) >= 5 * self.network.loss_percent {
                 host.handle_cluster_map(&self.controller.placements, &self.controller.lost_stores);
             }

@@ -165,6 +165,10 @@ impl Coordinator {
             settings: self.settings.clone(),
             map_version: self.map.version,
             replicas: reports.clone().flat_map(|report| report.replicas.clone()).collect(),
+            failed_replicas: reports
+                .clone()
+                .flat_map(|report| report.failed_replicas.clone())
+                .collect(),
             renewals: std::mem::take(&mut self.renewals).into_iter().collect(),
             disk_used_bytes,
             disk_capacity_bytes: disk_used_bytes + available_bytes.unwrap_or(0),

@@ -64,6 +64,8 @@ pub struct EngineReport {
     pub engine: EngineId,
     /// Its replicas.
     pub replicas: Vec<ReplicaStatus>,
+    /// The replicas that do not run and should be replaced.
+    pub failed_replicas: Vec<(ShardId, ReplicaId)>,
     /// The background work of the tuple or chunk shards that it leads.
     pub backlogs: Vec<(ShardId, Backlog)>,
     /// The counters of the same shards.

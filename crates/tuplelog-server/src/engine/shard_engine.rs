@@ -216,6 +216,7 @@ impl<S: Service> ShardEngine<S> {
         EngineReport {
             engine: self.id,
             replicas,
+            failed_replicas: host.list_failed_replicas(),
             backlogs: self.services.keys().filter_map(get_backlog).collect(),
             statistics: self.services.keys().filter_map(get_statistics).collect(),
             disk_used_bytes: usage.used_bytes,

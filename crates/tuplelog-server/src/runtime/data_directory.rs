@@ -118,6 +118,13 @@ impl DataDirectory {
         Ok(())
     }
 
+    /// Removes the witnesses of the store durably, because they vouch for an old copy.
+    pub fn discard_witnesses(&self) -> Result<(), ServerError> {
+        remove_witnesses(&self.witness_directory, self.store())
+            .and_then(|()| File::open(&self.witness_directory)?.sync_all())
+            .map_err(describe_io("remove witnesses from", &self.witness_directory))
+    }
+
     /// Abandons the store for a new and empty one. The old files are kept.
     pub fn retire_store(&mut self) {
         self.identity.store = generate_store_id();
@@ -181,11 +188,16 @@ fn delete_other_stores(
         };
         tracing::info!(?store_path, "deleting a retired store");
         fs::remove_dir_all(store_path)?;
-        for witness in fs::read_dir(witness_directory)? {
-            let witness = witness?;
-            if witness.file_name().to_string_lossy().starts_with(&format!("{store}-")) {
-                fs::remove_file(witness.path())?;
-            }
+        remove_witnesses(witness_directory, store)?;
+    }
+    Ok(())
+}
+
+fn remove_witnesses(witness_directory: &Path, store: StoreId) -> io::Result<()> {
+    for witness in fs::read_dir(witness_directory)? {
+        let witness = witness?;
+        if witness.file_name().to_string_lossy().starts_with(&format!("{store}-")) {
+            fs::remove_file(witness.path())?;
         }
     }
     Ok(())

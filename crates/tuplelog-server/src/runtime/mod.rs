@@ -24,7 +24,7 @@ use std::time::Instant;
 use tuplelog_protocol::ids::ShardKind;
 use tuplelog_protocol::message::Role;
 use tuplelog_protocol::tuple::ArgumentError;
-use tuplelog_replication::StoreFailure;
+use tuplelog_replication::{Remedy, StoreFailure};
 use tuplelog_storage::fs::{BulkQueue, RealFileSystem};
 use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer};
 
@@ -63,31 +63,38 @@ impl ServerError {
         move |cause| Self::Io { action: action.into(), cause }
     }
 
-    fn requires_retirement(&self) -> bool {
+    fn get_remedy(&self) -> Remedy {
         match self {
-            Self::Damaged(_) => true,
-            Self::Store { cause, .. } => cause.requires_retirement(),
-            _ => false,
+            Self::Damaged(_) => Remedy::RetireStore,
+            Self::Store { cause, .. } => cause.get_remedy(),
+            _ => Remedy::Stop,
         }
     }
 }
 
 /// Runs a server until it receives SIGTERM or SIGINT.
 ///
-/// If its data is damaged or older than what it has acknowledged, the server takes a new store id
+/// If its data directory is incomplete or older than its witness, the server takes a new store id
 /// and rejoins empty. The old files stay until the cluster has rebuilt their replicas.
 pub fn run_server(cluster_file: &Path, options: ServerOptions) -> Result<(), ServerError> {
     let cluster = ClusterFile::load_for_role(cluster_file, Role::Server)?;
     let config = ServerConfig::resolve(&cluster, options)?;
     let mut directory = DataDirectory::open(&cluster, &config)?;
     loop {
-        match run_store(&cluster, &config, &mut directory) {
+        let Err(error) = run_store(&cluster, &config, &mut directory) else { return Ok(()) };
+        let store = directory.store();
+        match error.get_remedy() {
             // With one replica there is nothing to rebuild from, so an operator must decide.
-            Err(error) if error.requires_retirement() && config.settings.replica_count > 1 => {
-                tracing::error!(store = %directory.store(), "{error}; retiring this store");
+            _ if config.settings.replica_count == 1 => return Err(error),
+            Remedy::Stop => return Err(error),
+            Remedy::DiscardWitnesses => {
+                tracing::error!(%store, "{error}; verifying every replica with its peers");
+                directory.discard_witnesses()?;
+            }
+            Remedy::RetireStore => {
+                tracing::error!(%store, "{error}; retiring this store");
                 directory.retire_store();
             }
-            result => return result,
         }
     }
 }

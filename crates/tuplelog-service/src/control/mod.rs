@@ -9,6 +9,7 @@ mod clock;
 mod leases;
 mod planner;
 mod polls;
+mod replacements;
 mod servers;
 #[cfg(test)]
 mod tests;

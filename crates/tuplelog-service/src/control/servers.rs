@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tuplelog_protocol::cluster::{
-    ClusterSettings, LeadershipStatus, Pressure, ReplicaStatus, ServerDescriptor, ServerHeartbeat,
-    ShardRoute,
+    ClusterSettings, LeadershipStatus, Member, Pressure, ReplicaStatus, ServerDescriptor,
+    ServerHeartbeat, ShardRoute,
 };
-use tuplelog_protocol::ids::{ShardId, StoreId, Term};
+use tuplelog_protocol::ids::{ReplicaId, ShardId, StoreId, Term};
 use tuplelog_protocol::inspect::{ServerState, ServerSummary, ShardSummary};
 use tuplelog_state::control::{Cluster, ClusterCommand, PlacementRecord, Server};
 
 use super::clock::Uptime;
 use super::planner::{self, Health, ServerView};
+use super::replacements::ReplacementLimiter;
 
 /// A server is up, and its reports are current, for this long after a heartbeat.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -26,6 +27,7 @@ pub(super) struct ServerMonitor {
     last_arrival: Uptime,
     /// The last time at which most servers were silent. Silence before it does not count.
     last_mass_silence: Uptime,
+    replacements: ReplacementLimiter,
 }
 
 /// The last heartbeat of a server.
@@ -34,6 +36,7 @@ struct ServerReport {
     disk_used_bytes: u64,
     disk_capacity_bytes: u64,
     pressure: Pressure,
+    failed_replicas: Vec<(ShardId, ReplicaId)>,
 }
 
 /// The last report of the leader of a shard with the highest term.
@@ -58,8 +61,14 @@ impl ServerMonitor {
     ) -> Vec<ClusterCommand> {
         let store = heartbeat.server.store;
         let ServerHeartbeat { disk_used_bytes, disk_capacity_bytes, pressure, .. } = *heartbeat;
-        let report =
-            ServerReport { received_at: now, disk_used_bytes, disk_capacity_bytes, pressure };
+        let failed_replicas = heartbeat.failed_replicas.clone();
+        let report = ServerReport {
+            received_at: now,
+            disk_used_bytes,
+            disk_capacity_bytes,
+            pressure,
+            failed_replicas,
+        };
         if self.servers.insert(store, report).is_none() {
             self.last_arrival = now;
         }
@@ -142,7 +151,10 @@ impl ServerMonitor {
             return Some(ClusterCommand::ForgetServer(server.descriptor.store));
         }
         self.detect_mass_silence(cluster, now);
-        let servers = self.view_servers(cluster, now);
+        let mut servers = self.view_servers(cluster, now);
+        for server in &mut servers {
+            server.failed_shards = self.select_failed_shards(cluster, server.descriptor.store, now);
+        }
         let count_voters = |shard| Some(self.get_current_report(shard, now)?.current_voters.len());
         let changes = planner::plan_placements(cluster, &servers, count_voters);
         if changes.is_empty() {
@@ -153,12 +165,31 @@ impl ServerMonitor {
         Some(ClusterCommand::Place(changes))
     }
 
+    /// Returns the shards whose failed replica on `store` is retiring already, or may be replaced now.
+    fn select_failed_shards(
+        &mut self,
+        cluster: &Cluster,
+        store: StoreId,
+        now: Uptime,
+    ) -> Vec<ShardId> {
+        let failed = self.servers.get(&store).into_iter().flat_map(|own| &own.failed_replicas);
+        let is_selected = |&&(shard, replica): &&(ShardId, ReplicaId)| {
+            let Some(record) = cluster.placements().get(&shard) else { return false };
+            let member = Member { replica, store };
+            record.placement.retiring.contains(&member)
+                || (record.placement.members.contains(&member)
+                    && self.replacements.admit_replacement(shard, replica, now))
+        };
+        failed.filter(is_selected).map(|(shard, _)| *shard).collect()
+    }
+
     fn view_servers(&self, cluster: &Cluster, now: Uptime) -> Vec<ServerView> {
         let Some(settings) = cluster.settings() else { return Vec::new() };
         let view_server = |(store, server): (&StoreId, &Server)| ServerView {
             descriptor: server.descriptor.clone(),
             health: self.assess_health(cluster, settings, server, now),
             pressure: self.servers.get(store).map_or(Pressure::Normal, |report| report.pressure),
+            failed_shards: Vec::new(),
         };
         cluster.servers().iter().map(view_server).collect()
     }

@@ -13,6 +13,10 @@ use crate::fs::BLOCK_BYTES;
 use crate::types::LogMark;
 
 const MAGIC: [u8; 4] = *b"TLOG";
+/// The magic number and the version.
+const PREAMBLE_BYTES: usize = 8;
+/// A random number is this close to a given salt with a probability below 2^-31.
+const MAX_SALT_DISTANCE_BITS: u32 = 8;
 
 /// Names one frame of one log, so that the stale frames in a recycled segment are not valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,11 +48,14 @@ impl Header {
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        let mut input = open_envelope(MAGIC, bytes)?;
+        open_envelope(MAGIC, bytes).map(Self::decode_fields)
+    }
+
+    fn decode_fields(mut input: &[u8]) -> Self {
         let salt = input.get_u64_le();
         let location = Location { file: FileId(input.get_u32_le()), offset: input.get_u32_le() };
         let id = FrameId { salt, location, mark: get_mark(&mut input) };
-        Ok(Self { id, length: input.get_u32_le() as usize, records_checksum: input.get_u32_le() })
+        Self { id, length: input.get_u32_le() as usize, records_checksum: input.get_u32_le() }
     }
 }
 
@@ -110,9 +117,43 @@ impl SegmentReader {
     /// Returns whether a frame starts after the position. A frame is written only once the one
     /// before it is synced, so an invalid frame with a successor is corrupt and not torn.
     pub(crate) fn has_later_frame(&self) -> bool {
+        self.iterate_later_frames().next().is_some()
+    }
+
+    /// Moves to the next frame after the position, and returns whether there is one.
+    ///
+    /// A payload must not pass for a frame. So before the first valid frame, the salt has to be that
+    /// of the damaged header, give or take a few bits.
+    pub(crate) fn skip_invalid_frame(&mut self) -> bool {
+        let stored_salt = self.decode_damaged_header().map(|header| header.id.salt);
+        let salt = self.last_frame.map(|last| last.salt).or(stored_salt.filter(|salt| *salt != 0));
+        let has_salt = |frame: &FrameId| {
+            salt.is_some_and(|salt| (salt ^ frame.salt).count_ones() <= MAX_SALT_DISTANCE_BITS)
+        };
+        let next_frame = self.iterate_later_frames().find(has_salt);
+        next_frame.inspect(|frame| self.position = frame.location).is_some()
+    }
+
+    /// Returns whether the invalid frame at the position is a damaged one that was synced with
+    /// `mark` or later. An old copy has no frame there, or the valid header of an earlier one.
+    pub(crate) fn is_at_damaged_frame(&self, mark: LogMark) -> bool {
+        self.decode_damaged_header().is_some_and(|Header { id, .. }| {
+            let is_header_damaged = self.read_header(self.position).is_none();
+            id.mark == mark
+                || (id.location == self.position && (is_header_damaged || id.mark > mark))
+        })
+    }
+
+    /// Returns the fields at the position, whether or not they are a valid header.
+    fn decode_damaged_header(&self) -> Option<Header> {
+        let envelope = self.content.get(self.position.offset as usize..)?.get(..ENVELOPE_BYTES)?;
+        Some(Header::decode_fields(&envelope[PREAMBLE_BYTES..]))
+    }
+
+    fn iterate_later_frames(&self) -> impl Iterator<Item = FrameId> {
         let offsets = (self.position.offset as usize..self.content.len()).step_by(BLOCK_BYTES);
         let locate = |offset: usize| Location { offset: offset as u32, ..self.position };
-        offsets.skip(1).any(|offset| self.read_header(locate(offset)).is_some())
+        offsets.skip(1).filter_map(move |offset| Some(self.read_header(locate(offset))?.id))
     }
 
     fn read_header(&self, location: Location) -> Option<Header> {

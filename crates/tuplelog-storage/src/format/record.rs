@@ -25,6 +25,7 @@ const CHANGE_TYPE: u8 = 2;
 pub(crate) struct Manifest {
     pub boots: BootHistory,
     pub tombstones: BTreeMap<ShardId, ReplicaId>,
+    /// One whose id is not above the tombstone is retired, and has no runs.
     pub replicas: BTreeMap<ShardId, ReplicaManifest>,
     /// Where the frames end in each segment that a run names.
     pub segment_ends: BTreeMap<FileId, u32>,

@@ -102,6 +102,12 @@ impl LogStore {
         self.commit.frames.issue_ticket()
     }
 
+    /// Logs the whole manifest, so that damage to any earlier frame costs no more than the entries
+    /// in that frame. Call it after creating replicas: such damage is then never theirs.
+    pub fn write_manifest(&mut self) -> WriteTicket {
+        self.write_change(&Change::Manifest(self.build_manifest()))
+    }
+
     /// Makes room for records of `length` bytes that must be atomic.
     pub(super) fn reserve_frame(&mut self, length: usize) {
         if !self.commit.frames.reserve(length) {
@@ -232,6 +238,7 @@ impl LogStore {
         let mut manifest = Manifest {
             boots: self.commit.boots.clone(),
             tombstones: self.tombstones.clone(),
+            replicas: self.retirement.build_manifests(),
             ..Manifest::default()
         };
         for (shard, replica) in &self.replicas {

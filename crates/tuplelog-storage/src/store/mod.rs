@@ -8,7 +8,9 @@ mod open;
 mod payloads;
 mod reclaim;
 mod recovery_scrub;
+mod reload;
 mod replicas;
+mod retirement;
 mod scrub;
 mod snapshots;
 mod space;
@@ -23,6 +25,7 @@ use self::commit::Commit;
 use self::reclaim::Reclaim;
 use self::recovery_scrub::RecoveryScrub;
 use self::replicas::Replica;
+use self::retirement::Retirement;
 use self::scrub::Scrub;
 use self::space::Space;
 use self::transfer::Transfer;
@@ -44,6 +47,7 @@ pub struct LogStore {
     options: Options,
     replicas: BTreeMap<ShardId, Replica>,
     tombstones: BTreeMap<ShardId, ReplicaId>,
+    retirement: Retirement,
     transfers: BTreeMap<TransferId, Transfer>,
     files: FileSet,
     cache: Cache,

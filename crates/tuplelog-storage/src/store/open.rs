@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tuplelog_protocol::ids::ShardId;
 
-use super::{Commit, LogStore, Reclaim, RecoveryScrub, Replica, Scrub, Space};
+use super::{Commit, LogStore, Reclaim, RecoveryScrub, Replica, Retirement, Scrub, Space};
 use crate::cache::Cache;
 use crate::disk::{get_free_bytes, remove_files, sync_directory, sync_witness};
-use crate::error::{IoError, OpenError, Operation};
+use crate::entry_log::EntryLog;
+use crate::error::{Corruption, IoError, OpenError, Operation};
 use crate::files::FileSet;
-use crate::format::record::Manifest;
+use crate::format::record::{Manifest, ReplicaState};
 use crate::fs::FileSystem;
-use crate::options::Options;
+use crate::options::{CorruptionPolicy, Options};
 use crate::recovery::{LogTail, Recovery};
 use crate::types::{Recovered, RecoveredReplica, Snapshot};
 use crate::writer::{FrameQueue, FrameWriter};
@@ -26,9 +27,10 @@ impl LogStore {
     ) -> Result<(Self, Recovered), OpenError> {
         let mut rng = fastrand::Rng::with_seed(seed);
         let mut recovery = Recovery::new(file_system)?;
-        let tail = recovery.read_tail()?;
-        let mut witness = recovery.check_witness(&tail.manifest)?;
-        let (replicas, recovered_replicas) = load_replicas(&mut recovery, &tail.manifest)?;
+        let (mut tail, mut witness) = recovery.read_tail()?;
+        let LoadedReplicas { replicas, recovered, retired } =
+            load_replicas(&mut recovery, &mut tail, options.corruption_policy)?;
+        let has_lost_tail = tail.corruption.is_some();
 
         // Every check has passed; only from here on is anything written.
         let mut files = recovery.files;
@@ -56,6 +58,7 @@ impl LogStore {
             options,
             replicas,
             tombstones,
+            retirement: Retirement::default(),
             transfers: BTreeMap::new(),
             files,
             cache: Cache::default(),
@@ -66,48 +69,78 @@ impl LogStore {
             last_maintenance: None,
             has_failed: false,
         };
+        retired.into_iter().for_each(|(shard, state)| store.add_retired_replica(shard, state));
+        if has_lost_tail || !store.retirement.states.is_empty() {
+            store.pin_all_files();
+        }
         store.record_free_bytes(get_free_bytes(file_system)?);
         // This finds a segment to recycle.
         store.reclaim.resume();
         store.reclaim_if_due();
         store.write_first_frame(file_system)?;
-        Ok((store, Recovered { trust: witness.trust, replicas: recovered_replicas }))
+        for (segment, corruption) in recovery.damaged_segments {
+            tracing::warn!(%corruption, "skipped a frame; replacing its segment");
+            store.replace_recovery_file(segment);
+        }
+        Ok((store, Recovered { trust: witness.trust, replicas: recovered, has_lost_tail }))
     }
 }
 
+#[derive(Default)]
+struct LoadedReplicas {
+    replicas: BTreeMap<ShardId, Replica>,
+    recovered: Vec<RecoveredReplica>,
+    retired: Vec<(ShardId, ReplicaState)>,
+}
+
+/// Takes the replicas out of the manifest of `tail`, and reads those that are not retired.
 fn load_replicas(
     recovery: &mut Recovery<'_>,
-    manifest: &Manifest,
-) -> Result<(BTreeMap<ShardId, Replica>, Vec<RecoveredReplica>), OpenError> {
-    let (mut replicas, mut recovered) = (BTreeMap::new(), Vec::new());
-    for (shard, log) in recovery.read_entry_logs(manifest)? {
-        let mut state = manifest.replicas[&shard].state.clone();
-        let commit = &mut state.hard_state.commit;
-        let snapshot_index = state.snapshot.map(|snapshot| snapshot.index).unwrap_or_default();
-        *commit = (*commit).clamp(snapshot_index, log.get_last_index());
-        let loaded = state.snapshot.map(|file| recovery.read_snapshot(file)).transpose()?;
-        let (snapshot, table) = loaded.unzip();
-        let replica = Replica::new(state, log, table.unwrap_or_default());
-        recovered.push(describe_replica(shard, &replica, snapshot));
-        replicas.insert(shard, replica);
+    tail: &mut LogTail,
+    policy: CorruptionPolicy,
+) -> Result<LoadedReplicas, OpenError> {
+    let check_policy = |corruption: &Corruption| match policy {
+        CorruptionPolicy::Fail => Err(corruption.clone()),
+        CorruptionPolicy::RetireReplicas => Ok(()),
+    };
+    if let Some(corruption) = &tail.corruption {
+        check_policy(corruption)?;
+        tracing::error!(%corruption, "the end of the log is lost; retiring all its replicas");
     }
-    Ok((replicas, recovered))
+    let Manifest { replicas, tombstones, .. } = &mut tail.manifest;
+    let retired = replicas.extract_if(.., |shard, replica| {
+        tail.corruption.is_some() || tombstones.get(shard) >= Some(&replica.state.replica)
+    });
+    let retired = retired.map(|(shard, replica)| (shard, replica.state)).collect();
+    let mut loaded = LoadedReplicas { retired, ..LoadedReplicas::default() };
+    for (shard, log) in recovery.read_entry_logs(&tail.manifest)? {
+        let state = tail.manifest.replicas[&shard].state.clone();
+        match OpenError::separate_corruption(load_replica(recovery, state.clone(), log))? {
+            Ok((replica, snapshot)) => {
+                loaded.recovered.push(replica.describe(shard, snapshot));
+                loaded.replicas.insert(shard, replica);
+            }
+            Err(corruption) => {
+                check_policy(&corruption)?;
+                tracing::error!(%shard, %corruption, "retiring a replica");
+                loaded.retired.push((shard, state));
+            }
+        }
+    }
+    Ok(loaded)
 }
 
-fn describe_replica(
-    shard: ShardId,
-    replica: &Replica,
-    snapshot: Option<Snapshot>,
-) -> RecoveredReplica {
-    RecoveredReplica {
-        shard,
-        replica: replica.state.replica,
-        metadata: replica.state.metadata.clone().into(),
-        lazy_record: replica.state.lazy_record.clone().into(),
-        hard_state: replica.state.hard_state,
-        snapshot,
-        last_index: replica.log.get_last_index(),
-    }
+fn load_replica(
+    recovery: &Recovery<'_>,
+    mut state: ReplicaState,
+    log: Result<EntryLog, Corruption>,
+) -> Result<(Replica, Option<Snapshot>), OpenError> {
+    let log = log?;
+    state.hard_state.commit =
+        state.hard_state.commit.clamp(state.get_snapshot_index(), log.get_last_index());
+    let loaded = state.snapshot.map(|file| recovery.read_snapshot(file)).transpose()?;
+    let (snapshot, table) = loaded.unzip();
+    Ok((Replica::new(state, log, table.unwrap_or_default()), snapshot))
 }
 
 /// Makes what was recovered durable: after a crash of the process alone, it may not be.

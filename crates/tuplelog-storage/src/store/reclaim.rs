@@ -155,6 +155,7 @@ impl LogStore {
         let transfer_files =
             self.transfers.values().flat_map(|transfer| transfer.table.list_files());
         references.add_files(transfer_files, Reference::InUse);
+        references.add_files(self.retirement.pinned_files.iter().copied(), Reference::InUse);
         references.add_files(self.job_pins.values().flatten().copied(), Reference::InUse);
         for (file, _) in self.files.iter() {
             if file.kind() == FileKind::Segment && file >= self.commit.durable_end.file {

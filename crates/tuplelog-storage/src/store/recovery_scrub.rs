@@ -1,6 +1,6 @@
 //! Reads the snapshots and segments that recovery would read, once in each scrub period.
 //!
-//! Damage to one of them costs the whole store at the next start, and all servers of a cluster start
+//! Damage to one of them costs replicas at the next start, and all servers of a cluster start
 //! together. While the store runs, the state is in memory, and a new snapshot replaces the file.
 
 use std::collections::BTreeSet;

@@ -9,7 +9,7 @@ use super::snapshots::SnapshotProgress;
 use crate::entry_log::EntryLog;
 use crate::format::record::{Change, ReplicaState, Run};
 use crate::table::PayloadTable;
-use crate::types::WriteTicket;
+use crate::types::{RecoveredReplica, Snapshot, WriteTicket};
 
 pub(super) struct Replica {
     pub state: ReplicaState,
@@ -41,6 +41,19 @@ impl Replica {
         }
     }
 
+    /// Describes the replica, whose decoded snapshot is `snapshot`.
+    pub(super) fn describe(&self, shard: ShardId, snapshot: Option<Snapshot>) -> RecoveredReplica {
+        RecoveredReplica {
+            shard,
+            replica: self.state.replica,
+            metadata: self.state.metadata.clone().into(),
+            lazy_record: self.state.lazy_record.clone().into(),
+            hard_state: self.state.hard_state,
+            snapshot,
+            last_index: self.log.get_last_index(),
+        }
+    }
+
     /// Lists the segments of the entries after the snapshot, which recovery needs.
     pub(super) fn list_unsaved_runs(&self) -> impl Iterator<Item = Run> {
         self.log.list_runs_from(self.state.get_snapshot_index().next())
@@ -55,7 +68,10 @@ impl LogStore {
         replica: ReplicaId,
         metadata: Bytes,
     ) -> WriteTicket {
-        assert!(!self.replicas.contains_key(&shard), "the log already has a replica of {shard}");
+        assert!(
+            !self.replicas.contains_key(&shard) && !self.retirement.states.contains_key(&shard),
+            "the log already has a replica of {shard}"
+        );
         let state = ReplicaState { replica, ..ReplicaState::default() };
         let replica = Replica::new(state, EntryLog::default(), PayloadTable::default());
         self.replicas.insert(shard, replica);
@@ -87,6 +103,7 @@ impl LogStore {
             self.abort_import(shard);
             self.replicas.remove(&shard);
         }
+        self.retirement.states.retain(|other, state| *other != shard || state.replica > replica);
         self.write_change(&Change::Remove(shard, replica))
     }
 

@@ -27,7 +27,7 @@ pub(super) struct SnapshotProgress {
     pub is_save_required: bool,
     is_requested: bool,
     /// The file of the save in progress.
-    saving_file: Option<FileId>,
+    pub saving_file: Option<FileId>,
 }
 
 impl SnapshotProgress {

@@ -9,7 +9,7 @@ use crate::driver::{Driver, OTHER_SHARD, SHARD, generate_bytes, list_files};
 use crate::model::Workload;
 
 /// Flips a bit in each copy on disk of the payload `id`.
-fn corrupt_payload(driver: &Driver, id: PayloadId) {
+pub fn corrupt_payload(driver: &Driver, id: PayloadId) {
     let prefix = generate_bytes(id.0, 16);
     for name in list_files(&driver.file_system, "") {
         driver.file_system.edit_file(&name, |content| {
@@ -45,7 +45,7 @@ fn damage_to_the_last_synced_frame_is_detected_by_the_witness() {
     driver.advance_one_second();
     driver.run_jobs();
     corrupt_payload(&driver, PayloadId(18));
-    assert!(matches!(driver.restart(), Err(OpenError::Stale { .. })));
+    assert!(matches!(driver.restart(), Err(OpenError::Corrupt { .. })));
 }
 
 #[test]

@@ -5,5 +5,6 @@ mod crashes;
 mod driver;
 mod model;
 mod operations;
+mod retirement;
 mod space;
 mod witness;

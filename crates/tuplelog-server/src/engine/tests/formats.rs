@@ -162,6 +162,7 @@ impl TestStore {
                     .values()
                     .flat_map(|report| report.replicas.clone())
                     .collect(),
+                failed_replicas: Vec::new(),
                 renewals: Vec::new(),
                 disk_used_bytes: 0,
                 disk_capacity_bytes: 0,

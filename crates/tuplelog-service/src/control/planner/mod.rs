@@ -38,6 +38,8 @@ pub(super) struct ServerView {
     pub descriptor: ServerDescriptor,
     pub health: Health,
     pub pressure: Pressure,
+    /// The shards whose replica on this server has failed and is to be replaced.
+    pub failed_shards: Vec<ShardId>,
 }
 
 /// Returns the next changes. `count_voters` returns the number of up-to-date voters of a shard, or
@@ -111,6 +113,8 @@ struct ShardPlan {
     target_count: usize,
     members: Vec<ServerIndex>,
     retiring: Vec<ServerIndex>,
+    /// The servers with a failed replica. They can get a new one once that has been deleted.
+    failed: Vec<ServerIndex>,
     leader: Option<ServerIndex>,
     /// Whether it has a leader to carry out a change of members, and allows one.
     is_changeable: bool,
@@ -148,6 +152,13 @@ impl Plan {
             let target_count = get_target_replica_count(cluster, views, record);
             plan.add_existing_shard(record, target_count, count_voters(id), &indexes);
         }
+        for (index, view) in
+            views.iter().enumerate().filter(|(_, view)| !view.failed_shards.is_empty())
+        {
+            let shards =
+                plan.shards.iter_mut().filter(|shard| view.failed_shards.contains(&shard.id));
+            shards.for_each(|shard| shard.failed.push(index));
+        }
         plan
     }
 
@@ -174,6 +185,7 @@ impl Plan {
             id: placement.shard,
             target_count,
             retiring: placement.retiring.iter().filter_map(|old| find_index(old.store)).collect(),
+            failed: Vec::new(),
             leader: placement.preferred_leader.and_then(find_index),
             is_changeable: has_leader && record.is_changeable(),
             is_settled: record.is_converged,

@@ -32,6 +32,7 @@ impl Plan {
                 target_count: settings.replica_count as usize,
                 members: Vec::new(),
                 retiring: Vec::new(),
+                failed: Vec::new(),
                 leader: None,
                 is_changeable: false,
                 is_settled: false,
@@ -65,7 +66,20 @@ impl Plan {
             (shard.id != ShardId::CONTROL, shard.members.iter().filter(is_working).count())
         });
         for shard_index in order {
+            self.remove_failed_members(shard_index);
             while self.repair_member(shard_index) {}
+        }
+    }
+
+    /// Keeps at least a majority of the target count, so that a fault which stops one replica after
+    /// another cannot wear the shard down. The leader removes a voter, and lets its files be
+    /// deleted, only while a majority of the others is current.
+    fn remove_failed_members(&mut self, shard_index: usize) {
+        for server in self.shards[shard_index].failed.clone() {
+            let shard = &self.shards[shard_index];
+            if shard.members.contains(&server) && shard.members.len() - 1 > shard.target_count / 2 {
+                self.remove_member(shard_index, server);
+            }
         }
     }
 
@@ -103,7 +117,10 @@ impl Plan {
         let is_candidate = |index: &ServerIndex| {
             let ServerPlan { health, pressure, .. } = self.servers[*index];
             let is_usable = health == Health::Up || (health == Health::Draining && is_copy_missing);
-            is_usable && pressure < Pressure::Full && !shard.members.contains(index)
+            is_usable
+                && pressure < Pressure::Full
+                && !shard.members.contains(index)
+                && !shard.failed.contains(index)
         };
         let is_busy = |server: usize| self.servers[server].joining_count >= MAX_REPAIRS_PER_SERVER;
         let target = (0..self.servers.len()).filter(is_candidate).min_by_key(|&server| {

@@ -36,6 +36,7 @@ impl Model {
             descriptor,
             health: Health::Up,
             pressure: Pressure::Normal,
+            failed_shards: Vec::new(),
         });
     }
 
@@ -220,4 +221,12 @@ proptest! {
             prop_assert_eq!(has_leader, *shard != ShardId::CONTROL);
         }
     }
+}
+
+#[test]
+fn shard_whose_replicas_all_fail_keeps_a_majority_of_them() {
+    let (mut model, shard) = (Model::new(0..3), ShardId::tuple(0));
+    model.servers.iter_mut().for_each(|server| server.failed_shards.push(shard));
+    model.run_until_stable();
+    assert_eq!(model.cluster.placements()[&shard].stores().count(), 2);
 }

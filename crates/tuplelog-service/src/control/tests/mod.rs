@@ -14,7 +14,7 @@ use tuplelog_protocol::cluster::{
 use tuplelog_protocol::control::{Open, OpenGuard, Opened, SpaceTableVersion};
 use tuplelog_protocol::ids::SpaceId;
 use tuplelog_protocol::ids::{
-    AgentId, AssignmentEpoch, Incarnation, MapVersion, PayloadId, StoreId, Term,
+    AgentId, AssignmentEpoch, Incarnation, MapVersion, PayloadId, ReplicaId, ShardId, StoreId, Term,
 };
 use tuplelog_protocol::job::{Assignment, JobSpec, Launch, ProcessGroup};
 use tuplelog_protocol::message::RequestId;
@@ -81,6 +81,8 @@ struct Harness {
     tick_count: u64,
     /// They send a heartbeat every 500 ms.
     live_servers: BTreeMap<StoreId, ServerDescriptor>,
+    /// What each server reports as failed.
+    failed_replicas: BTreeMap<StoreId, Vec<(ShardId, ReplicaId)>>,
     /// They renew every 2 s, each at its own offset.
     live_holders: BTreeSet<LeaseHolder>,
 }
@@ -132,6 +134,7 @@ impl Harness {
             request_count: 0,
             tick_count: 0,
             live_servers: BTreeMap::new(),
+            failed_replicas: BTreeMap::new(),
             live_holders: BTreeSet::new(),
         }
     }
@@ -241,6 +244,7 @@ impl Harness {
         let replicas = records.filter_map(|record| self.build_leader_status(record, server.store));
         let heartbeat = ServerHeartbeat {
             replicas: replicas.collect(),
+            failed_replicas: self.failed_replicas.get(&server.store).cloned().unwrap_or_default(),
             server,
             settings: self.settings.clone(),
             map_version: MapVersion(u64::MAX),

@@ -1,3 +1,4 @@
+use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::control::ServerChange;
 
 use super::*;
@@ -141,4 +142,41 @@ fn only_a_server_without_heartbeats_is_reported_as_silent() {
     assert_eq!(list_silent_stores(&harness), []);
     harness.run_for_seconds(4.0);
     assert_eq!(list_silent_stores(&harness), [StoreId(3)]);
+}
+
+const FAILING_SHARD: ShardId = ShardId::tuple(0);
+
+fn list_members(harness: &Harness) -> Vec<Member> {
+    harness.leader.state.cluster().placements()[&FAILING_SHARD].placement.members.clone()
+}
+
+fn report_failure(harness: &mut Harness, member: Member) {
+    harness.failed_replicas.insert(member.store, vec![(FAILING_SHARD, member.replica)]);
+}
+
+#[test]
+fn failed_replica_is_replaced_with_or_without_a_spare_server() {
+    for server_count in [3, 4] {
+        let mut harness = Harness::start(server_count);
+        let old_members = list_members(&harness);
+        report_failure(&mut harness, old_members[2]);
+        harness.run_for_seconds(2.0);
+        let mut members = list_members(&harness);
+        assert_eq!(members.len(), 3);
+        members.retain(|member| old_members.contains(member));
+        assert_eq!(members, old_members[..2]);
+    }
+}
+
+#[test]
+fn replica_that_fails_after_every_replacement_is_replaced_ever_more_rarely() {
+    let mut harness = Harness::start(3);
+    let mut replicas = BTreeSet::new();
+    for _second in 0..600 {
+        let member = list_members(&harness).into_iter().find(|own| own.store == StoreId(2));
+        member.into_iter().for_each(|member| report_failure(&mut harness, member));
+        replicas.extend(member);
+        harness.run_for_seconds(1.0);
+    }
+    assert!((8..=12).contains(&replicas.len()), "{replicas:?}");
 }

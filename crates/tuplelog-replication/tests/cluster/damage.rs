@@ -1,0 +1,147 @@
+//! Damage to a disk costs only the replicas whose data it hit.
+
+use std::collections::BTreeSet;
+
+use tuplelog_storage::FileSystem;
+use tuplelog_storage::fs::MemoryFileSystem;
+
+use crate::simulation::Simulation;
+
+fn list_files(disk: &MemoryFileSystem, extension: &str) -> Vec<String> {
+    let names = disk.list_files().unwrap().into_iter().map(|(name, _)| name);
+    names.filter(|name| name.ends_with(extension)).collect()
+}
+
+/// Flips a bit in the manifest at the start of the last segment.
+fn corrupt_last_segment(disk: &MemoryFileSystem) {
+    disk.edit_file(list_files(disk, ".log").last().unwrap(), |content| content[70] ^= 1);
+}
+
+/// Leaves shard 0 on nodes 0, 1 and 3, and then loses node 1. Node 3 is then part of every majority.
+fn move_shard_to_node_3_and_lose_node_1(simulation: &mut Simulation) {
+    simulation.move_shard(0, &[0, 1, 3]);
+    simulation.run_until(10_000, |this| this.controller.is_converged());
+    simulation.kill_node(1);
+}
+
+#[test]
+fn replica_that_an_unnoticed_old_disk_gets_later_survives_the_loss_of_another() {
+    let mut simulation = Simulation::new(1, 4, &[&[0, 1, 2]]);
+    simulation.run_for(1_000);
+    let copy = simulation.nodes[3].disk.deep_copy();
+    // The peers remember marks of node 3 that the copy lacks.
+    for nodes in [[0, 1, 3], [0, 1, 2]] {
+        simulation.move_shard(0, &nodes);
+        simulation.verify_convergence();
+    }
+    simulation.kill_node(3);
+    simulation.nodes[3].disk = copy;
+    simulation.nodes[3].disk.remove_witness();
+    simulation.start_node(3);
+    simulation.run_for(2_000);
+
+    move_shard_to_node_3_and_lose_node_1(&mut simulation);
+    simulation.verify_convergence();
+    assert!(simulation.nodes[3].failure.is_none() && simulation.nodes[3].failed_shards.is_empty());
+}
+
+#[test]
+fn replica_that_is_created_after_a_corruption_survives_its_discovery() {
+    let mut simulation = Simulation::new(1, 4, &[&[0, 1, 2]]);
+    simulation.nodes[3].config.storage.segment_bytes = 64 << 20;
+    simulation.run_for(3_000);
+    simulation.load_percent = 0;
+    simulation.kill_node(3);
+    simulation.start_node(3);
+    corrupt_last_segment(&simulation.nodes[3].disk);
+    let segments = list_files(&simulation.nodes[3].disk, ".log");
+
+    move_shard_to_node_3_and_lose_node_1(&mut simulation);
+    assert_eq!(list_files(&simulation.nodes[3].disk, ".log").last(), segments.last());
+    simulation.cut_power(3);
+    simulation.start_node(3);
+    simulation.verify_convergence();
+    assert!(simulation.nodes[3].failure.is_none() && simulation.nodes[3].failed_shards.is_empty());
+}
+
+/// Flips a bit in each snapshot of `shard` on `node`. The state contains the ids of its commands.
+fn corrupt_snapshots(simulation: &Simulation, node: usize, shard: usize) {
+    let history = tuplelog_protocol::codec::encode(&simulation.histories[shard][..8]);
+    let (disk, pattern) = (&simulation.nodes[node].disk, &history[1..]);
+    for name in list_files(disk, ".snapshot") {
+        disk.edit_file(&name, |content| {
+            let offset = content.windows(pattern.len()).position(|window| window == pattern);
+            offset.into_iter().for_each(|offset| content[offset] ^= 1);
+        });
+    }
+}
+
+#[test]
+fn corrupt_snapshots_of_different_shards_on_every_node_lose_nothing() {
+    for is_moved in [false, true] {
+        let mut simulation = Simulation::new(1, 3, &[&[0, 1, 2], &[1, 2, 0], &[2, 0, 1]]);
+        simulation.run_for(3_000);
+        for node in 0..3 {
+            simulation.cut_power(node);
+            corrupt_snapshots(&simulation, node, node);
+            if is_moved {
+                simulation.nodes[node].disk.remove_witness();
+            }
+            simulation.start_node(node);
+        }
+        simulation.verify_convergence();
+        for node in 0..3 {
+            assert_eq!(simulation.nodes[node].failed_shards, BTreeSet::from([node as u32]));
+            assert_eq!(simulation.controller.list_stores(node).len(), 3);
+        }
+    }
+}
+
+#[test]
+fn shard_that_has_lost_a_majority_blocks_and_keeps_its_files() {
+    let mut simulation = Simulation::new(1, 3, &[&[0, 1, 2], &[0, 1, 2]]);
+    simulation.run_for(3_000);
+    (0..3).for_each(|node| simulation.kill_node(node));
+    (0..2).for_each(|node| corrupt_snapshots(&simulation, node, 0));
+    let snapshots = list_files(&simulation.nodes[0].disk, ".snapshot");
+    let lengths: Vec<_> = simulation.histories.iter().map(Vec::len).collect();
+    for _restart in 0..2 {
+        (0..3).for_each(|node| simulation.start_node(node));
+        simulation.run_for(5_000);
+        assert_eq!(simulation.find_leader(0), None);
+        (0..3).for_each(|node| simulation.cut_power(node));
+    }
+    assert!(simulation.histories[1].len() > lengths[1] + 100);
+    let remaining = list_files(&simulation.nodes[0].disk, ".snapshot");
+    assert!(snapshots.iter().all(|name| remaining.contains(name)));
+}
+
+#[test]
+fn replica_that_is_lost_with_the_manifest_does_not_return_under_its_id() {
+    let mut simulation = Simulation::new(1, 3, &[&[0, 1, 2]]);
+    simulation.run_for(3_000);
+    let old_member = simulation.controller.placements[0].members[1];
+    simulation.kill_node(1);
+    corrupt_last_segment(&simulation.nodes[1].disk);
+    simulation.start_node(1);
+    simulation.run_until(1_000, |this| {
+        assert!(this.get_state(1, 0).is_none());
+        this.nodes[1].failed_shards.contains(&0)
+    });
+    simulation.verify_convergence();
+    let members = &simulation.controller.placements[0].members;
+    assert!(members.len() == 3 && !members.contains(&old_member), "{members:?}");
+}
+
+#[test]
+fn damage_to_an_unreplicated_shard_stops_its_server_and_modifies_nothing() {
+    let mut simulation = Simulation::new(1, 1, &[&[0]]);
+    simulation.run_for(3_000);
+    simulation.kill_node(0);
+    corrupt_snapshots(&simulation, 0, 0);
+    let files = simulation.nodes[0].disk.list_files().unwrap();
+    simulation.nodes[0].config.replica_count = 1;
+    simulation.start_node(0);
+    assert!(simulation.nodes[0].failure.is_some());
+    assert_eq!(simulation.nodes[0].disk.list_files().unwrap(), files);
+}

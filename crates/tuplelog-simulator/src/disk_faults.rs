@@ -1,0 +1,154 @@
+//! The faults that destroy synced data or its witness.
+//!
+//! The promises cover the loss of a minority of each shard. So such a fault waits until the status
+//! shows full redundancy, on replicas that no earlier fault has hit.
+
+use std::time::Duration;
+
+use tuplelog_protocol::cluster::Member;
+use tuplelog_protocol::ids::{ShardId, StoreId};
+use tuplelog_storage::FileSystem;
+use tuplelog_storage::fs::MemoryFileSystem;
+
+use crate::Violation;
+use crate::disk::{DamageKind, Disk};
+use crate::faults::FaultKind;
+use crate::server::Server;
+use crate::world::World;
+
+/// Longer than any delayed message, so that a status cannot predate the last loss of data.
+const SETTLING_TIME: Duration = Duration::from_secs(4);
+/// A disk that is rolled back with its witness must hear from a peer within 1 s. This leaves time for
+/// a repeated request and its response.
+const MAX_EVIDENCE_DELAY: Duration = Duration::from_millis(500);
+
+/// A copy of the logs of a store, and of their witnesses.
+pub(crate) struct Backup {
+    pub store: StoreId,
+    logs: Vec<MemoryFileSystem>,
+}
+
+impl Backup {
+    pub fn create(disk: &Disk) -> Self {
+        Self {
+            store: disk.store,
+            logs: disk.logs.iter().map(MemoryFileSystem::deep_copy).collect(),
+        }
+    }
+}
+
+impl World {
+    /// Makes the vote of an old disk decisive, which independent faults almost never do. Server
+    /// `index` commits with one peer while another is cut off. It then forgets those commits, and
+    /// the two peers swap sides. Returns whether the fault applies now.
+    pub fn restore_quorum_disk(
+        &mut self,
+        kind: FaultKind,
+        index: usize,
+    ) -> Result<bool, Violation> {
+        let mut peers: Vec<_> = (0..self.servers.len()).filter(|peer| *peer != index).collect();
+        self.environment.random.shuffle(&mut peers);
+        let [lagging_peer, current_peer, ..] = peers[..] else { return Ok(false) };
+        if !self.is_data_loss_tolerable(kind) {
+            return Ok(false);
+        }
+        let is_rollback = kind == FaultKind::RollBackWitness;
+        if is_rollback {
+            self.heal_faults();
+            self.faults.paused_until.clear();
+        }
+        self.faults.backups.insert(index, Backup::create(&self.servers[index].disk));
+        self.isolate_server(lagging_peer);
+        self.run_for(Duration::from_secs(2))?;
+        self.damage_disk(if is_rollback { kind } else { FaultKind::RestoreDisk }, index);
+        self.isolate_server(current_peer);
+        if is_rollback {
+            self.deliver_evidence_in_time(index)?;
+        } else {
+            self.servers[index].schedule_start(&mut self.environment, Duration::from_millis(100));
+            self.faults.network_heals_at = Some(self.environment.now + Duration::from_secs(4));
+        }
+        Ok(true)
+    }
+
+    /// Starts server `index`, whose witness vouches for an old disk, and keeps the assumption that a
+    /// peer which knows better answers within 1 s. Messages are lost and delayed again after that.
+    fn deliver_evidence_in_time(&mut self, index: usize) -> Result<(), Violation> {
+        self.servers[index].schedule_start(&mut self.environment, Duration::ZERO);
+        let delay = MAX_EVIDENCE_DELAY.mul_f64(self.environment.random.f64());
+        self.run_for(delay)?;
+        self.environment.cut_links.clear();
+        self.run_for(Duration::from_secs(1) - delay)?;
+        self.environment.is_faulty = true;
+        Ok(())
+    }
+
+    pub fn is_data_loss_tolerable(&self, kind: FaultKind) -> bool {
+        let replica_count = self.environment.scenario.settings.replica_count as usize;
+        let remaining_count = self.servers.iter().filter(|server| !server.is_destroyed).count();
+        // The control shard has 5 replicas from 5 servers on.
+        let min_server_count = if self.servers.len() >= 5 { 5 } else { replica_count };
+        let settled_at =
+            self.faults.data_lost_at.map_or(self.started_at, |time| time + SETTLING_TIME);
+        let Some((_, status_requested_at)) = self.operator.status else { return false };
+        let is_intact = |shard: ShardId, member: Member| {
+            self.find_running_server(member.store).is_some_and(|server| {
+                let log_index = server.layout.get_index(shard);
+                server.disk.is_replica_intact(
+                    log_index,
+                    member.replica,
+                    status_requested_at - SETTLING_TIME,
+                )
+            })
+        };
+        replica_count > 1
+            && self.operator.is_fully_replicated(settled_at, is_intact)
+            && (kind != FaultKind::DestroyServer || remaining_count > min_server_count)
+    }
+
+    pub fn find_running_server(&self, store: StoreId) -> Option<&Server> {
+        self.servers.iter().find(|server| server.disk.store == store && server.is_running())
+    }
+
+    pub fn damage_disk(&mut self, kind: FaultKind, index: usize) -> Option<()> {
+        if self.servers.iter().any(|server| server.disk.is_damaged() && server.is_running()) {
+            self.environment.increment_count("data destroyed beside a disk with earlier damage");
+        }
+        let (environment, server) = (&mut self.environment, &mut self.servers[index]);
+        self.faults.data_lost_at = Some(environment.now);
+        if kind != FaultKind::CorruptDisk || environment.random.bool() {
+            server.kill(environment, false);
+        }
+        let disk = &mut server.disk;
+        match kind {
+            FaultKind::WipeDisk => *disk = Disk::format(environment, server.layout),
+            FaultKind::RestoreDisk => {
+                let is_moved = environment.random.bool();
+                for (log, backup) in disk.logs.iter().zip(self.faults.backups.remove(&index)?.logs)
+                {
+                    log.clear_fault();
+                    log.sync_witness().expect("no fault is pending");
+                    log.restore_files(&backup);
+                    if is_moved {
+                        log.remove_witness();
+                    }
+                }
+            }
+            FaultKind::RollBackWitness => disk.logs = self.faults.backups.remove(&index)?.logs,
+            FaultKind::MoveDisk => disk.logs.iter().for_each(MemoryFileSystem::remove_witness),
+            FaultKind::CorruptDisk => {
+                let log_index = environment.random.usize(..disk.logs.len());
+                if disk.logs[log_index].corrupt_random_byte() {
+                    disk.record_damage(log_index, DamageKind::Corruption);
+                }
+            }
+            _ => server.is_destroyed = true,
+        }
+        if matches!(kind, FaultKind::RestoreDisk | FaultKind::RollBackWitness) {
+            disk.is_old = true;
+            (0..disk.logs.len())
+                .for_each(|log_index| disk.record_damage(log_index, DamageKind::OldCopy));
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,78 @@
+//! Replicas that have lost data.
+//!
+//! A retired replica stays in the manifest, with an id that the tombstone covers, until it is removed.
+//! The files stay too: if its shard has lost a majority, they may hold the only copy of something.
+
+use std::collections::BTreeMap;
+
+use tuplelog_protocol::ids::{ReplicaId, ShardId};
+
+use super::LogStore;
+use crate::files::FileState;
+use crate::format::record::{ReplicaManifest, ReplicaState};
+use crate::format::{FileId, FileKind};
+use crate::types::{RetiredReplica, WriteTicket};
+
+#[derive(Default)]
+pub(super) struct Retirement {
+    pub states: BTreeMap<ShardId, ReplicaState>,
+    /// The files that existed when damage was last found. A damaged replica cannot list its own.
+    pub pinned_files: Vec<FileId>,
+}
+
+impl Retirement {
+    pub(super) fn build_manifests(&self) -> BTreeMap<ShardId, ReplicaManifest> {
+        let build_manifest =
+            |state: &ReplicaState| ReplicaManifest { state: state.clone(), runs: Vec::new() };
+        self.states.iter().map(|(shard, state)| (*shard, build_manifest(state))).collect()
+    }
+}
+
+impl LogStore {
+    /// Retires the replica of `shard` for good. From now on the store has no replica of `shard`,
+    /// but cannot create one before [`Self::remove_replica`].
+    pub fn retire_replica(&mut self, shard: ShardId) -> WriteTicket {
+        self.abort_import(shard);
+        let state = self.get_replica(shard).state.clone();
+        self.replicas.remove(&shard);
+        self.add_retired_replica(shard, state);
+        self.pin_all_files();
+        self.write_manifest()
+    }
+
+    /// Returns what remains of the replica of `shard`, if it is retired.
+    pub fn get_retired_replica(&self, shard: ShardId) -> Option<RetiredReplica> {
+        self.retirement.states.get(&shard).map(|state| RetiredReplica {
+            replica: state.replica,
+            metadata: state.metadata.clone().into(),
+            term: state.hard_state.term,
+            lazy_record: state.lazy_record.clone().into(),
+        })
+    }
+
+    /// Lists the retired replicas that have not been removed.
+    pub fn list_retired_replicas(&self) -> impl Iterator<Item = (ShardId, ReplicaId)> {
+        self.retirement.states.iter().map(|(shard, state)| (*shard, state.replica))
+    }
+
+    /// Frees the files of retired replicas if all have been removed. After a lost tail, the caller
+    /// first creates and retires the replicas that the log should have had.
+    pub fn release_retired_files(&mut self) {
+        if self.retirement.states.is_empty() {
+            self.retirement.pinned_files.clear();
+        }
+    }
+
+    pub(super) fn add_retired_replica(&mut self, shard: ShardId, state: ReplicaState) {
+        let tombstone = self.tombstones.entry(shard).or_default();
+        *tombstone = state.replica.max(*tombstone);
+        self.retirement.states.insert(shard, state);
+    }
+
+    pub(super) fn pin_all_files(&mut self) {
+        let files = (self.files.iter()).filter(|(file, info)| {
+            info.state == FileState::Active && file.kind() != FileKind::Spare
+        });
+        self.retirement.pinned_files = files.map(|(file, _)| file).collect();
+    }
+}

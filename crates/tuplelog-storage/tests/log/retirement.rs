@@ -1,0 +1,143 @@
+//! Damage retires the replicas that may have lost data, and no others.
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use tuplelog_protocol::ids::{LogIndex, PayloadId, ReplicaId, ShardId, Term};
+use tuplelog_storage::*;
+
+use crate::corruption::corrupt_payload;
+use crate::driver::{Driver, OTHER_SHARD, SHARD, generate_bytes, list_files};
+use crate::model::Workload;
+
+fn reopen_log(driver: &Driver) -> Driver {
+    let options =
+        Options { corruption_policy: CorruptionPolicy::RetireReplicas, ..Options::tiny() };
+    let seed = driver.file_system.get_operation_count();
+    Driver::open(driver.file_system.clone(), options, seed).unwrap()
+}
+
+fn list_retired_shards(driver: &Driver) -> Vec<ShardId> {
+    driver.store.list_retired_replicas().map(|(shard, _)| shard).collect()
+}
+
+/// Syncs one entry in a frame of its own. `corrupt_payload` finds it by `seed`.
+fn write_entry(driver: &mut Driver, shard: ShardId, index: u64, term: u64, seed: u64) {
+    let (index, term) = (LogIndex(index), Term(term));
+    let entry = Entry { index, term, kind: 0, data: generate_bytes(seed, 100) };
+    driver.store.append(shard, [entry], Some(HardState { term, ..HardState::default() }));
+    driver.run_jobs();
+}
+
+/// Returns a log with two replicas, whose frames all fit in one segment.
+fn create_log() -> Driver {
+    let options = Options { segment_bytes: 16 << 20, ..Options::tiny() };
+    let mut driver = Driver::create_with(fs::MemoryFileSystem::new(1), options);
+    driver.store.create_replica(OTHER_SHARD, ReplicaId(2), Bytes::new());
+    write_entry(&mut driver, OTHER_SHARD, 1, 1, 100);
+    driver
+}
+
+fn write_manifest(driver: &mut Driver) {
+    driver.store.write_manifest();
+    driver.run_jobs();
+}
+
+#[test]
+fn damaged_frame_before_a_manifest_retires_only_the_replica_with_an_entry_in_it() {
+    let mut driver = create_log();
+    write_entry(&mut driver, SHARD, 1, 1, 1);
+    write_entry(&mut driver, OTHER_SHARD, 2, 1, 101);
+    write_manifest(&mut driver);
+    corrupt_payload(&driver, PayloadId(1));
+    for _restart in 0..2 {
+        driver = reopen_log(&driver);
+        assert_eq!(list_retired_shards(&driver), [SHARD]);
+        assert_eq!(driver.read_log(OTHER_SHARD, LogIndex(1)).unwrap().len(), 2);
+        assert_eq!(driver.recovered.trust, Trust::Trusted);
+    }
+}
+
+#[test]
+fn entry_that_a_damaged_frame_replaced_does_not_return() {
+    for has_successor in [false, true] {
+        let mut driver = create_log();
+        write_entry(&mut driver, SHARD, 1, 1, 1);
+        write_entry(&mut driver, SHARD, 1, 2, 2);
+        if has_successor {
+            write_entry(&mut driver, SHARD, 2, 2, 3);
+        }
+        write_manifest(&mut driver);
+        corrupt_payload(&driver, PayloadId(2));
+        assert_eq!(list_retired_shards(&reopen_log(&driver)), [SHARD]);
+    }
+}
+
+#[test]
+fn damaged_frame_that_no_manifest_follows_retires_every_replica() {
+    for damaged_seed in [1, 2] {
+        let mut driver = create_log();
+        write_entry(&mut driver, SHARD, 1, 1, 1);
+        write_entry(&mut driver, SHARD, 2, 1, 2);
+        corrupt_payload(&driver, PayloadId(damaged_seed));
+        for has_lost_tail in [true, false] {
+            driver = reopen_log(&driver);
+            assert_eq!(list_retired_shards(&driver), [SHARD, OTHER_SHARD]);
+            let Recovered { trust, has_lost_tail: actual, .. } = driver.recovered;
+            assert_eq!((trust, actual), (Trust::WitnessMissing, has_lost_tail));
+        }
+    }
+}
+
+#[test]
+fn damage_to_any_byte_of_the_first_header_is_skipped_up_to_a_manifest() {
+    for offset in 0..64 {
+        let mut driver = create_log();
+        write_manifest(&mut driver);
+        let segment = &list_files(&driver.file_system, ".log")[0];
+        driver.file_system.edit_file(segment, |content| content[offset] ^= 0xff);
+        assert_eq!(reopen_log(&driver).recovered.replicas.len(), 2, "offset {offset}");
+    }
+}
+
+#[test]
+fn files_of_a_retired_replica_stay_until_it_is_removed() {
+    let mut driver = Driver::create();
+    driver.put_payload(SHARD, 1000);
+    driver.save_snapshot(SHARD);
+    driver.run_jobs();
+    driver.store.retire_replica(SHARD);
+    driver.run_jobs();
+    let mut driver = reopen_log(&driver);
+    let count_snapshots = |driver: &mut Driver| {
+        driver.store.release_retired_files();
+        driver.advance_one_second();
+        driver.run_jobs();
+        list_files(&driver.file_system, ".snapshot").len()
+    };
+    assert_eq!(count_snapshots(&mut driver), 1);
+    driver.store.remove_replica(SHARD, ReplicaId(1));
+    assert_eq!(count_snapshots(&mut driver), 0);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn replicas_that_survive_flipped_bits_are_complete(seed: u64, flip_count in 1..6) {
+        let mut workload = Workload::create(seed);
+        workload.run_steps(300);
+        workload.finish_jobs();
+        let intact = Driver::open(workload.driver.file_system.deep_copy(), Options::tiny(), 1);
+        let mut intact = intact.unwrap();
+        for _ in 0..flip_count {
+            workload.driver.file_system.corrupt_random_byte();
+        }
+        let options = Options { corruption_policy: CorruptionPolicy::RetireReplicas, ..Options::tiny() };
+        let mut damaged = Driver::open(workload.driver.file_system.clone(), options, 1).unwrap();
+        for replica in damaged.recovered.replicas.clone() {
+            let (shard, start) = (replica.shard, damaged.store.get_first_index(replica.shard));
+            prop_assert!(intact.recovered.replicas.contains(&replica), "{shard}");
+            prop_assert!(damaged.read_log(shard, start) == intact.read_log(shard, start), "{shard}");
+        }
+    }
+}
