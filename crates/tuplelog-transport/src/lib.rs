@@ -22,6 +22,7 @@ mod frame;
 mod handshake;
 mod listener;
 mod publication;
+pub mod relay;
 mod rendezvous;
 mod signature_cache;
 mod socket;

@@ -124,7 +124,8 @@ impl OpenOptions {
 
     /// Opens the process on the current tokio runtime. This fences its earlier incarnations.
     pub async fn open_async(&self) -> Result<AsyncProcess> {
-        let (options, position) = self.resolve_session(&read_environment)?;
+        let (mut options, position) = self.resolve_session(&read_environment)?;
+        options.handle = tuplelog_transport::relay::allocate_handle();
         AsyncProcess::open(self.get_shared_dialer()?, options, position).await
     }
 

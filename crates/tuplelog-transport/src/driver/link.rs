@@ -12,10 +12,9 @@ use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::{Channel, ClientMessage, ServerMessage};
 
 use crate::backoff::Backoff;
-use crate::connection::Connection;
 use crate::dialer::Dialer;
 use crate::error::{ConnectError, ConnectionError};
-use crate::handshake::Purpose;
+use crate::relay::Route;
 
 /// Messages are encoded only while fewer bytes than this are queued, so that a window of chunks is
 /// not copied all at once.
@@ -27,8 +26,8 @@ enum State {
     Closed {
         retry_at: Option<Instant>,
     },
-    Connecting(BoxFuture<'static, Result<Connection, ConnectError>>),
-    Open(Box<Connection>),
+    Connecting(BoxFuture<'static, Result<Route, ConnectError>>),
+    Open(Box<Route>),
 }
 
 /// The messages of a link may be lost.
@@ -81,10 +80,9 @@ impl Link {
                 self.messages.clear();
                 return Err(Disconnect::Backoff);
             }
-            let (dialer, store) = (dialer.clone(), self.store);
-            let purpose = Purpose::Requests(self.channel);
-            self.state =
-                State::Connecting(async move { dialer.connect(store, purpose).await }.boxed());
+            let handle = self.messages[0].id.handle;
+            let attempt = Route::connect(dialer.clone(), handle, self.store, self.channel);
+            self.state = State::Connecting(attempt.boxed());
         }
         self.poll_connection(handle_message).map_err(|cause| {
             self.messages.clear();
@@ -115,7 +113,7 @@ impl Link {
 }
 
 fn write_messages(
-    connection: &mut Connection,
+    connection: &mut Route,
     messages: &mut VecDeque<Arc<ClientMessage>>,
     context: &mut Context<'_>,
 ) -> Result<(), ConnectionError> {
@@ -123,7 +121,7 @@ fn write_messages(
         while let Some(message) =
             messages.pop_front_if(|_| connection.queued_bytes() < MAX_QUEUED_BYTES)
         {
-            connection.queue(&*message)?;
+            connection.queue(&message)?;
         }
         if connection.poll_flush(context)?.is_pending() || messages.is_empty() {
             return Ok(());
