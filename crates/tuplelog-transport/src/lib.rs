@@ -22,7 +22,6 @@ mod frame;
 mod handshake;
 mod listener;
 mod publication;
-pub mod relay;
 mod rendezvous;
 mod signature_cache;
 mod socket;

@@ -124,8 +124,7 @@ impl OpenOptions {
 
     /// Opens the process on the current tokio runtime. This fences its earlier incarnations.
     pub async fn open_async(&self) -> Result<AsyncProcess> {
-        let (mut options, position) = self.resolve_session(&read_environment)?;
-        options.handle = tuplelog_transport::relay::allocate_handle();
+        let (options, position) = self.resolve_session(&read_environment)?;
         AsyncProcess::open(self.get_shared_dialer()?, options, position).await
     }
 

@@ -12,9 +12,10 @@ use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::{Channel, ClientMessage, ServerMessage};
 
 use crate::backoff::Backoff;
+use crate::connection::Connection;
 use crate::dialer::Dialer;
 use crate::error::{ConnectError, ConnectionError};
-use crate::relay::Route;
+use crate::handshake::Purpose;
 
 /// Messages are encoded only while fewer bytes than this are queued, so that a window of chunks is
 /// not copied all at once.
@@ -26,8 +27,8 @@ enum State {
     Closed {
         retry_at: Option<Instant>,
     },
-    Connecting(BoxFuture<'static, Result<Route, ConnectError>>),
-    Open(Box<Route>),
+    Connecting(BoxFuture<'static, Result<Connection, ConnectError>>),
+    Open(Box<Connection>),
 }
 
 /// The messages of a link may be lost.
@@ -80,9 +81,10 @@ impl Link {
                 self.messages.clear();
                 return Err(Disconnect::Backoff);
             }
-            let handle = self.messages[0].id.handle;
-            let attempt = Route::connect(dialer.clone(), handle, self.store, self.channel);
-            self.state = State::Connecting(attempt.boxed());
+            let (dialer, store) = (dialer.clone(), self.store);
+            let purpose = Purpose::Requests(self.channel);
+            self.state =
+                State::Connecting(async move { dialer.connect(store, purpose).await }.boxed());
         }
         self.poll_connection(handle_message).map_err(|cause| {
             self.messages.clear();
@@ -113,7 +115,7 @@ impl Link {
 }
 
 fn write_messages(
-    connection: &mut Route,
+    connection: &mut Connection,
     messages: &mut VecDeque<Arc<ClientMessage>>,
     context: &mut Context<'_>,
 ) -> Result<(), ConnectionError> {
@@ -121,7 +123,7 @@ fn write_messages(
         while let Some(message) =
             messages.pop_front_if(|_| connection.queued_bytes() < MAX_QUEUED_BYTES)
         {
-            connection.queue(&message)?;
+            connection.queue(&*message)?;
         }
         if connection.poll_flush(context)?.is_pending() || messages.is_empty() {
             return Ok(());
