@@ -8,7 +8,7 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use prometheus_client::metrics::gauge::Gauge;
@@ -25,6 +25,7 @@ use tuplelog_transport::{Accepted, Connection, ConnectionError, Incoming, Purpos
 
 use super::ServerError;
 use super::mail::{CoordinatorMail, EngineMail, Mailboxes, NetworkMail, RequestBatch};
+use super::moderation::Moderator;
 use super::peers::decode_lane;
 use crate::engine::EngineInput;
 
@@ -253,14 +254,19 @@ impl NetworkThread {
 
     /// Being woken puts this task behind every connection that is ready, which forms the batches.
     async fn hand_over_batches(self: Rc<Self>) {
+        let mut moderator = Moderator::new(Instant::now());
         loop {
             self.batches_ready.notified().await;
+            let mut request_count = 0;
             for (batch, engine) in self.batches.borrow_mut().iter_mut().zip(&self.mailboxes.engines)
             {
                 if !batch.inputs.is_empty() {
+                    request_count += batch.inputs.len() as u32;
                     let _ = engine.requests.send(std::mem::take(batch));
                 }
             }
+            // This blocks the event loop on purpose: while it waits for sockets, they wake it.
+            std::thread::sleep(moderator.end_round(Instant::now(), request_count));
         }
     }
 

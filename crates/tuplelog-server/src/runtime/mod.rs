@@ -12,6 +12,7 @@ mod disk;
 mod engine_thread;
 mod mail;
 mod metrics;
+mod moderation;
 mod options;
 mod peers;
 
