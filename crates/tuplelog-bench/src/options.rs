@@ -14,7 +14,7 @@ use crate::plan::{CheckpointPolicy, Group, Pattern};
 /// Worker indexes must fit in 20 bits of an item id.
 pub const MAX_PROCESS_COUNT: i64 = 1_000_000;
 /// With several connections per worker and server, this keeps a generator within its descriptors.
-const MAX_GENERATOR_WORKER_COUNT: u32 = 200;
+const MAX_GENERATOR_WORKER_COUNT: u32 = 400;
 
 /// The options that every workload takes.
 #[derive(Clone, Debug, clap::Args)]
