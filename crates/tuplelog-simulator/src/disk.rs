@@ -62,6 +62,10 @@ impl Disk {
         self.damages.iter().any(Option::is_some)
     }
 
+    pub fn has_unnoticed_damage(&self) -> bool {
+        self.damages.iter().flatten().any(|damage| damage.found_at.is_none())
+    }
+
     /// Returns false if `replica`, in the log `log_index`, may have lost synced data that the server
     /// had not missed by `time`.
     pub fn is_replica_intact(&self, log_index: usize, replica: ReplicaId, time: Instant) -> bool {

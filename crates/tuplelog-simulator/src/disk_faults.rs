@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use tuplelog_protocol::cluster::Member;
+use tuplelog_protocol::control::ServerChange;
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_storage::FileSystem;
 use tuplelog_storage::fs::MemoryFileSystem;
@@ -83,6 +84,21 @@ impl World {
         Ok(())
     }
 
+    /// Damages a server that holds no replica, so that nothing may find the damage before it gets some.
+    pub fn damage_unused_disk(&mut self) -> Option<()> {
+        self.is_data_loss_tolerable(FaultKind::DamageUnusedDisk).then_some(())?;
+        let is_unused =
+            |server: &Server| server.is_running() && !self.operator.has_replicas(server.disk.store);
+        let index = self.servers.iter().position(is_unused)?;
+        let store = self.servers[index].disk.store;
+        let has_backup = self.faults.backups.get(&index).is_some_and(|own| own.store == store);
+        let kind = if has_backup { FaultKind::RestoreDisk } else { FaultKind::CorruptDisk };
+        self.damage_disk(kind, index)?;
+        self.servers[index].schedule_start(&mut self.environment, Duration::from_millis(100));
+        self.operator.change_server(self.environment.now, store, ServerChange::Activate);
+        Some(())
+    }
+
     pub fn is_data_loss_tolerable(&self, kind: FaultKind) -> bool {
         let replica_count = self.environment.scenario.settings.replica_count as usize;
         let remaining_count = self.servers.iter().filter(|server| !server.is_destroyed).count();
@@ -111,8 +127,12 @@ impl World {
     }
 
     pub fn damage_disk(&mut self, kind: FaultKind, index: usize) -> Option<()> {
-        if self.servers.iter().any(|server| server.disk.is_damaged() && server.is_running()) {
-            self.environment.increment_count("data destroyed beside a disk with earlier damage");
+        if self
+            .servers
+            .iter()
+            .any(|server| server.disk.has_unnoticed_damage() && server.is_running())
+        {
+            self.environment.increment_count("data destroyed beside a disk with unnoticed damage");
         }
         let (environment, server) = (&mut self.environment, &mut self.servers[index]);
         self.faults.data_lost_at = Some(environment.now);

@@ -56,6 +56,7 @@ define_fault_kinds! {
     RollBackWitness: "old disk restored with its old witness",
     MoveDisk: "witness missing",
     CorruptDisk: "synced byte corrupted",
+    DamageUnusedDisk: "disk without replicas damaged, and then offered some",
     DestroyServer: "server lost for good",
     AddServer: "server added",
     DrainServer: "server drained",
@@ -204,6 +205,7 @@ impl World {
             FaultKind::RestoreQuorumDisk | FaultKind::RollBackWitness => {
                 unreachable!("these faults take time")
             }
+            FaultKind::DamageUnusedDisk => self.damage_unused_disk()?,
             FaultKind::WipeDisk
             | FaultKind::RestoreDisk
             | FaultKind::MoveDisk

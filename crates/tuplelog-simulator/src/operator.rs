@@ -69,6 +69,12 @@ impl Operator {
         })
     }
 
+    /// Returns whether the last status has a member on `store`.
+    pub fn has_replicas(&self, store: StoreId) -> bool {
+        let shards = self.status.iter().flat_map(|(status, _)| &status.shards);
+        shards.flat_map(|shard| &shard.placement.members).any(|member| member.store == store)
+    }
+
     /// Describes a shard that is not known to be empty.
     pub fn find_leak(&self) -> Option<String> {
         self.list_data_shards().into_iter().find_map(|shard| {

@@ -67,7 +67,8 @@ enum Loss {
 }
 
 /// Damages the disk of each server in turn, so that at the end every copy has been rebuilt. `damage`
-/// gets the data directory and a copy of it from before the last puts.
+/// gets the data directory and a copy of it from before the last puts. The witnesses of that time are
+/// beside the copy, with the extension `witness`.
 fn damage_each_server(loss: Loss, damage: impl Fn(&Path, &Path, i64)) {
     let mut cluster = start_cluster("");
     put_items(&cluster, 0..100);
@@ -87,6 +88,7 @@ fn damage_each_server(loss: Loss, damage: impl Fn(&Path, &Path, i64)) {
         let old_store = find_store(&cluster);
         cluster.0.kill_node(name).unwrap();
         copy_directory(&directory, &copy);
+        copy_directory(&copy.with_file_name("witness"), &copy.with_extension("witness"));
         cluster.0.start_stopped_nodes().unwrap();
         put_items(&cluster, start..start + 100);
         assert_eq!(find_store(&cluster), old_store);
@@ -121,6 +123,21 @@ fn server_with_an_old_disk_rejoins_and_catches_up() {
     damage_each_server(Loss::Store, |directory, copy, _| {
         fs::remove_dir_all(directory).unwrap();
         fs::rename(copy, directory).unwrap();
+    });
+}
+
+#[test]
+fn server_with_an_old_disk_and_its_old_witness_rebuilds_the_outdated_replicas() {
+    damage_each_server(Loss::Replicas, |directory, copy, _| {
+        fs::remove_dir_all(directory).unwrap();
+        fs::rename(copy, directory).unwrap();
+        for (witness, _) in list_files(&copy.with_extension("witness")) {
+            let name = witness.file_name().unwrap().to_str().unwrap();
+            let (store, _engine) = name.split_once('-').unwrap();
+            if directory.join(format!("store-{store}")).exists() {
+                fs::copy(&witness, copy.with_file_name("witness").join(name)).unwrap();
+            }
+        }
     });
 }
 

@@ -31,6 +31,10 @@ pub enum Command {
 }
 
 impl Command {
+    pub fn panic() -> Self {
+        Self::Panic { payload: Payload(build_payload(0)) }
+    }
+
     pub fn put(command_id: u64) -> Self {
         Self::Put { command_id, payload: Payload(build_payload(command_id)) }
     }

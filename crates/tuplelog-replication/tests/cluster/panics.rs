@@ -1,15 +1,14 @@
 //! A panic stops one replica, which is then reopened or replaced without an operator.
 
-use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::ids::ShardId;
 
-use crate::machine::{Command, REMAINING_PANIC_COUNT, build_payload};
+use crate::machine::{Command, REMAINING_PANIC_COUNT};
 use crate::simulation::{Simulation, Token};
 
 /// Makes the next `panic_count` applications of one command of shard 0 panic.
 fn propose_panic(simulation: &mut Simulation, panic_count: u32) {
     REMAINING_PANIC_COUNT.set(panic_count);
-    let command = Command::Panic { payload: Payload(build_payload(0)) };
+    let command = Command::panic();
     let leader = simulation.find_leader(0).unwrap();
     simulation.get_host(leader).propose(ShardId::tuple(0), &command, Token::Put { command_id: 0 });
     simulation.run_until(1_000, |this| this.get_state(leader, 0).is_none());

@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
+use tuplelog_protocol::ids::ShardId;
 use tuplelog_storage::fs::MemoryFileSystem;
 
+use crate::machine::{Command, REMAINING_PANIC_COUNT};
 use crate::network::Network;
-use crate::simulation::Simulation;
+use crate::simulation::{Simulation, Token};
 
 const HOST_COUNT: usize = 5;
 const SHARDS: [&[usize]; 3] = [&[0, 1, 2], &[1, 2, 3, 4, 0], &[4]];
@@ -134,5 +136,31 @@ fn old_disk_among_other_faults_loses_nothing() {
         }
         simulation.verify_convergence();
         assert!(simulation.nodes.iter().all(|node| node.failure.is_none()));
+    }
+}
+
+/// Each panic interrupts the application of one command, on up to three replicas.
+#[test]
+fn panics_among_other_faults_lose_nothing() {
+    for seed in get_seeds() {
+        let mut simulation = start_cluster(seed, &SHARDS[..2]);
+        for step in 0..FAULT_COUNT {
+            let shard = simulation.rng.u32(..2);
+            if let Some(leader) = simulation.find_leader(shard).filter(|_| step % 14 == 0) {
+                REMAINING_PANIC_COUNT.set(simulation.rng.u32(1..=3));
+                let token = Token::Put { command_id: 0 };
+                simulation.get_host(leader).propose(
+                    ShardId::tuple(shard),
+                    &Command::panic(),
+                    token,
+                );
+            }
+            inject_fault(&mut simulation);
+            let duration_ms = simulation.rng.u64(..2_000);
+            simulation.run_for(duration_ms);
+        }
+        REMAINING_PANIC_COUNT.set(0);
+        heal_cluster(&mut simulation);
+        simulation.verify_convergence();
     }
 }
