@@ -1,10 +1,12 @@
 //! `capacity`: a space with many live tuples.
 
-use std::time::Instant;
+use std::cell::Cell;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::value_parser;
 
+use crate::data::Selector;
 use crate::driver::{Bench, Run};
 use crate::plan::{Group, Pattern, Shape};
 use crate::report::Report;
@@ -17,6 +19,9 @@ const SHAPES: [(&str, Shape); 5] = [
     ("id", Shape::Id),
     ("missing_key", Shape::MissingKey),
 ];
+
+/// Enough keys to reach every shard of a small cluster.
+const PROBED_KEY_COUNT: i64 = 64;
 
 /// The options of `capacity`.
 #[derive(Clone, Debug, clap::Args)]
@@ -47,6 +52,7 @@ pub async fn run_capacity(bench: &Bench, options: &CapacityOptions) -> Result<Re
     let mut run = Run::prepare(bench, groups.into()).await?;
     let mut figures = vec![("fill_seconds", started_at.elapsed().as_secs_f64())];
     let filled_usage = cluster.as_ref().map(measure_servers).transpose()?;
+    figures.extend(measure_index_builds(bench).await?);
     let schedule = run.start_load().await?;
     run.wait_for_workers(&schedule).await?;
 
@@ -90,4 +96,44 @@ pub async fn run_capacity(bench: &Bench, options: &CapacityOptions) -> Result<Re
         report.add_detail(&format!("{name}_max_ms"), lookups.max_ms);
     }
     Ok(report)
+}
+
+/// Times the first read of each shape, which waits for the index on its shards. After the
+/// keyed shape, another process reads by key, and its slowest read is the pause that the builds cause.
+async fn measure_index_builds(bench: &Bench) -> Result<Vec<(&'static str, f64)>> {
+    let open_process = async |name| bench.target.open_options().name(name).open_async().await;
+    let (mut builder, mut reader) = (open_process("builder").await?, open_process("reader").await?);
+    let mut time_first_use = async |selector: Selector| -> Result<f64> {
+        let started_at = Instant::now();
+        // Unlike a read, this needs every candidate shard.
+        builder.read_all(&selector.to_template(), Some(1)).await?;
+        Ok(started_at.elapsed().as_secs_f64())
+    };
+    let mut max_seconds = time_first_use(Selector::Key(0)).await?;
+    for key in 0..PROBED_KEY_COUNT {
+        reader.try_read(&Selector::Key(key).to_template()).await?;
+    }
+    let is_building = Cell::new(true);
+    let build = async {
+        for selector in [Selector::TagOf(0), Selector::TagAndId(0), Selector::Id(0)] {
+            max_seconds = max_seconds.max(time_first_use(selector).await?);
+        }
+        is_building.set(false);
+        anyhow::Ok(())
+    };
+    let read = async {
+        let mut max_latency = Duration::ZERO;
+        for key in (0..PROBED_KEY_COUNT).cycle().take_while(|_| is_building.get()) {
+            let started_at = Instant::now();
+            reader.try_read(&Selector::Key(key).to_template()).await?;
+            max_latency = max_latency.max(started_at.elapsed());
+        }
+        Ok(max_latency)
+    };
+    let ((), max_latency) = tokio::try_join!(build, read)?;
+    tokio::try_join!(builder.finish(), reader.finish())?;
+    Ok(vec![
+        ("first_use_seconds_max", max_seconds),
+        ("index_build_pause_ms", 1000.0 * max_latency.as_secs_f64()),
+    ])
 }
