@@ -216,6 +216,15 @@ tuplelog_status tuplelog_take_each(tuplelog_process *process,
                                    size_t template_count,
                                    tuplelog_matches *matches);
 
+// Does `tuplelog_put_many` and `tuplelog_take_each` in one round trip. A template may match before
+// `tuples` are visible, but they are durable when the call returns.
+tuplelog_status tuplelog_put_and_take_each(tuplelog_process *process,
+                                           const tuplelog_tuple *tuples,
+                                           size_t tuple_count,
+                                           const tuplelog_tuple *templates,
+                                           size_t template_count,
+                                           tuplelog_matches *matches);
+
 // Waits for a match of the template of `fields`, and removes up to `max_count` matches.
 tuplelog_status tuplelog_take_many(tuplelog_process *process,
                                    const tuplelog_field *fields,

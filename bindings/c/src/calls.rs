@@ -62,12 +62,7 @@ pub unsafe extern "C" fn tuplelog_put_many(
 ) -> Status {
     run_call(process, |process| {
         // SAFETY: the contract is the same.
-        let tuples = unsafe {
-            borrow_slice(tuples, tuple_count, usize::MAX, "tuples")?
-                .iter()
-                .map(|view| view.copy_tuple())
-        };
-        process.put_many(tuples.collect::<Result<_>>()?)
+        process.put_many(unsafe { copy_tuples(tuples, tuple_count) }?)
     })
 }
 
@@ -142,11 +137,27 @@ pub unsafe extern "C" fn tuplelog_take_each(
 ) -> Status {
     run_matching_call(process, matches, |process| {
         // SAFETY: the contract is the same.
-        let templates = unsafe {
-            let views = borrow_slice(templates, template_count, usize::MAX, "templates")?;
-            views.iter().map(|view| view.copy_template())
+        process.take_each(&unsafe { copy_templates(templates, template_count) }?)
+    })
+}
+
+/// Does `tuplelog_put_many` and `tuplelog_take_each` in one round trip. A template may match before
+/// `tuples` are visible, but they are durable when the call returns.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_put_and_take_each(
+    process: Option<&mut Handle>,
+    tuples: *const TupleView,
+    tuple_count: usize,
+    templates: *const TupleView,
+    template_count: usize,
+    matches: Option<&mut MaybeUninit<Matches>>,
+) -> Status {
+    run_matching_call(process, matches, |process| {
+        // SAFETY: the contract is the same.
+        let (tuples, templates) = unsafe {
+            (copy_tuples(tuples, tuple_count)?, copy_templates(templates, template_count)?)
         };
-        process.take_each(&templates.collect::<Result<Vec<_>>>()?)
+        process.put_and_take_each(tuples, &templates)
     })
 }
 
@@ -210,4 +221,30 @@ pub unsafe extern "C" fn tuplelog_spawn(
         };
         process.spawn(name, words.collect::<Result<Vec<_>>>()?)
     })
+}
+
+/// # Safety
+///
+/// `views` must point to `count` valid tuples.
+unsafe fn copy_tuples(views: *const TupleView, count: usize) -> Result<Vec<Tuple>> {
+    // SAFETY: the contract is the same.
+    unsafe {
+        borrow_slice(views, count, usize::MAX, "tuples")?
+            .iter()
+            .map(|view| view.copy_tuple())
+            .collect()
+    }
+}
+
+/// # Safety
+///
+/// `views` must point to `count` valid templates.
+unsafe fn copy_templates(views: *const TupleView, count: usize) -> Result<Vec<Template>> {
+    // SAFETY: the contract is the same.
+    unsafe {
+        borrow_slice(views, count, usize::MAX, "templates")?
+            .iter()
+            .map(|view| view.copy_template())
+            .collect()
+    }
 }

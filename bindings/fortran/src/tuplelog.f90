@@ -15,7 +15,7 @@ module tuplelog
   public :: tuplelog_rank, tuplelog_size
   public :: tuplelog_put, tuplelog_take, tuplelog_read, tuplelog_try_take, tuplelog_try_read
   public :: tuplelog_put_many, tuplelog_take_each, tuplelog_take_many, tuplelog_read_all
-  public :: tuplelog_record, tuplelog_spawn
+  public :: tuplelog_put_and_take_each, tuplelog_record, tuplelog_spawn
   public :: tuplelog_checkpoint, tuplelog_is_checkpoint_due, tuplelog_restored_checkpoint
 
   public :: tuplelog_tuple, tuplelog_fields, tuplelog_add, tuplelog_get, tuplelog_field_count

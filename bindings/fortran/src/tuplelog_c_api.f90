@@ -141,6 +141,15 @@ module tuplelog_c_api
       type(c_matches), intent(out) :: matches
     end function
 
+    integer(c_int) function c_put_and_take_each(process, tuples, tuple_count, templates, &
+        template_count, matches) bind(c, name="tuplelog_put_and_take_each")
+      import
+      type(c_ptr), value :: process
+      type(c_tuple), intent(in) :: tuples(*), templates(*)
+      integer(c_size_t), value :: tuple_count, template_count
+      type(c_matches), intent(out) :: matches
+    end function
+
     integer(c_int) function c_record(process, field, matches) bind(c, name="tuplelog_record")
       import
       type(c_ptr), value :: process

@@ -9,7 +9,7 @@ module tuplelog_calls
   public :: tuplelog_open, tuplelog_finish, tuplelog_close, tuplelog_rank, tuplelog_size
   public :: tuplelog_put, tuplelog_take, tuplelog_read, tuplelog_try_take, tuplelog_try_read
   public :: tuplelog_put_many, tuplelog_take_each, tuplelog_take_many, tuplelog_read_all
-  public :: tuplelog_record, tuplelog_spawn
+  public :: tuplelog_put_and_take_each, tuplelog_record, tuplelog_spawn
   public :: tuplelog_checkpoint, tuplelog_is_checkpoint_due, tuplelog_restored_checkpoint
   public :: put_fields, match_fields
 
@@ -152,6 +152,22 @@ contains
     type(c_matches) :: matches
     call view_tuples(templates, fields, views)
     call report_status(c_take_each(process%handle, views, size(views, kind=c_size_t), matches), stat)
+    call copy_matches(matches, tuples)
+  end subroutine
+
+  !> Puts `new_tuples`, and takes one match per template into `tuples`, in one round trip.
+  subroutine tuplelog_put_and_take_each(process, new_tuples, templates, tuples, stat)
+    type(tuplelog_process), intent(inout) :: process
+    type(tuplelog_tuple), intent(in), target :: new_tuples(:), templates(:)
+    type(tuplelog_tuple), allocatable, intent(out) :: tuples(:)
+    integer, intent(out), optional :: stat
+    type(c_field), allocatable, target :: new_fields(:), fields(:)
+    type(c_tuple), allocatable :: new_views(:), views(:)
+    type(c_matches) :: matches
+    call view_tuples(new_tuples, new_fields, new_views)
+    call view_tuples(templates, fields, views)
+    call report_status(c_put_and_take_each(process%handle, new_views, &
+      size(new_views, kind=c_size_t), views, size(views, kind=c_size_t), matches), stat)
     call copy_matches(matches, tuples)
   end subroutine
 

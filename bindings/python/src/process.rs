@@ -202,6 +202,13 @@ impl Process {
         self.run_batch(py, |process| process.take_each(&templates))
     }
 
+    /// Do `put_many(tuples)` and `take_each(templates)` in one round trip.
+    fn put_and_take_each<'py>(&self, tuples: &Object<'py>, templates: &Object<'py>) -> Tuples<'py> {
+        let (py, tuples) = (tuples.py(), extract_each(tuples, extract_tuple)?);
+        let templates = extract_each(templates, extract_template)?;
+        self.run_batch(py, |process| process.put_and_take_each(tuples, &templates))
+    }
+
     /// Wait for a match of `template`, and take up to `max_count` matches.
     fn take_many<'py>(&self, template: &Object<'py>, max_count: i128) -> Tuples<'py> {
         let (py, template) = (template.py(), extract_template(template)?);

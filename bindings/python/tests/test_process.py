@@ -31,6 +31,7 @@ def run_every_call(process: Process) -> list[object]:
         process.take_many(("task", 2, bytes), 5),
         process.take(("task", int, bytes)),
         process.record(random.random()),
+        process.put_and_take_each([("halo", 0, "row")], [("halo", 0, str)]),
     ]
 
 
@@ -39,6 +40,7 @@ def test_every_call_gives_the_same_result_when_replayed(open_process: Opener) ->
     lock = ("lock", "free")
     tasks = [("task", index, b"input") for index in range(3)]
     assert results[:10] == [lock] * 3 + [None] * 3 + [[tasks[1], tasks[0]], 7, 2, [tasks[2]]]
+    assert results[-1] == [("halo", 0, "row")]
     with open_process("worker") as process:
         assert (process.incarnation, process.is_replaying) == (2, True)
         assert run_every_call(process) == results

@@ -60,6 +60,32 @@ pub enum Operation {
     /// An attempt that waits for a match instead of missing. The response is `Attempted`, once a put
     /// has handed it a tuple, or a later attempt or the leader has cancelled it.
     Park(Selector, AttemptNumber),
+    /// A `Put` and then a `Wait` of the same call. They are one log record, because a shard that had
+    /// applied the `Wait` alone would drop the `Put` as a repetition. The response is that of `Wait`.
+    PutAndWait(Vec<NewTuple>, Vec<Selector>),
+}
+
+impl Operation {
+    /// Returns the tuples that the operation adds.
+    pub fn get_new_tuples(&self) -> &[NewTuple] {
+        match self {
+            Self::Put(tuples) => tuples,
+            Self::PutAndWait(tuples, _) => tuples,
+            _ => &[],
+        }
+    }
+
+    /// Returns the takes and reads of the operation.
+    pub fn get_selectors(&self) -> &[Selector] {
+        match self {
+            Self::Wait(selectors) => selectors,
+            Self::PutAndWait(_, selectors) => selectors,
+            Self::Try(selector) | Self::Attempt(selector, _) | Self::Park(selector, _) => {
+                std::slice::from_ref(selector)
+            }
+            Self::Put(_) | Self::Record(_) => &[],
+        }
+    }
 }
 
 /// A tuple in a put.

@@ -23,9 +23,10 @@ pub(crate) fn refuse_wrong_shard(kind: ShardKind) -> Refusal {
 pub(crate) fn validate_call(Call { header, operation }: &Call) -> Result<(), Refusal> {
     match operation {
         Operation::Put(tuples) => validate_put(header, tuples),
-        Operation::Wait(selectors) => {
-            check_part_count(selectors.len())?;
-            selectors.iter().try_for_each(validate_selector)
+        Operation::Wait(selectors) => validate_wait(selectors),
+        Operation::PutAndWait(tuples, selectors) => {
+            validate_put(header, tuples)?;
+            validate_wait(selectors)
         }
         Operation::Try(selector) => validate_selector(selector),
         Operation::Attempt(selector, attempt) | Operation::Park(selector, attempt) => {
@@ -81,6 +82,11 @@ fn validate_chunked_tuple(header: &CallHeader, value: &ChunkedValue) -> Result<(
     }
     require_range("the length of a chunked tuple", value.length, 1..=MAX_ENCODED_TUPLE_BYTES)?;
     require_range("the chunk shard count", value.shard_count, 1..=u32::MAX)
+}
+
+fn validate_wait(selectors: &[Selector]) -> Result<(), Refusal> {
+    check_part_count(selectors.len())?;
+    selectors.iter().try_for_each(validate_selector)
 }
 
 fn validate_selector(selector: &Selector) -> Result<(), Refusal> {

@@ -18,6 +18,8 @@ pub enum Call {
     Read { template: Template, timeout: Option<Duration> },
     /// Removes one match per template. The output is `Tuples`, in the order of the templates.
     TakeEach(Vec<Template>),
+    /// A `Put` and a `TakeEach` at once, in no order between them. The output is that of `TakeEach`.
+    PutAndTakeEach(Vec<Tuple>, Vec<Template>),
     /// Waits for a match, and removes up to `max_count` from its shard. The output is `Tuples`.
     TakeMany { template: Template, max_count: u64 },
     /// Reads every match once, or `max_count` of them, without waiting. The output is `Tuples`.

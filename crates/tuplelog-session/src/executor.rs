@@ -171,7 +171,7 @@ impl Executor {
         let action = if self.has_completed_frontier() {
             ReplayAction::Execute
         } else {
-            self.log.check_call(context, &mut self.fetcher, call, expectation.determinant_count)?
+            self.log.check_call(context, &mut self.fetcher, call, expectation)?
         };
         let (live, unfetched_count) = match action {
             ReplayAction::Replay { match_count } if match_count < expectation.min_match_count => {

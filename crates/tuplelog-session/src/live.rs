@@ -2,7 +2,6 @@
 
 use std::time::{Duration, Instant};
 
-use smallvec::SmallVec;
 use tuplelog_protocol::call::{
     Batch, Call, CallHeader, Determinant, NewTuple, Operation, Selector, TupleBody,
 };
@@ -26,6 +25,7 @@ enum Prelude {
     Upload {
         upload: Upload,
         tuples: Routed<NewTuple>,
+        selectors: Routed<Selector>,
     },
     Scatter(Scatter),
     /// A keyed take or read waits until `expires_at`, and is then cancelled.
@@ -60,7 +60,12 @@ impl LiveStep {
             determinants: Routed::new(),
         };
         match step {
-            Step::Put(tuples) => live.start_put(context, space.chunk_shard_count, tuples),
+            Step::Put(tuples) => {
+                live.start_put(context, space.chunk_shard_count, tuples, Routed::new())
+            }
+            Step::PutAndWait { tuples, selectors } => {
+                live.start_put(context, space.chunk_shard_count, tuples, selectors)
+            }
             Step::Keyed { selectors, timeout } => live.start_keyed(context, selectors, timeout),
             Step::Scatter { selector, candidates, timeout } => {
                 let scatter = Scatter::new(context, watches, header, selector, candidates, timeout);
@@ -84,7 +89,14 @@ impl LiveStep {
         live
     }
 
-    fn start_put(&mut self, context: &mut Context, shard_count: u32, tuples: Routed<PlannedTuple>) {
+    /// Starts a put, whose parts also wait for `selectors`.
+    fn start_put(
+        &mut self,
+        context: &mut Context,
+        shard_count: u32,
+        tuples: Routed<PlannedTuple>,
+        selectors: Routed<Selector>,
+    ) {
         let CallHeader { process, sequence, .. } = self.header;
         let mut upload = Upload::for_call();
         let encode = |(index, (shard, planned)): (u32, (ShardId, PlannedTuple))| {
@@ -101,9 +113,9 @@ impl LiveStep {
         };
         let tuples = (0..).zip(tuples).map(encode).collect();
         if upload.is_complete() {
-            self.send_grouped(context, tuples, Operation::Put);
+            self.send_keyed_parts(context, tuples, selectors);
         } else {
-            self.prelude = Some(Box::new(Prelude::Upload { upload, tuples }));
+            self.prelude = Some(Box::new(Prelude::Upload { upload, tuples, selectors }));
         }
     }
 
@@ -121,24 +133,29 @@ impl LiveStep {
             let (shard, selector) = selectors[0].clone();
             self.prelude = Some(Box::new(Prelude::Wait { expires_at, shard, selector }));
         }
-        self.send_grouped(context, selectors, Operation::Wait);
+        self.send_keyed_parts(context, Routed::new(), selectors);
     }
 
-    /// Sends one part per shard, with the items of that shard in their original order.
-    fn send_grouped<T>(
+    /// Sends one part per shard, with the tuples and selectors of that shard in their original order.
+    fn send_keyed_parts(
         &mut self,
         context: &mut Context,
-        mut items: Routed<T>,
-        create_operation: fn(Batch<T>) -> Operation,
+        mut tuples: Routed<NewTuple>,
+        mut selectors: Routed<Selector>,
     ) {
-        items.sort_by_key(|(shard, _)| *shard);
-        let groups: SmallVec<[_; 8]> = items
-            .chunk_by(|left, right| left.0 == right.0)
-            .map(|group| (group[0].0, group.len()))
-            .collect();
-        let mut items = items.into_iter().map(|(_, item)| item);
-        for (shard, length) in groups {
-            self.send_part(context, shard, create_operation(items.by_ref().take(length).collect()));
+        tuples.sort_by_key(|(shard, _)| *shard);
+        selectors.sort_by_key(|(shard, _)| *shard);
+        let (mut tuples, mut selectors) = (tuples.into_iter(), selectors.into_iter());
+        while let Some(shard) = peek_shard(&tuples).into_iter().chain(peek_shard(&selectors)).min()
+        {
+            let (tuples, selectors) =
+                (take_batch(&mut tuples, shard), take_batch(&mut selectors, shard));
+            let operation = match (tuples.is_empty(), selectors.is_empty()) {
+                (_, true) => Operation::Put(tuples),
+                (true, false) => Operation::Wait(selectors),
+                (false, false) => Operation::PutAndWait(tuples.into_vec(), selectors.into_vec()),
+            };
+            self.send_part(context, shard, operation);
         }
     }
 
@@ -199,15 +216,15 @@ impl LiveStep {
     fn advance_prelude(&mut self, context: &mut Context, watches: &mut Watches) {
         match self.prelude.as_deref_mut() {
             None => return,
-            Some(Prelude::Upload { upload, tuples }) => {
+            Some(Prelude::Upload { upload, tuples, selectors }) => {
                 upload.fill_window(context, |chunk| {
                     Purpose::Step(StepRequest::Chunk { length: chunk.len() })
                 });
                 if !upload.is_complete() {
                     return;
                 }
-                let tuples = std::mem::take(tuples);
-                self.send_grouped(context, tuples, Operation::Put);
+                let (tuples, selectors) = (std::mem::take(tuples), std::mem::take(selectors));
+                self.send_keyed_parts(context, tuples, selectors);
             }
             Some(Prelude::Scatter(scatter)) => match scatter.poll(context, watches) {
                 None => return,
@@ -236,4 +253,17 @@ impl LiveStep {
             Prelude::Wait { expires_at, .. } => Some(*expires_at),
         }
     }
+}
+
+/// Items that are sorted by shard.
+type RoutedItems<T> = smallvec::IntoIter<[(ShardId, T); 1]>;
+
+fn peek_shard<T>(items: &RoutedItems<T>) -> Option<ShardId> {
+    items.as_slice().first().map(|(shard, _)| *shard)
+}
+
+/// Takes the first items if they go to `shard`.
+fn take_batch<T>(items: &mut RoutedItems<T>, shard: ShardId) -> Batch<T> {
+    let length = items.as_slice().partition_point(|(other, _)| *other == shard);
+    items.take(length).map(|(_, item)| item).collect()
 }

@@ -70,6 +70,9 @@ impl Planner {
         let (step, shape) = match call {
             Call::Put(tuples) => return self.plan_put(tuples, steps).map(|()| OutputShape::Done),
             Call::TakeEach(templates) => return self.plan_take_each(&templates, steps),
+            Call::PutAndTakeEach(tuples, templates) => {
+                return self.plan_put_and_take_each(tuples, &templates, steps);
+            }
             Call::Finish => return Ok(OutputShape::Done),
             Call::Take { template, timeout } => {
                 (self.plan_selection(&template, Access::Take, 1, timeout)?, OutputShape::Tuple)
@@ -173,6 +176,29 @@ impl Planner {
         } else {
             OutputShape::ReorderedTuples(indexes)
         })
+    }
+
+    /// Plans both calls, and joins the last step of the put with the first of the takes if that one
+    /// is keyed and they fit in one call.
+    fn plan_put_and_take_each(
+        &self,
+        tuples: Vec<Tuple>,
+        templates: &[Template],
+        steps: &mut VecDeque<Step>,
+    ) -> Result<OutputShape, ArgumentError> {
+        let mut take_steps = VecDeque::new();
+        let shape = self.plan_take_each(templates, &mut take_steps)?;
+        self.plan_put(tuples, steps)?;
+        match (steps.pop_back(), take_steps.pop_front()) {
+            (Some(Step::Put(tuples)), Some(Step::Keyed { selectors, .. }))
+                if tuples.len() + selectors.len() <= MAX_CALL_PART_COUNT =>
+            {
+                steps.push_back(Step::PutAndWait { tuples, selectors });
+            }
+            (last_put, first_take) => steps.extend(last_put.into_iter().chain(first_take)),
+        }
+        steps.append(&mut take_steps);
+        Ok(shape)
     }
 
     fn route(

@@ -9,6 +9,7 @@ use crate::context::Context;
 use crate::error::{DivergenceCause, Error};
 use crate::fetch::Fetcher;
 use crate::gather::GatheredLog;
+use crate::step::Expectation;
 
 /// One logged take, read or `record` that has not been replayed yet.
 struct LoggedOutcome {
@@ -66,14 +67,14 @@ impl ReplayLog {
         self.frontier
     }
 
-    /// Compares `call`, which is not past the frontier, with the log. When the call is complete it
-    /// has `determinant_count` determinants.
+    /// Compares `call`, which is not past the frontier, with the log. `expectation` describes the log
+    /// of the complete call.
     pub fn check_call(
         &mut self,
         context: &Context,
         fetcher: &mut Fetcher,
         call: LastCall,
-        determinant_count: usize,
+        expectation: Expectation,
     ) -> Result<ReplayAction, Error> {
         while let Some(row) = self.rows.pop_front_if(|row| row.sequence == call.sequence) {
             self.compare_hash(context, call, row.call_hash)?;
@@ -85,7 +86,7 @@ impl ReplayLog {
             logged_count += 1;
             match_count += outcome.match_count;
         }
-        let has_every_determinant = logged_count == determinant_count;
+        let has_every_determinant = logged_count == expectation.determinant_count;
         if call.sequence < self.frontier {
             if !has_every_determinant {
                 let cause = DivergenceCause::MissingDeterminant;
@@ -96,8 +97,9 @@ impl ReplayLog {
         let determinants = std::mem::take(&mut self.frontier_determinants);
         (self.rows, self.outcomes) = Default::default();
         // Determinants prove that a call completed, and a scatter that has one must not attempt
-        // another shard (R2). Nothing proves it for a put or a spawn.
-        if has_every_determinant && (determinant_count > 0 || context.is_read_only()) {
+        // another shard (R2). Nothing proves it for a put or a spawn, not even the
+        // determinants of takes in the same call: its parts on other shards may be missing (R17).
+        if has_every_determinant && (!expectation.has_side_effects || context.is_read_only()) {
             fetcher.push_determinants(determinants);
             return Ok(ReplayAction::Replay { match_count });
         }

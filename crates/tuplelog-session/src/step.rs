@@ -29,6 +29,11 @@ pub(crate) enum Step {
         selectors: Routed<Selector>,
         timeout: Option<Duration>,
     },
+    /// Its parts commit at the same time, so it takes one commit where two steps would take two.
+    PutAndWait {
+        tuples: Routed<PlannedTuple>,
+        selectors: Routed<Selector>,
+    },
     Scatter {
         selector: Selector,
         candidates: Candidates,
@@ -54,6 +59,8 @@ pub(crate) struct Expectation {
     pub min_match_count: u64,
     /// Matches beyond this many are dropped.
     pub max_match_count: u64,
+    /// Whether the step also changes something that leaves no determinant.
+    pub has_side_effects: bool,
 }
 
 impl Step {
@@ -61,6 +68,7 @@ impl Step {
         let (determinant_count, may_be_empty, max_match_count) = match self {
             Self::Put(_) | Self::Spawn { .. } => (0, true, 0),
             Self::Keyed { selectors, timeout } => (selectors.len(), timeout.is_some(), u64::MAX),
+            Self::PutAndWait { selectors, .. } => (selectors.len(), false, u64::MAX),
             Self::Scatter { timeout, .. } => (1, timeout.is_some(), u64::MAX),
             Self::ReadAll { selector, candidates } => {
                 (candidates.shards().len(), true, selector.max_count)
@@ -68,7 +76,9 @@ impl Step {
             Self::Record(_) => (1, false, 1),
         };
         let min_match_count = if may_be_empty { 0 } else { determinant_count as u64 };
-        Expectation { determinant_count, min_match_count, max_match_count }
+        let has_side_effects =
+            matches!(self, Self::Put(_) | Self::PutAndWait { .. } | Self::Spawn { .. });
+        Expectation { determinant_count, min_match_count, max_match_count, has_side_effects }
     }
 
     /// Returns the identity of this step when it follows `previous`. `buffer` is scratch space.
@@ -83,6 +93,12 @@ impl Step {
                 tuples.iter().for_each(|(_, planned)| append_tuple(buffer, planned));
             }
             Self::Keyed { selectors, .. } => {
+                selectors.iter().for_each(|(_, selector)| append_selector(buffer, selector));
+            }
+            Self::PutAndWait { tuples, selectors } => {
+                buffer.push(b'x');
+                buffer.extend((tuples.len() as u32).to_le_bytes());
+                tuples.iter().for_each(|(_, planned)| append_tuple(buffer, planned));
                 selectors.iter().for_each(|(_, selector)| append_selector(buffer, selector));
             }
             Self::Scatter { selector, .. } => append_selector(buffer, selector),

@@ -52,7 +52,7 @@ impl Oracle {
             );
             return Ok(());
         }
-        if let Call::Put(tuples) = call {
+        if let Call::Put(tuples) | Call::PutAndTakeEach(tuples, _) = call {
             for tuple in tuples {
                 let history = TupleHistory { key: tuple.into(), put: id, take: None };
                 ensure!(
@@ -98,7 +98,9 @@ impl Oracle {
         };
         let (template, is_take) = match call {
             Call::Take { template, .. } | Call::TakeMany { template, .. } => (template, true),
-            Call::TakeEach(templates) => (&templates[index], true),
+            Call::TakeEach(templates) | Call::PutAndTakeEach(_, templates) => {
+                (&templates[index], true)
+            }
             Call::Read { template, .. } | Call::ReadAll { template, .. } => (template, false),
             _ => return Err(Violation(format!("call {id:?} cannot return a tuple"))),
         };

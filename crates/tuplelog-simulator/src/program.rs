@@ -16,7 +16,7 @@ use tuplelog_session::{Call, CallOutput};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::scenario::{Scenario, choose};
-use crate::script::{Script, Step};
+use crate::script::{Label, Script, Step};
 
 /// Encoded tuples above this size go to the chunk shards.
 pub(crate) const CHUNK_THRESHOLD_BYTES: u32 = 512;
@@ -53,6 +53,12 @@ fn generate_payload(random: &mut Rng, scenario: &Scenario) -> Bytes {
     repeat_with(|| random.u64(..).to_le_bytes()).flatten().take(length).collect()
 }
 
+fn create_tuples(labels: Vec<Label>, random: &mut Rng, scenario: &Scenario) -> Vec<Tuple> {
+    let create_tuple =
+        |(tag, key, qualifier)| tuple![tag, key, qualifier, generate_payload(random, scenario)];
+    labels.into_iter().map(create_tuple).collect()
+}
+
 impl Program {
     pub fn get_step<'a>(&self, script: &'a Script) -> &'a Step {
         &script.steps[self.step_index]
@@ -64,11 +70,9 @@ impl Program {
         let timeout =
             choose(random, [None, None, Some(0), Some(20), Some(500)]).map(Duration::from_millis);
         match self.get_step(script).clone() {
-            Step::Put(labels) => {
-                let create_tuple = |(tag, key, qualifier)| {
-                    tuple![tag, key, qualifier, generate_payload(random, scenario)]
-                };
-                Call::Put(labels.into_iter().map(create_tuple).collect())
+            Step::Put(labels) => Call::Put(create_tuples(labels, random, scenario)),
+            Step::PutAndTakeEach(labels, templates) => {
+                Call::PutAndTakeEach(create_tuples(labels, random, scenario), templates)
             }
             Step::Take { template, count } if random.u8(..4) == 0 => {
                 Call::TakeMany { template, max_count: count - self.taken_count }

@@ -23,6 +23,7 @@ pub(crate) enum Step {
         count: u64,
     },
     TakeEach(Vec<Template>),
+    PutAndTakeEach(Vec<Label>, Vec<Template>),
     /// Reads until there is a match.
     Read(Template),
     /// Makes one read whose result may be "no match".
@@ -53,6 +54,8 @@ fn take_one(template: Template) -> Step {
 struct Generator {
     random: Rng,
     worker_count: usize,
+    /// Whether a halo exchange puts and takes in one call.
+    has_combined_calls: bool,
     /// The initial workers, and then the spawned ones.
     scripts: Vec<Script>,
     increment_count: i64,
@@ -66,6 +69,7 @@ pub(crate) fn generate_scripts(scenario: &Scenario) -> Vec<Script> {
         worker_count,
         scripts: vec![Script::default(); worker_count],
         increment_count: 0,
+        has_combined_calls: !scenario.seed.is_multiple_of(2),
     };
     generator.add(0, Step::PutCounter);
     for round in 0..i64::from(scenario.round_count) {
@@ -104,19 +108,19 @@ impl Generator {
         for worker in 0..worker_count {
             let (next, previous) =
                 ((worker + 1) % worker_count, (worker + worker_count - 1) % worker_count);
-            self.add(
-                worker,
-                Step::Put(vec![("east", next as i64, round), ("west", previous as i64, round)]),
-            );
-
+            let labels = vec![("east", next as i64, round), ("west", previous as i64, round)];
             let mut west = select(("west", worker as i64, round));
             let east = select(("east", worker as i64, round));
             if self.random.u8(..4) == 0 {
                 // A wildcard tag scatters over every shard. Only this tuple is left to match it.
                 west.0[0] = FieldType::Str.into();
+                self.add(worker, Step::Put(labels));
                 self.add(worker, take_one(east));
                 self.add(worker, Step::TakeEach(vec![west]));
+            } else if self.has_combined_calls {
+                self.add(worker, Step::PutAndTakeEach(labels, vec![east, west]));
             } else {
+                self.add(worker, Step::Put(labels));
                 self.add(worker, Step::TakeEach(vec![east, west]));
             }
         }

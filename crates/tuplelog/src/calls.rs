@@ -84,6 +84,13 @@ define_calls! {
         process.run_call(Call::TakeEach(templates.to_vec()), expect_tuples)
     }
 
+    /// Does [`put_many`](Self::put_many) and [`take_each`](Self::take_each) in one round trip, as a
+    /// halo exchange needs. A template may match before `tuples` are visible, but they are durable
+    /// when the call returns.
+    fn put_and_take_each(tuples: Vec<Tuple>, templates: &[Template]) -> Vec<Tuple> {
+        process.run_call(Call::PutAndTakeEach(tuples, templates.to_vec()), expect_tuples)
+    }
+
     /// Waits for a match of `template`, and removes up to `max_count` matches. It may return fewer
     /// than the space has.
     fn take_many(template: &Template, max_count: usize) -> Vec<Tuple> {

@@ -14,6 +14,12 @@ pub trait Exchange {
     fn take(&mut self, template: &Template) -> Result<Tuple>;
     /// Removes one match of each template, waiting for them if necessary.
     fn take_each(&mut self, templates: &[Template]) -> Result<Vec<Tuple>>;
+    /// Adds `tuples`, and removes one match of each template, in one round trip.
+    fn put_and_take_each(
+        &mut self,
+        tuples: Vec<Tuple>,
+        templates: &[Template],
+    ) -> Result<Vec<Tuple>>;
     /// Returns one match of `template`, waiting for it if necessary.
     fn read(&mut self, template: &Template) -> Result<Tuple>;
     /// Returns the state in the last checkpoint, if this process has been restarted and has one.
@@ -33,6 +39,14 @@ impl Exchange for Process {
 
     fn take_each(&mut self, templates: &[Template]) -> Result<Vec<Tuple>> {
         Ok(Process::take_each(self, templates)?)
+    }
+
+    fn put_and_take_each(
+        &mut self,
+        tuples: Vec<Tuple>,
+        templates: &[Template],
+    ) -> Result<Vec<Tuple>> {
+        Ok(Process::put_and_take_each(self, tuples, templates)?)
     }
 
     fn read(&mut self, template: &Template) -> Result<Tuple> {

@@ -81,14 +81,15 @@ fn run_tile(space: &mut impl Exchange, config: &Config, index: u32) -> Result<()
     };
     let (south, north) = config.get_neighbors(index);
     while step < config.cycle_count * config.cycle_step_count {
-        space.put_many(vec![
+        let boundaries = vec![
             tuple!["halo", south, "north", step, to_array(&tile.get_boundary(Edge::South))?],
             tuple!["halo", north, "south", step, to_array(&tile.get_boundary(Edge::North))?],
-        ])?;
-        let halos = space.take_each(&[
+        ];
+        let templates = [
             template!["halo", index, "south", step, ANY],
             template!["halo", index, "north", step, ANY],
-        ])?;
+        ];
+        let halos = space.put_and_take_each(boundaries, &templates)?;
         tile.set_halo(Edge::South, &get_values(&halos[0], 4)?);
         tile.set_halo(Edge::North, &get_values(&halos[1], 4)?);
         tile.advance_step();

@@ -60,6 +60,10 @@ static void test_matching_calls(tuplelog_process *process) {
   assert(sum_matches(&matches, 1) == 1);
   EXPECT_OK(tuplelog_take_each(process, tuples + 3, 2, &matches));
   assert(sum_matches(&matches, 2) == 24);
+  EXPECT_OK(tuplelog_put_and_take_each(process, tuples + 3, 2, tuples + 4, 1, &matches));
+  assert(sum_matches(&matches, 1) == 16);
+  EXPECT_OK(tuplelog_take_each(process, tuples + 3, 1, &matches));
+  assert(sum_matches(&matches, 1) == 8);
   EXPECT_OK(tuplelog_take_many(process, TUPLELOG_FIELDS(item), 10, &matches));
   assert(sum_matches(&matches, 2) == 6);
   EXPECT_OK(tuplelog_try_read(process, TUPLELOG_FIELDS(item), &matches));

@@ -123,12 +123,7 @@ impl Model {
             return Ok((Some(program::observe_run(&mut inner, &self.config, drop)?), Vec::new()));
         }
         let compute_time = self.compute_time;
-        let mut exchange = TimedExchange {
-            inner,
-            compute_time,
-            put_started_at: Instant::now(),
-            samples: Vec::new(),
-        };
+        let mut exchange = TimedExchange { inner, compute_time, samples: Vec::new() };
         program::run_process(&mut exchange, &self.config, rank, size)?;
         Ok((None, exchange.samples))
     }
@@ -138,13 +133,11 @@ impl Model {
 struct TimedExchange<E> {
     inner: E,
     compute_time: Duration,
-    put_started_at: Instant,
     samples: Vec<Sample>,
 }
 
 impl<E: Exchange> Exchange for TimedExchange<E> {
     fn put_many(&mut self, tuples: Vec<Tuple>) -> Result<()> {
-        self.put_started_at = Instant::now();
         self.inner.put_many(tuples)
     }
 
@@ -153,20 +146,27 @@ impl<E: Exchange> Exchange for TimedExchange<E> {
     }
 
     fn take_each(&mut self, templates: &[Template]) -> Result<Vec<Tuple>> {
-        let tuples = self.inner.take_each(templates)?;
-        if tuples[0].get_str(0)? == "halo" {
-            let fields = tuples.iter().flat_map(|tuple| &tuple.0);
-            // The tile put as many halos as it took.
-            self.samples.push(Sample {
-                intended_at: self.put_started_at,
-                started_at: self.put_started_at,
-                completed_at: Instant::now(),
-                operation_count: 2 * tuples.len() as u64,
-                byte_count: 2 * fields.map(Value::content_length).sum::<usize>() as u64,
-            });
-            thread::sleep(self.compute_time);
-        }
-        Ok(tuples)
+        self.inner.take_each(templates)
+    }
+
+    fn put_and_take_each(
+        &mut self,
+        tuples: Vec<Tuple>,
+        templates: &[Template],
+    ) -> Result<Vec<Tuple>> {
+        let started_at = Instant::now();
+        let halos = self.inner.put_and_take_each(tuples, templates)?;
+        let fields = halos.iter().flat_map(|halo| &halo.0);
+        // The tile put as many halos as it took.
+        self.samples.push(Sample {
+            intended_at: started_at,
+            started_at,
+            completed_at: Instant::now(),
+            operation_count: 2 * halos.len() as u64,
+            byte_count: 2 * fields.map(Value::content_length).sum::<usize>() as u64,
+        });
+        thread::sleep(self.compute_time);
+        Ok(halos)
     }
 
     fn read(&mut self, template: &Template) -> Result<Tuple> {
@@ -230,6 +230,15 @@ impl Exchange for MemoryExchange {
 
     fn take_each(&mut self, templates: &[Template]) -> Result<Vec<Tuple>> {
         templates.iter().map(|template| self.take(template)).collect()
+    }
+
+    fn put_and_take_each(
+        &mut self,
+        tuples: Vec<Tuple>,
+        templates: &[Template],
+    ) -> Result<Vec<Tuple>> {
+        self.put_many(tuples)?;
+        self.take_each(templates)
     }
 
     fn read(&mut self, template: &Template) -> Result<Tuple> {

@@ -120,6 +120,68 @@ fn partly_matched_take_each_keeps_its_tuple_and_waits_for_the_rest() {
 }
 
 #[test]
+fn r17_frontier_call_whose_takes_completed_still_sends_its_lost_put() {
+    let mut cluster = Cluster::default();
+    let (producer, worker) = (cluster.open_process("producer"), cluster.open_process("worker"));
+    let incoming = make_task(&mut cluster, 0, 1);
+    let outgoing = [0, 1].map(|shard_number| make_task(&mut cluster, shard_number, 2));
+    cluster.put_tuple(producer, &incoming);
+    let call = Call::PutAndTakeEach(outgoing.into(), vec![make_exact_template(&incoming)]);
+    cluster.hold_messages(is_put);
+    cluster.start_call(worker, call.clone());
+    assert_eq!((cluster.poll_output(worker), count_tuples(&mut cluster)), (None, 1));
+    cluster.stop_holding();
+    cluster.crash_client(worker);
+
+    for _incarnation in 0..2 {
+        let worker = cluster.open_process("worker");
+        let output = cluster.run_call(worker, call.clone());
+
+        assert_eq!(output, Ok(CallOutput::Tuples(vec![incoming.clone()])));
+        assert_eq!(count_tuples(&mut cluster), 2);
+    }
+}
+
+#[test]
+fn put_and_take_on_one_shard_are_one_log_entry_and_a_duplicate_adds_nothing() {
+    let mut cluster = Cluster::default();
+    let worker = cluster.open_process("worker");
+    let tasks = [1, 2].map(|value| make_task(&mut cluster, 0, value));
+    let call = Call::PutAndTakeEach(tasks.to_vec(), vec![make_exact_template(&tasks[1])]);
+
+    assert_eq!(cluster.run_call(worker, call), Ok(CallOutput::Tuples(vec![tasks[1].clone()])));
+
+    let requests = cluster.list_sent_requests(worker, |message| message.as_operation().is_some());
+    assert_eq!(requests.len(), 1);
+    cluster.deliver_messages(&requests);
+    assert_eq!(count_tuples(&mut cluster), 1);
+}
+
+#[test]
+fn put_and_take_each_accepts_large_values_scatters_and_empty_lists() {
+    let mut cluster = Cluster::default();
+    let (large, task) = (make_large_tuple(1), make_task(&mut cluster, 1, 1));
+    let calls = [
+        (
+            vec![large.clone(), task.clone()],
+            vec![task_template(), large_template()],
+            vec![task.clone(), large],
+        ),
+        (vec![task.clone()], vec![task_template()], vec![task]),
+        (vec![make_item(1)], vec![], vec![]),
+        (vec![], vec![item_template()], vec![make_item(1)]),
+    ];
+    for _incarnation in 0..2 {
+        let worker = cluster.open_process("worker");
+        for (tuples, templates, expected) in calls.clone() {
+            let output = cluster.run_call(worker, Call::PutAndTakeEach(tuples, templates));
+            assert!(output == Ok(CallOutput::Tuples(expected)));
+        }
+        assert_eq!(count_tuples(&mut cluster), 0);
+    }
+}
+
+#[test]
 fn waiters_keep_their_order_across_a_leader_change_without_new_log_entries() {
     let mut cluster = Cluster::default();
     let producer = cluster.open_process("producer");

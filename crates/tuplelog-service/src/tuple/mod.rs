@@ -143,8 +143,9 @@ impl TupleService {
         };
         let result = match operation {
             Operation::Put(_) => Ok(Response::Done),
-            Operation::Wait(selectors) => {
-                let indexes = selectors.iter().map(|selector| selector.index).collect();
+            Operation::Wait(_) | Operation::PutAndWait(..) => {
+                let indexes =
+                    operation.get_selectors().iter().map(|selector| selector.index).collect();
                 let outcome = AwaitedOutcome::Determinants(indexes);
                 return self.waits.attach_origin(leader, origin, *header, outcome);
             }
@@ -254,8 +255,8 @@ impl Service for TupleService {
         }
         unblocked.into_iter().for_each(|process| self.waits.handle_unblocked(leader, process));
         match &result {
-            Ok(TupleCommand::Call(Call { header, operation: Operation::Put(live_tuples) })) => {
-                for tuple in live_tuples {
+            Ok(TupleCommand::Call(Call { header, operation })) => {
+                for tuple in operation.get_new_tuples() {
                     self.probes.handle_new_tuple(index, header.space, &tuple.key);
                     self.watches.handle_new_tuple(leader, header.space, &tuple.key);
                 }
@@ -355,14 +356,10 @@ fn find_missing_index(state: &TupleState, request: &Request) -> Option<TupleComm
             .then(|| TupleCommand::BuildIndex(space, template.clone()))
     };
     match request {
-        Request::Call(Call { header, operation }) => match operation {
-            Operation::Wait(selectors) => (selectors.iter().take(MAX_PREPARED_SELECTOR_COUNT))
-                .find_map(|selector| check_index(header.space, &selector.template)),
-            Operation::Try(selector)
-            | Operation::Attempt(selector, _)
-            | Operation::Park(selector, _) => check_index(header.space, &selector.template),
-            Operation::Put(_) | Operation::Record(_) => None,
-        },
+        Request::Call(Call { header, operation }) => {
+            let mut selectors = operation.get_selectors().iter().take(MAX_PREPARED_SELECTOR_COUNT);
+            selectors.find_map(|selector| check_index(header.space, &selector.template))
+        }
         Request::Watch(watch) => check_index(watch.space, &watch.template),
         Request::Probe(probe) => check_index(probe.space, &probe.template),
         Request::DeclineHint { space, template } => check_index(*space, template),
@@ -378,9 +375,12 @@ fn is_applied(state: &TupleState, Call { header, operation }: &Call) -> Result<b
     Ok(match operation {
         Operation::Put(_) => true,
         // The waiters of an older incarnation are not those of this one.
-        Operation::Wait(selectors) => {
+        Operation::Wait(_) | Operation::PutAndWait(..) => {
             state.sessions().get_row(header.process)?.incarnation == header.incarnation
-                && selectors.iter().all(|selector| state.is_started(header, selector.index))
+                && operation
+                    .get_selectors()
+                    .iter()
+                    .all(|selector| state.is_started(header, selector.index))
         }
         Operation::Try(_) | Operation::Attempt(..) | Operation::Park(..) | Operation::Record(_) => {
             false
@@ -395,7 +395,9 @@ fn measure_added_bytes(operation: &Operation) -> Option<u64> {
         TupleBody::Chunked(_) => TUPLE_METADATA_BYTES as u64,
     };
     match operation {
-        Operation::Put(tuples) => Some(tuples.iter().map(|tuple| measure_body(&tuple.body)).sum()),
+        Operation::Put(_) | Operation::PutAndWait(..) => {
+            Some(operation.get_new_tuples().iter().map(|tuple| measure_body(&tuple.body)).sum())
+        }
         Operation::Record(Some(value)) => Some((TUPLE_METADATA_BYTES + value.0.len()) as u64),
         _ => None,
     }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use tuplelog_protocol::call::{Call, Operation};
+use tuplelog_protocol::call::{Call, Operation, Selector};
 use tuplelog_protocol::ids::SpaceId;
 use tuplelog_protocol::inspect::KeyRate;
 use tuplelog_protocol::key::{Fields, TemplateKey};
@@ -65,22 +65,16 @@ impl Sampler {
     }
 
     pub fn sample_call(&mut self, Call { header, operation }: &Call) {
-        match operation {
-            Operation::Put(tuples) => {
-                tuples.iter().for_each(|tuple| self.sample_key(header.space, tuple.key.fields()));
+        for tuple in operation.get_new_tuples() {
+            self.sample_key(header.space, tuple.key.fields());
+        }
+        let is_scatter = matches!(operation, Operation::Attempt(..) | Operation::Park(..));
+        for Selector { template, .. } in operation.get_selectors() {
+            if !is_scatter {
+                self.sample_key(header.space, template.fields());
+            } else if self.should_sample() {
+                self.current.scatters.add_sample(header.space, template.clone());
             }
-            Operation::Wait(selectors) => {
-                for selector in selectors {
-                    self.sample_key(header.space, selector.template.fields());
-                }
-            }
-            Operation::Try(selector) => self.sample_key(header.space, selector.template.fields()),
-            Operation::Attempt(selector, _) | Operation::Park(selector, _)
-                if self.should_sample() =>
-            {
-                self.current.scatters.add_sample(header.space, selector.template.clone());
-            }
-            Operation::Attempt(..) | Operation::Park(..) | Operation::Record(_) => {}
         }
     }
 

@@ -74,17 +74,13 @@ impl TupleState {
         let delivery = self.begin_call(header, effects)?;
         let previous_row_count = self.determinant_totals.row_count;
         match operation {
-            Operation::Put(tuples) if delivery == Delivery::Repeated => tuples.clear(),
             Operation::Put(tuples) => {
-                self.operation_count += tuples.len() as u64;
-                tuples.retain(|tuple| self.put_tuple(header.space, tuple, effects));
+                tuples.retain(|tuple| self.put_tuple(header.space, tuple, delivery, effects));
             }
-            Operation::Wait(selectors) => {
-                for selector in selectors {
-                    if !self.is_started(header, selector.index) {
-                        self.match_or_wait(header, selector, effects);
-                    }
-                }
+            Operation::Wait(selectors) => self.start_selectors(header, selectors, effects),
+            Operation::PutAndWait(tuples, selectors) => {
+                tuples.retain(|tuple| self.put_tuple(header.space, tuple, delivery, effects));
+                self.start_selectors(header, selectors, effects);
             }
             Operation::Try(selector) if self.has_determinant(header, selector.index) => {}
             Operation::Try(selector) => {
@@ -134,8 +130,19 @@ impl TupleState {
         Ok(delivery)
     }
 
-    /// Hands `tuple` to the waiting reads and the oldest waiting take. Returns whether it stays live.
-    fn put_tuple(&mut self, space: SpaceId, tuple: &NewTuple, effects: &mut Effects<'_>) -> bool {
+    /// Hands `tuple` to the waiting reads and the oldest waiting take, unless its put is repeated.
+    /// Returns whether it becomes live.
+    fn put_tuple(
+        &mut self,
+        space: SpaceId,
+        tuple: &NewTuple,
+        delivery: Delivery,
+        effects: &mut Effects<'_>,
+    ) -> bool {
+        if delivery == Delivery::Repeated {
+            return false;
+        }
+        self.operation_count += 1;
         let recipients = self.waiters.find_recipients(space, &tuple.key);
         let live_key = recipients.take.is_none().then_some(&tuple.key);
         let id = self.store.insert(space, live_key, &tuple.body, effects.payload_changes);
@@ -147,6 +154,19 @@ impl TupleState {
             self.record_determinant(process, index, &[id], effects);
         }
         live_key.is_some()
+    }
+
+    fn start_selectors(
+        &mut self,
+        header: &CallHeader,
+        selectors: &[Selector],
+        effects: &mut Effects,
+    ) {
+        for selector in selectors {
+            if !self.is_started(header, selector.index) {
+                self.match_or_wait(header, selector, effects);
+            }
+        }
     }
 
     /// Completes `selector` if it has a match, and returns whether it has.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use proptest::prelude::*;
-use tuplelog_protocol::call::{Call, DeterminantPosition, MatchBody, Operation, TupleBody};
+use tuplelog_protocol::call::{Call, DeterminantPosition, MatchBody, TupleBody};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{PayloadId, ProcessId, TupleId};
 use tuplelog_protocol::inspect::ShardStatistics;
@@ -99,10 +99,12 @@ fn write_snapshot(snapshot: &dyn StateSnapshot) -> Bytes {
 }
 
 fn count_chunked_tuples(command: &TupleCommand) -> usize {
-    let TupleCommand::Call(Call { operation: Operation::Put(tuples), .. }) = command else {
-        return 0;
-    };
-    tuples.iter().filter(|tuple| matches!(tuple.body, TupleBody::Chunked(_))).count()
+    let TupleCommand::Call(Call { operation, .. }) = command else { return 0 };
+    operation
+        .get_new_tuples()
+        .iter()
+        .filter(|tuple| matches!(tuple.body, TupleBody::Chunked(_)))
+        .count()
 }
 
 proptest! {

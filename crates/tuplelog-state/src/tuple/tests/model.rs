@@ -101,12 +101,13 @@ impl Model {
             row.attempt = AttemptNumber(0);
             self.waiters.retain(|waiter| waiter.0 != process);
         }
+        if is_first {
+            operation.get_new_tuples().iter().for_each(|tuple| self.put_tuple(space, &tuple.key));
+        }
+        let row = self.rows.get_mut(&process).unwrap();
         match operation {
-            Operation::Put(tuples) if is_first => {
-                tuples.iter().for_each(|tuple| self.put_tuple(space, &tuple.key));
-            }
-            Operation::Wait(selectors) => {
-                for selector in selectors {
+            Operation::Wait(_) | Operation::PutAndWait(..) => {
+                for selector in operation.get_selectors() {
                     let waiter = (process, space, selector.clone());
                     if !self.waiters.contains(&waiter) && !self.try_match(process, space, selector)
                     {

@@ -96,11 +96,15 @@ impl Workload {
         header.call_hash = CallHash(self.random.u64(..).to_le_bytes());
         let header = *header;
         let parts = 0..self.random.u32(1..4);
-        let operation = match self.random.u32(..12) {
+        let operation = match self.random.u32(..13) {
             0..5 => {
                 Operation::Put(parts.map(|index| self.generate_tuple(&header, index)).collect())
             }
             5..8 => Operation::Wait(parts.map(|index| self.generate_selector(index)).collect()),
+            12 => Operation::PutAndWait(
+                parts.clone().map(|index| self.generate_tuple(&header, index)).collect(),
+                parts.map(|index| self.generate_selector(index)).collect(),
+            ),
             8 => Operation::Try(self.generate_selector(0)),
             9 => Operation::Attempt(self.generate_selector(0), AttemptNumber(2)),
             10 => Operation::Park(self.generate_selector(0), AttemptNumber(2)),
