@@ -82,22 +82,68 @@ shows the generators running on 12-13 cores and waiting for 16-18 more *while* 4
 the idle count to 8. So runnable threads queue on some cores while others have nothing to do. We did not find a setting
 within the product that changes this. Pinning the server threads was not tried.
 
-**Not built.** io_uring would save system call entries, descriptor lookups and epoll, which sum to about 4 µs in the
-profile, and none of the TCP path. Prefetching a connection's state ahead of its turn addresses about 5 µs.
+## Second attempt at 6,400 processes
 
-## The relay: not built
+Idle 32-core VM, 3 or 4 s after a warm-up of 5 or 6 s, three alternated runs, all verified. The host sped up during the
+second table (its first pair waited 43 s for the host), so compare along a column.
 
-A relay carries at most 8 processes. Batches bound its gain from above, because they also share the session and engine
-work that relayed calls would not, and the Unix echo gives the price of its extra hop.
+**The benchmark handicapped itself.** It ran 32 generator threads, and the peers' clients 16. The kernel of these VMs
+(`sched_vcpu_pack=15`) wakes a thread onto a busy core while others idle, so every thread beyond the core count adds
+queueing. The first table changes only the set-up.
 
-| Servers | Calls per message, if all 8 coincide | Least µs per operation: 58 / calls + 14 + 10 | Gain over 72 µs |
+| Set-up | Thousand operations/s | p99, ms | Cores used |
 |---|---|---|---|
-| 3 | 2.8 | 45 | at most 1.6x |
-| 20 | 1.2 | 72 | none |
+| 32 generators; 5 network threads and 3 engines per server | 215 (busy host), 323, 356 | 66, 47, 37 | 20-26 |
+| The same, with `SCHED_BATCH` for generators and network threads | 308, 339, 355 | 53, 47, 39 | 23-26 |
+| The same, with a small cache and an allocator that never purges | 321, 348, 360 | 51, 46, 35 | 24-26 |
+| 13 generators; 4 network threads and 2 engines | 368, 378, 394 | 32, 29, 30 | 24-26 |
+| The same, each thread pinned to a core | 414, 395, 414 | 27, 29, 29 | 25-27 |
+| 11 generators; 4 and 3; pinned | 359, 351, 344 | 44, 47, 40 | 26 |
 
-So a perfect relay could just reach the target with three servers and workers that never compute. With 20 servers it
-gains nothing, and workers that compute rarely coincide. It would add two wakeups to a lone call, and a process whose
-failure stalls eight workers. `put_many` and `take_many` give the larger gain today.
+The default is now 16 generators. Pinning gives 5 to 12%, but a server cannot know which cores are its own, so it is left to
+`taskset`.
+
+| Change, with 16 generators | Thousand operations/s | Network threads: µs; thousand wakeups/s |
+|---|---|---|
+| None | 297, 370, 394 | 22-25; 22-30 |
+| A relay ([its entry](relay.md)) | 293, 335, 363 | 16-19; 34-47 |
+| Prefetch of session and TLS state, reused buffers, and a timer that is not moved | 344, 387, 403 | 22-24; 26-29 |
+| **Network threads work in rounds of at least 500 µs (kept)** | 371, 404, 433 | 20-22; 9-11 |
+| Those rounds in the engines too | 374, 393, 411 | 21-22; 10-12 |
+| Rounds in both, with the prefetch, buffers and timer | 381, 415, 415 | 21-22; 10-11 |
+| The same with rounds of 1 ms | 383, 408, 412 | 20-22; 7-8 |
+| The same with 500 µs, 4 network threads and 2 engines | 366, 397, 367 | 20-21; 3 |
+
+A wakeup here is an interrupt to a halted virtual CPU, and the *sender* pays for it: with 64 processes it is 28% of the
+generator's profile. A thread with spare time spends it on being woken for smaller batches, and takes that CPU from the
+saturated generators. Sleeping on a timer ends that, as interrupt moderation does in a network card. It starts at 16,000
+requests a second in one thread (the experiment used 8,000), where a commit already takes milliseconds.
+
+The prefetch and the buffers did not change the ratio of user to kernel time in the generator (1.01), so the 2 to 4% of that
+row is noise or the timer. We kept none of the three: a timer that is not moved wakes a real worker while it computes.
+By source line, the generator's 15 µs of user time has no line above 0.3 µs; the allocator has 1.1 and AES-GCM about 1.2. It
+is spread over the first touches of the many small allocations of one handle. jemalloc gave a ratio of 0.99, and
+mimalloc without huge pages 1.11.
+
+**io_uring.** A C echo with 6,400 connections and the message sizes of `put-take` measures the most that it can give:
+multishot receives into provided buffers, registered files, deferred task work, and one system call per round. Two runs of 1 s
+each, beside builds at idle priority:
+
+| Server; client | Threads | Thousand round trips/s | µs in the server | µs in the client |
+|---|---|---|---|---|
+| epoll; epoll | 15 + 32 | 792, 978 | 12.1, 12.3 | 13.2, 12.4 |
+| io_uring; epoll | 15 + 32 | 818, 963 | 10.9, 12.3 | 13.2, 12.9 |
+| io_uring; io_uring | 15 + 32 | 1,030, 1,124 | 10.2, 10.6 | 11.8, 12.4 |
+| epoll; epoll | 16 + 16, pinned | 1,160, 1,363 | 12.7, 10.8 | 10.9, 11.3 |
+| io_uring; io_uring | 16 + 16, pinned | 1,252, 1,378 | 11.2, 10.6 | 10.5, 11.0 |
+
+It saves at most 2 of a server's 12 µs, which is 3% of a call, because the time is in TCP and not in entering the kernel. A
+real worker has one call in flight and nothing to batch. That does not pay for a second network path, so it was not built
+into the product.
+
+**What remains.** A call costs 64 to 67 µs: 30 in the generator (half kernel), 20 in a network thread (14 kernel), 12 in three
+engines and 2 in the writers. The echo needs 23 of the 29 kernel µs. With no core idle that allows 490,000/s; 4 or 5 cores do idle,
+while runnable threads wait for 9 cores' worth of time.
 
 ## One process
 
