@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -54,7 +54,7 @@ pub struct Run<'a> {
     generators: Generators,
     events: mpsc::UnboundedReceiver<Result<(Instant, Event)>>,
     /// Holds the task that receives the events, and aborts it when the run is dropped.
-    _receiver_task: JoinSet<()>,
+    receiver_task: JoinSet<()>,
     ready: BTreeSet<GeneratorId>,
     summaries: BTreeMap<GeneratorId, Summary>,
     measurements: MeasurementSums,
@@ -81,7 +81,7 @@ impl<'a> Run<'a> {
             groups,
             generators,
             events,
-            _receiver_task: receiver_task,
+            receiver_task,
             ready: BTreeSet::new(),
             summaries: BTreeMap::new(),
             measurements: BTreeMap::new(),
@@ -129,10 +129,17 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    /// Waits for the workers to finish.
+    /// Waits for the workers to finish, and for the channels to close. The last event of a channel
+    /// arrives before its `finish` commits, and a process that is dropped sooner keeps its rows.
     pub async fn wait_for_workers(&mut self, schedule: &Schedule) -> Result<()> {
         self.wait_until(schedule.get_instant(schedule.seconds)).await?;
-        self.wait_for("finish", |run| run.summaries.len() == run.count_generators()).await
+        self.wait_for("finish", |run| run.summaries.len() == run.count_generators()).await?;
+        let close_channels = async {
+            self.receiver_task.join_next().await;
+            self.generators.wait_for_children().await
+        };
+        let result = tokio::time::timeout(EVENT_TIMEOUT, close_channels).await;
+        result.map_err(|_| anyhow!("the channels did not close within {EVENT_TIMEOUT:?}"))?
     }
 
     /// Waits for the workers to finish, and takes the items that remain.

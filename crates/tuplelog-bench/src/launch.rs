@@ -1,6 +1,7 @@
 //! Starts the generators of a run.
 
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use tuplelog_protocol::job::{Launch, ProcessGroup, environment};
@@ -10,6 +11,8 @@ use crate::generator::GENERATOR_SUBCOMMAND;
 use crate::plan::Group;
 use crate::target::Target;
 use crate::usage::read_cpu_seconds;
+
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The running generators.
 pub enum Generators {
@@ -38,6 +41,17 @@ impl Generators {
     pub fn measure_cpu_seconds(&self) -> Result<Option<f64>> {
         let Self::Children(children) = self else { return Ok(None) };
         children.iter().map(|child| read_cpu_seconds(child.id())).sum::<Result<f64>>().map(Some)
+    }
+
+    /// Waits until the generators have exited, if they are children of the driver.
+    pub async fn wait_for_children(&mut self) -> Result<()> {
+        let Self::Children(children) = self else { return Ok(()) };
+        for child in children {
+            while child.try_wait()?.is_none() {
+                tokio::time::sleep(EXIT_POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
     }
 
     /// Fails if a generator has ended without being able to report why.

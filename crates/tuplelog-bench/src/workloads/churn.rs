@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use tuplelog_protocol::inspect::ProcessState;
 
 use crate::driver::{Bench, Run};
 use crate::plan::Pattern;
@@ -48,7 +49,12 @@ pub async fn run_churn(bench: &Bench) -> Result<Report> {
         report.add_detail("server_memory_bytes", measure_servers(cluster)?.memory_bytes);
         // Other users of a given cluster have session rows too.
         if session_count > initial_session_count {
-            report.add_problem(format!("{session_count} session rows outlived their processes"));
+            let mut unfinished = target.list_processes().await?;
+            unfinished.retain(|process| process.state != ProcessState::Finished);
+            let names: Vec<_> = unfinished.into_iter().map(|process| process.name).collect();
+            report.add_problem(format!(
+                "{session_count} session rows remain; the unfinished processes are {names:?}"
+            ));
         }
     }
     Ok(report)
