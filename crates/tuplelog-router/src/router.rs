@@ -203,6 +203,7 @@ impl Router {
 
     /// Sends `request` if a server for it is known, and otherwise makes a route query due.
     fn transmit(&mut self, now: Instant, request: &mut PendingRequest) {
+        let is_redirected = request.target.is_none() && request.busy_cause.is_none();
         request.target = match request.get_shard() {
             Some(shard) if request.needs_leader() => self.routes.get_leader(shard),
             Some(shard) => self.routes.choose_replica(now, shard).zip(Some(Term(0))),
@@ -217,6 +218,14 @@ impl Router {
         request.sent_at = now;
         let message = Arc::clone(&request.message);
         self.transmits.push_back(Transmit { store, channel: request.get_channel(), message });
+        // A take that blocks gets no reply, and the periodic queries avoid a suspected server, so
+        // nothing else would show in time that the new leader is healthy.
+        if is_redirected
+            && request.needs_leader()
+            && (self.routes.is_suspected(now, store) || now - request.healthy_at >= QUERY_PAUSE)
+        {
+            self.send_query(store, Vec::from_iter(request.get_shard()));
+        }
     }
 
     fn handle_reply(
@@ -321,6 +330,10 @@ impl Router {
             shards.clear();
         }
         self.unanswered_query = Some((store, now));
+        self.send_query(store, shards);
+    }
+
+    fn send_query(&mut self, store: StoreId, shards: Vec<ShardId>) {
         let id = RequestId { handle: self.handle, number: ROUTE_QUERY_NUMBER };
         let body = ClientMessageBody::Server(ServerRequest::GetRoutes(shards));
         let message = Arc::new(ClientMessage { id, body });

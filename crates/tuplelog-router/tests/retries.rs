@@ -288,3 +288,19 @@ fn fence_of_a_chunk_shard_needs_no_bulk_connection() {
     fixture.router.send(fixture.now, ShardId::chunk(0), fence);
     assert_eq!(fixture.router.poll_transmit().unwrap().channel, Channel::Interactive);
 }
+
+#[test]
+fn blocked_request_is_not_a_stall_after_a_failed_connection_to_a_restarted_leader() {
+    let mut fixture = Fixture::new();
+    fixture.send(Request::ListReleases);
+    fixture.advance(20_000);
+    fixture.route = create_route(2, Some(STORES[1]));
+    while fixture.advance(1).is_empty() {}
+    // The first connection goes to the address that the server had before its restart.
+    fixture.router.handle_disconnect(fixture.now, STORES[1], Channel::Interactive);
+    for _ in 0..120 {
+        fixture.advance(100);
+        let duration = fixture.now - fixture.router.get_longest_stall().unwrap().since;
+        assert!(duration < Duration::from_secs(3), "{duration:?}");
+    }
+}
