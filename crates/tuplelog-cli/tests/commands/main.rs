@@ -4,6 +4,7 @@ mod activity;
 mod backlog;
 mod discovery;
 mod disks;
+mod hung_disk;
 mod job_files;
 mod jobs;
 mod limits;

@@ -1,0 +1,84 @@
+//! A disk that hangs in a write to a tuple log, while the rest of its server runs.
+
+use std::sync::mpsc;
+use std::{fs, ptr, thread};
+
+use crate::backlog::*;
+use crate::support::{TestCluster, wait_until};
+
+const PAYLOAD_BYTES: usize = 100;
+/// Enough keys to reach every tuple shard.
+const BATCH_LENGTH: i64 = 200;
+const WRITE_CALLS: [libc::c_long; 3] = [libc::SYS_pwrite64, libc::SYS_pwritev, libc::SYS_fdatasync];
+
+/// Traces the thread `tid` of a server of this test up to its next write, and leaves it stopped
+/// there until the calling thread exits. Returns false if the server exits first.
+fn stop_at_next_write(tid: libc::pid_t) -> bool {
+    let null = ptr::null_mut::<libc::c_void>();
+    // SAFETY: these requests ignore both pointers.
+    let send_request = |request| unsafe { libc::ptrace(request, tid, null, null) } == 0;
+    assert!(send_request(libc::PTRACE_SEIZE), "{}", std::io::Error::last_os_error());
+    let mut request = libc::PTRACE_INTERRUPT;
+    // SAFETY: `waitpid` accepts a null pointer for the status.
+    while send_request(request) && unsafe { libc::waitpid(tid, null.cast(), libc::__WALL) } == tid {
+        let call = fs::read_to_string(format!("/proc/{tid}/syscall")).unwrap_or_default();
+        let number = call.split(' ').next().and_then(|number| number.parse().ok());
+        if number.is_some_and(|number| WRITE_CALLS.contains(&number)) {
+            return true;
+        }
+        request = libc::PTRACE_SYSCALL;
+    }
+    false
+}
+
+/// Lists the engines and the writers of the tuple logs of `server`, with their names.
+fn list_tuple_threads(cluster: &TestCluster, server: &str) -> Vec<(libc::pid_t, String)> {
+    let tasks = fs::read_dir(format!("/proc/{}/task", cluster.0.get_node(server).unwrap().pid));
+    let threads = tasks.unwrap().flatten().filter_map(|task| {
+        let name = fs::read_to_string(task.path().join("comm")).ok()?;
+        Some((task.file_name().to_str()?.parse().ok()?, name))
+    });
+    threads.filter(|(_, name)| name.contains("tuple-")).collect()
+}
+
+/// An idle engine with a fast disk writes its log itself, so it is usually the thread that hangs.
+#[test]
+fn calls_continue_while_a_tuple_log_write_hangs_and_its_server_catches_up_afterwards() {
+    let cluster = start_cluster("");
+    let mut producer = open_process(&cluster, "producer");
+    let mut item_count = 0;
+    let mut put_batch = || {
+        for _ in 0..BATCH_LENGTH {
+            producer.put(create_item(item_count, PAYLOAD_BYTES)).unwrap();
+            item_count += 1;
+        }
+    };
+    put_batch();
+    wait_for_status(&cluster, "the cluster is healthy", |status| status.healthy);
+
+    let (hang_sender, hung_threads) = mpsc::channel();
+    let start_tracer = |(tid, name)| {
+        let (hang_sender, (release_sender, release)) = (hang_sender.clone(), mpsc::channel::<()>());
+        thread::spawn(move || {
+            if stop_at_next_write(tid) && hang_sender.send(name).is_ok() {
+                let _ = release.recv();
+            }
+        });
+        release_sender
+    };
+    let threads = list_tuple_threads(&cluster, SERVERS[0]);
+    let release_senders: Vec<_> = threads.into_iter().map(start_tracer).collect();
+    assert!(!release_senders.is_empty());
+    let hung_thread = wait_until("a write hangs", || {
+        put_batch();
+        hung_threads.try_recv().ok()
+    });
+    println!("the write hangs on {hung_thread}");
+    put_batch();
+
+    drop(release_senders);
+    wait_for_status(&cluster, "the server has caught up", |status| status.healthy);
+    assert_servers_intact(&cluster);
+    cluster.0.kill_node(SERVERS[1]).unwrap();
+    take_items(&cluster, item_count, |_| PAYLOAD_BYTES);
+}
