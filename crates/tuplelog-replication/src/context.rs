@@ -27,8 +27,8 @@ pub(crate) struct Resources {
     pub computations: VecDeque<(ShardId, Computation)>,
     /// Counts ticks. Every timeout is in ticks, so a stalled thread expires none by itself.
     pub tick: u64,
-    /// The highest of the disk and the memory pressure.
-    pub pressure: Pressure,
+    /// The pressure on the memory at the last tick.
+    pub memory_pressure: Pressure,
     /// The bytes that transfers may still send in this tick. A large piece makes it negative.
     pub transfer_budget_bytes: i64,
     /// The number of snapshots that the host holds for sending.
@@ -64,6 +64,11 @@ impl UnwrittenEntries {
 }
 
 impl Resources {
+    /// Returns the higher of the disk and the memory pressure.
+    pub fn get_pressure(&self) -> Pressure {
+        self.memory_pressure.max(self.store.get_pressure())
+    }
+
     /// Frees `value` in the background, because that takes time in proportion to its size.
     pub fn drop_later(&mut self, shard: ShardId, value: impl Send + 'static) {
         let drop_value = move || {
@@ -79,7 +84,7 @@ impl Resources {
             from: from.replica,
             to: to.replica,
             mark: self.store.get_mark(),
-            pressure: self.pressure,
+            pressure: self.get_pressure(),
             is_trusted: self.store.get_durable_trust() == Trust::Trusted,
             body,
         };

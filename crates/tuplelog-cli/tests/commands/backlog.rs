@@ -111,11 +111,21 @@ pub struct Producers {
 
 impl Producers {
     pub fn start(cluster: &TestCluster, item_count: i64, payload_bytes: usize) -> Self {
+        Self::start_many(cluster, PRODUCER_COUNT, item_count, payload_bytes)
+    }
+
+    pub fn start_many(
+        cluster: &TestCluster,
+        producer_count: usize,
+        item_count: i64,
+        payload_bytes: usize,
+    ) -> Self {
         let next_id = Arc::new(AtomicI64::new(0));
         let batch_length = (BATCH_BYTES / payload_bytes.max(200)).max(1) as i64;
-        let spawn_producer = |index| {
-            let (mut process, next_id) =
-                (open_process(cluster, &format!("producer-{index}")), next_id.clone());
+        let open_producer = |index| open_process(cluster, &format!("producer-{index}"));
+        let processes: Vec<_> = (0..producer_count).map(open_producer).collect();
+        let spawn_producer = |mut process: Process| {
+            let next_id = next_id.clone();
             thread::spawn(move || {
                 loop {
                     let start = next_id.fetch_add(batch_length, Ordering::Relaxed);
@@ -129,7 +139,7 @@ impl Producers {
                 }
             })
         };
-        let threads = (0..PRODUCER_COUNT).map(spawn_producer).collect();
+        let threads = processes.into_iter().map(spawn_producer).collect();
         Self { item_count, payload_bytes, next_id, threads }
     }
 

@@ -16,8 +16,9 @@ use crate::support::{Background, EXECUTABLE, TestCluster, wait_until};
 
 const QUOTA_BYTES: u64 = 256 << 20;
 
-fn fill_quota_and_drain(payload_bytes: usize) {
-    let cluster = start_cluster("--disk-quota 256MiB");
+/// Runs `test` on a cluster with a quota, and checks that no data directory ever exceeds it.
+fn run_within_quota(test: impl FnOnce(&mut TestCluster)) {
+    let mut cluster = start_cluster("--disk-quota 256MiB");
     let (stop_sender, stop_receiver) = mpsc::channel::<()>();
     let directories: Vec<_> = cluster.0.nodes().iter().map(|node| node.data_dir.clone()).collect();
     let monitor = std::thread::spawn(move || {
@@ -32,24 +33,59 @@ fn fill_quota_and_drain(payload_bytes: usize) {
         }
         peak_bytes
     });
-    let item_count = (QUOTA_BYTES * 3 / 2 / payload_bytes as u64) as i64;
-    let producers = Producers::start(&cluster, item_count, payload_bytes);
-    let stored_bytes = producers.wait_until_blocked(&cluster) as u64 * payload_bytes as u64;
-    producers.drain(&cluster);
+    test(&mut cluster);
     drop(stop_sender);
     let peak_bytes = monitor.join().unwrap();
-    println!("puts waited at {stored_bytes} bytes; the peak on disk was {peak_bytes}");
-    assert!(stored_bytes > QUOTA_BYTES / 2 && peak_bytes <= QUOTA_BYTES);
+    println!("the peak on disk was {peak_bytes} of {QUOTA_BYTES} bytes");
+    assert!(peak_bytes <= QUOTA_BYTES);
+}
+
+fn fill_quota_and_drain(producer_count: usize, payload_bytes: usize) {
+    run_within_quota(|cluster| {
+        let item_count =
+            (QUOTA_BYTES * 3 / 2 / payload_bytes as u64) as i64 + producer_count as i64;
+        let producers = Producers::start_many(cluster, producer_count, item_count, payload_bytes);
+        let stored_bytes = producers.wait_until_blocked(cluster) as u64 * payload_bytes as u64;
+        producers.drain(cluster);
+        assert!(stored_bytes > QUOTA_BYTES / 2, "puts waited at {stored_bytes} bytes");
+    });
+}
+
+#[test]
+fn hundreds_of_producers_wait_at_the_disk_quota() {
+    fill_quota_and_drain(300, 1 << 20);
+    fill_quota_and_drain(300, 16_000);
+}
+
+#[test]
+fn server_that_missed_the_replacement_of_all_tuples_catches_up_within_its_quota() {
+    const PAYLOAD_BYTES: usize = 1 << 20;
+    const ITEM_COUNT: i64 = 170;
+    let put_items = |cluster: &TestCluster, name| {
+        let mut producer = open_process(cluster, name);
+        (0..ITEM_COUNT).for_each(|id| producer.put(create_item(id, PAYLOAD_BYTES)).unwrap());
+        producer.finish().unwrap();
+    };
+    run_within_quota(|cluster| {
+        put_items(cluster, "first");
+        cluster.0.kill_node(SERVERS[2]).unwrap();
+        cluster.get_json("space delete test");
+        put_items(cluster, "second");
+        cluster.0.spawn_node(SERVERS[2]).unwrap();
+        wait_for_status(cluster, "the server has caught up", |status| status.healthy);
+        cluster.0.kill_node(SERVERS[0]).unwrap();
+        take_items(cluster, ITEM_COUNT, |_| PAYLOAD_BYTES);
+    });
 }
 
 #[test]
 fn small_tuples_wait_at_the_disk_quota_until_takes_free_it() {
-    fill_quota_and_drain(4000);
+    fill_quota_and_drain(4, 4000);
 }
 
 #[test]
 fn chunked_tuples_wait_at_the_disk_quota_until_takes_free_it() {
-    fill_quota_and_drain(1 << 20);
+    fill_quota_and_drain(4, 1 << 20);
 }
 
 #[test]

@@ -114,7 +114,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         let resources = &mut self.context.resources;
         resources.tick += 1;
         resources.store.handle_tick(now);
-        resources.pressure = memory_pressure.max(resources.store.get_pressure());
+        resources.memory_pressure = memory_pressure;
         let refill_bytes = (resources.config.transfer_bytes_per_second / count_ticks(1_000)).max(1);
         resources.transfer_budget_bytes =
             resources.transfer_budget_bytes.min(0) + refill_bytes as i64;

@@ -66,7 +66,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         let next_tick_time = now + TICK_INTERVAL.mul_f64(rng.f64());
         let resources = Resources {
             config,
-            pressure: store.get_pressure(),
+            memory_pressure: Default::default(),
             store,
             transmits: VecDeque::new(),
             computations: VecDeque::new(),

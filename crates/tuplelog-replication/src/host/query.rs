@@ -41,7 +41,27 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
 
     /// Returns the pressure on the disk and the memory of this host.
     pub fn get_local_pressure(&self) -> Pressure {
-        self.context.resources.pressure
+        self.context.resources.get_pressure()
+    }
+
+    /// Returns the pressure by which a leader of `shard` admits new data.
+    ///
+    /// No pressure reflects the proposals in flight, here or on other leaders, and their number grows
+    /// with the clients. So they are limited to a small share of the room that each level leaves.
+    pub fn get_admission_pressure(&self, shard: ShardId) -> Pressure {
+        let pressure = self.get_pressure(shard);
+        let divisor = match pressure {
+            Pressure::Normal => 64,
+            Pressure::High => 256,
+            Pressure::Full | Pressure::Exhausted => 1024,
+        };
+        let limit_bytes = self.context.resources.store.get_capacity_bytes() / divisor;
+        if self.context.unapplied_bytes > limit_bytes { Pressure::Exhausted } else { pressure }
+    }
+
+    /// Returns the total length of the files of the log.
+    pub fn get_disk_used_bytes(&self) -> u64 {
+        self.context.resources.store.get_used_bytes()
     }
 
     /// Returns the highest pressure among the responding replicas of `shard`.

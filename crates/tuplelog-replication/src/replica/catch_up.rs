@@ -98,6 +98,10 @@ impl<M: StateMachine, T> Replica<M, T> {
             self.abort_import(resources);
             return self.handle_import_failed(resources.tick);
         }
+        // The next import adopts what this one has written, and by then more may have been freed.
+        if import.lacks_room(resources) {
+            return self.handle_import_failed(resources.tick);
+        }
         match import.advance(resources) {
             Some(state) => self.install_snapshot(resources, import.get_header().clone(), state),
             None => self.import = Some(import),
@@ -105,7 +109,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     }
 
     /// The first snapshot of a replica frees nothing, so it must not use the reserve that the other
-    /// replicas need in order to drain the disk. A later one may: it releases the payloads before it.
+    /// replicas need in order to drain the disk. A later one may use half of it.
     fn lacks_space_for_import(&self, resources: &Resources) -> bool {
         self.applied_index == 0 && resources.store.get_pressure() == Pressure::Exhausted
     }

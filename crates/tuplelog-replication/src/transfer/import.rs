@@ -1,6 +1,7 @@
 //! The receiving side of a transfer.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
 use tuplelog_protocol::cluster::Member;
@@ -24,6 +25,8 @@ const OFFER_TIMEOUT_TICKS: u64 = count_ticks(60_000);
 const WRITE_PIECE_COUNT: usize = 8;
 /// No more payloads are requested while this many files are being written.
 const MAX_WRITE_COUNT: usize = 2;
+/// The most payloads that one step discards, which bounds its duration.
+const DISCARD_BUDGET: usize = 16_384;
 
 struct Outstanding {
     request: PieceRequest,
@@ -38,7 +41,8 @@ enum Phase {
     Staged,
 }
 
-/// A snapshot that is being received. The replica is unchanged until all of it is durable.
+/// A snapshot that is being received. The state and the log of the replica are unchanged until all
+/// of it is durable.
 pub(crate) struct Import<M> {
     follower: Address,
     leader: Member,
@@ -49,6 +53,8 @@ pub(crate) struct Import<M> {
     state_bytes: Vec<u8>,
     /// Where the list continues, if it has not ended and is not requested.
     list_start: Option<PayloadId>,
+    /// The ids between the listed ones, as far as their payloads are not yet discarded.
+    released_ranges: VecDeque<Range<PayloadId>>,
     /// Listed, not on disk and not requested.
     missing: VecDeque<PayloadInfo>,
     unwritten: Vec<(PayloadId, Bytes)>,
@@ -75,6 +81,7 @@ impl<M: StateMachine> Import<M> {
             outstanding: Vec::new(),
             state_bytes: Vec::new(),
             list_start: Some(PayloadId(0)),
+            released_ranges: VecDeque::new(),
             missing: VecDeque::new(),
             unwritten: Vec::new(),
             unwritten_bytes: 0,
@@ -122,7 +129,12 @@ impl<M: StateMachine> Import<M> {
                 self.state_bytes.extend_from_slice(&bytes.0);
                 self.request_state();
             }
-            Piece::List { payloads, .. } => {
+            Piece::List { start, payloads } => {
+                let starts =
+                    payloads.iter().map(|payload| PayloadId(payload.id.0.saturating_add(1)));
+                let ranges = [start].into_iter().chain(starts).zip(&payloads);
+                let ranges = ranges.map(|(start, next)| start..next.id);
+                self.released_ranges.extend(ranges.filter(|range| !range.is_empty()));
                 self.list_start =
                     payloads.last().and_then(|last| last.id.0.checked_add(1)).map(PayloadId);
                 self.missing.extend(resources.store.adopt_payloads(self.follower.shard, &payloads));
@@ -146,6 +158,13 @@ impl<M: StateMachine> Import<M> {
         self.state = Some(state);
     }
 
+    /// Returns whether the payloads that it has received no longer fit on the disk.
+    pub fn lacks_room(&self, resources: &Resources) -> bool {
+        self.unwritten_bytes > 0
+            && self.released_ranges.is_empty()
+            && !resources.store.has_room_for_import(self.unwritten_bytes as u64)
+    }
+
     /// Requests and writes what is due. Returns the state once the snapshot can be installed.
     pub fn advance(&mut self, resources: &mut Resources) -> Option<M> {
         if self.phase == Phase::Receiving {
@@ -154,7 +173,25 @@ impl<M: StateMachine> Import<M> {
         self.state.take_if(|_| self.phase == Phase::Staged)
     }
 
+    /// Frees the old payloads of the replica before the new ones arrive, since a disk may not hold
+    /// both. Ids only increase, so a committed entry has released every unlisted id below a listed
+    /// one. No client needs those, and the replica applies that entry before it can serve as leader.
+    fn discard_released_payloads(&mut self, resources: &mut Resources) {
+        let mut budget = DISCARD_BUDGET;
+        while let Some(ids) = self.released_ranges.front() {
+            budget -= resources.store.discard_payloads(self.follower.shard, ids.clone(), budget);
+            if budget == 0 {
+                return;
+            }
+            self.released_ranges.pop_front();
+        }
+    }
+
     fn receive_pieces(&mut self, resources: &mut Resources) {
+        self.discard_released_payloads(resources);
+        if !self.released_ranges.is_empty() || self.lacks_room(resources) {
+            return;
+        }
         let piece_bytes = resources.config.transfer_piece_bytes;
         self.request_payloads(piece_bytes);
         self.send_due_requests(resources);

@@ -124,12 +124,11 @@ impl Coordinator {
         self.reports.insert(report.engine, report);
     }
 
-    /// Returns the disk space that the tuple and chunk engines other than `engine` occupy.
-    pub fn sum_other_disk_usage(&self, engine: EngineId) -> u64 {
-        let others = self
-            .reports
-            .values()
-            .filter(|report| report.engine != engine && report.engine.kind != ShardKind::Control);
+    /// Returns the disk space that the tuple and chunk engines other than `excluded` occupy.
+    pub fn sum_disk_usage(&self, excluded: Option<EngineId>) -> u64 {
+        let others = self.reports.values().filter(|report| {
+            Some(report.engine) != excluded && report.engine.kind != ShardKind::Control
+        });
         others.map(|report| report.disk_used_bytes).sum()
     }
 

@@ -15,13 +15,6 @@ pub struct EngineId {
     pub number: u32,
 }
 
-impl EngineId {
-    /// Returns the lowest shard that maps to this engine.
-    pub fn get_first_shard(self) -> ShardId {
-        ShardId { kind: self.kind, number: self.number }
-    }
-}
-
 impl fmt::Display for EngineId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}-{}", self.kind, self.number)

@@ -63,7 +63,7 @@ impl<S: Service> Leader<S> for LedShard<'_, S> {
     }
 
     fn pressure(&self) -> Pressure {
-        self.replicas.host.get_pressure(self.shard)
+        self.replicas.host.get_admission_pressure(self.shard)
     }
 
     fn get_cached_payload(&self, payload: PayloadId) -> Option<Bytes> {

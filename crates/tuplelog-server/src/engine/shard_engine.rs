@@ -40,6 +40,7 @@ pub(super) struct ShardEngine<S: Service> {
     fetch_count: u64,
     processed_at: Instant,
     next_report_at: Instant,
+    reported_disk_bytes: u64,
     random: fastrand::Rng,
 }
 
@@ -61,6 +62,7 @@ impl<S: Service> ShardEngine<S> {
             fetch_count: 0,
             processed_at: now,
             next_report_at: now,
+            reported_disk_bytes: 0,
             random,
         })
     }
@@ -272,7 +274,10 @@ impl<S: Service> Engine for ShardEngine<S> {
                 .map(|(store, message)| EngineOutput::Peer(store, message)),
         );
         outputs.append(&mut self.replicas.outputs);
-        if self.next_report_at <= now {
+        // The logs share one quota, so the others must soon learn of each new file.
+        let disk_bytes = self.replicas.host.get_disk_used_bytes();
+        if self.next_report_at <= now || disk_bytes > self.reported_disk_bytes {
+            self.reported_disk_bytes = disk_bytes;
             self.next_report_at = now + REPORT_INTERVAL;
             outputs.push(EngineOutput::Report(self.create_report()));
         }

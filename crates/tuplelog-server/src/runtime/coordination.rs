@@ -22,7 +22,7 @@ use super::mail::{CoordinatorMail, EngineMail, Mailboxes, NetworkMail};
 use super::metrics::Metrics;
 use super::options::ServerConfig;
 use crate::coordinator::{Coordinator, CoordinatorEvent};
-use crate::engine::{EngineId, EngineInput, create_founding_map};
+use crate::engine::{EngineInput, create_founding_map};
 
 /// How often the list of servers is refreshed, so that a server that started first finds the others.
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
@@ -91,10 +91,13 @@ impl Coordination<'_> {
         while let Poll::Ready(mail) = inbox.poll_recv(context) {
             match mail {
                 Some(CoordinatorMail::Report(report)) => {
-                    self.share_disk_quota(coordinator, report.engine);
                     self.metrics.record_report(&report);
                     let old_pressure = coordinator.get_pressure();
+                    let old_disk_bytes = coordinator.sum_disk_usage(None);
                     coordinator.handle_report(now, report);
+                    if coordinator.sum_disk_usage(None) != old_disk_bytes {
+                        self.share_disk_quota(coordinator);
+                    }
                     let pressure = coordinator.get_pressure();
                     if pressure != old_pressure {
                         for index in 0..self.mailboxes.count_network_threads() {
@@ -136,10 +139,11 @@ impl Coordination<'_> {
     }
 
     /// Lets each log use what the others do not, as on a disk that they share.
-    fn share_disk_quota(&self, coordinator: &Coordinator, engine: EngineId) {
-        if let Some(quota) = self.config.disk_quota.filter(|_| engine.kind != ShardKind::Control) {
-            let quota_bytes = quota.0.saturating_sub(coordinator.sum_other_disk_usage(engine));
-            let index = self.mailboxes.layout.get_index(engine.get_first_shard());
+    fn share_disk_quota(&self, coordinator: &Coordinator) {
+        let Some(quota) = self.config.disk_quota else { return };
+        let engines = self.mailboxes.layout.engines().enumerate();
+        for (index, engine) in engines.filter(|(_, engine)| engine.kind != ShardKind::Control) {
+            let quota_bytes = quota.0.saturating_sub(coordinator.sum_disk_usage(Some(engine)));
             self.mailboxes
                 .send_to_engine(index, EngineMail::Input(EngineInput::Quota(quota_bytes)));
         }

@@ -3,6 +3,8 @@
 //! Payloads and the snapshot go to files that nothing refers to, so a crash only leaves garbage.
 //! One log record then switches the replica to them.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use tuplelog_protocol::ids::{PayloadId, ShardId};
 
@@ -82,6 +84,30 @@ impl LogStore {
         missing
     }
 
+    /// Frees up to `max_count` of the payloads in `ids` that the replica or a superseded import has,
+    /// and returns their number. The caller must know that a committed entry has released them.
+    pub fn discard_payloads(
+        &mut self,
+        shard: ShardId,
+        ids: Range<PayloadId>,
+        max_count: usize,
+    ) -> usize {
+        let discard_from = |table: &mut PayloadTable, max_count| {
+            let present = table.iterate_from(ids.start).map(|slot| slot.id);
+            let present: Vec<_> = present.take_while(|id| *id < ids.end).take(max_count).collect();
+            present.iter().for_each(|id| table.remove(*id));
+            present.len()
+        };
+        let replica = self.get_replica_mut(shard);
+        let mut count = discard_from(&mut replica.table, max_count);
+        replica.snapshot.has_moved_payloads |= count > 0;
+        if let Some(import) = &mut replica.import {
+            count += discard_from(&mut import.leftovers, max_count - count);
+        }
+        self.reclaim.is_due |= count > 0;
+        count
+    }
+
     /// Writes `payloads` to one file and adds them to the staging table, for
     /// [`Event::PayloadsImported`]. Pass megabytes at a time. Does nothing if the import has
     /// failed or its snapshot is being staged.
@@ -91,6 +117,7 @@ impl LogStore {
         let id = import.id;
         let payload_bytes = payloads.iter().map(|(_, bytes)| bytes.len() as u64).sum();
         let file = self.files.allocate_id(FileKind::Pack, get_pack_length(payload_bytes));
+        self.update_pressure();
         let work = move |file_system: &dyn FileSystem| write_payloads(file_system, file, &payloads);
         self.submit_job(JobQueue::Background, vec![file], work, move |store, result| {
             let slots = store.check_job_result(result);

@@ -93,10 +93,19 @@ impl LogStore {
         let dead_bytes = self.sum_file_bytes(&references, |kept| kept == Reference::SavedPayloads);
         if dead_bytes > window_bytes / 2 {
             self.request_snapshots_of_dead_files(&references);
-        } else if !self.reclaim.is_paused {
+        } else if !self.reclaim.is_paused && !self.is_waiting_for_removals() {
             self.clean_if_needed(self.list_candidates(&references));
         }
         self.update_pressure();
+    }
+
+    /// The reserve holds one pack of the cleaner, so the files that the last one emptied must be
+    /// gone before the next starts.
+    fn is_waiting_for_removals(&self) -> bool {
+        let is_leaving = |(_, info): (FileId, FileInfo)| {
+            matches!(info.state, FileState::Unreferenced(_) | FileState::Removing)
+        };
+        self.get_pressure() == Pressure::Exhausted && self.files.iter().any(is_leaving)
     }
 
     /// Returns the length of log at which snapshots are worth their cost. Every replica writes

@@ -14,6 +14,8 @@ use crate::types::DiskUsage;
 
 const MIN_SEGMENT_BYTES: u64 = 4 * BLOCK_BYTES as u64;
 const MAX_SEGMENT_BYTES: u64 = 1 << 30;
+/// About the entries that a leader keeps for a follower. One that is further behind gets a snapshot.
+const MIN_LAG_RESERVE_BYTES: u64 = 256 << 20;
 
 #[derive(Default)]
 pub(super) struct Space {
@@ -52,6 +54,17 @@ impl LogStore {
         if self.commit.is_out_of_space { Pressure::Exhausted } else { self.space.pressure }
     }
 
+    /// Returns whether an import may write `length` more bytes. It gets half of the reserve, so that
+    /// a replica can follow a leader that has an equal disk and has filled it.
+    pub fn has_room_for_import(&self, length: u64) -> bool {
+        self.get_available_bytes() >= length + self.get_reserve_bytes() / 2
+    }
+
+    /// Returns the total length of the files.
+    pub fn get_used_bytes(&self) -> u64 {
+        self.files.get_total_bytes()
+    }
+
     /// Changes [`Options::quota_bytes`](crate::Options::quota_bytes), so that several logs can
     /// share one quota.
     pub fn set_quota_bytes(&mut self, quota_bytes: Option<u64>) {
@@ -86,18 +99,24 @@ impl LogStore {
     pub(super) fn update_pressure(&mut self) {
         self.space.recyclable_bytes =
             self.files.list_recyclable().map(|(_, info)| info.length).sum();
-        // Room for the head segment, a pack of the cleaner, and a new snapshot of every replica.
-        // The share of the capacity is for the writes that were admitted before the pressure rose.
         let capacity_bytes = self.get_capacity_bytes();
-        let reserve_bytes =
-            4 * self.get_segment_bytes() + capacity_bytes / 32 + 2 * self.sum_snapshot_bytes();
-        let pressure = match self.get_available_bytes().checked_sub(reserve_bytes) {
+        let pressure = match self.get_available_bytes().checked_sub(self.get_reserve_bytes()) {
             None => Pressure::Exhausted,
             Some(room_bytes) if room_bytes < capacity_bytes / 10 => Pressure::Full,
             Some(room_bytes) if room_bytes < capacity_bytes / 4 => Pressure::High,
             Some(_) => Pressure::Normal,
         };
         self.reclaim.is_due |= std::mem::replace(&mut self.space.pressure, pressure) < pressure;
+    }
+
+    /// Room for the head segment, a pack of the cleaner, and a new snapshot of every replica. The
+    /// rest is for the writes that were admitted before the pressure rose: the proposals in flight,
+    /// and the committed entries by which this log is behind its leaders.
+    fn get_reserve_bytes(&self) -> u64 {
+        let capacity_bytes = self.get_capacity_bytes();
+        let admitted_bytes =
+            (capacity_bytes / 32).max(MIN_LAG_RESERVE_BYTES.min(capacity_bytes / 8));
+        4 * self.get_segment_bytes() + admitted_bytes + 2 * self.sum_snapshot_bytes()
     }
 
     pub(super) fn sum_snapshot_bytes(&self) -> u64 {
@@ -155,7 +174,8 @@ impl LogStore {
         });
     }
 
-    fn get_capacity_bytes(&self) -> u64 {
+    /// Returns the length that the files may reach, by the quota and the file system.
+    pub fn get_capacity_bytes(&self) -> u64 {
         self.space.file_system_capacity_bytes.min(self.options.quota_bytes.unwrap_or(u64::MAX))
     }
 
