@@ -72,7 +72,11 @@ fn server_that_missed_the_replacement_of_all_tuples_catches_up_within_its_quota(
         cluster.get_json("space delete test");
         put_items(cluster, "second");
         cluster.0.spawn_node(SERVERS[2]).unwrap();
-        wait_for_status(cluster, "the server has caught up", |status| status.healthy);
+        wait_for_status(cluster, "the server has caught up", |status| {
+            status.serving
+                && status.under_replicated_shard_count == 0
+                && status.servers.iter().all(|server| server.up)
+        });
         cluster.0.kill_node(SERVERS[0]).unwrap();
         take_items(cluster, ITEM_COUNT, |_| PAYLOAD_BYTES);
     });
