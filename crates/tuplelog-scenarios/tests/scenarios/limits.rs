@@ -6,12 +6,13 @@ use tuplelog_protocol::call::{self, NewTuple, Operation, TupleBody};
 use tuplelog_protocol::chunk::ChunkedValue;
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::codec::Payload;
-use tuplelog_protocol::ids::{ProcessId, ShardId, TupleId};
+use tuplelog_protocol::control::ControlRequest;
+use tuplelog_protocol::ids::{ProcessId, ShardId, SpaceId, TupleId};
 use tuplelog_protocol::limits::{MAX_CALL_PART_COUNT, MAX_INLINE_BYTES, MAX_RECORD_BYTES};
 use tuplelog_protocol::message::{Refusal, Request, Response};
 use tuplelog_protocol::tuple;
 use tuplelog_scenarios::{Cluster, Message};
-use tuplelog_session::{Call, CallOutput};
+use tuplelog_session::{Call, CallOutput, Error};
 
 use crate::support::*;
 
@@ -128,4 +129,25 @@ fn exhausted_cluster_recovers_a_process_and_drains() {
     assert_eq!(cluster.count_payloads(), 1);
     cluster.start_call(worker, make_put(make_item(1)));
     assert_eq!(cluster.poll_output(worker), None);
+}
+
+#[test]
+fn process_that_never_completes_a_put_keeps_the_chunks_of_one_call_until_its_space_is_deleted() {
+    let mut cluster = Cluster::default();
+    for _incarnation in 0..2 {
+        let worker = cluster.open_process("worker");
+        cluster.hold_messages(is_put);
+        cluster.start_call(worker, make_put(make_large_tuple(1)));
+        cluster.stop_holding();
+        cluster.crash_client(worker);
+    }
+    let worker = cluster.open_process("worker");
+    let result = cluster.run_call(worker, make_put(make_large_tuple(2)));
+    assert!(matches!(result, Err(Error::Divergence { .. })), "{result:?}");
+    assert_eq!((count_tuples(&mut cluster), count_chunks(&mut cluster)), (0, 2));
+
+    let deletion = ControlRequest::DeleteSpace { space: SpaceId(1) };
+    cluster.send_request(ShardId::CONTROL, deletion.into()).unwrap();
+    cluster.deliver_feed();
+    assert_eq!((count_chunks(&mut cluster), cluster.count_payloads()), (0, 0));
 }
