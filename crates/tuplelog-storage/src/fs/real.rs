@@ -2,7 +2,8 @@
 
 use std::fs;
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,6 +14,9 @@ use rustix::io::Errno;
 
 use super::bulk::{BulkQueue, QueuedFile};
 use super::{File, FileSystem, WITNESS_BYTES};
+
+/// The blocks of a removed file are freed this many bytes at a time.
+const DISCARD_STEP_BYTES: u64 = 2 << 20;
 
 /// A directory on disk and a memory-mapped witness. The caller must hold a lock that excludes
 /// other processes from both.
@@ -50,12 +54,15 @@ impl RealFileSystem {
         self.bulk_queue = Some(queue);
     }
 
-    fn open_direct(&self, name: &str, flags: OFlags) -> io::Result<Box<dyn File>> {
+    fn open_descriptor(&self, name: &str, flags: OFlags) -> Result<OwnedFd, Errno> {
         let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
-        let open = |flags| rustix::fs::openat(&self.directory, name, flags, Mode::from(0o600));
-        let descriptor = match open(flags | OFlags::DIRECT) {
+        rustix::fs::openat(&self.directory, name, flags, Mode::from(0o600))
+    }
+
+    fn open_direct(&self, name: &str, flags: OFlags) -> io::Result<Box<dyn File>> {
+        let descriptor = match self.open_descriptor(name, flags | OFlags::DIRECT) {
             // The file system has no direct I/O.
-            Err(Errno::INVAL) => open(flags),
+            Err(Errno::INVAL) => self.open_descriptor(name, flags),
             result => result,
         }?;
         let file = fs::File::from(descriptor);
@@ -64,6 +71,17 @@ impl RealFileSystem {
             None => Box::new(file),
         })
     }
+}
+
+/// Shortens `file` in steps if it has no name left. A file system that is mounted with `discard`
+/// otherwise sends one request for the whole file, and every commit waits behind it.
+fn free_blocks_in_steps(file: &fs::File) -> io::Result<()> {
+    let metadata = file.metadata()?;
+    if metadata.nlink() > 0 {
+        return Ok(());
+    }
+    let mut steps = (1..metadata.len().div_ceil(DISCARD_STEP_BYTES)).rev();
+    steps.try_for_each(|step| file.set_len(step * DISCARD_STEP_BYTES))
 }
 
 fn add_path(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
@@ -114,7 +132,9 @@ impl FileSystem for RealFileSystem {
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        Ok(rustix::fs::unlinkat(&self.directory, name, rustix::fs::AtFlags::empty())?)
+        let file = self.open_descriptor(name, OFlags::empty())?;
+        rustix::fs::unlinkat(&self.directory, name, rustix::fs::AtFlags::empty())?;
+        free_blocks_in_steps(&file.into())
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -158,5 +178,28 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn removal_shortens_a_file_unless_it_has_another_name() {
+        let root = tempfile::tempdir().unwrap();
+        let (log_path, link_path) = (root.path().join("log"), root.path().join("link"));
+        let file_system = RealFileSystem::open(&log_path, &root.path().join("witness")).unwrap();
+        let length = 3 * DISCARD_STEP_BYTES + 1;
+        let files = ["linked", "unlinked"].map(|name| {
+            let file = fs::File::create(log_path.join(name)).unwrap();
+            file.set_len(length).unwrap();
+            file
+        });
+        fs::hard_link(log_path.join("linked"), link_path).unwrap();
+        file_system.remove_file("linked").unwrap();
+        file_system.remove_file("unlinked").unwrap();
+        assert_eq!(file_system.list_files().unwrap(), []);
+        assert_eq!(files.map(|file| file.metadata().unwrap().len()), [length, DISCARD_STEP_BYTES]);
     }
 }

@@ -193,6 +193,7 @@ impl LogStore {
         self.commit.next_mark.sync_count += 1;
         (self.commit.durable_ticket, self.commit.durable_end) = (frame.last_ticket, end);
         self.commit.written_bytes += frame.get_padded_length() as u64;
+        self.reclaim.recent_written_bytes += frame.get_padded_length() as u64;
         if self.files.get(end.file).is_some_and(|info| info.length < end.offset.into()) {
             self.files.set_length(end.file, end.offset.into());
         }

@@ -23,6 +23,8 @@ pub(super) struct Reclaim {
     pub is_paused: bool,
     pub is_cleaning: bool,
     pub cleaned_bytes: u64,
+    /// The length of the recent frames. It loses a quarter each second.
+    pub recent_written_bytes: u64,
     /// The lowest ticket that an unreferenced file waits for.
     awaited_ticket: Option<WriteTicket>,
     unremoved_files: Vec<FileId>,
@@ -31,6 +33,7 @@ pub(super) struct Reclaim {
 impl Reclaim {
     pub(super) fn resume(&mut self) {
         (self.is_due, self.is_paused) = (true, false);
+        self.recent_written_bytes -= self.recent_written_bytes / 4;
     }
 
     pub(super) fn handle_durable_ticket(&mut self, ticket: WriteTicket) {
@@ -84,7 +87,7 @@ impl LogStore {
         let references = self.collect_references();
         let log_bytes = self.sum_file_bytes(&references, |kept| kept >= Reference::TailEntries);
         let spare_bytes = (window_bytes + 2 * self.get_segment_bytes()).saturating_sub(log_bytes);
-        self.free_unreferenced_files(&references, spare_bytes);
+        self.free_unreferenced_files(&references, spare_bytes.max(self.get_recycling_bytes()));
 
         if self.sum_file_bytes(&references, |kept| kept == Reference::UnsavedEntries) > window_bytes
         {
@@ -120,6 +123,17 @@ impl LogStore {
             Pressure::High | Pressure::Full => 2 * segment_bytes + snapshot_bytes,
             Pressure::Exhausted => 0,
         }
+    }
+
+    /// Returns the length of the free segments that the next seconds will fill. Checkpoints free
+    /// segments in bursts, and discarding blocks and allocating others can cost a device as much
+    /// as writing them.
+    fn get_recycling_bytes(&self) -> u64 {
+        if self.get_pressure() > Pressure::Normal {
+            return 0;
+        }
+        let limit_bytes = self.options.recycling_bytes.min(self.get_capacity_bytes() / 16);
+        self.reclaim.recent_written_bytes.min(limit_bytes)
     }
 
     /// Returns the newest sealed segment with entries that is not within `recent_bytes` of them.

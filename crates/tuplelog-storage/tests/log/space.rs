@@ -95,6 +95,31 @@ fn idle_shard_and_shard_without_quorum_do_not_pin_the_log() {
 }
 
 #[test]
+fn segments_freed_in_a_burst_are_reused_and_an_idle_log_removes_them() {
+    let options =
+        Options { segment_bytes: SEGMENT_BYTES, recycling_bytes: 1 << 30, ..Options::tiny() };
+    let mut driver = Driver::create_with(MemoryFileSystem::new(1), options);
+    let mut live = VecDeque::new();
+    let release_all = |driver: &mut Driver, live: &mut VecDeque<PayloadId>| {
+        live.drain(..).for_each(|id| driver.store.release_payload(SHARD, id));
+        driver.put_payload(SHARD, 0);
+        advance_seconds(driver, 1);
+    };
+    (0..500).for_each(|_| put_batch(&mut driver, &mut live));
+    release_all(&mut driver, &mut live);
+    let used_bytes = driver.file_system.get_used_bytes();
+    assert!(used_bytes > 40 * SEGMENT_BYTES, "{used_bytes}");
+
+    (0..250).for_each(|_| put_batch(&mut driver, &mut live));
+    assert!(driver.file_system.get_used_bytes() <= used_bytes + SEGMENT_BYTES);
+    verify_payloads(&mut driver, &live);
+
+    release_all(&mut driver, &mut live);
+    advance_seconds(&mut driver, 10);
+    assert!(driver.file_system.get_used_bytes() <= RESERVE_BYTES);
+}
+
+#[test]
 fn removed_replica_frees_its_space() {
     let (mut driver, mut live) = (create_driver(None), VecDeque::new());
     (0..500).for_each(|_| put_batch(&mut driver, &mut live));
