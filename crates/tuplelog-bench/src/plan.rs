@@ -91,6 +91,14 @@ impl Group {
         get_start(rank)..get_start(rank + 1)
     }
 
+    /// Returns when in each `period` of an open loop the worker with `index` calls.
+    ///
+    /// Multiples of the golden ratio spread any range of indexes evenly. Otherwise the calls of a
+    /// generator would be due together, and their latency would include the wait for its thread.
+    pub fn compute_phase(index: u32, period: Duration) -> Duration {
+        period.mul_f64((f64::from(index) * std::f64::consts::GOLDEN_RATIO).fract())
+    }
+
     /// Returns whether each worker is an operating system process, as in a real job.
     pub fn has_process_per_worker(&self) -> bool {
         self.generator_count == self.worker_count
@@ -116,6 +124,23 @@ impl Schedule {
         match time.duration_since(SystemTime::now()) {
             Ok(remaining) => Instant::now() + remaining,
             Err(error) => Instant::now() - error.duration(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn calls_of_one_generator_and_of_all_are_spread_over_the_period() {
+        let period = Duration::from_millis(20);
+        for indexes in [0..200, 3000..3200, 0..6400] {
+            let (mut counts, expected_count) = ([0_usize; 20], indexes.len() / 20);
+            for index in indexes {
+                counts[Group::compute_phase(index, period).as_millis() as usize] += 1;
+            }
+            assert!(counts.iter().all(|count| count.abs_diff(expected_count) <= 3), "{counts:?}");
         }
     }
 }

@@ -107,8 +107,7 @@ impl OpenWorker {
         let Self { setup, index, process, state, recovery } = self;
         let pacer = setup.group.rate.map(|rate| {
             let period = Duration::from_secs_f64(f64::from(setup.group.worker_count) / rate);
-            // The phases spread the calls of the workers evenly over the period.
-            let phase = period * index / setup.group.worker_count;
+            let phase = Group::compute_phase(index, period);
             let next_start = recovery.is_none().then(|| Instant::now() + phase);
             Timer::new(&setup.group).map(|timer| Pacer { period, next_start, timer })
         });
