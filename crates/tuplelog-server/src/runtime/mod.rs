@@ -26,7 +26,7 @@ use tuplelog_protocol::ids::ShardKind;
 use tuplelog_protocol::message::Role;
 use tuplelog_protocol::tuple::ArgumentError;
 use tuplelog_replication::{Remedy, StoreFailure};
-use tuplelog_storage::fs::{BulkQueue, RealFileSystem};
+use tuplelog_storage::fs::{BulkQueue, LogTraffic, RealFileSystem};
 use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer};
 
 use self::coordination::Coordination;
@@ -156,8 +156,15 @@ fn open_engines(
     let bulk_queue = Arc::new(BulkQueue::new(config.bulk_queue_size.0));
     let open = |id: EngineId| {
         let mut file_system = directory.open_log(id)?;
-        if id.kind == ShardKind::Chunk {
-            file_system.set_bulk_queue(Arc::clone(&bulk_queue));
+        match id.kind {
+            ShardKind::Tuple => {
+                file_system.set_bulk_queue(Arc::clone(&bulk_queue), LogTraffic::Interactive)
+            }
+            ShardKind::Chunk => {
+                file_system.set_bulk_queue(Arc::clone(&bulk_queue), LogTraffic::Bulk)
+            }
+            // Its snapshots must not wait behind the checkpoints that it admits.
+            ShardKind::Control => {}
         }
         let file_system = Arc::new(file_system);
         let host = config.create_host_config(layout, id.kind);

@@ -8,7 +8,7 @@ use std::io;
 
 pub use bulk::BulkQueue;
 pub use memory::{Fault, MemoryFileSystem};
-pub use real::RealFileSystem;
+pub use real::{LogTraffic, RealFileSystem};
 
 /// The alignment of every file offset, transfer length and buffer address, as direct I/O requires.
 pub const BLOCK_BYTES: usize = 4096;

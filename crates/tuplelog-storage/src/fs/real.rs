@@ -12,11 +12,13 @@ use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, Mode, OFlags};
 use rustix::io::Errno;
 
-use super::bulk::{BulkQueue, QueuedFile};
+use super::bulk::{BulkQueue, QueuedFile, TimedFile};
 use super::{File, FileSystem, WITNESS_BYTES};
 
 /// The blocks of a removed file are freed this many bytes at a time.
-const DISCARD_STEP_BYTES: u64 = 2 << 20;
+const DISCARD_STEP_BYTES: u64 = 4 << 20;
+/// The length of a write that occupies a device for about as long as one such step.
+const DISCARD_STEP_CHARGE_BYTES: usize = 1 << 20;
 
 /// A directory on disk and a memory-mapped witness. The caller must hold a lock that excludes
 /// other processes from both.
@@ -25,7 +27,16 @@ pub struct RealFileSystem {
     directory: fs::File,
     witness_file: fs::File,
     witness: Mutex<MmapMut>,
-    bulk_queue: Option<Arc<BulkQueue>>,
+    bulk_queue: Option<(Arc<BulkQueue>, LogTraffic)>,
+}
+
+/// What the frames of a log are to a [`BulkQueue`].
+#[derive(Clone, Copy)]
+pub enum LogTraffic {
+    /// They and the reads of the log never wait, and slow commits shrink the window.
+    Interactive,
+    /// They wait in the queue, as do large reads.
+    Bulk,
 }
 
 impl RealFileSystem {
@@ -49,9 +60,10 @@ impl RealFileSystem {
         })
     }
 
-    /// Makes the large reads and writes of this log wait in `queue`, which other logs may share.
-    pub fn set_bulk_queue(&mut self, queue: Arc<BulkQueue>) {
-        self.bulk_queue = Some(queue);
+    /// Makes the snapshots, packs, spares and removals of this log wait in `queue`, which other logs
+    /// may share. `traffic` says whether its frames do too.
+    pub fn set_bulk_queue(&mut self, queue: Arc<BulkQueue>, traffic: LogTraffic) {
+        self.bulk_queue = Some((queue, traffic));
     }
 
     fn open_descriptor(&self, name: &str, flags: OFlags) -> Result<OwnedFd, Errno> {
@@ -59,29 +71,26 @@ impl RealFileSystem {
         rustix::fs::openat(&self.directory, name, flags, Mode::from(0o600))
     }
 
-    fn open_direct(&self, name: &str, flags: OFlags) -> io::Result<Box<dyn File>> {
+    fn open_direct(&self, name: &str, flags: OFlags) -> io::Result<fs::File> {
         let descriptor = match self.open_descriptor(name, flags | OFlags::DIRECT) {
             // The file system has no direct I/O.
             Err(Errno::INVAL) => self.open_descriptor(name, flags),
             result => result,
         }?;
-        let file = fs::File::from(descriptor);
-        Ok(match self.bulk_queue.clone() {
-            Some(queue) => Box::new(QueuedFile { file, queue }),
-            None => Box::new(file),
+        Ok(descriptor.into())
+    }
+
+    /// Shortens `file` in steps if it has no name left. A file system that is mounted with
+    /// `discard` otherwise sends one request for the whole file, and every commit waits behind it.
+    fn free_blocks_in_steps(&self, file: &fs::File) -> io::Result<()> {
+        let metadata = file.metadata()?;
+        let Some((queue, _)) = self.bulk_queue.as_ref().filter(|_| metadata.nlink() == 0) else {
+            return Ok(());
+        };
+        (1..metadata.len().div_ceil(DISCARD_STEP_BYTES)).rev().try_for_each(|step| {
+            queue.run_request(DISCARD_STEP_CHARGE_BYTES, || file.set_len(step * DISCARD_STEP_BYTES))
         })
     }
-}
-
-/// Shortens `file` in steps if it has no name left. A file system that is mounted with `discard`
-/// otherwise sends one request for the whole file, and every commit waits behind it.
-fn free_blocks_in_steps(file: &fs::File) -> io::Result<()> {
-    let metadata = file.metadata()?;
-    if metadata.nlink() > 0 {
-        return Ok(());
-    }
-    let mut steps = (1..metadata.len().div_ceil(DISCARD_STEP_BYTES)).rev();
-    steps.try_for_each(|step| file.set_len(step * DISCARD_STEP_BYTES))
 }
 
 fn add_path(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
@@ -120,11 +129,22 @@ impl FileSystem for RealFileSystem {
     }
 
     fn create_file(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.open_direct(name, OFlags::CREATE | OFlags::TRUNC)
+        let file = self.open_direct(name, OFlags::CREATE | OFlags::TRUNC)?;
+        Ok(match self.bulk_queue.clone() {
+            Some((queue, _)) => Box::new(QueuedFile { file, queue }),
+            None => Box::new(file),
+        })
     }
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.open_direct(name, OFlags::empty())
+        let file = self.open_direct(name, OFlags::empty())?;
+        Ok(match self.bulk_queue.clone() {
+            Some((queue, LogTraffic::Bulk)) => Box::new(QueuedFile { file, queue }),
+            Some((queue, LogTraffic::Interactive)) => {
+                Box::new(TimedFile { file, queue, commit_started_at: None.into() })
+            }
+            None => Box::new(file),
+        })
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
@@ -134,7 +154,7 @@ impl FileSystem for RealFileSystem {
     fn remove_file(&self, name: &str) -> io::Result<()> {
         let file = self.open_descriptor(name, OFlags::empty())?;
         rustix::fs::unlinkat(&self.directory, name, rustix::fs::AtFlags::empty())?;
-        free_blocks_in_steps(&file.into())
+        self.free_blocks_in_steps(&file.into())
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -189,7 +209,9 @@ mod tests {
     fn removal_shortens_a_file_unless_it_has_another_name() {
         let root = tempfile::tempdir().unwrap();
         let (log_path, link_path) = (root.path().join("log"), root.path().join("link"));
-        let file_system = RealFileSystem::open(&log_path, &root.path().join("witness")).unwrap();
+        let mut file_system =
+            RealFileSystem::open(&log_path, &root.path().join("witness")).unwrap();
+        file_system.set_bulk_queue(Arc::new(BulkQueue::new(0)), LogTraffic::Bulk);
         let length = 3 * DISCARD_STEP_BYTES + 1;
         let files = ["linked", "unlinked"].map(|name| {
             let file = fs::File::create(log_path.join(name)).unwrap();
