@@ -12,6 +12,7 @@ use tuplelog_storage::fs::RealFileSystem;
 
 use super::engine_thread::Progress;
 use super::mail::{EngineMail, Mailboxes};
+use super::scheduling::{Slice, request_slice};
 use super::spawn_thread;
 use crate::engine::EngineId;
 
@@ -68,8 +69,14 @@ pub(super) struct DiskQueues {
 impl DiskPools {
     pub fn start<'scope>(scope: &'scope Scope<'scope, '_>, mailboxes: &Arc<Mailboxes>) -> Self {
         Self {
-            reads: start_pool(scope, mailboxes, "disk-read", READ_THREAD_COUNT),
-            background: start_pool(scope, mailboxes, "disk-background", BACKGROUND_THREAD_COUNT),
+            reads: start_pool(scope, mailboxes, "disk-read", READ_THREAD_COUNT, Slice::Default),
+            background: start_pool(
+                scope,
+                mailboxes,
+                "disk-background",
+                BACKGROUND_THREAD_COUNT,
+                Slice::Default,
+            ),
         }
     }
 
@@ -82,7 +89,8 @@ impl DiskPools {
         engine_index: usize,
         file_system: Arc<RealFileSystem>,
     ) -> DiskQueues {
-        let writer = start_pool(scope, mailboxes, &format!("write-{engine}"), 1);
+        let writer =
+            start_pool(scope, mailboxes, &format!("write-{engine}"), 1, engine.kind.into());
         DiskQueues {
             pools: self.clone(),
             writer,
@@ -149,11 +157,13 @@ fn start_pool<'scope>(
     mailboxes: &Arc<Mailboxes>,
     name: &str,
     thread_count: usize,
+    slice: Slice,
 ) -> Sender<Task> {
     let (sender, receiver) = unbounded();
     for _ in 0..thread_count {
         let (receiver, thread_mailboxes) = (receiver.clone(), Arc::clone(mailboxes));
         spawn_thread(scope, mailboxes, name.to_owned(), move || {
+            request_slice(slice);
             for Task { job, file_system, engine_index } in receiver {
                 let job = run_job(job, &file_system);
                 thread_mailboxes.send_to_engine(engine_index, EngineMail::Disk(job));

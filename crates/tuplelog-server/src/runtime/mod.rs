@@ -15,6 +15,7 @@ mod metrics;
 mod moderation;
 mod options;
 mod peers;
+mod scheduling;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -37,6 +38,7 @@ use self::mail::Mailboxes;
 use self::metrics::{Metrics, serve_metrics};
 use self::options::ServerConfig;
 pub use self::options::ServerOptions;
+use self::scheduling::{Slice, request_slice};
 use crate::engine::{Engine, EngineConfig, EngineId, open_engine};
 
 /// Why a server cannot start or continue.
@@ -120,6 +122,7 @@ fn run_store(
             let disk = disk_pools.attach_log(scope, &mailboxes, id, index, file_system);
             let (dialer, mailboxes) = (dialer.clone(), Arc::clone(&mailboxes));
             spawn_async_thread(scope, &mailboxes.clone(), id.to_string(), move || {
+                request_slice(id.kind.into());
                 EngineThread::new(id, store, engine, inbox, disk, dialer, mailboxes).run()
             });
         }
@@ -127,6 +130,7 @@ fn run_store(
             let thread_mailboxes = Arc::clone(&mailboxes);
             let connection_count = metrics.connection_count.clone();
             spawn_async_thread(scope, &mailboxes, format!("network-{index}"), move || {
+                request_slice(Slice::Short);
                 clients::serve_clients(index, inbox, thread_mailboxes, connection_count)
             });
         }
