@@ -16,9 +16,10 @@ pub struct Options {
     pub snapshot_log_bytes: u64,
     /// The entries kept behind a snapshot, per replica, for followers that lag briefly.
     pub tail_bytes: u64,
-    /// The most that a busy log keeps in free segments besides those 8. It keeps no more than it
-    /// wrote in the last few seconds, or than 1/16 of the capacity.
-    pub recycling_bytes: u64,
+    /// The most free segments that a busy log keeps besides those 8, and the most garbage that it
+    /// leaves uncleaned besides the usual share. Each is also limited to what the log wrote in the
+    /// last few seconds, and to 1/16 of the capacity.
+    pub turnover_bytes: u64,
     /// The limit on the total length of the files, besides the free space of the file system.
     pub quota_bytes: Option<u64>,
     /// The time in which the scrub reads every retained payload, and every file that recovery
@@ -44,7 +45,7 @@ impl Default for Options {
             cache_bytes: 128 << 20,
             snapshot_log_bytes: 128 << 20,
             tail_bytes: 32 << 20,
-            recycling_bytes: 2 << 30,
+            turnover_bytes: 2 << 30,
             quota_bytes: None,
             scrub_period: Some(Duration::from_hours(24)),
             corruption_policy: CorruptionPolicy::Fail,
@@ -61,7 +62,7 @@ impl Options {
             cache_bytes: 4 << 10,
             snapshot_log_bytes: 8 << 10,
             tail_bytes: 1 << 10,
-            recycling_bytes: 128 << 10,
+            turnover_bytes: 128 << 10,
             quota_bytes: None,
             scrub_period: Some(Duration::from_secs(10)),
             corruption_policy: CorruptionPolicy::Fail,

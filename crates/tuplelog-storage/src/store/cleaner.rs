@@ -59,7 +59,8 @@ impl LogStore {
         let segment_bytes = self.get_segment_bytes();
         let (length, live_bytes) = sum_candidates(&candidates);
         let allowed_garbage_bytes = match self.get_pressure() {
-            Pressure::Normal => live_bytes / 4 * 3 + 2 * segment_bytes,
+            // Recent payloads are likely to be released soon, which frees their files without a copy.
+            Pressure::Normal => live_bytes / 4 * 3 + 2 * segment_bytes + self.get_turnover_bytes(),
             _ => live_bytes / 8 + segment_bytes / 2,
         };
         if self.reclaim.is_cleaning || length <= live_bytes + allowed_garbage_bytes {

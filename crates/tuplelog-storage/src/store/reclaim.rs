@@ -87,7 +87,9 @@ impl LogStore {
         let references = self.collect_references();
         let log_bytes = self.sum_file_bytes(&references, |kept| kept >= Reference::TailEntries);
         let spare_bytes = (window_bytes + 2 * self.get_segment_bytes()).saturating_sub(log_bytes);
-        self.free_unreferenced_files(&references, spare_bytes.max(self.get_recycling_bytes()));
+        // Checkpoints free segments in bursts, and discarding blocks and allocating others can cost
+        // a device as much as writing them.
+        self.free_unreferenced_files(&references, spare_bytes.max(self.get_turnover_bytes()));
 
         if self.sum_file_bytes(&references, |kept| kept == Reference::UnsavedEntries) > window_bytes
         {
@@ -125,14 +127,12 @@ impl LogStore {
         }
     }
 
-    /// Returns the length of the free segments that the next seconds will fill. Checkpoints free
-    /// segments in bursts, and discarding blocks and allocating others can cost a device as much
-    /// as writing them.
-    fn get_recycling_bytes(&self) -> u64 {
+    /// Returns about what the log writes in four seconds, if it can spare that much space.
+    pub(super) fn get_turnover_bytes(&self) -> u64 {
         if self.get_pressure() > Pressure::Normal {
             return 0;
         }
-        let limit_bytes = self.options.recycling_bytes.min(self.get_capacity_bytes() / 16);
+        let limit_bytes = self.options.turnover_bytes.min(self.get_capacity_bytes() / 16);
         self.reclaim.recent_written_bytes.min(limit_bytes)
     }
 

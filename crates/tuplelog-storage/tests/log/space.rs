@@ -97,7 +97,7 @@ fn idle_shard_and_shard_without_quorum_do_not_pin_the_log() {
 #[test]
 fn segments_freed_in_a_burst_are_reused_and_an_idle_log_removes_them() {
     let options =
-        Options { segment_bytes: SEGMENT_BYTES, recycling_bytes: 1 << 30, ..Options::tiny() };
+        Options { segment_bytes: SEGMENT_BYTES, turnover_bytes: 1 << 30, ..Options::tiny() };
     let mut driver = Driver::create_with(MemoryFileSystem::new(1), options);
     let mut live = VecDeque::new();
     let release_all = |driver: &mut Driver, live: &mut VecDeque<PayloadId>| {
@@ -117,6 +117,22 @@ fn segments_freed_in_a_burst_are_reused_and_an_idle_log_removes_them() {
     release_all(&mut driver, &mut live);
     advance_seconds(&mut driver, 10);
     assert!(driver.file_system.get_used_bytes() <= RESERVE_BYTES);
+}
+
+#[test]
+fn recent_garbage_is_cleaned_only_once_the_log_is_idle() {
+    let options =
+        Options { segment_bytes: SEGMENT_BYTES, turnover_bytes: 1 << 30, ..Options::tiny() };
+    let mut driver = Driver::create_with(MemoryFileSystem::new(1), options);
+    let mut live = VecDeque::new();
+    (0..500).for_each(|_| put_batch(&mut driver, &mut live));
+    let released = live.iter().filter(|id| id.0 % 4 != 0);
+    released.for_each(|id| driver.store.release_payload(SHARD, *id));
+    advance_seconds(&mut driver, 1);
+    assert_eq!(driver.store.get_usage().cleaned_bytes, 0);
+    advance_seconds(&mut driver, 15);
+    let usage = driver.store.get_usage();
+    assert!(usage.used_bytes <= 2 * usage.live_bytes + RESERVE_BYTES, "{usage:?}");
 }
 
 #[test]
