@@ -11,7 +11,8 @@ use crate::cluster::{LeaseHolder, Pressure, ShardRoute};
 use crate::codec::Payload;
 use crate::control::{ControlRequest, ControlResponse, FeedUpdate};
 use crate::ids::{
-    Incarnation, JobId, OutboxPosition, ProcessId, Sequence, ShardId, ShardKind, SpaceId, TupleId,
+    Incarnation, JobId, OutboxPosition, ProcessId, Sequence, ShardId, ShardKind, SpaceId, StoreId,
+    TupleId,
 };
 use crate::inspect::{Inspection, Report};
 use crate::key::TemplateKey;
@@ -67,6 +68,19 @@ pub enum ClientMessageBody {
     Shard(ShardId, Request),
     /// A request that any server answers by itself.
     Server(ServerRequest),
+    /// A call that the server passes on to a leader. It relays the reply if that comes soon.
+    Forward(ForwardedCall),
+}
+
+/// A call for another server than the one that receives it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForwardedCall {
+    /// The server that is believed to lead `shard`.
+    pub leader: StoreId,
+    /// A tuple shard.
+    pub shard: ShardId,
+    /// The call. Every role may send one, so the credential of the relay gains its sender nothing.
+    pub call: Call,
 }
 
 /// A request that any server answers by itself.

@@ -4,10 +4,13 @@
 //! through [`Endpoint`]. It depends only on `tuplelog-protocol`.
 
 mod endpoint;
+mod forwarder;
 mod pending;
+mod relays;
 mod router;
 mod routes;
 
 pub use endpoint::{Endpoint, Transmit};
+pub use forwarder::{ForwardedReply, Forwarder};
 pub use pending::Stall;
 pub use router::{Completion, Router};

@@ -3,9 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::call::{Call, Operation};
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
-use tuplelog_protocol::message::{BusyCause, Channel, ClientMessage, ClientMessageBody, Request};
+use tuplelog_protocol::message::{
+    BusyCause, Channel, ClientMessage, ClientMessageBody, ForwardedCall, Request,
+};
 
 pub(crate) const MIN_BACKOFF: Duration = Duration::from_millis(5);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
@@ -35,6 +38,8 @@ pub(crate) struct PendingRequest {
     pub message: Arc<ClientMessage>,
     /// The server that has the request, and the term in which it was believed to lead.
     pub target: Option<(StoreId, Term)>,
+    /// The server that was asked to forward the request to `target`.
+    pub relay: Option<StoreId>,
     pub created_at: Instant,
     pub sent_at: Instant,
     /// When to send the request, or to send it again.
@@ -53,6 +58,7 @@ impl PendingRequest {
     pub fn get_shard(&self) -> Option<ShardId> {
         match self.message.body {
             ClientMessageBody::Shard(shard, _) => Some(shard),
+            ClientMessageBody::Forward(ForwardedCall { shard, .. }) => Some(shard),
             ClientMessageBody::Server(_) => None,
         }
     }
@@ -66,6 +72,7 @@ impl PendingRequest {
     pub fn get_channel(&self) -> Channel {
         match &self.message.body {
             ClientMessageBody::Shard(_, Request::Fence(_) | Request::Gather { .. })
+            | ClientMessageBody::Forward(_)
             | ClientMessageBody::Server(_) => Channel::Interactive,
             ClientMessageBody::Shard(shard, _) => shard.kind.into(),
         }
@@ -93,8 +100,32 @@ impl PendingRequest {
         }
     }
 
+    fn get_call(&self) -> Option<&Call> {
+        match &self.message.body {
+            ClientMessageBody::Shard(_, Request::Call(call)) => Some(call),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the time that the request takes is a measure of its server.
+    pub fn is_latency_sample(&self) -> bool {
+        self.get_call()
+            .is_some_and(|call| !matches!(call.operation, Operation::Wait(_) | Operation::Park(..)))
+    }
+
+    /// Returns the message that asks a relay to forward the request to `leader`, if it may be. A
+    /// scatter may not, because the leader relates its attempts to the watches of the connection.
+    pub fn create_forward_message(&self, leader: StoreId) -> Option<Arc<ClientMessage>> {
+        let is_keyed =
+            |call: &&Call| !matches!(call.operation, Operation::Attempt(..) | Operation::Park(..));
+        let (call, shard) = (self.get_call().filter(is_keyed)?.clone(), self.get_shard()?);
+        let body = ClientMessageBody::Forward(ForwardedCall { leader, shard, call });
+        Some(Arc::new(ClientMessage { id: self.message.id, body }))
+    }
+
+    /// Returns whether the request went out on a connection to `store`.
     pub fn is_sent_to(&self, store: StoreId) -> bool {
-        self.target.is_some_and(|(target, _)| target == store)
+        self.target.is_some_and(|(target, _)| self.relay.unwrap_or(target) == store)
     }
 
     /// A request that was refused counts as accepted once a repetition has gone unrefused.

@@ -17,6 +17,7 @@ use tuplelog_protocol::message::{
 
 use crate::endpoint::{Endpoint, Transmit};
 use crate::pending::{MAX_QUERY_INTERVAL, MIN_BACKOFF, MIN_QUERY_INTERVAL, PendingRequest, Stall};
+use crate::relays::Relays;
 use crate::routes::Routes;
 
 /// The request number of the router's own queries for routes.
@@ -50,6 +51,7 @@ pub struct Router {
     last_number: u64,
     pending: BTreeMap<u64, PendingRequest>,
     routes: Routes,
+    relays: Relays,
     /// The server that has not yet answered the last route query, and when it was asked.
     unanswered_query: Option<(StoreId, Instant)>,
     /// How long that server may take. It grows with each failure, because the next server needs a
@@ -77,6 +79,7 @@ impl Router {
             last_number: ROUTE_QUERY_NUMBER,
             pending: BTreeMap::new(),
             routes: Routes::new(random.u32(..) as usize),
+            relays: Relays::default(),
             unanswered_query: None,
             query_timeout: MIN_QUERY_INTERVAL,
             query_count: 0,
@@ -176,6 +179,7 @@ impl Router {
         let mut request = PendingRequest {
             message: Arc::new(ClientMessage { id, body }),
             target: None,
+            relay: None,
             created_at: now,
             sent_at: now,
             send_at: now,
@@ -186,13 +190,42 @@ impl Router {
             failure_count: 0,
             timeout_count: 0,
         };
-        self.transmit(now, &mut request);
-        if request.target.is_some() {
-            let delay = (2 * self.mean_latency).min(MAX_FIRST_QUERY_DELAY);
-            request.query_at = now + delay.max(request.get_query_interval(now));
+        if self.forward_call(now, &mut request).is_none() {
+            self.transmit(now, &mut request);
+            if let Some((store, _)) = request.target {
+                let delay = (2 * self.mean_latency)
+                    .min(MAX_FIRST_QUERY_DELAY)
+                    .max((2 * self.relays.get_latency(store)).min(MAX_QUERY_INTERVAL));
+                request.query_at = now + delay.max(request.get_query_interval(now));
+            }
         }
         self.insert(request);
         id
+    }
+
+    /// Sends a new `request` through the relay of its leader, if it has one. Every repetition goes
+    /// to the leader itself, so a relay can delay a call once and no more.
+    fn forward_call(&mut self, now: Instant, request: &mut PendingRequest) -> Option<()> {
+        let target @ (leader, _) = self.routes.get_leader(request.get_shard()?)?;
+        let relay = self.relays.get_relay(now, leader)?;
+        let message = request.create_forward_message(leader)?;
+        (request.target, request.relay) = (Some(target), Some(relay));
+        request.send_at = now + self.relays.get_forward_timeout(leader);
+        request.query_at = request.send_at;
+        self.transmits.push_back(Transmit { store: relay, channel: Channel::Interactive, message });
+        Some(())
+    }
+
+    fn record_latency(&mut self, now: Instant, request: &PendingRequest) {
+        let latency = (now - request.created_at).min(MAX_FIRST_QUERY_DELAY);
+        self.mean_latency = (3 * self.mean_latency + latency) / 4;
+        // Prompt replies cause no query, so they too must undo the growth of its timeout.
+        if latency < MIN_QUERY_INTERVAL {
+            self.query_timeout = (15 * self.query_timeout / 16).max(MIN_QUERY_INTERVAL);
+        }
+        if let Some((leader, _)) = request.target.filter(|_| request.is_latency_sample()) {
+            self.relays.record_latency(now, leader, now - request.sent_at, &mut self.random);
+        }
     }
 
     fn insert(&mut self, request: PendingRequest) {
@@ -204,6 +237,7 @@ impl Router {
     /// Sends `request` if a server for it is known, and otherwise makes a route query due.
     fn transmit(&mut self, now: Instant, request: &mut PendingRequest) {
         let is_redirected = request.target.is_none() && request.busy_cause.is_none();
+        request.relay = None;
         request.target = match request.get_shard() {
             Some(shard) if request.needs_leader() => self.routes.get_leader(shard),
             Some(shard) => self.routes.choose_replica(now, shard).zip(Some(Term(0))),
@@ -236,6 +270,7 @@ impl Router {
         result: Result<Response, Refusal>,
     ) {
         let Some(mut request) = self.pending.remove(&id.number) else { return };
+        let leader = request.target.map_or(from, |(leader, _)| leader);
         let route = match result {
             Err(Refusal::NotLeader(_) | Refusal::Busy(_)) if !request.is_sent_to(from) => None,
             Err(Refusal::NotLeader(route)) => {
@@ -243,7 +278,7 @@ impl Router {
                 request.busy_cause = None;
                 request.back_off(now, &mut self.random);
                 if let Some(shard) = request.get_shard().filter(|_| request.needs_leader()) {
-                    self.routes.forget_leader(shard, from);
+                    self.routes.forget_leader(shard, leader);
                 }
                 route
             }
@@ -255,19 +290,14 @@ impl Router {
             }
             result => {
                 if request.needs_leader() {
-                    let latency = (now - request.created_at).min(MAX_FIRST_QUERY_DELAY);
-                    self.mean_latency = (3 * self.mean_latency + latency) / 4;
-                    // Prompt replies cause no query, so they too must undo the growth of its timeout.
-                    if latency < MIN_QUERY_INTERVAL {
-                        self.query_timeout = (15 * self.query_timeout / 16).max(MIN_QUERY_INTERVAL);
-                    }
+                    self.record_latency(now, &request);
                 }
                 return self.completions.push_back(Completion { id, result });
             }
         };
         self.insert(request);
         if let Some(route) = route {
-            self.handle_routes(now, from, vec![route]);
+            self.handle_routes(now, leader, vec![route]);
         }
     }
 
@@ -284,6 +314,7 @@ impl Router {
     /// they would wait for their full timeout.
     fn abandon_server(&mut self, now: Instant, store: StoreId) {
         self.routes.suspect(now, store);
+        self.relays.remove_server(store);
         for request in self.pending.values_mut() {
             if request.is_sent_to(store) && !request.needs_leader() {
                 request.send_at = now;
@@ -397,7 +428,9 @@ impl Endpoint for Router {
         let due_requests: Vec<_> =
             self.pending.extract_if(.., |_, request| request.send_at <= now).collect();
         for (_, mut request) in due_requests {
-            if let Some((store, _)) = request.target {
+            if let (Some(_), Some(relay)) = (request.target, request.relay) {
+                self.relays.remove_server(relay);
+            } else if let Some((store, _)) = request.target {
                 request.timeout_count += 1;
                 if !request.needs_leader() {
                     self.routes.suspect(now, store);

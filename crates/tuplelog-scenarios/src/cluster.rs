@@ -226,6 +226,7 @@ impl Cluster {
                 self.sent_requests.push(message.clone());
                 return self.in_flight.push_back(message);
             }
+            ClientMessageBody::Forward(_) => unreachable!("one server has no relay"),
             ClientMessageBody::Server(ServerRequest::GetRoutes(_)) => {
                 Response::Routes(self.list_routes())
             }

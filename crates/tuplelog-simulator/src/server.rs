@@ -7,8 +7,11 @@ use std::time::Duration;
 use tuplelog_protocol::cluster::{Pressure, ServerDescriptor};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::StoreId;
-use tuplelog_protocol::message::{Channel, ClientMessage, ClientMessageBody, ServerMessage};
+use tuplelog_protocol::message::{
+    Channel, ClientMessage, ClientMessageBody, RequestId, ServerMessage,
+};
 use tuplelog_replication::{PeerMessage, Remedy, StoreFailure};
+use tuplelog_router::{Endpoint, ForwardedReply, Forwarder};
 use tuplelog_server::coordinator::{Coordinator, CoordinatorEvent};
 use tuplelog_server::engine::{
     Engine, EngineConfig, EngineInput, EngineLayout, EngineOutput, create_founding_map, open_engine,
@@ -32,6 +35,8 @@ struct EngineSlot {
 struct Process {
     engines: Vec<EngineSlot>,
     coordinator: Coordinator,
+    /// It shares the address of the coordinator, and each ignores the replies to the other.
+    forwarder: Forwarder<(Address, RequestId)>,
     known_store_count: usize,
     connection_ids: BTreeMap<(Address, Channel), ConnectionId>,
     /// Indexed by connection id; `None` once closed.
@@ -138,6 +143,10 @@ impl Server {
                 if let Some(process) =
                     self.process.as_mut().filter(|_| boot_count == self.boot_count)
                 {
+                    if let EndpointEvent::Message(from, frame) = &event {
+                        let message = codec::decode(frame).expect("servers send valid frames");
+                        process.forwarder.handle_message(environment.now, *from, message);
+                    }
                     event.deliver(environment.now, &mut process.coordinator);
                 }
             }
@@ -186,6 +195,7 @@ impl Server {
         self.process = Some(Process {
             engines,
             coordinator,
+            forwarder: Forwarder::new(now, u64::from(self.boot_count) << 32),
             known_store_count: 0,
             connection_ids: BTreeMap::new(),
             connections: Vec::new(),
@@ -309,6 +319,10 @@ impl Server {
                 );
                 process.engines[self.layout.get_index(shard)].requests.push_back(input);
             }
+            ClientMessageBody::Forward(call) => {
+                environment.increment_count("forwarded call");
+                process.forwarder.forward_call(environment.now, call, (from, message.id));
+            }
             ClientMessageBody::Server(request) => {
                 let result = Ok(process.coordinator.handle_request(environment.now, request));
                 self.send_message(
@@ -359,6 +373,7 @@ impl Server {
 
     fn run_process(&mut self, environment: &mut Environment) -> Result<(), Violation> {
         self.run_coordinator(environment);
+        self.run_forwarder(environment);
         let mut outputs = Vec::new();
         for engine_index in 0..self.disk.logs.len() {
             let Some(process) = &mut self.process else { return Ok(()) };
@@ -427,6 +442,17 @@ impl Server {
             EngineOutput::Failed(failure) => self.handle_failure(environment, &failure)?,
         }
         Ok(())
+    }
+
+    fn run_forwarder(&mut self, environment: &mut Environment) {
+        let address = self.get_address();
+        let Some(process) = &mut self.process else { return };
+        environment.advance_endpoint(&mut process.forwarder);
+        environment.flush_endpoint(address, &mut process.forwarder);
+        let replies: Vec<_> = std::iter::from_fn(|| process.forwarder.poll_reply()).collect();
+        for ForwardedReply { token: (client, id), pressure, result } in replies {
+            self.send_message(environment, client, &ServerMessage::Reply { id, pressure, result });
+        }
     }
 
     fn run_coordinator(&mut self, environment: &mut Environment) {

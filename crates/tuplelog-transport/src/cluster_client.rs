@@ -162,6 +162,7 @@ impl Task {
                 let id = match body {
                     ClientMessageBody::Shard(shard, request) => router.send(now, shard, request),
                     ClientMessageBody::Server(request) => router.send_to_any_server(now, request),
+                    ClientMessageBody::Forward(_) => unreachable!("only a router forwards calls"),
                 };
                 self.request_ids.insert(command_id, id);
                 self.replies.insert(id, reply);

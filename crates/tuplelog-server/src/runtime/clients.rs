@@ -232,6 +232,15 @@ impl NetworkThread {
                         ServerMessage::Reply { id, pressure: Pressure::Normal, result },
                     )]);
                 }
+                // Without room the call is dropped, and its client sends it to the leader. Waiting
+                // would let a dead leader stop this connection.
+                ClientMessageBody::Forward(call) => {
+                    let budget = Arc::clone(&self.mailboxes.forward_budget);
+                    let budget_bytes = (frame.len() + REQUEST_OVERHEAD_BYTES) as u32;
+                    if let Ok(permit) = budget.try_acquire_many_owned(budget_bytes) {
+                        let _ = self.mailboxes.forwarder.send((call, (origin, permit)));
+                    }
+                }
                 ClientMessageBody::Server(request) => {
                     let permit =
                         Arc::clone(&self.mailboxes.coordinator_budget).acquire_owned().await;

@@ -9,18 +9,21 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tuplelog_protocol::cluster::{Pressure, ShardRoute};
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::limits::MAX_FRAME_BYTES;
-use tuplelog_protocol::message::{ServerMessage, ServerRequest};
+use tuplelog_protocol::message::{ForwardedCall, ServerMessage, ServerRequest};
 use tuplelog_service::{ConnectionId, Origin};
 use tuplelog_transport::{Connection, Incoming};
 
 use super::ServerError;
 use super::disk::FinishedJob;
+use super::forwarding::Sender;
 use crate::engine::{EngineInput, EngineLayout, EngineReport};
 
 /// The bytes of requests that may wait for one engine. Beyond it, connections are not read.
 const REQUEST_BUDGET_BYTES: usize = 2 * MAX_FRAME_BYTES;
 /// The bytes of large requests that the server receives at a time. Other senders wait in TCP.
 const UPLOAD_BUDGET_BYTES: usize = 2 * MAX_FRAME_BYTES;
+/// The bytes of forwarded calls that may wait for their replies.
+const FORWARD_BUDGET_BYTES: usize = 2 * MAX_FRAME_BYTES;
 /// The number of chunk fetches that may wait for one engine.
 const MAX_QUEUED_FETCH_COUNT: usize = 1024;
 
@@ -72,6 +75,7 @@ pub(super) struct Inboxes {
     pub engines: Vec<EngineInbox>,
     pub networks: Vec<UnboundedReceiver<NetworkMail>>,
     pub coordinator: UnboundedReceiver<CoordinatorMail>,
+    pub forwarder: UnboundedReceiver<(ForwardedCall, Sender)>,
 }
 
 /// The sending ends of all queues. A send fails only while the server stops, so errors are ignored.
@@ -84,6 +88,8 @@ pub(super) struct Mailboxes {
     /// The number of requests that may wait for the coordinator.
     pub coordinator_budget: Arc<Semaphore>,
     pub upload_budget: Semaphore,
+    pub forwarder: UnboundedSender<(ForwardedCall, Sender)>,
+    pub forward_budget: Arc<Semaphore>,
     is_stopped: watch::Sender<bool>,
     result: Mutex<Option<Result<(), ServerError>>>,
 }
@@ -106,6 +112,7 @@ impl Mailboxes {
         let (networks, network_inboxes) =
             (0..network_thread_count.get()).map(|_| unbounded_channel()).unzip();
         let (coordinator, coordinator_inbox) = unbounded_channel();
+        let (forwarder, forwarder_inbox) = unbounded_channel();
         let mailboxes = Self {
             layout,
             engines,
@@ -113,6 +120,8 @@ impl Mailboxes {
             coordinator,
             coordinator_budget: Arc::new(Semaphore::new(1024)),
             upload_budget: Semaphore::new(UPLOAD_BUDGET_BYTES),
+            forwarder,
+            forward_budget: Arc::new(Semaphore::new(FORWARD_BUDGET_BYTES)),
             is_stopped: watch::Sender::new(false),
             result: Mutex::new(None),
         };
@@ -122,6 +131,7 @@ impl Mailboxes {
                 engines: engine_inboxes,
                 networks: network_inboxes,
                 coordinator: coordinator_inbox,
+                forwarder: forwarder_inbox,
             },
         )
     }

@@ -3,13 +3,14 @@
 //! The main thread accepts connections and runs the coordinator. Network threads serve client
 //! connections. Each engine has a thread, which also serves its replication connections, and a log
 //! writer, which an idle tuple engine bypasses. Reads and background disk jobs run on two shared
-//! pools.
+//! pools. One thread forwards calls to other servers.
 
 mod clients;
 mod coordination;
 mod data_directory;
 mod disk;
 mod engine_thread;
+mod forwarding;
 mod mail;
 mod metrics;
 mod moderation;
@@ -134,6 +135,10 @@ fn run_store(
                 clients::serve_clients(index, inbox, thread_mailboxes, connection_count)
             });
         }
+        let (forwarder_dialer, forwarder_mailboxes) = (dialer.clone(), Arc::clone(&mailboxes));
+        spawn_async_thread(scope, &mailboxes, "forwarder".into(), move || {
+            forwarding::forward_calls(inboxes.forwarder, forwarder_dialer, forwarder_mailboxes)
+        });
         if let Some(address) = config.metrics_address {
             let metrics = Arc::clone(&metrics);
             spawn_async_thread(scope, &mailboxes, "metrics".into(), move || {

@@ -159,6 +159,7 @@ impl Script {
                     self.deliver(id, Ok(Response::Routes(list_routes())));
                 }
                 _ if id.number <= self.highest_request_number => {}
+                ClientMessageBody::Forward(_) => unreachable!("one server has no relay"),
                 ClientMessageBody::Server(_) => self.lease_renewals.push(id),
                 ClientMessageBody::Shard(shard, request) => {
                     self.sent.push(Sent { id, shard, request });

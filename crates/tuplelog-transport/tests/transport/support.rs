@@ -113,7 +113,7 @@ async fn answer_requests(
             ClientMessageBody::Shard(_, Request::Control(request)) => {
                 Err(Refusal::NotFound(format!("{request:?} in term {}", route.term)))
             }
-            ClientMessageBody::Shard(..) => continue,
+            ClientMessageBody::Shard(..) | ClientMessageBody::Forward(_) => continue,
         };
         connection.queue(&ServerMessage::Reply { id, pressure: Pressure::Normal, result })?;
     }

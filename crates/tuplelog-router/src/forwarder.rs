@@ -1,0 +1,136 @@
+//! The side of forwarding that runs on a server: it passes calls on to their leaders in batches.
+//!
+//! It never retries. A client whose forwarded call is lost sends it to the leader itself.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::message::{
+    Channel, ClientMessage, ClientMessageBody, ForwardedCall, Refusal, Request, RequestId,
+    Response, ServerMessage,
+};
+
+use crate::endpoint::{Endpoint, Transmit};
+use crate::relays::MAX_FORWARD_TIMEOUT;
+
+/// The handle in the ids of the requests of a forwarder.
+const HANDLE: u32 = u32::MAX;
+/// The least time between batches. Only calls to a leader that takes ten times as long come here.
+const BATCH_INTERVAL: Duration = Duration::from_millis(2);
+/// How long a reply is awaited. The client has stopped waiting for it by then.
+const EXPIRY_TIME: Duration = MAX_FORWARD_TIMEOUT.saturating_add(Duration::from_secs(1));
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The answer of a leader to a forwarded call.
+#[derive(Debug)]
+pub struct ForwardedReply<T> {
+    /// What was passed to [`Forwarder::forward_call`].
+    pub token: T,
+    /// The pressure on the leader.
+    pub pressure: Pressure,
+    /// The answer.
+    pub result: Result<Response, Refusal>,
+}
+
+#[derive(Debug)]
+struct Entry<T> {
+    token: T,
+    created_at: Instant,
+    /// Alive until a connection has taken the message or dropped it.
+    message: Weak<ClientMessage>,
+}
+
+/// Forwards calls, and pairs their replies with tokens of type `T`. A token lives as long as its
+/// call occupies memory here, so it can hold a share of a budget.
+#[derive(Debug)]
+pub struct Forwarder<T> {
+    /// The calls from `first_number` on; `None` once answered.
+    entries: VecDeque<Option<Entry<T>>>,
+    first_number: u64,
+    batch: VecDeque<Transmit>,
+    next_batch_at: Instant,
+    next_expiry_check_at: Instant,
+    transmits: VecDeque<Transmit>,
+    replies: VecDeque<ForwardedReply<T>>,
+}
+
+impl<T> Forwarder<T> {
+    /// Creates a forwarder. `first_number` must differ widely from that of any earlier forwarder
+    /// whose replies can still reach this one.
+    pub fn new(now: Instant, first_number: u64) -> Self {
+        Self {
+            entries: VecDeque::new(),
+            first_number,
+            batch: VecDeque::new(),
+            next_batch_at: now,
+            next_expiry_check_at: now,
+            transmits: VecDeque::new(),
+            replies: VecDeque::new(),
+        }
+    }
+
+    /// Adds `call` to the next batch.
+    pub fn forward_call(&mut self, now: Instant, call: ForwardedCall, token: T) {
+        let ForwardedCall { leader, shard, call } = call;
+        let number = self.first_number + self.entries.len() as u64;
+        let body = ClientMessageBody::Shard(shard, Request::Call(call));
+        let message = Arc::new(ClientMessage { id: RequestId { handle: HANDLE, number }, body });
+        let entry = Entry { token, created_at: now, message: Arc::downgrade(&message) };
+        self.entries.push_back(Some(entry));
+        self.batch.push_back(Transmit { store: leader, channel: Channel::Interactive, message });
+    }
+
+    /// Returns the next reply to pass to a client.
+    pub fn poll_reply(&mut self) -> Option<ForwardedReply<T>> {
+        self.replies.pop_front()
+    }
+
+    fn remove_finished_entries(&mut self, now: Instant) {
+        let is_expired = |entry: &Entry<T>| {
+            now - entry.created_at >= EXPIRY_TIME && entry.message.strong_count() == 0
+        };
+        while self.entries.pop_front_if(|entry| entry.as_ref().is_none_or(is_expired)).is_some() {
+            self.first_number += 1;
+        }
+    }
+}
+
+impl<T> Endpoint for Forwarder<T> {
+    fn handle_servers(&mut self, _: Instant, _: Vec<StoreId>) {}
+
+    fn handle_message(&mut self, now: Instant, _: StoreId, message: ServerMessage) {
+        if let ServerMessage::Reply { id, pressure, result } = message
+            && id.handle == HANDLE
+            && let Some(index) = id.number.checked_sub(self.first_number)
+            && let Some(entry) = self.entries.get_mut(index as usize).and_then(Option::take)
+        {
+            self.replies.push_back(ForwardedReply { token: entry.token, pressure, result });
+            self.remove_finished_entries(now);
+        }
+    }
+
+    fn handle_disconnect(&mut self, _: Instant, _: StoreId, _: Channel) {}
+
+    fn handle_timeout(&mut self, now: Instant) {
+        if self.next_batch_at <= now && !self.batch.is_empty() {
+            self.transmits.append(&mut self.batch);
+            self.next_batch_at = now + BATCH_INTERVAL;
+        }
+        self.remove_finished_entries(now);
+        self.next_expiry_check_at = now + EXPIRY_CHECK_INTERVAL;
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        if !self.batch.is_empty() {
+            return Some(self.next_batch_at);
+        }
+        (!self.entries.is_empty()).then_some(self.next_expiry_check_at)
+    }
+
+    fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.transmits.pop_front()
+    }
+}

@@ -1,0 +1,178 @@
+//! When a router sends calls through a relay, and what the relay does with them.
+
+use std::time::{Duration, Instant};
+
+use tuplelog_protocol::call::{Call, CallHeader, Operation};
+use tuplelog_protocol::cluster::{Pressure, ShardRoute};
+use tuplelog_protocol::ids::{ShardId, StoreId, Term};
+use tuplelog_protocol::message::{
+    Channel, ClientMessageBody, ForwardedCall, Refusal, Request, RequestId, Response, ServerMessage,
+};
+use tuplelog_router::{Endpoint, Forwarder, Router, Transmit};
+
+/// Store `n` leads tuple shard `n`.
+const SLOW: StoreId = StoreId(0);
+const FAST: StoreId = StoreId(1);
+
+fn create_call(operation: Operation) -> Call {
+    Call { header: CallHeader::default(), operation }
+}
+
+fn create_route(number: u32, term: u64, leader: StoreId) -> ShardRoute {
+    let shard = ShardId::tuple(number);
+    ShardRoute { shard, term: Term(term), leader: Some(leader), replicas: vec![SLOW, FAST] }
+}
+
+fn create_reply(id: RequestId, result: Result<Response, Refusal>) -> ServerMessage {
+    ServerMessage::Reply { id, pressure: Pressure::Normal, result }
+}
+
+struct Client {
+    router: Router,
+    now: Instant,
+}
+
+impl Client {
+    /// Returns a client that has made puts of these latencies on the two servers.
+    fn new(slow_latencies_ms: &[u64], fast_latency_ms: u64) -> Self {
+        let mut client = Self { router: Router::new(0, 1), now: Instant::now() };
+        let routes = vec![create_route(0, 1, SLOW), create_route(1, 1, FAST)];
+        client.router.handle_routes(client.now, FAST, routes);
+        client.complete_call(1, Operation::Put(Vec::new()), fast_latency_ms);
+        for &latency_ms in slow_latencies_ms {
+            client.complete_call(0, Operation::Put(Vec::new()), latency_ms);
+        }
+        client
+    }
+
+    fn send_call(&mut self, shard_number: u32, operation: Operation) -> Transmit {
+        let request = Request::Call(create_call(operation));
+        self.router.send(self.now, ShardId::tuple(shard_number), request);
+        self.router.poll_transmit().unwrap()
+    }
+
+    fn send_put(&mut self) -> Transmit {
+        self.send_call(0, Operation::Put(Vec::new()))
+    }
+
+    fn complete_call(&mut self, shard_number: u32, operation: Operation, latency_ms: u64) {
+        let Transmit { store, message, .. } = self.send_call(shard_number, operation);
+        self.now += Duration::from_millis(latency_ms);
+        self.router.handle_message(self.now, store, create_reply(message.id, Ok(Response::Done)));
+        assert!(self.router.poll_completion().is_some());
+    }
+
+    /// Returns the servers that get a call directly within `duration_ms`.
+    fn advance(&mut self, duration_ms: u64) -> Vec<StoreId> {
+        self.now += Duration::from_millis(duration_ms);
+        self.router.handle_timeout(self.now);
+        std::iter::from_fn(|| self.router.poll_transmit())
+            .filter(|transmit| matches!(transmit.message.body, ClientMessageBody::Shard(..)))
+            .map(|transmit| transmit.store)
+            .collect()
+    }
+}
+
+#[test]
+fn calls_to_a_much_slower_server_go_through_a_fast_one_for_a_while() {
+    let mut client = Client::new(&[100, 100], 5);
+    let transmit = client.send_put();
+    assert_eq!(transmit.store, FAST);
+    assert!(
+        matches!(&transmit.message.body, ClientMessageBody::Forward(call) if call.leader == SLOW)
+    );
+    client.router.cancel(transmit.message.id);
+    client.now += Duration::from_secs(30);
+    assert_eq!(client.send_put().store, SLOW);
+}
+
+#[test]
+fn one_slow_call_a_small_latency_or_a_slow_cluster_causes_no_forwarding() {
+    assert_eq!(Client::new(&[5, 100], 5).send_put().store, SLOW);
+    assert_eq!(Client::new(&[10, 10], 1).send_put().store, SLOW);
+    assert_eq!(Client::new(&[100, 100], 80).send_put().store, SLOW);
+}
+
+#[test]
+fn takes_that_wait_for_a_tuple_do_not_make_a_server_slow() {
+    let mut client = Client::new(&[], 5);
+    (0..3).for_each(|_| client.complete_call(0, Operation::Wait(Vec::new()), 100));
+    assert_eq!(client.send_put().store, SLOW);
+}
+
+#[test]
+fn calls_leave_a_silent_relay() {
+    let mut client = Client::new(&[100, 100], 5);
+    client.send_put();
+    assert_eq!(client.advance(399), []);
+    assert_eq!(client.advance(1), [SLOW]);
+    assert_eq!(client.send_put().store, SLOW);
+}
+
+#[test]
+fn call_leaves_a_disconnected_relay_at_once() {
+    let mut client = Client::new(&[100, 100], 5);
+    client.send_put();
+    client.router.handle_disconnect(client.now, FAST, Channel::Interactive);
+    assert_eq!(client.advance(5), [SLOW]);
+}
+
+#[test]
+fn forwarded_refusal_redirects_the_call_to_the_new_leader() {
+    let mut client = Client::new(&[100, 100], 5);
+    let id = client.send_put().message.id;
+    let refusal = Refusal::NotLeader(Some(create_route(0, 2, StoreId(2))));
+    client.router.handle_message(client.now, FAST, create_reply(id, Err(refusal)));
+    assert_eq!(client.advance(0), [StoreId(2)]);
+}
+
+#[test]
+fn server_that_is_known_to_be_slow_gets_no_query_within_its_usual_latency() {
+    let mut client = Client::new(&[900, 900], 900);
+    client.send_put();
+    client.now += Duration::from_millis(1700);
+    client.router.handle_timeout(client.now);
+    assert!(client.router.poll_transmit().is_none());
+}
+
+fn forward_call(forwarder: &mut Forwarder<char>, now: Instant, token: char) {
+    let call = create_call(Operation::Record(None));
+    let call = ForwardedCall { leader: SLOW, shard: ShardId::tuple(0), call };
+    forwarder.forward_call(now, call, token);
+}
+
+fn collect_batch(forwarder: &mut Forwarder<char>, now: Instant) -> Vec<RequestId> {
+    forwarder.handle_timeout(now);
+    std::iter::from_fn(|| forwarder.poll_transmit()).map(|transmit| transmit.message.id).collect()
+}
+
+#[test]
+fn forwarder_batches_calls_and_returns_each_reply_once_to_its_sender() {
+    let now = Instant::now();
+    let mut forwarder = Forwarder::new(now, 0);
+    forward_call(&mut forwarder, now, 'a');
+    let mut ids = collect_batch(&mut forwarder, now);
+    forward_call(&mut forwarder, now, 'b');
+    forward_call(&mut forwarder, now, 'c');
+    assert_eq!((ids.len(), collect_batch(&mut forwarder, now)), (1, vec![]));
+    let now = forwarder.poll_timeout().unwrap();
+    ids.extend(collect_batch(&mut forwarder, now));
+    for index in [2, 0, 0, 2, 1] {
+        forwarder.handle_message(now, SLOW, create_reply(ids[index], Ok(Response::Done)));
+    }
+    let tokens: String = std::iter::from_fn(|| Some(forwarder.poll_reply()?.token)).collect();
+    assert_eq!((tokens.as_str(), forwarder.poll_timeout()), ("cab", None));
+}
+
+#[test]
+fn forwarder_forgets_an_unanswered_call_once_its_message_has_left() {
+    let now = Instant::now();
+    let mut forwarder = Forwarder::new(now, 0);
+    forward_call(&mut forwarder, now, 'a');
+    let later = now + Duration::from_secs(10);
+    forwarder.handle_timeout(later);
+    assert!(forwarder.poll_timeout().is_some());
+    forwarder.poll_transmit().unwrap();
+    forwarder.handle_timeout(later);
+    assert_eq!(forwarder.poll_timeout(), None);
+}

@@ -1,0 +1,55 @@
+//! The thread that forwards the calls of clients to slow leaders, and returns their replies.
+
+use std::future::poll_fn;
+use std::mem;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Instant;
+
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tuplelog_protocol::message::{ForwardedCall, ServerMessage};
+use tuplelog_router::{ForwardedReply, Forwarder};
+use tuplelog_service::Origin;
+use tuplelog_transport::{Dialer, Driver};
+
+use super::ServerError;
+use super::mail::{Mailboxes, NetworkMail};
+
+/// The sender of a call, and the share of the forwarding budget that the call occupies.
+pub(super) type Sender = (Origin, OwnedSemaphorePermit);
+
+pub(super) async fn forward_calls(
+    mut inbox: UnboundedReceiver<(ForwardedCall, Sender)>,
+    dialer: Dialer,
+    mailboxes: Arc<Mailboxes>,
+) -> Result<(), ServerError> {
+    // A reply returns on the connection of its request, so no earlier forwarder's can arrive.
+    let mut driver = Driver::new(dialer.clone(), Forwarder::new(Instant::now(), 0));
+    poll_fn(|context| {
+        while let Poll::Ready(Some((call, sender))) = inbox.poll_recv(context) {
+            // The driver keeps a link for each store, so a client may not invent one.
+            if dialer.get_address(call.leader).is_some() {
+                driver.endpoint_mut().forward_call(Instant::now(), call, sender);
+            }
+        }
+        if let Err(cause) = driver.poll(context) {
+            tracing::debug!(%cause, "cannot forward calls");
+        }
+        send_replies(driver.endpoint_mut(), &mailboxes);
+        Poll::Pending
+    })
+    .await
+}
+
+fn send_replies(forwarder: &mut Forwarder<Sender>, mailboxes: &Mailboxes) {
+    let mut batches = vec![Vec::new(); mailboxes.count_network_threads()];
+    while let Some(ForwardedReply { token: (origin, _), pressure, result }) = forwarder.poll_reply()
+    {
+        let message = ServerMessage::Reply { id: origin.request, pressure, result };
+        batches[mailboxes.get_network_index(origin.connection)].push((origin.connection, message));
+    }
+    for (index, batch) in batches.iter_mut().enumerate().filter(|(_, batch)| !batch.is_empty()) {
+        mailboxes.send_to_network(index, NetworkMail::Replies(mem::take(batch)));
+    }
+}
