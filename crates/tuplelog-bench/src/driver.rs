@@ -10,6 +10,7 @@ use tokio::task::JoinSet;
 
 use crate::channel::{Channel, Event, GeneratorId, Recovery, Summary};
 use crate::data::{Ledger, Selector, TAGS};
+use crate::history::RecordedProcess;
 use crate::launch::Generators;
 use crate::measurement::Measurement;
 use crate::options::CommonOptions;
@@ -145,9 +146,9 @@ impl<'a> Run<'a> {
     /// Waits for the workers to finish, and takes the items that remain.
     pub async fn finish(mut self, schedule: &Schedule) -> Result<Results> {
         self.wait_for_workers(schedule).await?;
-        let target = &self.bench.target;
+        let bench = self.bench;
         let mut results = self.into_results();
-        results.remaining_count = drain_items(target, &mut results.ledger).await?;
+        results.remaining_count = drain_items(bench, &mut results.ledger).await?;
         Ok(results)
     }
 
@@ -234,17 +235,19 @@ async fn receive_events(
 }
 
 /// Takes every item in the space into `ledger`, and returns their number.
-async fn drain_items(target: &Target, ledger: &mut Ledger) -> Result<u64> {
-    let mut process = target.open_options().name("drain").open_async().await?;
+async fn drain_items(bench: &Bench, ledger: &mut Ledger) -> Result<u64> {
+    let history_directory = bench.options.history_dir.as_deref();
+    let mut process =
+        RecordedProcess::open(&bench.target.open_options(), "drain", history_directory).await?;
     let mut item_count = 0;
     for selector in (0..TAGS.len() as i64).map(Selector::TagOf) {
-        while process.try_read(&selector.to_template()).await?.is_some() {
-            for item in process.take_many(&selector.to_template(), DRAIN_BATCH_LENGTH).await? {
+        while process.try_read(selector).await?.is_some() {
+            for item in process.take_many(selector, DRAIN_BATCH_LENGTH).await? {
                 ledger.check_taken(selector, &item)?;
                 item_count += 1;
             }
             if process.is_checkpoint_due() {
-                process.checkpoint(Vec::new()).await?;
+                process.checkpoint(Vec::new().into()).await?;
             }
         }
     }

@@ -70,6 +70,10 @@ pub struct CommonOptions {
     /// Where the local cluster keeps its data until the end of the run [default: $TMPDIR]
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
+    /// Record every call for `tuplelog check`, in this new directory on each machine. It costs two
+    /// writes and about 250 bytes for each call
+    #[arg(long, value_name = "DIR", value_parser = |text: &str| std::path::absolute(text))]
+    pub history_dir: Option<PathBuf>,
     /// A further argument of each server of the local cluster; may be repeated
     #[arg(long = "server-argument", value_name = "ARGUMENT", allow_hyphen_values = true)]
     pub server_arguments: Vec<String>,
@@ -99,6 +103,7 @@ impl CommonOptions {
             compute_time: Duration::ZERO,
             checkpoint_bytes: self.checkpoint_bytes,
             checkpoint_policy: CheckpointPolicy::WhenDue,
+            history_directory: self.history_dir.clone(),
         }
     }
 }

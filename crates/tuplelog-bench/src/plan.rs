@@ -1,6 +1,7 @@
 //! What the driver tells the generators to do.
 
 use std::ops::Range;
+use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
 use serde::{Deserialize, Serialize};
@@ -74,6 +75,8 @@ pub struct Group {
     pub compute_time: Duration,
     pub checkpoint_bytes: usize,
     pub checkpoint_policy: CheckpointPolicy,
+    /// Where each worker records its calls, on its own machine.
+    pub history_directory: Option<PathBuf>,
 }
 
 impl Group {

@@ -2,7 +2,8 @@
 //!
 //! A history is a directory of `*.jsonl` files with one [`Entry`] per line. Each operating system
 //! process appends to a file of its own, with one `write` per line, so a kill leaves at most an
-//! unterminated last line, which is ignored. All times come from one monotonic clock.
+//! unterminated last line, which is ignored. The clocks of the files may differ by
+//! [`CheckOptions::clock_uncertainty`](crate::CheckOptions::clock_uncertainty).
 //!
 //! ```text
 //! {"time_ns":10,"event":{"start":{"process":"worker-0","machine":"127.1.4.1"}}}

@@ -13,27 +13,43 @@ mod reader;
 mod report;
 mod supervision;
 mod tuples;
+mod writer;
 
 use std::path::Path;
 use std::time::Duration;
 
 pub use reader::HistoryError;
 pub use report::{Check, Report, Violation};
+pub use writer::HistoryFile;
 
-/// The time within which a crashed process must resume (P6).
-pub const DEFAULT_MAX_DELAY: Duration = Duration::from_secs(60);
+/// What a history is held to.
+#[derive(Clone, Copy, Debug)]
+pub struct CheckOptions {
+    /// The limit for a recovery, and for a call that waits for no tuple, outages excluded.
+    pub max_delay: Duration,
+    /// The largest difference between the clocks of any two files. Events that are closer than this
+    /// count as concurrent, so a violation of order must be longer to be found.
+    pub clock_uncertainty: Duration,
+}
 
-/// Checks the history in `directory`. A recovery, or a call that waits for no tuple, may take
-/// `max_delay`, outages excluded.
-pub fn check_history(directory: &Path, max_delay: Duration) -> Result<Report, HistoryError> {
+/// One clock, and the 60 s within which a crashed process must resume (P6).
+impl Default for CheckOptions {
+    fn default() -> Self {
+        Self { max_delay: Duration::from_secs(60), clock_uncertainty: Duration::ZERO }
+    }
+}
+
+/// Checks the history in `directory`.
+pub fn check_history(directory: &Path, options: CheckOptions) -> Result<Report, HistoryError> {
     let mut report = Report::default();
-    let (processes, faults) = reader::read_history(directory, &mut report)?;
+    let (processes, faults) =
+        reader::read_history(directory, options.clock_uncertainty, &mut report)?;
     for process in &processes {
         process.check_incarnations(&mut report);
     }
     let tuples = tuples::check_tuples(&processes, &mut report);
     presence::check_omissions(&processes, &tuples, &mut report);
-    supervision::check_supervision(&processes, &faults, max_delay, &mut report);
+    supervision::check_supervision(&processes, &faults, options, &mut report);
     report.verified = report.violation_counts.is_empty();
     Ok(report)
 }

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use crate::history::{Entry, Event, FILE_EXTENSION, Fault};
-use crate::process::{Incarnation, Process};
+use crate::process::{Incarnation, NEVER, Process};
 use crate::report::{Check, Report};
 
 /// Why a history cannot be checked.
@@ -26,6 +27,7 @@ pub(crate) type HealedFault = (Fault, u64);
 
 #[derive(Default)]
 struct Reader {
+    uncertainty_ns: u64,
     processes: BTreeMap<String, Process>,
     faults: Vec<HealedFault>,
     /// The process of the current file, and what is known of its worker.
@@ -34,6 +36,7 @@ struct Reader {
 
 pub(crate) fn read_history(
     directory: &Path,
+    clock_uncertainty: Duration,
     report: &mut Report,
 ) -> Result<(Vec<Process>, Vec<HealedFault>), HistoryError> {
     let describe = |cause| HistoryError::Io { path: directory.to_owned(), cause };
@@ -41,7 +44,10 @@ pub(crate) fn read_history(
     let mut paths: Vec<PathBuf> = paths.collect::<io::Result<_>>().map_err(describe)?;
     paths.retain(|path| path.extension().is_some_and(|extension| extension == FILE_EXTENSION));
     paths.sort_unstable();
-    let mut reader = Reader::default();
+    let mut reader = Reader {
+        uncertainty_ns: u64::try_from(clock_uncertainty.as_nanos()).unwrap_or(NEVER),
+        ..Reader::default()
+    };
     for path in &paths {
         reader.read_file(path, report)?;
     }
@@ -82,8 +88,22 @@ impl Reader {
         Ok(())
     }
 
+    /// Delays the events that end an interval by the clock uncertainty. Every check of order concludes
+    /// only from an end that precedes a beginning, and the delayed end does so on any of the clocks.
+    fn widen_time(&self, entry: &Entry) -> u64 {
+        match entry.event {
+            Event::Start { .. } | Event::Invoke(_) | Event::Checkpoint(_) => entry.time_ns,
+            Event::Open { .. }
+            | Event::Return(_)
+            | Event::CheckpointCommitted
+            | Event::Fenced
+            | Event::Error(_)
+            | Event::Fault(_) => entry.time_ns.saturating_add(self.uncertainty_ns).min(NEVER - 1),
+        }
+    }
+
     fn add_entry(&mut self, entry: Entry, report: &mut Report) -> Result<(), &'static str> {
-        let Entry { time_ns, event } = entry;
+        let (time_ns, event) = (self.widen_time(&entry), entry.event);
         match (event, &mut self.worker) {
             (Event::Fault(fault), _) => self.faults.push((fault, time_ns)),
             (Event::Start { process: name, machine }, None) => {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rangemap::RangeSet;
 
+use crate::CheckOptions;
 use crate::history::{Call, Wait};
 use crate::process::{Incarnation, NEVER, Process};
 use crate::reader::HealedFault;
@@ -11,14 +12,16 @@ use crate::report::{Check, Report};
 
 struct DelayLimit {
     outages: RangeSet<u64>,
-    max_delay: Duration,
+    options: CheckOptions,
 }
 
 impl DelayLimit {
-    /// Returns the time from `start_ns` to `end_ns` that no outage covers.
+    /// Returns the time from `start_ns` to `end_ns` that no outage covers, less the clock
+    /// uncertainty, which a return includes and by which a kill can seem early.
     fn measure_delay(&self, start_ns: u64, end_ns: u64) -> Duration {
-        let period = start_ns..end_ns;
+        let period = start_ns..end_ns.max(start_ns);
         Duration::from_nanos(self.outages.gaps(&period).map(|gap| gap.end - gap.start).sum())
+            .saturating_sub(self.options.clock_uncertainty)
     }
 }
 
@@ -26,7 +29,7 @@ impl DelayLimit {
 pub(crate) fn check_supervision(
     processes: &[Process],
     faults: &[HealedFault],
-    max_delay: Duration,
+    options: CheckOptions,
     report: &mut Report,
 ) {
     let find_process = |name: &String| {
@@ -36,7 +39,7 @@ pub(crate) fn check_supervision(
     let outages = faults.iter().filter(|(fault, _)| fault.is_outage);
     let outages = outages.map(|(fault, end_ns)| fault.start_ns..*end_ns);
     let limit =
-        DelayLimit { outages: outages.filter(|range| !range.is_empty()).collect(), max_delay };
+        DelayLimit { outages: outages.filter(|range| !range.is_empty()).collect(), options };
     for (fault, _) in faults {
         report.fault_count += fault.descriptions.len() as u64;
         for (name, kill_ns) in &fault.killed_processes {
@@ -86,7 +89,7 @@ fn check_recovery(process: &Process, kill_ns: u64, limit: &DelayLimit, report: &
     let Some(recovery_ns) = recovery_times.min() else { return };
     let delay = limit.measure_delay(kill_ns, recovery_ns);
     report.recovery_seconds_max = report.recovery_seconds_max.max(delay.as_secs_f64());
-    if delay > limit.max_delay {
+    if delay > limit.options.max_delay {
         let description =
             format!("{:?}, killed at {kill_ns} ns, recovered after {delay:.1?}", process.name);
         report.add_violation(Check::BoundedDelay, description);
@@ -108,7 +111,7 @@ fn check_call_delays(process: &Process, limit: &DelayLimit, report: &mut Report)
         let timeout = Duration::from_millis(timeout_ms);
         let delay = limit.measure_delay(invoke_ns, return_ns).saturating_sub(timeout);
         report.call_seconds_max = report.call_seconds_max.max(delay.as_secs_f64());
-        if delay > limit.max_delay {
+        if delay > limit.options.max_delay {
             let description =
                 format!("call {index} of {:?} at {invoke_ns} ns took {delay:.1?}", process.name);
             report.add_violation(Check::BoundedDelay, description);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tuplelog_checker::history::{
     Call, Checkpoint, Entry, Event, Fault, Outcome, Template, Tuple, Wait,
 };
-use tuplelog_checker::{Check, HistoryError, Report, check_history};
+use tuplelog_checker::{Check, CheckOptions, HistoryError, Report, check_history};
 
 const MAX_DELAY: Duration = Duration::from_secs(1);
 
@@ -75,11 +75,18 @@ fn format_file(worker: &Worker) -> String {
 }
 
 fn check_files(files: impl IntoIterator<Item = String>) -> Result<Report, HistoryError> {
+    check_files_of_clocks(files, Duration::ZERO)
+}
+
+fn check_files_of_clocks(
+    files: impl IntoIterator<Item = String>,
+    clock_uncertainty: Duration,
+) -> Result<Report, HistoryError> {
     let directory = tempfile::tempdir().unwrap();
     for (index, text) in files.into_iter().enumerate() {
         fs::write(directory.path().join(format!("{index}.jsonl")), text).unwrap();
     }
-    check_history(directory.path(), MAX_DELAY)
+    check_history(directory.path(), CheckOptions { max_delay: MAX_DELAY, clock_uncertainty })
 }
 
 /// Returns the checks that fail, whichever order the files are read in.
@@ -284,4 +291,35 @@ fn example_in_the_documentation_is_a_valid_history() {
         include_str!("../src/history.rs").lines().filter_map(|line| line.strip_prefix("//! {"));
     let report = check_files([lines.map(|line| format!("{{{line}\n")).collect()]).unwrap();
     assert!(report.verified && report.call_count == 3, "{report:?}");
+}
+
+/// Returns the checks that fail if the clocks of `workers` may differ by `uncertainty_ms`.
+fn find_failures_of_clocks(workers: &[Worker], uncertainty_ms: u64) -> Vec<Check> {
+    let uncertainty = Duration::from_millis(uncertainty_ms);
+    let report = check_files_of_clocks(workers.iter().map(format_file), uncertainty).unwrap();
+    report.violation_counts.into_keys().collect()
+}
+
+#[test]
+fn order_is_violated_only_by_more_than_the_clock_uncertainty() {
+    let producer = Worker::open("a").add_put([100, 110], 1).add_finish();
+    let create_consumer = || Worker::open("b");
+    let stale_read = create_consumer().add_fetch([160, 170], create_read(Wait::Forever), &[1]);
+    let taker = Worker::open("c").add_take([120, 130], &[1]).add_finish();
+    for (others, check) in [
+        (vec![create_consumer().add_take([60, 70], &[1]).add_finish()], Check::NoPhantom),
+        (vec![create_consumer().add_take([140, 150], &[]).add_finish()], Check::NoLoss),
+        (vec![taker, stale_read.add_finish()], Check::NoStaleRead),
+    ] {
+        let workers = [vec![producer.clone()], others].concat();
+        assert_eq!(find_failures_of_clocks(&workers, 29), [check]);
+        assert_eq!(find_failures_of_clocks(&workers, 30), []);
+    }
+}
+
+#[test]
+fn tuple_that_is_taken_twice_is_found_under_any_clock_uncertainty() {
+    let first = Worker::open("a").add_put([10, 20], 1).add_take([30, 40], &[1]).add_finish();
+    let second = Worker::open("b").add_take([30, 40], &[1]).add_finish();
+    assert_eq!(find_failures_of_clocks(&[first, second], u64::MAX), [Check::ExactlyOnce]);
 }

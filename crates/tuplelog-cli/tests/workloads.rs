@@ -110,6 +110,26 @@ fn rack_failure_restarts_the_lost_workers_and_no_others() {
 }
 
 #[test]
+fn history_of_a_killed_worker_passes_the_check_unless_a_result_is_changed() {
+    let installation = Installation::new();
+    let directory = installation.get_path("history");
+    let mut bench = installation.create_command("bench worker-kill --seconds 2 --keys 100");
+    collect_report(bench.args(["--rate", "400", "--history-dir"]).arg(&directory));
+    let mut check = installation.create_command("check --clock-uncertainty 50ms");
+    let report = collect_report(check.arg(&directory));
+    assert_positive(&report, &["restart_count", "replayed_call_count", "no_match_count"]);
+
+    let paths: Vec<_> = fs::read_dir(&directory).unwrap().map(|e| e.unwrap().path()).collect();
+    let is_restarted = |text: &String| text.contains(r#""incarnation":2"#);
+    let (path, text) = (paths.iter())
+        .find_map(|path| Some((path, fs::read_to_string(path).ok().filter(is_restarted)?)))
+        .unwrap();
+    fs::write(path, text.replacen(r#""tuples":[{"tag":""#, r#""tuples":[{"tag":"x"#, 1)).unwrap();
+    let report: Value = serde_json::from_slice(&check.output().unwrap().stdout).unwrap();
+    assert_eq!(report["violation_counts"]["identical_replay"], 1, "{report}");
+}
+
+#[test]
 fn workloads_that_kill_nodes_verify_every_tuple() {
     for (workload, key) in [
         ("worker-kill --seconds 2 --keys 100", "replayed_call_count"),

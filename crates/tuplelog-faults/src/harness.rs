@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tuplelog_checker::history::Event;
-use tuplelog_checker::{DEFAULT_MAX_DELAY, check_history};
+use tuplelog_checker::{CheckOptions, HistoryFile, check_history};
 use tuplelog_local::{LocalCluster, LocalOptions};
 use tuplelog_protocol::cluster::ClusterSettings;
 
-use crate::history_file::HistoryFile;
+use crate::clock::get_time_ns;
 use crate::injector::Injector;
 use crate::job::{Job, Operator, WorkloadOptions, get_history_directory};
 use crate::network::PrivateNetwork;
@@ -92,7 +92,8 @@ fn run_schedule(
     output_directory: &Path,
 ) -> Result<()> {
     let mut job = Job::start(injector.operator, options, output_directory)?;
-    let mut history = HistoryFile::create(&get_history_directory(output_directory), "faults")?;
+    let mut history =
+        HistoryFile::create(&get_history_directory(output_directory), "faults", get_time_ns)?;
     let mut schedule = Schedule::new(options.seed);
     let start = Instant::now();
     while start.elapsed().as_secs() < options.seconds {
@@ -151,7 +152,7 @@ impl CommonOptions {
 }
 
 fn check_and_report(history_directory: &Path) -> Result<()> {
-    let report = check_history(history_directory, DEFAULT_MAX_DELAY)?;
+    let report = check_history(history_directory, CheckOptions::default())?;
     println!("{}", serde_json::to_string_pretty(&report)?);
     ensure!(report.verified, "the history violates {:?}", report.violation_counts);
     Ok(())

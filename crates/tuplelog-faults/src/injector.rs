@@ -10,8 +10,8 @@ use serde_json::Value;
 use tuplelog_checker::history;
 use tuplelog_local::{LocalCluster, LocalOptions, Node, NodeRole, Signal, Worker};
 
+use crate::clock::get_time_ns;
 use crate::disk;
-use crate::history_file::get_time_ns;
 use crate::job::Operator;
 use crate::network::PrivateNetwork;
 use crate::schedule::{ExclusiveFault, Fault, Round};

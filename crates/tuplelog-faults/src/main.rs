@@ -3,9 +3,9 @@
 //!
 //! It uses tuplelog as a user does: through the public client, `tuplelog-local` and the command.
 
+mod clock;
 mod disk;
 mod harness;
-mod history_file;
 mod injector;
 mod job;
 mod network;

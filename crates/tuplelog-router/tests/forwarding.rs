@@ -15,7 +15,8 @@ const SLOW: StoreId = StoreId(0);
 const FAST: StoreId = StoreId(1);
 
 fn create_call(operation: Operation) -> Call {
-    Call { header: CallHeader::default(), operation }
+    let (space, process, incarnation, sequence, call_hash) = Default::default();
+    Call { header: CallHeader { space, process, incarnation, sequence, call_hash }, operation }
 }
 
 fn create_route(number: u32, term: u64, leader: StoreId) -> ShardRoute {
@@ -38,9 +39,9 @@ impl Client {
         let mut client = Self { router: Router::new(0, 1), now: Instant::now() };
         let routes = vec![create_route(0, 1, SLOW), create_route(1, 1, FAST)];
         client.router.handle_routes(client.now, FAST, routes);
-        client.complete_call(1, Operation::Put(Vec::new()), fast_latency_ms);
+        client.complete_call(1, Operation::Put(Default::default()), fast_latency_ms);
         for &latency_ms in slow_latencies_ms {
-            client.complete_call(0, Operation::Put(Vec::new()), latency_ms);
+            client.complete_call(0, Operation::Put(Default::default()), latency_ms);
         }
         client
     }
@@ -52,7 +53,7 @@ impl Client {
     }
 
     fn send_put(&mut self) -> Transmit {
-        self.send_call(0, Operation::Put(Vec::new()))
+        self.send_call(0, Operation::Put(Default::default()))
     }
 
     fn complete_call(&mut self, shard_number: u32, operation: Operation, latency_ms: u64) {
@@ -96,7 +97,7 @@ fn one_slow_call_a_small_latency_or_a_slow_cluster_causes_no_forwarding() {
 #[test]
 fn takes_that_wait_for_a_tuple_do_not_make_a_server_slow() {
     let mut client = Client::new(&[], 5);
-    (0..3).for_each(|_| client.complete_call(0, Operation::Wait(Vec::new()), 100));
+    (0..3).for_each(|_| client.complete_call(0, Operation::Wait(Default::default()), 100));
     assert_eq!(client.send_put().store, SLOW);
 }
 

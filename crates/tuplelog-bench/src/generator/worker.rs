@@ -9,13 +9,14 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use tokio::sync::mpsc::UnboundedSender;
-use tuplelog::{AsyncProcess, Bytes, OpenOptions, Tuple};
+use tuplelog::{Bytes, OpenOptions, Tuple};
 
 use super::checkpoint::{State, decode_checkpoint, encode_checkpoint};
 use super::meter::{Interval, Meter, Pacer, Replay, Transfer};
 use super::timer::Timer;
 use crate::channel::Recovery;
 use crate::data::{self, Ledger, Selector, TAGS};
+use crate::history::RecordedProcess;
 use crate::plan::{CheckpointPolicy, Group, Pattern, Shape};
 
 const INITIAL_BATCH_LENGTH: usize = 256;
@@ -38,7 +39,7 @@ pub struct Setup {
 pub struct OpenWorker {
     setup: Rc<Setup>,
     index: u32,
-    process: AsyncProcess,
+    process: RecordedProcess,
     state: State,
     recovery: Option<Recovery>,
 }
@@ -48,7 +49,9 @@ impl OpenWorker {
     pub async fn open(setup: Rc<Setup>, index: u32) -> Result<Self> {
         let worker_name = setup.group.get_worker_name(index);
         let start_time = SystemTime::now();
-        let process = setup.options.clone().name(&worker_name).open_async().await?;
+        let history_directory = setup.group.history_directory.as_deref();
+        let process =
+            RecordedProcess::open(&setup.options, &worker_name, history_directory).await?;
         let mut recovery = Recovery {
             worker_name,
             start_time,
@@ -124,7 +127,7 @@ impl OpenWorker {
 struct Worker {
     setup: Rc<Setup>,
     index: u32,
-    process: AsyncProcess,
+    process: RecordedProcess,
     state: State,
     meter: Meter,
     /// Seeded anew in each step, so that checkpoints need not hold it.
@@ -143,8 +146,11 @@ impl Worker {
             self.state.step += 1;
             self.checkpoint_if_due().await?;
         }
-        // Reading back the checkpoints of a sample keeps the end of the run short.
-        if self.has_joined_storm && self.index.is_multiple_of(64) {
+        // Reading back the checkpoints of a sample keeps the end of the run short. In a history it
+        // would be a restart without a cause.
+        let is_sampled =
+            self.index.is_multiple_of(64) && self.setup.group.history_directory.is_none();
+        if self.has_joined_storm && is_sampled {
             return self.check_storm_checkpoint().await;
         }
         self.process.finish().await?;
@@ -210,8 +216,8 @@ impl Worker {
         while count > 0 {
             let call = self.meter.start_call(self.process.is_replaying()).await;
             let items = match count {
-                1 => vec![self.process.take(&selector.to_template()).await?],
-                _ => self.process.take_many(&selector.to_template(), count).await?,
+                1 => vec![self.process.take(selector).await?],
+                _ => self.process.take_many(selector, count).await?,
             };
             ensure!((1..=count).contains(&items.len()), "took {} of {count} items", items.len());
             count -= items.len();
@@ -224,14 +230,14 @@ impl Worker {
 
     async fn read_item(&mut self, selector: Selector) -> Result<()> {
         let call = self.meter.start_call(self.process.is_replaying()).await;
-        let item = self.process.read(&selector.to_template()).await?;
+        let item = self.process.read(selector).await?;
         self.meter.complete_call(call, Transfer::Received(1, data::get_payload_length(&item)));
         self.state.ledger.check_read(selector, &item)
     }
 
     async fn read_missing_item(&mut self, key: i64) -> Result<()> {
         let call = self.meter.start_call(self.process.is_replaying()).await;
-        let item = self.process.try_read(&Selector::Key(key).to_template()).await?;
+        let item = self.process.try_read(Selector::Key(key)).await?;
         ensure!(item.is_none(), "a read of key {key}, which no item has, returned an item");
         self.meter.complete_call(call, Transfer::Received(1, 0));
         Ok(())

@@ -144,6 +144,14 @@ impl Workload {
             "--servers is {}; a cluster needs at least 3 to survive the loss of one",
             options.servers
         );
+        let is_recordable = !matches!(
+            self,
+            Self::Churn(_) | Self::Capacity(_) | Self::Control(_) | Self::Soak(_) | Self::Ocean(_)
+        );
+        ensure!(
+            is_recordable || options.history_dir.is_none(),
+            "this workload records no history; omit --history-dir"
+        );
         let mut settings = SpaceSettings::default();
         if let Some(seconds) = options.replay_budget_seconds {
             settings.limits.replay_budget = Duration::from_secs(seconds.get().into());

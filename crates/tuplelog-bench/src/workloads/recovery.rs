@@ -12,6 +12,7 @@ use tuplelog_local::{CoreAssignment, LocalOptions, Node, NodeRole, Signal};
 
 use crate::channel::Recovery;
 use crate::driver::{Bench, Results, Run};
+use crate::history::record_kill;
 use crate::measurement::ALL_SECONDS;
 use crate::options::{CommonOptions, KeyOptions};
 use crate::plan::{CheckpointPolicy, Group, Schedule};
@@ -214,6 +215,9 @@ async fn finish_job(
     fault: &Fault,
 ) -> Result<Report> {
     fault.wait_for_recoveries(&mut run).await?;
+    if let Some(directory) = &bench.options.history_dir {
+        record_kill(directory, fault.time, &fault.worker_names)?;
+    }
     let results = run.finish(schedule).await?;
     let mut report = results.create_report();
     let mut restarted = bench.target.list_processes().await?;

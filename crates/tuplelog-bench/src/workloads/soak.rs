@@ -9,9 +9,12 @@ use serde::Serialize;
 use tuplelog_local::{LocalCluster, NodeRole, Signal};
 
 use super::recovery::JobOptions;
-use crate::driver::{Bench, Run};
+use crate::driver::{Bench, Results, Run};
 use crate::report::Report;
 use crate::usage::{Usage, measure_servers};
+
+/// A put, a read and a take.
+const OPERATIONS_PER_STEP: u64 = 3;
 
 /// The options of `soak`.
 #[derive(Clone, Debug, clap::Args)]
@@ -59,6 +62,7 @@ pub async fn run_soak(bench: &Bench, options: &SoakOptions) -> Result<Report> {
     let results = run.finish(&schedule).await?;
 
     let mut report = results.create_report();
+    correct_rates(&mut report, &results, bench);
     report.add_detail("fault_count", fault_count);
     report.add_detail("recovery_count", results.recoveries.len());
     let mut add_growth = |name: &str, get_value: fn(&Sample) -> u64| {
@@ -73,6 +77,17 @@ pub async fn run_soak(bench: &Bench, options: &SoakOptions) -> Result<Report> {
     add_growth("stored_bytes", |s| s.live_bytes + s.retained_bytes + s.checkpoint_bytes);
     report.add_detail("samples", samples);
     Ok(report)
+}
+
+/// A measurement dies with its worker, and a soak kills every worker many times. The step count is
+/// in the checkpoint, so it covers every incarnation, and the warm-up.
+fn correct_rates(report: &mut Report, results: &Results, bench: &Bench) {
+    let seconds = f64::from(bench.options.seconds) + bench.options.get_warmup().as_secs_f64();
+    let mean_bytes = report.bytes_per_second / report.ops_per_second;
+    let operation_count = OPERATIONS_PER_STEP * results.get_step_counts().sum::<u64>();
+    report.ops_per_second = operation_count as f64 / seconds;
+    report.bytes_per_second = report.ops_per_second * mean_bytes;
+    report.details.remove("ops_by_second");
 }
 
 async fn take_sample(bench: &Bench, cluster: &LocalCluster, second: usize) -> Result<Sample> {

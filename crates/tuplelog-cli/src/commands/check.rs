@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::ensure;
-use tuplelog_checker::{Report, check_history};
+use tuplelog_checker::{CheckOptions, Report, check_history};
 
 use crate::GlobalOptions;
 use crate::space_options::parse_duration;
@@ -17,10 +17,14 @@ pub struct Arguments {
     /// The limit for a recovery, and for a call that waits for no tuple
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]
     max_delay: Duration,
+    /// The largest difference between the clocks of the machines that recorded the history
+    #[arg(long, value_name = "DURATION", default_value = "0s", value_parser = parse_duration)]
+    clock_uncertainty: Duration,
 }
 
 pub fn execute(global: &GlobalOptions, arguments: &Arguments) -> anyhow::Result<ExitCode> {
-    let report = check_history(&arguments.history, arguments.max_delay)?;
+    let &Arguments { max_delay, clock_uncertainty, .. } = arguments;
+    let report = check_history(&arguments.history, CheckOptions { max_delay, clock_uncertainty })?;
     global.print_report(&report, &format_report(&report))?;
     ensure!(report.verified, "the history has violations: {:?}", report.violation_counts);
     Ok(ExitCode::SUCCESS)

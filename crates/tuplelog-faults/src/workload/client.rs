@@ -6,10 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tuplelog::{ANY, FieldType, Pattern, Process, Value};
+use tuplelog_checker::HistoryFile;
 use tuplelog_checker::history::{Call, Checkpoint, Event, Outcome, Template, Tuple, Wait};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
-
-use crate::history_file::HistoryFile;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct State {
@@ -132,7 +131,7 @@ impl<'a> Client<'a> {
             return Ok(self.process.checkpoint(bytes)?);
         }
         self.process.checkpoint_and_wait(bytes)?;
-        self.history.append_event(Event::CheckpointCommitted)
+        Ok(self.history.append_event(Event::CheckpointCommitted)?)
     }
 }
 

@@ -10,11 +10,12 @@ mod steps;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use tuplelog_checker::HistoryFile;
 use tuplelog_checker::history::{Call, Event, Template, Wait};
 use tuplelog_protocol::job::environment;
 
 use self::client::{Client, create_template};
-use crate::history_file::HistoryFile;
+use crate::clock::get_time_ns;
 
 const RESPONDER_COUNT: u32 = 2;
 /// The number of processes that do not run steps.
@@ -47,7 +48,7 @@ pub fn get_stop_path(history_directory: &Path) -> PathBuf {
 pub fn run_worker(options: &WorkerOptions) -> Result<()> {
     let process = std::env::var(environment::PROCESS).context(environment::PROCESS)?;
     let machine = std::env::var(environment::SOURCE_IP).unwrap_or_default();
-    let mut history = HistoryFile::create(&options.history_directory, &process)?;
+    let mut history = HistoryFile::create(&options.history_directory, &process, get_time_ns)?;
     history.append_event(Event::Start { process, machine })?;
     let result = Client::open(&mut history, options.seed).and_then(|mut client| {
         run_role(&mut client, options)?;

@@ -7,7 +7,7 @@ use tuplelog_checker::history::{Call, Outcome, Template, Wait};
 
 use super::client::{Client, create_template};
 use super::{WorkerOptions, build_command, get_stop_path};
-use crate::history_file::get_time_ns;
+use crate::clock::get_time_ns;
 
 /// Few keys make processes contend, and these many reach most shards.
 const KEY_COUNT: i64 = 12;
