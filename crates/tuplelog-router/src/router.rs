@@ -310,6 +310,15 @@ impl Router {
         self.abandon_server(now, store);
     }
 
+    /// Suspects the servers that have let a request time out which waits for no leader or tuple.
+    fn abandon_silent_servers(&mut self, now: Instant) {
+        let silent_stores: Vec<_> = (self.pending.values())
+            .filter(|request| request.send_at <= now && !request.needs_leader())
+            .filter_map(|request| request.target)
+            .collect();
+        silent_stores.into_iter().for_each(|(store, _)| self.abandon_server(now, store));
+    }
+
     /// Suspects `store`, and moves its fetches elsewhere: no query tests a suspected server, so
     /// they would wait for their full timeout.
     fn abandon_server(&mut self, now: Instant, store: StoreId) {
@@ -425,16 +434,14 @@ impl Endpoint for Router {
 
     fn handle_timeout(&mut self, now: Instant) {
         self.expire_query(now);
+        self.abandon_silent_servers(now);
         let due_requests: Vec<_> =
             self.pending.extract_if(.., |_, request| request.send_at <= now).collect();
         for (_, mut request) in due_requests {
-            if let (Some(_), Some(relay)) = (request.target, request.relay) {
-                self.relays.remove_server(relay);
-            } else if let Some((store, _)) = request.target {
-                request.timeout_count += 1;
-                if !request.needs_leader() {
-                    self.routes.suspect(now, store);
-                }
+            match (request.target, request.relay) {
+                (Some(_), Some(relay)) => self.relays.remove_server(relay),
+                (Some(_), None) => request.timeout_count += 1,
+                (None, _) => {}
             }
             self.transmit(now, &mut request);
             self.insert(request);

@@ -8,6 +8,7 @@ use tuplelog_protocol::cluster::{Pressure, ShardRoute};
 use tuplelog_protocol::ids::{CheckpointId, ProcessId, ShardId, StoreId, Term, TupleId};
 use tuplelog_protocol::message::{
     BusyCause, Channel, ClientMessageBody, Refusal, Request, RequestId, Response, ServerMessage,
+    ServerRequest,
 };
 use tuplelog_router::{Completion, Endpoint, Router};
 
@@ -303,4 +304,24 @@ fn blocked_request_is_not_a_stall_after_a_failed_connection_to_a_restarted_leade
         let duration = fixture.now - fixture.router.get_longest_stall().unwrap().since;
         assert!(duration < Duration::from_secs(3), "{duration:?}");
     }
+}
+
+#[test]
+fn chunk_fetch_leaves_a_server_on_which_another_request_timed_out() {
+    let mut fixture = Fixture::new();
+    fixture.route.shard = ShardId::chunk(0);
+    fixture.router.send_to_any_server(fixture.now, ServerRequest::GetRoutes(Vec::new()));
+    let silent_store = fixture.router.poll_transmit().unwrap().store;
+    fixture.silent_store = Some(silent_store);
+    let route = ShardRoute { replicas: vec![silent_store], ..fixture.route.clone() };
+    fixture.router.handle_routes(fixture.now, STORES[0], vec![route]);
+    fixture.advance(700);
+    let owner = ChunkOwner::Checkpoint(CheckpointId::default());
+    let request = Request::FetchChunk(ChunkId { process: ProcessId(1), owner, part: 0 });
+    fixture.router.send(fixture.now, fixture.route.shard, request);
+    assert_eq!(fixture.advance(1), [silent_store]);
+    fixture.router.handle_routes(fixture.now, STORES[0], vec![fixture.route.clone()]);
+    let later_receivers = fixture.advance(1000);
+    assert_eq!(later_receivers.len(), 1);
+    assert_ne!(later_receivers[0], silent_store);
 }

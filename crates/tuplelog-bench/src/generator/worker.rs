@@ -20,6 +20,9 @@ use crate::history::RecordedProcess;
 use crate::plan::{CheckpointPolicy, Group, Pattern, Shape};
 
 const INITIAL_BATCH_LENGTH: usize = 256;
+/// How long after the interval paced workers exit. Thousands of exits and reports at once would
+/// delay the last calls of the others by seconds, which would count as a stall of the run.
+const EXIT_DELAY: Duration = Duration::from_secs(1);
 /// Each group has this many keys of its own.
 const GROUP_KEY_COUNT: i64 = 1 << 32;
 /// The number of keys over which a bag spreads its tasks.
@@ -145,6 +148,9 @@ impl Worker {
             self.run_step().await?;
             self.state.step += 1;
             self.checkpoint_if_due().await?;
+        }
+        if self.setup.group.has_process_per_worker() && self.setup.group.rate.is_some() {
+            tokio::time::sleep_until((self.meter.interval.end + EXIT_DELAY).into()).await;
         }
         // Reading back the checkpoints of a sample keeps the end of the run short. In a history it
         // would be a restart without a cause.
