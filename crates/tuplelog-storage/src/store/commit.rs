@@ -23,6 +23,8 @@ pub(super) struct Commit {
     /// The mark of the next frame.
     next_mark: LogMark,
     trust: Trust,
+    /// The witness gets `trust` with this write. An earlier frame may lack a retirement.
+    trust_ticket: WriteTicket,
     /// The trust in the witness, and in its last flush.
     written_trust: Trust,
     flushed_trust: Trust,
@@ -52,6 +54,7 @@ impl Commit {
             boots,
             next_mark: LogMark { boot_epoch, boot_id, sync_count: 1 },
             trust,
+            trust_ticket: WriteTicket(0),
             written_trust: trust,
             flushed_trust: trust,
             flushed_mark: LogMark::default(),
@@ -83,9 +86,9 @@ impl LogStore {
     /// open trusts it.
     pub fn confirm_trust(&mut self) {
         if std::mem::replace(&mut self.commit.trust, Trust::Trusted) != Trust::Trusted {
-            // The witness is written with the next frame, so start an empty one.
+            // The witness is written with a frame, so start an empty one.
             self.reserve_frame(0);
-            self.commit.frames.issue_ticket();
+            self.commit.trust_ticket = self.commit.frames.issue_ticket();
         }
     }
 
@@ -105,7 +108,15 @@ impl LogStore {
     /// Logs the whole manifest, so that damage to any earlier frame costs no more than the entries
     /// in that frame. Call it after creating replicas: such damage is then never theirs.
     pub fn write_manifest(&mut self) -> WriteTicket {
-        self.write_change(&Change::Manifest(self.build_manifest()))
+        let record = Record::from_change(&Change::Manifest(self.build_manifest()));
+        // A new segment starts with a manifest. `record` must not replace that one: it was built
+        // before the end of the previous segment was known.
+        if self.commit.frames.reserve(record.get_encoded_length()) {
+            self.commit.frames.push_record(record);
+        } else {
+            self.start_segment();
+        }
+        self.commit.frames.issue_ticket()
     }
 
     /// Makes room for records of `length` bytes that must be atomic.
@@ -141,7 +152,8 @@ impl LogStore {
         }
         let mut frame = self.commit.frames.pop_frame()?;
         let mut writer = self.commit.writer.take()?;
-        let (mark, trust) = (self.commit.next_mark, self.commit.trust);
+        let Commit { next_mark: mark, trust, trust_ticket, written_trust, .. } = self.commit;
+        let trust = if frame.last_ticket >= trust_ticket { trust } else { written_trust };
         let write = move |file_system: &dyn FileSystem| {
             let result = writer.write_frame(file_system, &mut frame, mark, trust);
             (writer, frame, result)

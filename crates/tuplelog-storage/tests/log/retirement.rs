@@ -119,6 +119,39 @@ fn files_of_a_retired_replica_stay_until_it_is_removed() {
     assert_eq!(count_snapshots(&mut driver), 0);
 }
 
+#[test]
+fn manifest_that_does_not_fit_in_its_segment_keeps_the_entries_there() {
+    let mut driver = Driver::create();
+    let last_index = driver.put_payload(SHARD, 100).0;
+    while list_files(&driver.file_system, ".log").len() < 2 {
+        write_manifest(&mut driver);
+    }
+    assert_eq!(driver.restart().unwrap().store.get_last_index(SHARD), LogIndex(last_index));
+}
+
+#[test]
+fn witness_does_not_vouch_for_a_log_before_an_earlier_retirement_is_durable() {
+    let driver = Driver::create();
+    driver.file_system.remove_witness();
+    let mut driver = driver.restart().unwrap();
+    // These fill several segments, so their frames precede that of the retirement.
+    for _ in 0..10 {
+        driver.put_payload(SHARD, 20_000);
+    }
+    driver.store.retire_replica(SHARD);
+    driver.store.confirm_trust();
+    let mut trusts = Vec::new();
+    while let Some(job) = driver.store.poll_job() {
+        driver.store.handle_completion(job.run(&driver.file_system));
+        let copy = Driver::open(driver.file_system.deep_copy(), Options::tiny(), 1).unwrap();
+        assert!(
+            copy.recovered.trust == Trust::WitnessMissing || copy.recovered.replicas.is_empty()
+        );
+        trusts.push(copy.recovered.trust);
+    }
+    assert_eq!([trusts[0], trusts[trusts.len() - 1]], [Trust::WitnessMissing, Trust::Trusted]);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
 
