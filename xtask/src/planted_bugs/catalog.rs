@@ -103,4 +103,22 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
             replacement: "fn contains_mark(&self, mark: LogMark) -> bool { return true;",
         }],
     },
+    // The control shard accepts `finish` from an incarnation that has been replaced.
+    PlantedBug {
+        name: "finish-by-old-incarnation",
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-state/src/control/processes.rs",
+            original: "if incarnation != current || current == Incarnation(0) {",
+            replacement: "if current == Incarnation(0) {",
+        }],
+    },
+    // A disk that is rolled back with its witness joins before a peer can show that it is old.
+    PlantedBug {
+        name: "no-wait-for-peers",
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-replication/src/replica/admission.rs",
+            original: "Trust::Trusted if is_verified || has_timed_out",
+            replacement: "Trust::Trusted if true",
+        }],
+    },
 ];
