@@ -1,0 +1,75 @@
+# Retiring, reopening and replacing single replicas
+
+## Problem
+
+Any damage retired the whole store. In simulator seed 67418 a server without replicas got an old disk, was then given a
+replica, and lost it when a peer proved the disk old. A second fault on that shard made it unrecoverable, although only one of
+its replicas had lost data. The simulator and the guarantee had been narrowed to match. Separately, a replica that a panic had
+stopped stayed so until its server restarted.
+
+## What each kind of damage can have hit
+
+| Damage | What is known | Cost before | Cost now |
+|---|---|---|---|
+| A snapshot, or a file that its table names | The manifest is intact | store | that replica |
+| A frame that a manifest follows | Votes and the last index of every replica are known | store | the replicas with an entry in it, or whose term changes across it |
+| A frame that no manifest follows | It may have held anything | store | the replicas of that log |
+| An old copy without a witness | Each replica asks all its peers anyway | store | the replicas against which a peer has evidence |
+| An old copy with its old witness | The witnesses of all logs are worthless | store | the same, after the witnesses are discarded |
+| An old copy with the current witness | Found before the store runs, so it has no later replica | store | store |
+
+Two changes make a later replica immune to earlier damage. Each has a scenario that fails when only that change is undone.
+
+- **Evidence is kept by replica id.** By store id, the marks of a deleted replica condemned its successor. That was 67418.
+- **A manifest follows the creation of replicas.** Without it, a flipped bit anywhere earlier in the last segment hides
+  everything after it. It is an existing record type, so the format is unchanged.
+
+## Options
+
+None of the rejected options was built.
+
+| Question | Rejected | Why |
+|---|---|---|
+| How does a replica come back? | Under its old id, with restricted voting | The leader remembers acknowledgements that the replica has forgotten. |
+| | A command that swaps the id on the same store | Two replicas of one shard on one store: the old one must be deleted before the change converges. A peer without a witness then hears "deleted" and waits for a map, which the control shard cannot give itself. |
+| | *Chosen:* remove it, converge, add a new one | It needs no new log command. Two voters of two are as fault tolerant as two live ones of three. |
+| What about a witness that is ahead? | Treat it as missing | Three old disks would verify each other and serve old data. Known loss has to block. |
+| | Retire only that log | An old copy is a property of the directory, and another log's witness may have lost its last second. |
+| How is the last segment protected? | A new segment for each new replica | One preallocated file each. |
+| | A manifest every second | It would shrink the third row above to the last second of writes. It adds a sync to a quiet log; worth trying if that row shows up in practice. |
+| How is a stopped replica restarted? | Restart the store within the process | A bad entry in one shard would interrupt every other shard on all three servers. |
+| | Only replace it | That needs a majority, and one panic usually stops all replicas at the same entry. |
+
+## Details that were easy to miss
+
+- **Skipping a frame can resurrect an entry** that the frame had replaced, with the right index. A leader never replaces its
+  own entries, so the entry before the gap is kept only if the next entry, or the current term, has its term.
+- **A payload could pass for a frame** once the first frame of a segment is invalid, because the salt comes from that frame.
+  The scan takes the salt from the damaged header, within 8 bits.
+- **A retired store kept its files; a retired replica at first would not have.** A bug that damages the same snapshot on all
+  replicas would then have deleted every copy. The log now keeps all its files until the retired replicas are removed.
+- **A repeated read of the snapshot could reset the payload table of a replica that was already running again.** The first
+  version retried after a timeout. Now each read ends with exactly one event.
+- **The wait for peers counted from the start of the server.** A replica that an old disk had forgotten, and that a map created
+  again later, did not wait at all. Nor did an old copy of a sole voter. Both were found by reading, while planning the rollback fault.
+
+## A wrong guess
+
+The test of a deterministic panic expected 18 panics in 10 minutes, 6 on each replica, and counted 16. The commit index is
+not synced, so a reopened replica applies the bad entry only when a second one runs at the same time. The bound holds; the
+time in which it is reached does not follow from the delays.
+
+## Known limits
+
+- A retired replica answers the check of a peer without a witness, so a moved cluster with one corrupt file starts by itself.
+  If that peer is also old and the third replica has no evidence, two of three have lost data and nothing blocks.
+- A panic while a snapshot is decoded at the start of a server still stops the server.
+- The simulator treats every panic as a failure, so reopening is covered only by the replication crate's own simulation:
+  150 seeds of `panics_among_other_faults_lose_nothing` passed, and as many of `old_disk_among_other_faults_loses_nothing`.
+
+## Tests that changed
+
+- `server_with_a_corrupt_log_rejoins_and_catches_up` waited for a new store id. It now requires the same id, an intact copy of
+  the corrupted item on that server, and a healthy cluster, and still takes every item after all three servers were damaged.
+- Three replication scenarios waited for the failure of the store, and now wait for that of the replica.
+- A damaged last frame is reported as `Corrupt` instead of `Stale`.
