@@ -22,6 +22,7 @@ use crate::usage::measure_servers;
 /// The run fails if the driver waits this long for the generators without any event.
 const EVENT_TIMEOUT: Duration = Duration::from_secs(600);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const LATEST_STORM_SECOND: usize = 10;
 const DRAIN_BATCH_LENGTH: usize = 1024;
 /// The key of the rate at which the servers of a local cluster write to the disk.
 pub const WRITE_RATE_KEY: &str = "server_written_bytes_per_second";
@@ -93,16 +94,18 @@ impl<'a> Run<'a> {
     }
 
     /// Starts the warm-up. The disturbance, if the workload has one, is in the middle of the
-    /// measured interval.
+    /// measured interval. A storm takes most of a long run, so it may start earlier.
     pub async fn start_load(&self) -> Result<Schedule> {
         let mut channel = Channel::open(&self.bench.target.open_options()).await?;
         let seconds = self.bench.options.seconds as usize;
-        let has_storm = |group: &Group| group.checkpoint_policy == CheckpointPolicy::Storm;
+        let has_storm =
+            self.groups.iter().any(|group| group.checkpoint_policy == CheckpointPolicy::Storm);
+        let latest_second = if has_storm { LATEST_STORM_SECOND } else { seconds };
         let schedule = Schedule {
             start_time: SystemTime::now() + self.bench.options.get_warmup(),
             seconds,
-            disturbance_second: seconds / 2,
-            has_histogram_per_second: self.groups.iter().any(has_storm),
+            disturbance_second: latest_second.min(seconds / 2),
+            has_histogram_per_second: has_storm,
         };
         channel.publish_schedule(&schedule).await?;
         channel.close().await?;
