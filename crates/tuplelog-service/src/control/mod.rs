@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::{HeartbeatReply, LeaseHolder, ServerHeartbeat};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::ids::{JobId, LogIndex};
+use tuplelog_protocol::ids::{JobId, LogIndex, MapVersion};
 use tuplelog_protocol::inspect::ClusterStatus;
 use tuplelog_protocol::job::AgentDescriptor;
 use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
@@ -135,6 +135,9 @@ impl Service for ControlService {
             ControlRequest::PollAssignments { agent, .. } => {
                 return self.polls.handle_poll(leader, origin, agent.id, None, self.clock.now());
             }
+            ControlRequest::ServerHeartbeat(heartbeat) => {
+                return self.handle_heartbeat(leader, origin, heartbeat);
+            }
             ControlRequest::Describe { space, name } => {
                 state.describe_process(&space, &name).map(ControlResponse::Opened)
             }
@@ -208,6 +211,11 @@ impl ControlService {
                 let command = ClusterCommand::ChangeServer(store, change);
                 return self.propose_cluster_command(leader, command, Some(origin));
             }
+            // A server takes its first map to name every replica that its disk may have lost, and has
+            // no version by which to recognize the map of a deposed leader.
+            Request::ServerHeartbeat(ServerHeartbeat { map_version: MapVersion(0), .. }) => {
+                return leader.confirm(origin, request.into());
+            }
             Request::ServerHeartbeat(heartbeat) => {
                 return self.handle_heartbeat(leader, origin, heartbeat);
             }
@@ -232,7 +240,7 @@ impl ControlService {
         leader.propose(command, Some(origin));
     }
 
-    /// The reply needs no confirmation: the map has a version, and routes are hints.
+    /// Only the first map needs a confirmation: a later one has a higher version, and routes are hints.
     fn handle_heartbeat(
         &mut self,
         leader: &mut impl Leader<Self>,

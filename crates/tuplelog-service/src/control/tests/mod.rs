@@ -239,20 +239,24 @@ impl Harness {
         })
     }
 
-    fn send_heartbeat(&mut self, server: ServerDescriptor, renewals: Vec<LeaseHolder>) {
+    fn build_heartbeat(&self, server: ServerDescriptor) -> ServerHeartbeat {
         let records = self.leader.state.cluster().placements().values();
         let replicas = records.filter_map(|record| self.build_leader_status(record, server.store));
-        let heartbeat = ServerHeartbeat {
+        ServerHeartbeat {
             replicas: replicas.collect(),
             failed_replicas: self.failed_replicas.get(&server.store).cloned().unwrap_or_default(),
             server,
             settings: self.settings.clone(),
             map_version: MapVersion(u64::MAX),
-            renewals,
+            renewals: Vec::new(),
             disk_used_bytes: 0,
             disk_capacity_bytes: 1 << 40,
             pressure: Pressure::Normal,
-        };
+        }
+    }
+
+    fn send_heartbeat(&mut self, server: ServerDescriptor, renewals: Vec<LeaseHolder>) {
+        let heartbeat = ServerHeartbeat { renewals, ..self.build_heartbeat(server) };
         self.call_control(ControlRequest::ServerHeartbeat(heartbeat));
     }
 
