@@ -132,6 +132,23 @@ fn exhausted_cluster_recovers_a_process_and_drains() {
 }
 
 #[test]
+fn exhausted_cluster_admits_the_takes_of_a_replayed_put_and_take_each() {
+    let mut cluster = Cluster::default();
+    let (producer, worker) = (cluster.open_process("producer"), cluster.open_process("worker"));
+    let [outgoing, incoming] = [1, 2].map(|value| make_task(&mut cluster, 0, value));
+    let call = Call::PutAndTakeEach(vec![outgoing], vec![make_exact_template(&incoming)]);
+    cluster.start_call(worker, call.clone());
+    cluster.crash_client(worker);
+    let worker = cluster.open_process("worker");
+    cluster.put_tuple(producer, &incoming);
+    cluster.set_pressure(Pressure::Exhausted);
+
+    cluster.start_call(worker, call);
+
+    assert_eq!(cluster.poll_output(worker), Some(Ok(CallOutput::Tuples(vec![incoming]))));
+}
+
+#[test]
 fn process_that_never_completes_a_put_keeps_the_chunks_of_one_call_until_its_space_is_deleted() {
     let mut cluster = Cluster::default();
     for _incarnation in 0..2 {

@@ -121,11 +121,15 @@ impl TupleService {
         origin: Origin,
         call: Call,
     ) -> Result<(), Refusal> {
-        if is_applied(leader.state(), &call)? {
+        let delivery = leader.state().sessions().check_call(&call.header)?;
+        if delivery == Delivery::Repeated && is_applied(leader.state(), &call) {
             self.answer_call(leader, origin, &call);
             return Ok(());
         }
-        if let Some(length) = measure_added_bytes(&call.operation) {
+        // The put of a repeated call is dropped, and its takes may be what drains a full shard.
+        if delivery == Delivery::First
+            && let Some(length) = measure_added_bytes(&call.operation)
+        {
             self.admission.admit_put(leader.pressure(), call.header.process, length)?;
         }
         self.sampler.sample_call(&call);
@@ -367,16 +371,14 @@ fn find_missing_index(state: &TupleState, request: &Request) -> Option<TupleComm
     }
 }
 
-/// Returns whether `call` repeats a put or a wait that needs no further log entry.
-fn is_applied(state: &TupleState, Call { header, operation }: &Call) -> Result<bool, Refusal> {
-    if state.sessions().check_call(header)? == Delivery::First {
-        return Ok(false);
-    }
-    Ok(match operation {
+/// Returns whether the repeated `call` is a put or a wait that needs no further log entry.
+fn is_applied(state: &TupleState, Call { header, operation }: &Call) -> bool {
+    match operation {
         Operation::Put(_) => true,
         // The waiters of an older incarnation are not those of this one.
         Operation::Wait(_) | Operation::PutAndWait(..) => {
-            state.sessions().get_row(header.process)?.incarnation == header.incarnation
+            let row = state.sessions().get_row(header.process);
+            row.is_ok_and(|row| row.incarnation == header.incarnation)
                 && operation
                     .get_selectors()
                     .iter()
@@ -385,7 +387,7 @@ fn is_applied(state: &TupleState, Call { header, operation }: &Call) -> Result<b
         Operation::Try(_) | Operation::Attempt(..) | Operation::Park(..) | Operation::Record(_) => {
             false
         }
-    })
+    }
 }
 
 /// Returns what `operation` counts against the allowance, or `None` if it is always admitted.
