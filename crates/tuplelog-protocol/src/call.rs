@@ -75,6 +75,14 @@ impl Operation {
         }
     }
 
+    /// Returns whether the response may wait for a tuple.
+    pub fn may_block(&self) -> bool {
+        match self {
+            Self::Wait(_) | Self::PutAndWait(..) | Self::Park(..) => true,
+            Self::Put(_) | Self::Try(_) | Self::Attempt(..) | Self::Record(_) => false,
+        }
+    }
+
     /// Returns the takes and reads of the operation.
     pub fn get_selectors(&self) -> &[Selector] {
         match self {

@@ -109,8 +109,7 @@ impl PendingRequest {
 
     /// Returns whether the time that the request takes is a measure of its server.
     pub fn is_latency_sample(&self) -> bool {
-        self.get_call()
-            .is_some_and(|call| !matches!(call.operation, Operation::Wait(_) | Operation::Park(..)))
+        self.get_call().is_some_and(|call| !call.operation.may_block())
     }
 
     /// Returns the message that asks a relay to forward the request to `leader`, if it may be. A

@@ -96,9 +96,11 @@ fn one_slow_call_a_small_latency_or_a_slow_cluster_causes_no_forwarding() {
 
 #[test]
 fn takes_that_wait_for_a_tuple_do_not_make_a_server_slow() {
-    let mut client = Client::new(&[], 5);
-    (0..3).for_each(|_| client.complete_call(0, Operation::Wait(Default::default()), 100));
-    assert_eq!(client.send_put().store, SLOW);
+    for wait in [Operation::Wait(Default::default()), Operation::PutAndWait(vec![], vec![])] {
+        let mut client = Client::new(&[], 5);
+        (0..3).for_each(|_| client.complete_call(0, wait.clone(), 100));
+        assert_eq!(client.send_put().store, SLOW);
+    }
 }
 
 #[test]
