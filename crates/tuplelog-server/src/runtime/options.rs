@@ -56,8 +56,9 @@ pub struct ServerOptions {
     /// The memory for recently written payloads [default: 128MiB for each log]
     #[arg(long, value_name = "SIZE")]
     pub cache_size: Option<ByteSize>,
-    /// The bytes of large values and checkpoints that the disk has in flight. More suits a disk
-    /// with a high latency, and delays small operations
+    /// The most bytes of large values, checkpoints and snapshots that the disk has in flight; slow
+    /// commits lower that to a quarter. More suits a disk with a high latency, and delays small
+    /// operations
     #[arg(long, value_name = "SIZE", default_value = "2MiB")]
     pub bulk_queue_size: ByteSize,
     /// The time in which the stored data is read once to find corruption; 0s disables that
