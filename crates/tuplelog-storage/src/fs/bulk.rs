@@ -17,6 +17,8 @@ use super::{BLOCK_BYTES, File};
 const MAX_UNQUEUED_BYTES: usize = 128 << 10;
 /// The window settles where half of the small commits take longer than this.
 const TARGET_COMMIT_DURATION: Duration = Duration::from_micros(2500);
+/// On a slow device the target is this many times its fastest commit, which no window can beat.
+const TARGET_SLOWDOWN_FACTOR: u32 = 4;
 /// One commit changes the window by this fraction of the limit.
 const WINDOW_STEP_DIVISOR: usize = 32;
 /// The window keeps this fraction of the limit, so that checkpoints progress on any device.
@@ -29,6 +31,7 @@ struct Window {
     limit_bytes: usize,
     current_bytes: usize,
     expires_at: Instant,
+    min_commit_duration: Duration,
 }
 
 impl Window {
@@ -44,7 +47,9 @@ impl Window {
 
     fn record_commit(&mut self, now: Instant, duration: Duration) {
         let (bytes, step_bytes) = (self.get_bytes(now), self.limit_bytes / WINDOW_STEP_DIVISOR);
-        let is_slow = duration > TARGET_COMMIT_DURATION;
+        self.min_commit_duration = self.min_commit_duration.min(duration);
+        let is_slow = duration
+            > TARGET_COMMIT_DURATION.max(TARGET_SLOWDOWN_FACTOR * self.min_commit_duration);
         let bytes = if is_slow { bytes - step_bytes } else { bytes.saturating_add(step_bytes) };
         self.current_bytes = bytes.clamp(self.limit_bytes / MIN_WINDOW_DIVISOR, self.limit_bytes);
         self.expires_at = now + FEEDBACK_TIMEOUT;
@@ -68,7 +73,12 @@ impl BulkQueue {
     /// Creates a queue that has at most `limit_bytes` in flight, or 256 KiB if that is more.
     pub fn new(limit_bytes: u64) -> Self {
         let limit_bytes = (limit_bytes as usize).max(2 * MAX_UNQUEUED_BYTES);
-        let window = Window { limit_bytes, current_bytes: limit_bytes, expires_at: Instant::now() };
+        let window = Window {
+            limit_bytes,
+            current_bytes: limit_bytes,
+            expires_at: Instant::now(),
+            min_commit_duration: Duration::MAX,
+        };
         let state = State { window, arrived_count: 0, started_count: 0, active_bytes: 0 };
         Self { state: Mutex::new(state), has_changed: Condvar::new() }
     }
@@ -215,10 +225,19 @@ mod tests {
         let mut window = BulkQueue::new(2 << 20).state.into_inner().window;
         let now = Instant::now();
         let get_sizes = |window: &Window, now| (window.get_bytes(now), window.get_piece_bytes(now));
+        window.record_commit(now, TARGET_COMMIT_DURATION / 10);
         (0..100).for_each(|_| window.record_commit(now, 2 * TARGET_COMMIT_DURATION));
         assert_eq!(get_sizes(&window, now), (512 << 10, 512 << 10));
         assert_eq!(get_sizes(&window, now + FEEDBACK_TIMEOUT), (2 << 20, 1 << 20));
         (0..100).for_each(|_| window.record_commit(now, TARGET_COMMIT_DURATION / 2));
         assert_eq!(get_sizes(&window, now), (2 << 20, 1 << 20));
+    }
+
+    #[test]
+    fn device_whose_commits_are_always_slow_keeps_the_whole_window() {
+        let mut window = BulkQueue::new(2 << 20).state.into_inner().window;
+        let now = Instant::now();
+        (0..100).for_each(|i| window.record_commit(now, (2 + i % 3) * TARGET_COMMIT_DURATION));
+        assert_eq!(window.get_bytes(now), 2 << 20);
     }
 }
