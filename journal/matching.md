@@ -6,6 +6,8 @@ A server holds 10 million tuples or more. The targets were about 130 bytes per t
 1 µs per applied operation, and no pause over 100 ms from a snapshot, a table that grows, or an index build.
 The oldest match must win, and no result may depend on which indexes a replica has.
 
+`index-size.md` later replaced the index entries, the step of a build and the page length described here.
+
 ## Options
 
 Only the chosen row of each table was built. The other figures are arithmetic.
