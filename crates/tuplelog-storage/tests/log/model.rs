@@ -106,6 +106,9 @@ impl Workload {
         for _ in 0..step_count {
             if !self.has_failed {
                 self.run_operation();
+                if self.last_unique_value.is_multiple_of(3) {
+                    self.driver.store.write_manifest();
+                }
                 self.run_some_jobs();
             }
         }
