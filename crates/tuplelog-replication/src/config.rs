@@ -6,7 +6,7 @@ use std::time::Duration;
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// A leader sends heartbeats every 100 ms.
 pub(crate) const HEARTBEAT_TICKS: usize = 2;
-/// A follower campaigns after 600 to 1000 ms of silence.
+/// A follower campaigns after 600 to 1000 ms of silence: in its turn if it has a leader.
 pub(crate) const ELECTION_TICKS: std::ops::RangeInclusive<usize> = 12..=20;
 
 /// The size at which a leader stops adding entries to an append message.

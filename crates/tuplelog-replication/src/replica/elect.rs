@@ -18,11 +18,27 @@ impl<M: StateMachine, T> Replica<M, T> {
             // The vote requests have not left yet, so a slow disk must not use up the timeout.
             raft.election_elapsed = 0;
         }
-        if raft.election_elapsed >= self.election_timeout_ticks || self.is_first_candidate(context)
+        if self.node.raft.election_elapsed >= self.get_election_timeout_ticks()
+            || self.is_first_candidate(context)
         {
             self.campaign(context)?;
         }
         Ok(())
+    }
+
+    /// The followers of a leader campaign in turn, which is sooner than at random and splits no vote.
+    /// Their ticks differ in phase, so the first waits one more than the others trust the leader, and
+    /// the turns are two apart. Later rounds have no leader, and draw their timeouts.
+    fn get_election_timeout_ticks(&self) -> usize {
+        let raft = &self.node.raft;
+        let mut followers =
+            self.membership.voters.iter().filter(|voter| voter.replica.0 != raft.leader_id);
+        match followers.position(|voter| voter.replica.0 == raft.id) {
+            Some(turn) if raft.leader_id != raft::INVALID_ID => {
+                ELECTION_TICKS.start() + 1 + 2 * turn
+            }
+            _ => self.election_timeout_ticks,
+        }
     }
 
     /// Campaigns without a timeout if the leader asked for it, or if no other replica is expected to.

@@ -105,7 +105,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         catch_panic(|| self.node.step(message)).map(drop)
     }
 
-    /// Stops streaming entries to `store`. If it is the leader, only the random part of the election
+    /// Stops streaming entries to `store`. If it is the leader, only the variable part of the election
     /// timeout remains; pre-vote makes a false alarm harmless.
     pub fn handle_peer_unreachable(&mut self, store: StoreId) {
         for peer in self.peers.iter_mut().filter(|peer| peer.member.store == store) {

@@ -474,3 +474,13 @@ fn cluster_that_moved_to_other_machines_recovers_and_then_needs_only_majority() 
     (0..2).for_each(|index| simulation.start_node(index));
     simulation.verify_convergence();
 }
+
+#[test]
+fn silent_leader_is_replaced_within_the_turns_of_its_followers() {
+    for seed in 0..20 {
+        let mut simulation = Simulation::new(seed, 3, &[&[0, 1, 2]]);
+        simulation.run_for(3_000);
+        simulation.cut_power(0);
+        simulation.run_until(850, |this| this.find_leader(0).is_some());
+    }
+}
