@@ -153,7 +153,10 @@ fn sync_tail(
         let segment = file_system.open_file(&end.file.to_string());
         segment.and_then(|segment| segment.sync()).map_err(Operation::Sync.on(end.file))?;
     }
-    let Some(torn_segment) = tail.torn_segment else { return sync_directory(file_system) };
+    // A damaged segment stays: without it, the next open would take the log for an old copy.
+    let Some(torn_segment) = tail.torn_segment.filter(|_| tail.corruption.is_none()) else {
+        return sync_directory(file_system);
+    };
     files.remove(torn_segment);
     remove_files(file_system, &[torn_segment])
 }

@@ -100,6 +100,22 @@ fn damage_to_any_byte_of_the_first_header_is_skipped_up_to_a_manifest() {
 }
 
 #[test]
+fn interrupted_open_does_not_turn_a_damaged_log_into_an_old_one() {
+    let options =
+        Options { corruption_policy: CorruptionPolicy::RetireReplicas, ..Options::tiny() };
+    for operation_count in 0..30 {
+        let file_system = fs::MemoryFileSystem::new(1);
+        LogStore::open(&file_system, options.clone(), 1).unwrap();
+        file_system.edit_file(&list_files(&file_system, ".log")[0], |content| content[70] ^= 1);
+        file_system.inject_fault(fs::Fault::Halt, operation_count);
+        let _ = LogStore::open(&file_system, options.clone(), 2);
+        file_system.clear_fault();
+        let trust = LogStore::open(&file_system, options.clone(), 3).map(|(_, own)| own.trust);
+        assert!(matches!(trust, Ok(Trust::WitnessMissing)), "{operation_count}: {trust:?}");
+    }
+}
+
+#[test]
 fn files_of_a_retired_replica_stay_until_it_is_removed() {
     let mut driver = Driver::create();
     driver.put_payload(SHARD, 1000);
