@@ -54,6 +54,8 @@ sequence number anyway; that form of early trimming needs a zombie's checkpoint;
 vote is decisive, and the schedule does not arrange that. Such narrow interleavings are the simulator's job. The harness
 covers what the simulator replaces: threads, sockets, TLS, files, agents and signals.
 
+All three are [caught now](known-faults.md#the-fault-harness), the old disk only with 3 servers.
+
 ## Not covered
 
 Full disks and failed syncs, power loss (`tuplelog-faults record` is the workload for it), packet loss or delay short of

@@ -35,6 +35,8 @@ The tests of the first four were also run with their fix disabled, and failed.
 
 ## Not fixed
 
+[Known faults](known-faults.md) has what later became of the first, second and fourth.
+
 - An `Open` or `CreateSpace` that is delayed past the deletion of its space acts on the name. It creates an empty space, or
   fences the process with the same name and incarnation in a new one. A fix needs the client to name a version of the space
   table, and so one more round trip in each first open.

@@ -80,6 +80,6 @@ tests, but no run below saturation has confirmed them.
 - `soak` reports 1,006 operations/s for 6,000 offered, because rates count only each worker's last
   incarnation. Its 3,533,002 verified puts are 98% of those offered. Not fixed.
 - In the soak, the driver's blocked take twice warned of 5 s without a leader, each time as a killed
-  node returned, while three of four servers were up. Not investigated.
+  node returned, while three of four servers were up. See [known faults](known-faults.md).
 - `mixed` with 1,000,000 keys, meant to cool the hottest key, gave 78,000 operations/s with a p99 of
   1 s. Machines were being added meanwhile, and it was before the pause in queries.

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -15,6 +16,7 @@ use crate::injector::Injector;
 use crate::job::{Job, Operator, WorkloadOptions, get_history_directory};
 use crate::network::PrivateNetwork;
 use crate::schedule::Schedule;
+use crate::zombies::check_zombies;
 
 /// Short enough for a long fault to make the cluster rebuild the replicas of a server.
 const REPAIR_DELAY: Duration = Duration::from_secs(8);
@@ -92,6 +94,23 @@ fn run_schedule(
     output_directory: &Path,
 ) -> Result<()> {
     let mut job = Job::start(injector.operator, options, output_directory)?;
+    let (operator, is_stopped) = (injector.operator, AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        let zombies = scope.spawn(|| check_zombies(&operator.cluster_file, &is_stopped));
+        let result = run_rounds(&mut injector, &mut job, options, output_directory);
+        is_stopped.store(true, Ordering::Relaxed);
+        result.and(zombies.join().expect("the check of zombies does not panic"))
+    })?;
+    job.finish(injector.operator)?;
+    injector.check_nodes_running()
+}
+
+fn run_rounds(
+    injector: &mut Injector,
+    job: &mut Job,
+    options: &WorkloadOptions,
+    output_directory: &Path,
+) -> Result<()> {
     let mut history =
         HistoryFile::create(&get_history_directory(output_directory), "faults", get_time_ns)?;
     let mut schedule = Schedule::new(options.seed);
@@ -102,8 +121,7 @@ fn run_schedule(
         job.check_running()?;
         history.append_event(Event::Fault(injector.run_round(&round)?))?;
     }
-    job.finish(injector.operator)?;
-    injector.check_nodes_running()
+    Ok(())
 }
 
 /// A server survives the panic of a replica, so only its log shows one.

@@ -2,10 +2,11 @@
 
 use std::fs;
 use std::net::Ipv4Addr;
+use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
 use tuplelog_checker::history;
 use tuplelog_local::{LocalCluster, LocalOptions, Node, NodeRole, Signal, Worker};
@@ -18,6 +19,10 @@ use crate::schedule::{ExclusiveFault, Fault, Round};
 
 /// Longer than `status` takes to notice that a server is gone.
 const STABLE_DURATION: Duration = Duration::from_secs(4);
+/// Long enough for a restart, an election and some commits.
+const QUORUM_STEP_DURATION: Duration = Duration::from_secs(4);
+/// Lets a paused server complete the system calls that it has started.
+const PAUSE_SETTLE_DURATION: Duration = Duration::from_millis(500);
 const MAX_ADDED_SERVER_COUNT: u32 = 2;
 const REPLICA_COUNT: usize = 3;
 
@@ -213,6 +218,7 @@ impl Injector<'_> {
                 format!("{} {locations:?}", server.name)
             }
             ExclusiveFault::RestoreOldCopy => self.restore_old_copy(&server, effects)?,
+            ExclusiveFault::RestoreQuorumDisk => self.restore_quorum_disk(status, effects)?,
             ExclusiveFault::RestoreOldCopyWithoutWitness => {
                 self.restore_old_copy(&server, effects)?;
                 disk::remove_witnesses(&self.cluster.directory().join("witness"), store)?;
@@ -231,10 +237,42 @@ impl Injector<'_> {
         disk::copy_directory(&server.data_dir, &copy_path)?;
         self.cluster.spawn_node(&server.name)?;
         sleep(Duration::from_millis(effects.random.u64(500..3000)));
+        self.replace_disk(server, &copy_path)?;
+        Ok(server.name.clone())
+    }
+
+    /// An old disk does harm only if its vote decides. So one replica of a tuple shard commits with
+    /// one peer while the other is down, forgets that, and then meets only the peer that missed it.
+    fn restore_quorum_disk(&mut self, status: &Value, effects: &mut Effects) -> Result<String> {
+        let mut shards = status["shards"].as_array().context("`status` lists no shards")?.clone();
+        shards.retain(|shard| shard["name"].as_str().is_some_and(|name| name.starts_with("tuple")));
+        let shard = effects.random.choice(shards).context("`status` lists no tuple shard")?;
+        let names: Vec<String> = serde_json::from_value(shard["servers"].clone())?;
+        let mut replicas = self.list_nodes(NodeRole::Server);
+        replicas.retain(|node| names.contains(&node.name));
+        effects.random.shuffle(&mut replicas);
+        let [server, lagging, current] = &replicas[..] else { bail!("not 3 replicas: {shard}") };
+        effects.record.is_outage = true;
+        // A copy from an earlier boot would be distrusted for that alone.
+        let copy_path = self.cluster.directory().join("old-copy");
+        self.cluster.pause_node(&server.name)?;
+        sleep(PAUSE_SETTLE_DURATION);
+        disk::copy_directory(&server.data_dir, &copy_path)?;
+        self.cluster.resume_node(&server.name)?;
+        self.cluster.kill_node(&lagging.name)?;
+        sleep(QUORUM_STEP_DURATION);
+        self.kill_node(current, effects)?;
+        self.replace_disk(server, &copy_path)?;
+        self.cluster.spawn_node(&lagging.name)?;
+        self.cluster.spawn_node(&server.name)?;
+        sleep(QUORUM_STEP_DURATION);
+        Ok(format!("{} with {} and without {}", server.name, lagging.name, current.name))
+    }
+
+    fn replace_disk(&self, server: &Node, copy_path: &Path) -> Result<()> {
         self.cluster.kill_node(&server.name)?;
         fs::remove_dir_all(&server.data_dir)?;
-        fs::rename(copy_path, &server.data_dir)?;
-        Ok(server.name.clone())
+        Ok(fs::rename(copy_path, &server.data_dir)?)
     }
 
     fn add_server(&mut self) -> Result<String> {

@@ -11,6 +11,7 @@ mod job;
 mod network;
 mod schedule;
 mod workload;
+mod zombies;
 
 use clap::Parser;
 

@@ -10,6 +10,8 @@ pub enum ExclusiveFault {
     RestoreOldCopy,
     /// As if the old copy were started on another machine.
     RestoreOldCopyWithoutWitness,
+    /// Restores an old copy of one of the two servers that alone have the newest entries.
+    RestoreQuorumDisk,
     CorruptBytes,
     AddServer,
     /// Drains a server, or activates the one that is drained.
@@ -45,7 +47,15 @@ pub enum Fault {
 
 const EXCLUSIVE_FAULTS: &[ExclusiveFault] = {
     use ExclusiveFault::*;
-    &[WipeDisk, RestoreOldCopy, RestoreOldCopyWithoutWitness, CorruptBytes, AddServer, ToggleDrain]
+    &[
+        WipeDisk,
+        RestoreOldCopy,
+        RestoreOldCopyWithoutWitness,
+        RestoreQuorumDisk,
+        CorruptBytes,
+        AddServer,
+        ToggleDrain,
+    ]
 };
 
 const FAULTS: &[Fault] = {
