@@ -13,6 +13,8 @@ all) and false elections (one in a run that logged them) were expected to be pro
 
 ## Rack failure
 
+`rack-recovery.md` continues this section, and corrects its guesses about the limit.
+
 | Change | Load | Offered | Carried | Recovery | Longest stall |
 |---|---|---|---|---|---|
 | None, 1,600 workers | 103 | 20,000/s | all | 11.6 s | 1.1 s |
@@ -23,7 +25,8 @@ all) and false elections (one in a run that logged them) were expected to be pro
 | The same | 91 | 16,000/s | the benchmark hung | | |
 | And: victims are looked up before the load | quiet | 300,000/s | 22,500/s | 20.6 s | 7.8 s |
 
-The runs below the limit are in `docs/recovery-performance.md`. The load varied too much for this table
+At 18,000/s three runs recovered in 16.8, 15.7 and 35.0 s, with stalls of 2.7, 2.7 and 5.7 s. A compute-bound
+run took 42.3 s, and a full restart 55.2 s. The load varied too much for this table
 to show what each change gains in throughput.
 
 - **Memory.** 1,600 workers took about 9 MB each, because mimalloc asks for huge pages. Without them a

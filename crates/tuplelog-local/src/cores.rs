@@ -22,7 +22,7 @@ pub enum CoreAssignment {
     ///
     /// With thousands of worker processes this doubles the throughput, because a server no longer
     /// waits for a core behind the workers that it has woken. It is not the default, because it
-    /// leaves workers that compute only part of the machine. See `journal/recovery-at-scale.md`.
+    /// leaves workers that compute only part of the machine. See `journal/rack-recovery.md`.
     Split,
 }
 
