@@ -1,22 +1,28 @@
 """Runs the audit and prints a verdict per promise. Start it with `audit/run.sh`."""
 
 import argparse
+import contextlib
 import json
+import os
 import random
 import shutil
 import socket
 import subprocess
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from audit.campaign import run_campaign
 from audit.checks import measure_recovery_times
 from audit.history import History
+from audit.probes import PROBE_GROUPS, find_probes
 from audit.promises import PROMISES
+from audit.upgrade import run_upgrade
 
 SHOWN_VIOLATION_COUNT = 3
 PROBE_TIMEOUT_SECONDS = 300
+PARTS = ["campaign", *PROBE_GROUPS]
 
 
 def print_verdict(source: str, text: str, violations: list[str]) -> None:
@@ -35,25 +41,49 @@ def print_summary(history: History) -> None:
         f"{len(history.calls)} calls, {replay_count} repeated executions, "
         f"{len(history.workers_by_process)} processes, {len(history.failure_times)} lost workers, "
         f"{fenced_count} fenced, {len(history.remaining)} remaining tuples, "
-        f"longest recovery {longest:.1f} s"
+        f"longest recovery {longest:.1f} s, waiter counts {history.waiter_counts}"
     )
 
 
-def run_audit(directory: Path, seed: int) -> bool:
-    """Returns whether every promise held. The probes get a network without packet filters."""
-    script = 'ip link set lo up && exec "$0" -m audit.probes "$1"'
-    probes = subprocess.Popen(["unshare", "--net", "sh", "-c", script, sys.executable, directory])
-    history, schedule_failures = run_campaign(directory, seed)
-    probes.wait(PROBE_TIMEOUT_SECONDS)
-    probe_results = json.loads((directory / "probes.json").read_text())
-    verdicts = [
-        (source, text, probe_results[test] if isinstance(test, str) else list(test(history)))
-        for source, text, test in PROMISES
-    ]
-    verdicts.append(("audit", "Every command of the audit succeeded", schedule_failures))
+def run_probes(directory: Path, groups: list[str]) -> dict[str, list[str]]:
+    """Runs one group at a time, each in a network without the packet filters of the others."""
+    results: dict[str, list[str]] = {}
+    # bash stays as process 1, which reaps the killed nodes.
+    script = 'ip link set lo up && "$0" -m audit.probes "$1" "$2"; exit $?'
+    namespaces = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
+    for group in groups:
+        command = ["bash", "-c", script, sys.executable]
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            subprocess.run([*namespaces, *command, directory, group], timeout=PROBE_TIMEOUT_SECONDS)
+        path = directory / f"{group}.json"
+        finished = json.loads(path.read_text()) if path.exists() else {}
+        for name in find_probes(group):
+            results[name] = finished.get(name, ["the probe did not finish"])
+    return results
+
+
+def run_audit(directory: Path, arguments: argparse.Namespace) -> bool:
+    """Returns whether every promise of the selected parts held."""
+    parts, history, failures = arguments.only, None, list[str]()
+    with ThreadPoolExecutor() as executor:
+        if arguments.upgrade_from:
+            parts = []
+            history, failures = run_upgrade(directory, arguments.seed, arguments.upgrade_from)
+        probes = executor.submit(run_probes, directory, [p for p in parts if p in PROBE_GROUPS])
+        if "campaign" in parts:
+            history, failures = run_campaign(directory, arguments.seed)
+    verdicts = []
+    for source, text, test in PROMISES:
+        if isinstance(test, str):
+            if test in probes.result():
+                verdicts.append((source, text, probes.result()[test]))
+        elif history:
+            verdicts.append((source, text, list(test(history))))
+    verdicts.append(("audit", "Every command of the audit succeeded", failures))
     for verdict in verdicts:
         print_verdict(*verdict)
-    print_summary(history)
+    if history:
+        print_summary(history)
     return not any(violations for _, _, violations in verdicts)
 
 
@@ -61,12 +91,18 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="audit/run.sh [WHEEL]", description=__doc__)
     parser.add_argument("--seed", type=int, default=random.getrandbits(32), help="of the faults")
     parser.add_argument("--keep", action="store_true", help="keep the files of a run that passes")
+    parser.add_argument("--only", nargs="+", choices=PARTS, default=PARTS, help="parts to run")
+    parser.add_argument(
+        "--upgrade-from", type=Path, metavar="OLD_WHEEL", help="check only an upgrade to WHEEL"
+    )
     arguments = parser.parse_args()
     if [name for _, name in socket.if_nameindex()] != ["lo"]:
         parser.error("the audit needs its own network namespace; start it with audit/run.sh")
+    if arguments.upgrade_from and "AUDIT_WHEEL" not in os.environ:
+        parser.error("--upgrade-from needs WHEEL, because it reinstalls the package")
     directory = Path(tempfile.mkdtemp(prefix="tuplelog-audit-"))
     print(f"seed {arguments.seed}; files in {directory}, which a failure keeps", flush=True)
-    has_passed = run_audit(directory, arguments.seed)
+    has_passed = run_audit(directory, arguments)
     if has_passed and not arguments.keep:
         shutil.rmtree(directory)
     return 0 if has_passed else 1

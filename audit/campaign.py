@@ -4,7 +4,7 @@ import contextlib
 import json
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import tuplelog
@@ -19,29 +19,35 @@ CLUSTER_OPTIONS = "--servers 5 --agents 5 --racks 5 -- --threads 2 --disk-quota 
 #: So small that replays read the disks, including the corrupt one.
 CACHE_OPTIONS = "--cache-size 1MiB"
 STOP_TUPLE = ("stop", 0, "stop", 0, b"")
+CHUNK_THRESHOLD_BYTES = 32 * 1024
+Schedule = list[Callable[[], None]]
 
 
-def write_job_file(path: Path, history_directory: Path) -> None:
+def write_job_file(path: Path, history_directory: Path, group_sizes: dict[str, int]) -> None:
     lines = [f'space = "{SPACE}"', 'replay_budget = "3s"']
-    for role, count in GROUP_SIZES.items():
+    for role, count in group_sizes.items():
         command = [sys.executable, "-m", "audit.workloads", role, str(history_directory)]
         lines += ["[[group]]", f'name = "{role}"', f"count = {count}"]
         lines += [f"command = {json.dumps(command)}"]
     path.write_text("\n".join(lines))
 
 
-def start_job(cluster: Cluster, job_file: Path, history_directory: Path) -> None:
+def start_job(cluster: Cluster, history_directory: Path, group_sizes: dict[str, int]) -> None:
     cluster.start(*CLUSTER_OPTIONS.split(), *CACHE_OPTIONS.split())
-    write_job_file(job_file, history_directory)
+    job_file = history_directory.with_name("job.toml")
+    write_job_file(job_file, history_directory, group_sizes)
     cluster.run_checked("run", "--detach", str(job_file))
-    wait_until(lambda: len(list(history_directory.iterdir())) >= sum(GROUP_SIZES.values()), 60)
+    wait_until(lambda: len(list(history_directory.iterdir())) >= sum(group_sizes.values()), 60)
 
 
-def inject_faults(injector: FaultInjector) -> None:
-    for inject_fault in injector.get_schedule():
+def inject_faults(cluster: Cluster, schedule: Schedule, waiter_counts: list[int]) -> None:
+    for inject_fault in schedule:
         print(f"{time.monotonic():.1f} {inject_fault.__name__}", file=sys.stderr)
         inject_fault()
-        time.sleep(2)
+        time.sleep(1.5)
+        # A shorter timeout keeps the next fault from waiting for the recovery from this one.
+        status = json.loads(cluster.run_checked("status", "--json", "--timeout", "300ms"))
+        waiter_counts.append(status.get("waiter_count", 0))
 
 
 def open_process(cluster: Cluster, name: str) -> tuplelog.Process:
@@ -54,9 +60,10 @@ def finish_job(cluster: Cluster) -> None:
     cluster.run_checked("job", "attach", SPACE)
 
 
-def is_settled(cluster: Cluster) -> bool:
+def is_settled(cluster: Cluster, chunk_count: int) -> bool:
     status = cluster.get_status()
-    return status["healthy"] and not any(status[counter] for counter in LOG_COUNTERS)
+    is_trimmed = not any(status[counter] for counter in LOG_COUNTERS)
+    return bool(status["healthy"] and is_trimmed and status["chunk_count"] == chunk_count)
 
 
 @contextlib.contextmanager
@@ -67,21 +74,29 @@ def collect_failure(failures: list[str]) -> Iterator[None]:
         failures.append(f"{type(error).__name__}: {error}")
 
 
-def run_campaign(directory: Path, seed: int) -> tuple[History, list[str]]:
+def run_campaign(
+    directory: Path,
+    seed: int,
+    group_sizes: dict[str, int] = GROUP_SIZES,
+    get_schedule: Callable[[FaultInjector], Schedule] = FaultInjector.get_schedule,
+) -> tuple[History, list[str]]:
     """Also returns the steps that failed, so that the history of a job that hangs is checked."""
     cluster, history_directory = Cluster(directory / "cluster"), directory / "history"
     history_directory.mkdir()
-    start_job(cluster, directory / "job.toml", history_directory)
+    start_job(cluster, history_directory, group_sizes)
     injector = FaultInjector(cluster, history_directory, seed)
     failures: list[str] = []
+    waiter_counts: list[int] = []
     remaining = []
     with collect_failure(failures):
-        inject_faults(injector)
+        inject_faults(cluster, get_schedule(injector), waiter_counts)
     with collect_failure(failures):
         finish_job(cluster)
     with collect_failure(failures), open_process(cluster, "end") as process:
         remaining = process.read_all(create_template(None, None))
-    wait_until(lambda: is_settled(cluster), 60)
+    # Every remaining payload is far from the chunk threshold, and fits in one chunk.
+    chunk_count = sum(len(fields[4]) > CHUNK_THRESHOLD_BYTES for fields in remaining)
+    wait_until(lambda: is_settled(cluster, chunk_count), 60)
     status = cluster.get_status()
     cluster.stop()
 
@@ -89,5 +104,6 @@ def run_campaign(directory: Path, seed: int) -> tuple[History, list[str]]:
     history.add_external_put(create_item(STOP_TUPLE))
     history.remaining = [create_item(fields) for fields in remaining]
     history.failure_times, history.outages = injector.failure_times, injector.outages
+    history.remaining_chunk_count, history.waiter_counts = chunk_count, waiter_counts
     history.final_status = status
     return history, failures

@@ -7,10 +7,22 @@ from collections.abc import Iterator
 from itertools import accumulate, pairwise
 
 from audit.history import Call, History, Interval, Item
-from audit.parameters import ACCOUNT_COUNT, END_VALUE, INITIAL_BALANCE, TASKS_PER_BATCH
+from audit.parameters import (
+    ACCOUNT_COUNT,
+    END_VALUE,
+    INITIAL_BALANCE,
+    PARKED_WAITER_COUNT,
+    TASKS_PER_BATCH,
+)
 
 RECOVERY_LIMIT_SECONDS = 60.0
-LOG_COUNTERS = ("determinant_count", "session_count", "retained_bytes", "checkpoint_bytes")
+LOG_COUNTERS = (
+    "determinant_count",
+    "session_count",
+    "retained_bytes",
+    "checkpoint_bytes",
+    "waiter_count",
+)
 
 
 def check_durability(history: History) -> Iterator[str]:
@@ -233,3 +245,42 @@ def check_bag(history: History) -> Iterator[str]:
     solver_count = sum(name.startswith("solver") for name in history.workers_by_process)
     if spawn_count != solver_count:
         yield f"{spawn_count} calls of spawn started {solver_count} processes"
+
+
+def check_jobs(history: History) -> Iterator[str]:
+    counts = Counter((item.tag, item.value) for item in history.puts)
+    for value in {value for tag, value in counts if tag in ("job", "done")}:
+        if (job_count := counts["job", value]) != (done_count := counts["done", value]):
+            yield f"{job_count} jobs with the value {value} have {done_count} results"
+
+
+def check_starvation(history: History) -> Iterator[str]:
+    job_counts: Counter[str] = Counter()
+    for call in history.calls:
+        if call.tag == "job":
+            job_counts[call.process] += sum(item.value != END_VALUE for item in call.received)
+    for process, count in job_counts.items():
+        if count == 0:
+            yield f"{process} got none of {job_counts.total()} jobs"
+
+
+def check_parking(history: History) -> Iterator[str]:
+    """Without this, the other checks could pass on a history that has no parked attempt."""
+    if max(history.waiter_counts, default=0) < PARKED_WAITER_COUNT:
+        yield f"waiter_count was {history.waiter_counts}, never {PARKED_WAITER_COUNT} or more"
+
+
+def check_exchanges(history: History) -> Iterator[str]:
+    """The key of each template is that of the tuple at its index, with the two ranks swapped."""
+    for call in history.calls:
+        for run in call.executions:
+            if call.method == "put_and_take_each" and run.received is not None:
+                sent_keys = [item.key for item in run.sent]
+                expected = [key // 100 * 100 + key % 10 * 10 + key // 10 % 10 for key in sent_keys]
+                if (keys := [item.key for item in run.received]) != expected:
+                    yield f"{call} returned the keys {keys}, expected {expected}"
+
+
+def check_chunks(history: History) -> Iterator[str]:
+    if (count := history.final_status.get("chunk_count")) != history.remaining_chunk_count:
+        yield f"chunk_count is {count}; the remaining tuples have {history.remaining_chunk_count}"

@@ -3,14 +3,17 @@
 import contextlib
 import json
 import os
+import random
 import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterable, Iterator
+from itertools import permutations
 from pathlib import Path
 from typing import Any, NamedTuple
 
 COMMAND_TIMEOUT_SECONDS = 90
+LOG_KINDS = ("control", "tuple", "chunk")
 
 
 class Node(NamedTuple):
@@ -57,6 +60,21 @@ def pause_processes(pids: list[int]) -> Iterator[None]:
         send_signal(pids, signal.SIGCONT)
 
 
+def corrupt_files(paths: Iterable[Path], generator: random.Random) -> None:
+    """Overwrites 16 bytes in every 50 KB of the segments, packs and snapshots among `paths`."""
+    for path in paths:
+        if path.suffix in (".log", ".pack", ".snapshot"):
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                for offset in range(5000, path.stat().st_size - 16, 50_021):
+                    file.seek(offset)
+                    file.write(generator.randbytes(16))
+
+
+def select_link(first_ip: str, second_ip: str) -> list[str]:
+    """Returns the nftables selectors of both directions."""
+    return [f"ip saddr {a} ip daddr {b}" for a, b in permutations((first_ip, second_ip))]
+
+
 @contextlib.contextmanager
 def drop_packets(*selectors: str) -> Iterator[None]:
     """Drops what any of the nftables `selectors` matches, in the namespace of the audit."""
@@ -101,6 +119,9 @@ class Cluster:
 
     def get_status(self) -> dict[str, Any]:
         return dict(json.loads(self.run_checked("status", "--json")))
+
+    def get_store_ids(self) -> dict[str, str]:
+        return {server["name"]: server["store"] for server in self.get_status()["servers"]}
 
     def wait_until_healthy(self) -> None:
         if not wait_until(lambda: self.get_status()["healthy"], COMMAND_TIMEOUT_SECONDS):

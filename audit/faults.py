@@ -12,19 +12,24 @@ from itertools import permutations
 from pathlib import Path
 
 from audit.cluster import (
+    LOG_KINDS,
     Cluster,
     Node,
+    corrupt_files,
     drop_packets,
     is_running,
     kill_processes,
     pause_processes,
+    select_link,
     send_signal,
 )
 from audit.history import Interval
+from audit.parameters import TAKER_COUNT
 
 SPACE = "audit"
 #: Longer than the default lease of 10 s.
 LEASE_EXPIRY_SECONDS = 13
+TAKER_NAMES = [f"taker-{rank}" for rank in range(TAKER_COUNT)]
 
 
 def parse_pid(log_path: Path) -> int:
@@ -56,14 +61,21 @@ class FaultInjector:
             self.kill_all_servers,
             self.restart_suspended_cluster,
             self.corrupt_disk,
+            self.pause_takers,
+            self.degrade_client_links,
+            self.corrupt_different_logs,
         ]
 
     def kill_workers(self, count: int = 12) -> None:
-        """Kills one role twice in a row, so that the second kill tends to interrupt a replay."""
+        """Kills one role twice in a row, so that the second kill tends to interrupt a replay.
+
+        Two takers die with it. They are chosen separately, because they outnumber the rest.
+        """
         for _ in range(count // 2):
-            name = self._random.choice(sorted(set(self._find_workers().values())))
+            others = sorted(set(self._find_workers().values()) - set(TAKER_NAMES))
+            names = [self._random.choice(others), *self._random.sample(TAKER_NAMES, 2)]
             for _ in range(2):
-                pids = [pid for pid, owner in self._find_workers().items() if owner == name]
+                pids = [pid for pid, owner in self._find_workers().items() if owner in names]
                 self._mark_failed(pids)
                 kill_processes(pids)
                 time.sleep(self._random.uniform(0.15, 0.6))
@@ -198,18 +210,53 @@ class FaultInjector:
         """Overwrites bytes under a running server, makes it serve replays, and restarts it."""
         self._cluster.wait_until_healthy()
         server = self._choose_node("server")
-        for path in server.data_directory.rglob("*"):
-            if path.suffix in (".log", ".pack", ".snapshot"):
-                try:
-                    with path.open("r+b") as file:
-                        for offset in range(5000, path.stat().st_size - 16, 50_021):
-                            file.seek(offset)
-                            file.write(self._random.randbytes(16))
-                except FileNotFoundError:
-                    continue
+        corrupt_files(server.data_directory.rglob("*"), self._random)
         self.kill_workers(10)
         kill_processes([server.pid])
         self._cluster.start()
+
+    def pause_takers(self) -> None:
+        """Pauses shorter and longer than a parked attempt lasts. Some takers die meanwhile."""
+        for seconds in (0.3, 0.9, 1.1, 3):
+            takers = [pid for pid, name in self._find_workers().items() if name in TAKER_NAMES]
+            paused = self._random.sample(takers, len(takers) // 4)
+            with pause_processes(paused):
+                time.sleep(seconds)
+                self._mark_failed(paused[:3])
+                kill_processes(paused[:3])
+            time.sleep(1)
+
+    def degrade_client_links(self) -> None:
+        """Only the workers and agents lose packets to one server, first 30% and then all."""
+        server = self._choose_node("server")
+        agents = self._cluster.get_nodes("agent")
+        selectors = [text for agent in agents for text in select_link(agent.ip, server.ip)]
+        with drop_packets(*(f"{selector} numgen random mod 100 < 30" for selector in selectors)):
+            self.kill_workers(12)
+        with drop_packets(*selectors):
+            self.kill_workers(12)
+            time.sleep(3)
+
+    def corrupt_different_logs(self) -> None:
+        """Damages a majority of the servers at once, but only one replica of each shard."""
+        self._cluster.wait_until_healthy()
+        servers = self._random.sample(self._cluster.get_nodes("server"), len(LOG_KINDS))
+        kill_processes(node.pid for node in servers)
+        for server, kind in zip(servers, LOG_KINDS, strict=True):
+            corrupt_files(server.data_directory.glob(f"*/{kind}-*/*"), self._random)
+        self._cluster.start()
+        self.kill_workers(6)
+
+    def kill_everything(self) -> None:
+        """Leaves the cluster stopped."""
+        nodes = [*self._cluster.get_nodes("agent"), *self._cluster.get_nodes("server")]
+        start_time = time.monotonic()
+        kill_processes(node.pid for node in nodes)
+        # A worker that an agent had just started has no history file yet.
+        time.sleep(3)
+        workers = self._find_workers()
+        self._mark_failed(workers, start_time)
+        kill_processes(workers)
 
     def _stop_one_healthy_server(self) -> Node:
         self._cluster.wait_until_healthy()

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 Event = dict[str, Any]
-TAKE_METHODS = frozenset({"take", "try_take", "take_each", "take_many"})
+TAKE_METHODS = frozenset({"take", "try_take", "take_each", "put_and_take_each", "take_many"})
 
 
 class Item(NamedTuple):
@@ -109,10 +109,13 @@ class History:
     checkpoints: list[Checkpoint] = field(default_factory=list)
     #: The tuples in the space after the job.
     remaining: list[Item] = field(default_factory=list)
+    remaining_chunk_count: int = 0
     #: When each worker was killed, cut off or suspended, by pid.
     failure_times: dict[int, float] = field(default_factory=dict)
     #: The intervals in which no server could reach another.
     outages: list[Interval] = field(default_factory=list)
+    #: The `waiter_count` of the cluster after each fault.
+    waiter_counts: list[int] = field(default_factory=list)
     final_status: dict[str, Any] = field(default_factory=dict)
 
     @cached_property

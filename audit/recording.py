@@ -64,11 +64,7 @@ class RecordedProcess:
         log.write("open", incarnation=process.incarnation, index=self._index, digest=digest)
 
     def put(self, *new_tuples: NewTuple) -> None:
-        prefix = f"{self.process.name}/{self._index + 1}"
-        tuples = [
-            (tag, key, f"{prefix}/{position}", value, payload)
-            for position, (tag, key, value, payload) in enumerate(new_tuples)
-        ]
+        tuples = self._add_identities(new_tuples)
         self._begin_call("put", sent=tuples)
         if len(tuples) == 1:
             self.process.put(tuples[0])
@@ -89,6 +85,13 @@ class RecordedProcess:
         assert [item.key for item in items] == keys, f"take_each({keys}) returned {items}"
         return items
 
+    def put_and_take_each(self, new_tuples: list[NewTuple], keys: list[int]) -> list[Item]:
+        """The templates have the tag of the first tuple."""
+        tuples, tag = self._add_identities(new_tuples), new_tuples[0].tag
+        self._begin_call("put_and_take_each", tag, sent=tuples)
+        templates = [create_template(tag, key) for key in keys]
+        return self._end_call(self.process.put_and_take_each(tuples, templates))
+
     def record(self, value: int) -> int:
         self._begin_call("record")
         result = self.process.record(value)
@@ -107,6 +110,13 @@ class RecordedProcess:
         self.process.checkpoint(data, wait=wait)
         if wait and not is_replay:
             self._log.write("commit", index=self._index, digest=digest)
+
+    def _add_identities(self, new_tuples: Sequence[NewTuple]) -> list[Tuple]:
+        prefix = f"{self.process.name}/{self._index + 1}"
+        return [
+            (tag, key, f"{prefix}/{position}", value, payload)
+            for position, (tag, key, value, payload) in enumerate(new_tuples)
+        ]
 
     def _begin_call(
         self,

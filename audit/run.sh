@@ -2,6 +2,7 @@
 # Usage: audit/run.sh [WHEEL] [OPTION...]
 # Without a wheel, it audits the tuplelog package of the `python3` on PATH.
 set -euo pipefail
+unset AUDIT_WHEEL
 PYTHONPATH=$(realpath "$(dirname "$0")/..")
 export PYTHONPATH OPENBLAS_NUM_THREADS=1
 if [[ ${1-} == *.whl ]]; then
@@ -10,6 +11,7 @@ if [[ ${1-} == *.whl ]]; then
   python3 -m venv "$environment"
   "$environment/bin/pip" install --quiet "$1"
   PATH=$environment/bin:$PATH
+  export AUDIT_WHEEL=$1
   shift
 fi
 # The namespaces confine the packet filters and the signals, and end every process at the exit.

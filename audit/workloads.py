@@ -19,7 +19,10 @@ from audit.parameters import (
     ARRAY_WORKER_COUNT,
     END_VALUE,
     INITIAL_BALANCE,
+    RING_SIZE,
     SOLVERS_PER_BATCH,
+    TAKER_COUNT,
+    TAKER_TIMEOUTS_SECONDS,
     TASKS_PER_BATCH,
 )
 from audit.recording import EventLog, NewTuple, RecordedProcess
@@ -27,7 +30,7 @@ from audit.recording import EventLog, NewTuple, RecordedProcess
 #: Around the chunk threshold (32 KiB) and the largest chunk (4 MiB).
 PAYLOAD_SIZES = (1_000, 32_700, 32_768, 33_000, 200_000, 64_000, 8_000, 500_000)
 MULTI_CHUNK_SIZE = 4 * 2**20 + 4096
-STEP_DELAYS_SECONDS = {"array": 0.25, "master": 0.5, "filter": 0.0, "sink": 0.03}
+STEP_DELAYS_SECONDS = {"array": 0.25, "master": 0.5, "filter": 0.0, "sink": 0.03, "taker": 0.0}
 
 
 def is_stop_requested(client: RecordedProcess) -> bool:
@@ -123,6 +126,39 @@ def exchange_arrays(client: RecordedProcess, step: int) -> bool:
     return not is_last and not any(item.value for item in items)
 
 
+def exchange_edges(client: RecordedProcess, step: int) -> bool:
+    """A key is the step, the receiver and the sender in decimal, so each step uses other shards."""
+    rank = client.process.rank or 0
+    peers = [peer for peer in range(RING_SIZE) if peer != rank]
+    is_last = rank == 0 and step % 10 == 0 and is_stop_requested(client)
+    payload = create_bytes(step * RING_SIZE + rank, 40_000 if step % 16 == rank else 1000)
+    items = client.put_and_take_each(
+        [NewTuple("edge", step * 100 + peer * 10 + rank, int(is_last), payload) for peer in peers],
+        [step * 100 + rank * 10 + peer for peer in peers],
+    )
+    return not is_last and not any(item.value for item in items)
+
+
+def dispatch_jobs(client: RecordedProcess, step: int) -> bool:
+    """Keeps a bag nearly empty. Bursts over all shards make the takers park; others hit one."""
+    if step % 10 == 0 and is_stop_requested(client):
+        client.put(*(NewTuple("job", 0, END_VALUE) for _ in range(TAKER_COUNT)))
+        return False
+    payload = create_bytes(step, 40_000 if step % 10 == 0 else 100)
+    keys = {1: [*range(TAKER_COUNT)], 11: [0] * 12}.get(step % 20, [step])
+    client.put(*(NewTuple("job", key, step, payload) for key in keys))
+    return True
+
+
+def take_job(client: RecordedProcess, step: int) -> bool:
+    rank = client.process.rank or 0
+    timeout = TAKER_TIMEOUTS_SECONDS[rank % len(TAKER_TIMEOUTS_SECONDS)]
+    jobs = client.match("take", "job", None, timeout=timeout)
+    for job in jobs:
+        client.put(NewTuple("done", job.key, job.value))
+    return not any(job.value == END_VALUE for job in jobs)
+
+
 def move_token(client: RecordedProcess, step: int) -> bool:
     """Puts the next token before it takes the previous one, so that one always exists."""
     client.put(NewTuple("token", step, step))
@@ -149,6 +185,9 @@ ROLES: dict[str, Callable[[RecordedProcess, int], bool]] = {
     "master": run_batch,
     "solver": solve_task,
     "array": exchange_arrays,
+    "ring": exchange_edges,
+    "dispatcher": dispatch_jobs,
+    "taker": take_job,
     "relay": move_token,
     "observer": observe_space,
 }

@@ -18,10 +18,18 @@ from audit.history import (
     Worker,
     read_history,
 )
-from audit.parameters import ACCOUNT_COUNT, END_VALUE, INITIAL_BALANCE, TASKS_PER_BATCH
+from audit.parameters import (
+    ACCOUNT_COUNT,
+    END_VALUE,
+    INITIAL_BALANCE,
+    PARKED_WAITER_COUNT,
+    TASKS_PER_BATCH,
+)
+from audit.probes import PROBE_GROUPS, find_probes
 from audit.promises import PROMISES, Check
 
 FIRST, SECOND, UNKNOWN = (Item("tag", 0, name, 0, "digest") for name in ("1", "2", "3"))
+SURVIVORS = ("producer", "sink-0", "ring-0", "ring-1")
 Mutation = Callable[[History], object]
 
 
@@ -38,6 +46,14 @@ def create_match(
     return Call(process, int(time), method, tag, key, [execution])
 
 
+def create_exchange(sent_keys: list[int], received_keys: list[int]) -> Call:
+    sent, received = (
+        [Item("edge", key, str(key), 0, "") for key in keys] for keys in (sent_keys, received_keys)
+    )
+    execution = Execution(1, 7, False, sent, 8, received)
+    return Call(f"ring-{sent_keys[0] % 10}", 1, "put_and_take_each", "edge", None, [execution])
+
+
 def create_history() -> History:
     """FIRST is present from 11 to 30, and SECOND from 21. The consumer crashes at 40."""
     accounts = [Item("account", k, f"a{k}", INITIAL_BALANCE, "") for k in range(ACCOUNT_COUNT)]
@@ -49,25 +65,30 @@ def create_history() -> History:
     ]
     take = create_match("take", 30, FIRST)
     take.executions.append(Execution(2, 43, True, [], 44, [FIRST]))
-    remaining = [SECOND, *accounts, *bag]
+    job, result = (Item(tag, 0, tag, 5, "") for tag in ("job", "done"))
+    remaining = [SECOND, *accounts, *bag, result]
     return History(
         calls=[
             take,
             create_match("take_many", 5, *stream, process="sink-0"),
-            create_put(1, *accounts, *stream, *bag),
+            create_put(1, *accounts, *stream, *bag, job, result),
+            create_match("take", 5, job, process="producer"),
+            create_exchange([710], [701]),
+            create_exchange([701], [710]),
             create_put(10, FIRST),
             create_put(20, SECOND),
         ],
         workers=[
             Worker("consumer", 1, "", 0, 1, 0.5, live_time=1),
             Worker("consumer", 2, "", 41, 2, 42, 3, "state", live_time=45, has_finished=True),
-            *(Worker(name, 3, "", 0, 1, 0.5, has_finished=True) for name in ("producer", "sink-0")),
+            *(Worker(name, 3, "", 0, 1, 0.5, has_finished=True) for name in SURVIVORS),
         ],
         checkpoints=[Checkpoint("consumer", 3, "state", 4)],
         remaining=remaining,
         failure_times={1: 40},
         outages=[Interval(50, 60)],
-        final_status={"healthy": True, "tuple_count": len(remaining)}
+        waiter_counts=[0, PARKED_WAITER_COUNT],
+        final_status={"healthy": True, "chunk_count": 0, "tuple_count": len(remaining)}
         | dict.fromkeys(checks.LOG_COUNTERS, 0),
     )
 
@@ -129,6 +150,16 @@ VIOLATIONS: list[tuple[Check, Mutation]] = [
     (checks.check_pipeline, add_calls(create_put(7, Item("stream", 0, "lost", 2, "")))),
     (checks.check_bag, add_calls(create_put(7, Item("result0", 0, "repeated", 0, "")))),
     (checks.check_bag, add_calls(Call("master-0", 1, "spawn", None, None))),
+    (checks.check_exclusive_takes, add_calls(create_exchange([702], [710]))),
+    (checks.check_durability, add_calls(create_exchange([810], []))),
+    (checks.check_exchanges, add_calls(create_exchange([810, 820], [802, 801]))),
+    (checks.check_exchanges, add_calls(create_exchange([810, 820], [801]))),
+    (checks.check_jobs, add_calls(create_put(7, Item("job", 0, "lost", 6, "")))),
+    (checks.check_jobs, add_calls(create_put(7, Item("done", 0, "repeated", 5, "")))),
+    (checks.check_starvation, add_calls(Call("taker-0", 1, "take", "job", None))),
+    (checks.check_parking, lambda history: history.waiter_counts.pop()),
+    (checks.check_trimming, lambda history: history.final_status.update(waiter_count=1)),
+    (checks.check_chunks, lambda history: history.final_status.update(chunk_count=1)),
 ]
 CHECKS = [promise.evidence for promise in PROMISES if not isinstance(promise.evidence, str)]
 
@@ -148,6 +179,11 @@ def test_violation_is_reported(check: Check, mutate: Mutation) -> None:
 def test_every_check_has_a_promise_and_a_violation() -> None:
     defined = {check for name, check in vars(checks).items() if name.startswith("check_")}
     assert defined == set(CHECKS) == {check for check, _ in VIOLATIONS}
+
+
+def test_every_probe_has_a_promise() -> None:
+    defined = {name for group in PROBE_GROUPS for name in find_probes(group)}
+    assert defined == {row.evidence for row in PROMISES if isinstance(row.evidence, str)}
 
 
 def test_timeout_may_miss_overlapping_matches() -> None:

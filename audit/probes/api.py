@@ -1,54 +1,22 @@
-"""Tries each documented limit and error on a cluster of its own: `python -m audit.probes DIR`.
+"""The documented limits and errors of the calls and commands."""
 
-A probe raises an exception if the documentation is false. `DIR/probes.json` gets the results.
-"""
-
-import contextlib
-import json
 import math
 import mmap
 import os
 import sys
 import time
-import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
-from pathlib import Path
 from typing import Any
 
 import numpy
 
 import tuplelog
-from audit.cluster import Cluster, kill_processes, pause_processes, wait_until
+from audit.cluster import kill_processes, pause_processes, wait_until
+from audit.probes.space import MIB, Space, expect_error
 
-MIB = 2**20
 STALL_LIMIT_SECONDS = 3.0
-
-
-class Space:
-    """A space that one probe has to itself."""
-
-    def __init__(self, cluster: Cluster, name: str) -> None:
-        self.cluster, self.name = cluster, name
-
-    def open(self, name: str = "main", deadline: float = 30) -> tuplelog.Process:
-        return tuplelog.open(
-            cluster=self.cluster.client_file, space=self.name, name=name, deadline=deadline
-        )
-
-    def read_all(self, template: tuple[Any, ...]) -> list[tuple[Any, ...]]:
-        with self.open(f"reader-{time.monotonic_ns()}") as process:
-            return sorted(process.read_all(template))
-
-
-@contextlib.contextmanager
-def expect_error(expected: type[Exception], description: str = "the call") -> Iterator[None]:
-    try:
-        yield
-    except expected:
-        return
-    raise AssertionError(f"expected {expected.__name__}, but {description} succeeded")
 
 
 def probe_matching(space: Space) -> None:
@@ -313,24 +281,3 @@ def probe_full_disks(space: Space) -> None:
             put_block(producer, index)
     indexes = [fields[1] for fields in space.read_all(("block", int, bytes))]
     assert indexes == [block_count, block_count + 1], indexes
-
-
-def run_probes(directory: Path) -> dict[str, list[str]]:
-    cluster = Cluster(directory / "probe-cluster")
-    cluster.start("--agents", "1", "--", "--threads", "2", "--disk-quota", "384MiB")
-    results: dict[str, list[str]] = {}
-    for name, probe in list(globals().items()):
-        if name.startswith("probe_"):
-            try:
-                probe(Space(cluster, name))
-                results[name] = []
-            except Exception:
-                results[name] = [traceback.format_exc()]
-            cluster.run("space", "delete", name, "--force")
-    cluster.stop()
-    return results
-
-
-if __name__ == "__main__":
-    output_directory = Path(sys.argv[1])
-    (output_directory / "probes.json").write_text(json.dumps(run_probes(output_directory)))

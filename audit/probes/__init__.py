@@ -1,0 +1,16 @@
+"""Probes try one documented behaviour each, and raise an exception if the documentation is false.
+
+Each module in `PROBE_GROUPS` runs on a cluster of its own.
+"""
+
+import importlib
+from collections.abc import Callable
+
+from audit.probes.space import Space
+
+PROBE_GROUPS = ("api", "parking", "network", "disks")
+
+
+def find_probes(group: str) -> dict[str, Callable[[Space], None]]:
+    members = vars(importlib.import_module(f"audit.probes.{group}"))
+    return {name: probe for name, probe in members.items() if name.startswith("probe_")}

@@ -1,0 +1,69 @@
+"""What the probes share: a space of their own, and clients that can be killed or paused."""
+
+import contextlib
+import multiprocessing
+import time
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy
+
+import tuplelog
+from audit.cluster import Cluster, wait_until
+
+MIB = 2**20
+DISK_QUOTA_BYTES = 384 * MIB
+SERVER_OPTIONS = ("--threads", "2", "--disk-quota", str(DISK_QUOTA_BYTES))
+
+
+class Space:
+    """A space that one probe has to itself."""
+
+    def __init__(self, cluster: Cluster, name: str) -> None:
+        self.cluster, self.name = cluster, name
+
+    def open(self, name: str = "main", deadline: float = 30) -> tuplelog.Process:
+        return tuplelog.open(
+            cluster=self.cluster.client_file, space=self.name, name=name, deadline=deadline
+        )
+
+    def read_all(self, template: tuple[Any, ...]) -> list[tuple[Any, ...]]:
+        with self.open(f"reader-{time.monotonic_ns()}") as process:
+            return sorted(process.read_all(template))
+
+    def wait_for_counter(self, counter: str, expected: int) -> None:
+        """Waits until the key `counter` of the cluster status has the value `expected`."""
+
+        def is_reached() -> bool:
+            status = self.cluster.get_status()
+            return bool(status["serving"] and status[counter] == expected)
+
+        if not wait_until(is_reached, 30):
+            value = self.cluster.get_status()[counter]
+            raise AssertionError(f"{counter} is {value}, expected {expected}")
+
+
+@contextlib.contextmanager
+def expect_error(expected: type[Exception], description: str = "the call") -> Iterator[None]:
+    try:
+        yield
+    except expected:
+        return
+    raise AssertionError(f"expected {expected.__name__}, but {description} succeeded")
+
+
+@contextlib.contextmanager
+def fork_client(function: Callable[..., object], *arguments: object) -> Iterator[int]:
+    """Runs `function` in a child, yields its pid, and kills it at the exit of the block."""
+    child = multiprocessing.get_context("fork").Process(target=function, args=arguments)
+    child.start()
+    assert child.pid is not None
+    try:
+        yield child.pid
+    finally:
+        child.kill()
+        child.join()
+
+
+def create_block(index: int, size: int) -> tuple[str, int, bytes]:
+    return ("block", index, numpy.random.default_rng(index).bytes(size))
