@@ -6,6 +6,7 @@ import os
 import random
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from itertools import permutations
@@ -58,6 +59,24 @@ def pause_processes(pids: list[int]) -> Iterator[None]:
         yield
     finally:
         send_signal(pids, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def throttle_process(pid: int) -> Iterator[None]:
+    """Lets `pid` run for 5 ms in every 65, so that clients forward their calls for that server."""
+
+    def alternate_signals() -> None:
+        while not is_done.wait(0.005):
+            with pause_processes([pid]):
+                time.sleep(0.06)
+
+    is_done, thread = threading.Event(), threading.Thread(target=alternate_signals)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_done.set()
+        thread.join()
 
 
 def corrupt_files(paths: Iterable[Path], generator: random.Random) -> None:

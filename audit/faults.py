@@ -22,6 +22,7 @@ from audit.cluster import (
     pause_processes,
     select_link,
     send_signal,
+    throttle_process,
 )
 from audit.history import Interval
 from audit.parameters import TAKER_COUNT
@@ -63,6 +64,7 @@ class FaultInjector:
             self.corrupt_disk,
             self.pause_takers,
             self.degrade_client_links,
+            self.throttle_server,
             self.corrupt_different_logs,
         ]
 
@@ -236,6 +238,19 @@ class FaultInjector:
         with drop_packets(*selectors):
             self.kill_workers(12)
             time.sleep(3)
+
+    def throttle_server(self) -> None:
+        """The servers that forward calls for it hang or die, and so do the callers."""
+        self._cluster.wait_until_healthy()
+        slow, killed, *others = self._random.sample(self._cluster.get_nodes("server"), 5)
+        with throttle_process(slow.pid):
+            time.sleep(6)
+            for server in others:
+                with pause_processes([server.pid]):
+                    self.kill_workers(2)
+            kill_processes([killed.pid])
+            self.kill_workers(6)
+        self._cluster.start()
 
     def corrupt_different_logs(self) -> None:
         """Damages a majority of the servers at once, but only one replica of each shard."""

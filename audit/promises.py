@@ -64,6 +64,7 @@ PROMISES = [Promise(*row) for row in (
     ("exchange", "It has the documented results, errors and sequences", "probe_exchange"),
     ("exchange", "Its replay makes the puts that a crash lost (R17)", "probe_partial_exchange"),
     ("network", "A slow link to one server changes no result", "probe_slow_link"),
+    ("network", "Forwarded calls apply once, even if the relay fails", "probe_forwarding"),
     ("network", "A restart of its leader does not fail a blocked take", "probe_blocked_take"),
     ("spaces", "A delayed open does not outlive space delete", "probe_delayed_open"),
     ("spaces", "A worker of a deleted job fences nobody", "probe_worker_of_deleted_job"),

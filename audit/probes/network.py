@@ -1,9 +1,12 @@
 """Calls that the network delays, or that reach only some of their shards."""
 
 import contextlib
+import itertools
 import json
 import os
+import re
 import signal
+import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
@@ -17,6 +20,7 @@ from audit.cluster import (
     pause_processes,
     select_link,
     send_signal,
+    throttle_process,
     wait_until,
 )
 from audit.probes.space import MIB, Space, create_block, expect_error, fork_client
@@ -60,6 +64,17 @@ def probe_exchange(space: Space) -> None:
     assert space.read_all((str, int, tuplelog.ANY)) == [("out", 3, 30)]
 
 
+def wait_for_leadership(space: Space, server_name: str) -> None:
+    """A restarted server leads nothing at first, so its failure would interrupt no call."""
+
+    def is_leading() -> bool:
+        shards = space.cluster.get_status()["shards"]
+        return sum(shard.get("leader") == server_name for shard in shards) >= len(shards) // 3
+
+    space.cluster.wait_until_healthy()
+    assert wait_until(is_leading, 30), f"{server_name} leads less than a third of the shards"
+
+
 def interrupt_call(
     space: Space, server_index: int, name: str, call: Callable[[tuplelog.Process], object]
 ) -> None:
@@ -75,8 +90,8 @@ def interrupt_call(
         call(process)
         signal.pause()
 
-    space.cluster.wait_until_healthy()
     server = space.cluster.get_nodes("server")[server_index]
+    wait_for_leadership(space, server.name)
     with fork_client(run_client) as pid:
         assert wait_until(marker.exists, 30), f"{name} did not open"
         time.sleep(0.2)
@@ -147,6 +162,48 @@ def probe_slow_link(space: Space) -> None:
             for block in blocks:
                 assert process.try_take((*block[:2], bytes)) == block
         assert space.read_all(("block", int, bytes)) == []
+
+
+def measure_sent_bytes(ips: list[str], seconds: float) -> list[int]:
+    """Returns the bytes that the client sends to each of `ips` in the next `seconds`."""
+    rules = "".join(f"ip saddr {CLIENT_IP} ip daddr {ip} counter; " for ip in ips)
+    table = f"table ip traffic {{ chain input {{ type filter hook input priority 0; {rules}}}; }}"
+    subprocess.run(["nft", table], check=True)
+    time.sleep(seconds)
+    listing = subprocess.check_output(["nft", "list table ip traffic"], text=True)
+    subprocess.run(["nft", "delete table ip traffic"], check=True)
+    return [int(count) for count in re.findall(r"bytes (\d+)", listing)]
+
+
+def probe_forwarding(space: Space) -> None:
+    """While calls for a slow server are forwarded, each other server hangs and then dies."""
+
+    def is_forwarding() -> bool:
+        byte_counts = measure_sent_bytes([node.ip for node in (slow, *others)], 1)
+        return byte_counts[0] < sum(byte_counts) / 10
+
+    def put_and_take(rank: int) -> None:
+        with space.open(f"client-{rank}") as process:
+            for index in itertools.takewhile(lambda _: not is_done, itertools.count(rank, 16)):
+                process.put(block := create_block(index, 8000))
+                assert process.try_take((*block[:2], bytes)) == block, f"block {index} differs"
+
+    (slow, *others), is_done = space.cluster.get_nodes("server"), False
+    wait_for_leadership(space, slow.name)
+    with throttle_process(slow.pid), ThreadPoolExecutor(16) as executor:
+        results = executor.map(put_and_take, range(16))
+        try:
+            for server in others:
+                assert wait_until(is_forwarding, 30), f"the calls for {slow.name} are not forwarded"
+                with pause_processes([server.pid]):
+                    time.sleep(0.6)
+                kill_processes([server.pid])
+                space.cluster.start()
+                wait_for_leadership(space, server.name)
+        finally:
+            is_done = True
+        list(results)
+    assert space.read_all(("block", int, bytes)) == []
 
 
 def probe_blocked_take(space: Space) -> None:
