@@ -18,7 +18,7 @@ stopped stayed so until its server restarted.
 | An old copy with its old witness | The witnesses of all logs are worthless | store | the same, after the witnesses are discarded |
 | An old copy with the current witness | Found before the store runs, so it has no later replica | store | store |
 
-Two changes make a later replica immune to earlier damage. Each has a scenario that fails when only that change is undone.
+Two changes make a later replica immune to earlier damage. Each has a scenario; with both undone, exactly those two fail.
 
 - **Evidence is kept by replica id.** By store id, the marks of a deleted replica condemned its successor. That was 67418.
 - **A manifest follows the creation of replicas.** Without it, a flipped bit anywhere earlier in the last segment hides
@@ -52,6 +52,14 @@ None of the rejected options was built.
   version retried after a timeout. Now each read ends with exactly one event.
 - **The wait for peers counted from the start of the server.** A replica that an old disk had forgotten, and that a map created
   again later, did not wait at all. Nor did an old copy of a sole voter. Both were found by reading, while planning the rollback fault.
+
+## Bugs in the first version
+
+| Bug | Found by |
+|---|---|
+| A manifest record that did not fit its segment replaced the correct one in the next, and lacked the end of the previous segment. The next start retired every replica with entries there. | A review. 16,600 seeds had passed. |
+| The witness became trusted with an earlier frame than the one that retired a replica. | The same review |
+| An open removed a damaged last segment before it rewrote the witness. If it was interrupted there, the log looked like an old copy, and the store was retired. | Seed 405481 |
 
 ## A wrong guess
 

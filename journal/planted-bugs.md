@@ -52,7 +52,22 @@ A replica now applies its committed log first. The regression test is
 By reasoning, not tested: a copy so old that its own log names none of the current voters, such as one
 of the founder before the cluster formed, still has nobody to ask if its witness is missing too.
 
+## Two more bugs
+
+At 002f2dc, with single replicas retired, seeds 0 to 199 found all eight. The last two test the stricter
+[`finish` check and the witness rollback](simulator.md).
+
+| Bug | Failing seeds |
+|---|---|
+| acknowledge-before-sync | 74 |
+| no-fence | 41 |
+| no-read-pin | 28 |
+| trim-before-commit | 5 |
+| snapshot-without-session-row | 46 |
+| vote-with-old-disk | 8 |
+| finish-by-old-incarnation | 1 |
+| no-wait-for-peers | 6 |
+
 ## Not covered
 
-The simulator has no agents, and never rolls back a witness with its disk. The control service's tests
-and the replication crate's own simulation cover those.
+The simulator has no agents. The control service's tests cover those.

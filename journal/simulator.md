@@ -42,15 +42,34 @@ For 9579 the alternative was to let the simulated operator declare the wiped sto
 That would also have hidden 7505. No change to the simulator was made for any bug in the table. With the fixes for 9579 and
 1424, the same two faults still block a shard until an operator acts; the status no longer says that it is safe.
 
-## One fault outside the promises
+## Two damaged disks
 
 In seed 67418 a server with no replicas got an old disk, which went unnoticed. It was then given replicas. The rule for the
 next destructive fault looked only at the members in the last status, which was half a second old, and so damaged a second
 disk of the same shard. Both stores were retired, and the shard had lost its majority. Two bad disks out of three are not
 covered, so a destructive fault now waits until no running server has a damaged disk. This makes such faults rarer.
 
-The retired store's new replicas were sound. Retiring single replicas instead of the store would have survived this; it was
-not built.
+The retired store's new replicas were sound, so this narrowed the test below the promise. The system now
+[retires single replicas](failed-replicas.md), and the narrowing is undone. The rule is by replica: a destructive fault waits only
+while a member may have been hit by damage that its server has not yet found. A replica that a damaged disk gets later does not
+hold it back. The simulator also fails a run that retires such a voter, a replica of an intact log, or a store that is not old.
+`DamageUnusedDisk` builds the situation of 67418 on purpose.
+
+## The unanswered `finish`
+
+Seeds 21 and 71 of the first run ended with a `finish` that committed without an answer, and the oracle was changed to accept
+that. Accepting it is right: the next `open` reports it. But the rule accepted `AlreadyFinished` from any execution, at any time
+after any incarnation had called `finish`. That is less strict than R10, and than "a repeated `finish` is acknowledged".
+
+The error is now accepted only if a later incarnation has called `finish`, and the newest incarnation that opened must be among
+the callers. With R10 removed from the control shard, seed 68 passes under the old rule and fails under the new one. The
+unchanged system passes the new one.
+
+## A disk that is rolled back with its witness
+
+An old disk without a witness was already simulated. `RollBackWitness` adds the old witness, in the order of `RestoreQuorumDisk`.
+The promise needs a peer with evidence to answer within 1 s, so the fault cuts that peer off for at most 500 ms, and suspends
+message loss and delay until the second is over. The copy is always 2 s old; older memberships are not rolled back this way.
 
 ## What it missed
 
@@ -81,3 +100,16 @@ At f815e82, with every fix above and assertions on, seeds 0 to 119,999 passed: 1
 At 109c67e, after the review and the speed work, seeds 200,000 to 299,999 passed (1,190 simulated hours). That commit
 precedes the pause in route queries, which only the 400 fixed seeds and the 200 of `cargo xtask planted-bugs` cover. All six
 planted bugs were still found, by 3 to 68 of those 200 seeds.
+
+With single replicas retired, the rule by replica, the stricter `finish` check and `RollBackWitness`:
+
+| Code | Seeds | Failed |
+|---|---|---|
+| While 1d7afbc was written | 0-6199, 0-399 again, 300000-303999 | 0 |
+| With `DamageUnusedDisk` | 310000-315999 | 0 |
+| c7f3c28 | 400000-407999 | 1: [405481](failed-replicas.md#bugs-in-the-first-version) |
+| 5209f8c, its fix | 500000-507999 | 0 |
+
+The last run retired 8,542 replicas and 800 stores, and rolled back 1,355 witnesses. It destroyed data 138 times
+beside a disk with unnoticed damage, which the narrowed rule forbade. These runs are far shorter than those above, which found
+7 failures in 100,000 seeds: 8 threads on a loaded machine ran 500 to 1,100 seeds a minute.
