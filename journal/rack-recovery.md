@@ -90,7 +90,7 @@ handshakes until the next calls; on a real machine that is nothing beside the le
 
 **The last worker** was often one that had asked the dead server for its checkpoint: at 1,600 workers the slowest
 download ended 1.55 s after the start of the process, and the slowest gather 0.95 s. Routes now omit followers that
-the control shard has not heard for 3 s. In six later quiet runs the slowest download never ended after the slowest gather.
+the control shard has not heard for 3 s. In eight later quiet runs the slowest download never ended after the slowest gather.
 
 ## What remains is the share of a core
 
