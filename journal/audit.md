@@ -69,3 +69,57 @@ The engine now refuses that fetch, and the test expects the refusal again.
 
 A wheel of 75c3c2d passed every promise: 126,957 calls, 106 lost workers, and a longest recovery of 10.5 s. Later commits
 move code within the router and change no behaviour.
+
+## The promises added after 9409699
+
+Again written from the docs and the changelog alone, at a load average of 20 to 440.
+
+| Promise | Check | How it was shown to fail |
+|---|---|---|
+| Parked attempts lose no tuple, starve nobody, and are cancelled | 64 takers in the campaign; 4 probes | Mutated histories. A client wrapper that drops every tenth job failed all 4 probes. |
+| `put_and_take_each`, and R17 | A ring in the campaign; 2 probes | Mutated histories. A wrapper that reverses results, or loses a replayed put, failed them. |
+| Forwarding changes no result | A throttled server whose relays hang and die; lossy client links | A wrapper that repeats one put failed both probes. |
+| Damage costs single replicas | Different logs of 3 servers at once; an old copy; one replica | 9409699 does not start after the first, and replaces the store in the second. The third fails without the damage. |
+| A delayed `open` does not outlive its space | 24 clients, each held from another packet on; a worker of a deleted job | 9409699 created `deleted-4` again, and let the old worker put in the new space. |
+| Chunks of interrupted puts | A probe, and the exact `chunk_count` after the campaign | A wrapper that leaks one chunk. |
+| The disk quota | 200 producers, then a catch-up | 786f5a8, before the fix, used 110% of it. Later commits used 86 to 88%. |
+| A blocked take survives the return of its leader | 24 takes with a deadline of 5 s | 9409699 and 786f5a8 raised `UnavailableError`. |
+
+The history cannot show a tuple that a parked attempt withholds: an idle take starts before the put, so the interval of
+certain presence is empty. That is why parking also has probes, which know every tuple.
+
+| Commit | Seed | Calls | Repeated executions | Lost workers | Longest recovery | Verdicts that passed |
+|---|---|---|---|---|---|---|
+| 786f5a8, an early campaign only | 11 | 150,710 | 24,648 | 468 | 33.9 s | 25 of 26: too few attempts parked |
+| 0912dcf | 13 | 231,949 | 26,640 | 508 | 15.0 s | 57 of 57 |
+| 166cd2c | 14 | 220,870 | 25,818 | 472 | 12.2 s | 56 of 57: the stall below |
+| b17cf79 | 14 | 231,721 | 27,786 | 478 | 17.1 s | 57 of 57 |
+
+The verdicts of a run at db06dce were lost, because the audit was edited while it ran.
+
+### Upgrade
+
+`--upgrade-from` with wheels of 9409699 and 0912dcf: at the SIGKILL the cluster had 10,950 tuples, 216 chunks, 902 KB of
+checkpoints and 76 snapshots. The new build kept every store, restored 79 old checkpoints and replayed 5,265 old calls.
+All 26 verdicts on the 120,432 calls passed. So did an earlier run with db06dce.
+
+### Open: one stall of paused takers
+
+In the run at 166cd2c, `probe_paused_takers` failed: for 30 s after SIGCONT none of the 64 takers got a job, and all 100
+jobs remained. No tuple was lost, and no client warned. The control log has the opens of the takers. Counting the tag in the
+frames of the tuple log suggests that they made no attempt after the pause. They are threads of one forked process, so one
+death or deadlock of that process would explain it, and so would lost hints. The kernel reported no OOM kill.
+
+127 repetitions on that wheel did not stall: 58 alone, 33 after the preceding probe, and 36 of the whole group. The cause
+is unknown, and the pass at b17cf79 is not a fix. The check is unchanged. A failure now also prints the exit code, threads
+and sockets of the client, and the blocked templates, which separate those causes.
+
+In the repetitions, resumed takers often warned "has waited 5s ... no leader with a majority is reachable" on a cluster
+without a fault. The client seems to count its own pause as an outage.
+
+### Mistakes
+
+- Idle takers do not park by themselves: each needs a hint first. Jobs on one key left 1 to 3 of 64 parked, and a trickle
+  over all shards about 12. A burst over all shards parks all of them. The workload was changed, not the threshold of 32.
+- A restarted server leads nothing at first, which is presumably why pausing it once interrupted no put. The probes now
+  wait for its leadership.

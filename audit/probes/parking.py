@@ -54,7 +54,10 @@ def collect_results(space: Space, jobs: list[tuple[str, int, int]]) -> None:
     wait_until(lambda: len(space.read_all(("done", int, int))) >= TAKER_COUNT, 30)
     done = space.read_all(("done", int, int))
     remaining = [job for job in space.read_all(TEMPLATE) if job not in WARM_UP_JOBS]
-    assert len(done) == TAKER_COUNT, f"{len(done)} takers got a job; {len(remaining)} jobs remain"
+    assert len(done) == TAKER_COUNT, (
+        f"{len(done)} takers got a job; {len(remaining)} jobs remain; "
+        f"blocked: {space.cluster.get_status()['blocked']}"
+    )
     assert sorted(fields[1:] for fields in done + remaining) == [job[1:] for job in jobs]
 
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import multiprocessing
+import subprocess
 import time
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -60,6 +61,11 @@ def fork_client(function: Callable[..., object], *arguments: object) -> Iterator
     assert child.pid is not None
     try:
         yield child.pid
+    except Exception as error:
+        command = f"ps -L -o stat,comm,wchan:30 -p {child.pid} | sort | uniq -c; ss -tnp"
+        state = subprocess.getoutput(f"{command} | grep pid={child.pid},")
+        error.add_note(f"the client has the exit code {child.exitcode}; threads, sockets:\n{state}")
+        raise
     finally:
         child.kill()
         child.join()
