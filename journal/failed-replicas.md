@@ -67,10 +67,34 @@ The test of a deterministic panic expected 18 panics in 10 minutes, 6 on each re
 not synced, so a reopened replica applies the bad entry only when a second one runs at the same time. The bound holds; the
 time in which it is reached does not follow from the delays.
 
+## A retired replica as the only peer that could know
+
+The first version let a retired replica respond to a check with an empty log position. Replica R was retired, B was an old copy
+without a witness, and C had missed their last commits and had no evidence. B and C then elected a leader without those commits.
+Before single replicas were retired, R's store had gone silent and B had waited for it. Two scenarios reproduced it, with a
+corrupt snapshot and with a lost tail on R.
+
+| Option | Result |
+|---|---|
+| Accept R's response if its marks are intact | Unsound. R saves B's mark with its next entry, so the last commit is not covered. The snapshot scenario is this case. |
+| Accept it if C has a witness | Unsound for 3 replicas: C is current for what it acknowledged, but the quorum was R and B. |
+| Never accept it | Sound, but every moved cluster with one corrupt snapshot would block. Not built. |
+| Report an unknown end as an unreachable vote floor only | B could follow a paused C in a term that R and B had left. Not built. |
+| *Chosen:* R reports its term and last index as the vote floor; if it lost those, B stays out of Raft | With 5 replicas the 3 trusted ones remove R, which releases B, so no quorum arithmetic is needed. |
+
+The bound is stored in the commit index of the retired state, and a lost tail as the tombstone of a shard that cannot exist, so
+the format is unchanged. The tombstone is needed because a log whose manifest is lost knows none of its replicas: after a second
+start without a map it responded "never created". `node declare-lost` is not enough as the override. It needs the control shard,
+which may be the blocked one, and it discards the intact replicas of that server. Hence `--ignore-retired-replicas`.
+
+The first attempt responded "retired" for any replica id of the shard, and the asker kept that response. It then waited forever
+for the successor on the same store; the scenario with 5 replicas found that.
+
 ## Known limits
 
-- A retired replica answers the check of a peer without a witness, so a moved cluster with one corrupt file starts by itself.
-  If that peer is also old and the third replica has no evidence, two of three have lost data and nothing blocks.
+- A moved cluster with one damaged replica can block although nothing is lost; see the section above.
+- A replica that is already admitted does not reconsider when a peer is later found old. Two old disks without witnesses can
+  verify each other if the third replica has no evidence against either, or its evidence arrives after their responses.
 - A panic while a snapshot is decoded at the start of a server still stops the server.
 - The simulator treats every panic as a failure, so reopening is covered only by the replication crate's own simulation:
   150 seeds of `panics_among_other_faults_lose_nothing` passed, and as many of `old_disk_among_other_faults_loses_nothing`.
@@ -80,4 +104,7 @@ time in which it is reached does not follow from the delays.
 - `server_with_a_corrupt_log_rejoins_and_catches_up` waited for a new store id. It now requires the same id, an intact copy of
   the corrupted item on that server, and a healthy cluster, and still takes every item after all three servers were damaged.
 - Three replication scenarios waited for the failure of the store, and now wait for that of the replica.
+- The moved half of `corrupt_snapshots_of_different_shards_on_every_node_lose_nothing` stops its load 100 ms before the power
+  loss. Under load one of its three retired leaders was ahead of both followers, and that shard now blocks.
+- The storage test of a lost tail expected the second open to forget it, and now expects it to remember.
 - A damaged last frame is reported as `Corrupt` instead of `Stale`.

@@ -67,6 +67,11 @@ pub(crate) struct LogPosition {
     pub index: u64,
 }
 
+impl LogPosition {
+    /// The bound on a log whose end is lost. No candidate reaches it.
+    pub const UNKNOWN: Self = Self { term: u64::MAX, index: u64::MAX };
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CheckResponse {
     /// The boot that asked, so that a delayed response cannot vouch for a later one.
@@ -75,7 +80,7 @@ pub(crate) struct CheckResponse {
     pub evidence: Option<LogMark>,
     /// The term of the responder.
     pub term: u64,
-    /// The end of the log of the responder.
+    /// The end of the log of the responder. A retired replica gives an upper bound.
     pub position: LogPosition,
     pub view: ReplicaView,
 }
@@ -96,4 +101,6 @@ pub(crate) enum ReplicaView {
         /// Whether the replica is an admitted voter whose log has no later membership.
         is_voter_without_later_change: bool,
     },
+    /// The replica has lost data, and no election can recover that from it.
+    Retired,
 }

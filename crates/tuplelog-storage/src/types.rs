@@ -115,9 +115,15 @@ pub struct Recovered {
     pub trust: Trust,
     /// The replicas that are not retired, in shard order.
     pub replicas: Vec<RecoveredReplica>,
-    /// Whether damage has destroyed the end of the log. Every replica that is known is retired, but
-    /// the log may have had others.
-    pub has_lost_tail: bool,
+}
+
+/// What a replica that is being retired has lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DataLoss {
+    /// Entries or a snapshot, but its term and its last index are still correct.
+    Content,
+    /// Any number of its last writes, so it may have had a later term and a longer log.
+    Tail,
 }
 
 /// A replica that has lost data, and waits for its removal.
@@ -129,6 +135,8 @@ pub struct RetiredReplica {
     pub metadata: Bytes,
     /// Its last known term.
     pub term: Term,
+    /// The index of its last entry, or `None` after [`DataLoss::Tail`].
+    pub last_index: Option<LogIndex>,
     /// Its last known lazy record.
     pub lazy_record: Bytes,
 }

@@ -14,7 +14,7 @@ use crate::event::Event;
 use crate::job::{Completion, Computed, ReplicaFault};
 use crate::marks::PeerMarks;
 use crate::membership::Membership;
-use crate::message::{Body, CheckResponse, PeerMessage, ReplicaView};
+use crate::message::{Body, CheckResponse, LogPosition, PeerMessage, ReplicaView};
 use crate::replica::{Replica, is_removal_of_retired_replica};
 
 impl<M: StateMachine, T> ReplicaHost<M, T> {
@@ -87,22 +87,33 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
     }
 
     /// A store without a replica of the shard answers too, so that its peers need not wait for it. A
-    /// retired replica still gives the evidence that it has.
+    /// retired replica still gives the evidence that it has, and a bound on what it has acknowledged.
     pub(super) fn answer_check_request(&mut self, from: Member, message: &PeerMessage) {
         let (boot_id, store) = (message.mark.boot_id, &self.context.resources.store);
-        let retired = store.get_retired_replica(message.shard);
+        let retired =
+            store.get_retired_replica(message.shard).filter(|own| own.replica == message.to);
         let mut response = match (self.replicas.get(&message.shard), &retired) {
             (Some(replica), _) => replica.build_check_response(from, boot_id),
-            (None, Some(RetiredReplica { term, lazy_record, .. })) => {
-                let evidence =
-                    PeerMarks::decode(lazy_record).unwrap_or_default().get_evidence(from);
-                CheckResponse { boot_id, evidence, term: term.0, ..Default::default() }
-            }
+            (None, Some(RetiredReplica { term, last_index, lazy_record, .. })) => CheckResponse {
+                boot_id,
+                evidence: PeerMarks::decode(lazy_record).unwrap_or_default().get_evidence(from),
+                term: term.0,
+                position: last_index.map_or(LogPosition::UNKNOWN, |index| LogPosition {
+                    term: term.0,
+                    index: index.0,
+                }),
+                view: ReplicaView::Retired,
+            },
+            // The replica may have been in the lost end of the log.
+            (None, None) if store.has_lost_tail() => CheckResponse {
+                boot_id,
+                position: LogPosition::UNKNOWN,
+                view: ReplicaView::Retired,
+                ..Default::default()
+            },
             (None, None) => CheckResponse { boot_id, ..Default::default() },
         };
-        if store.get_tombstone(message.shard) >= Some(message.to)
-            && retired.is_none_or(|retired| retired.replica != message.to)
-        {
+        if store.get_tombstone(message.shard) >= Some(message.to) && retired.is_none() {
             response.view = ReplicaView::Deleted;
         }
         let address = Address { shard: message.shard, replica: message.to };

@@ -6,7 +6,7 @@
 
 use tuplelog_protocol::ids::{ReplicaId, ShardId};
 use tuplelog_state::StateMachine;
-use tuplelog_storage::{CorruptionPolicy, ReadError, RecoveredReplica, Trust};
+use tuplelog_storage::{CorruptionPolicy, DataLoss, ReadError, RecoveredReplica, Trust};
 
 use super::ReplicaHost;
 use crate::config::count_ticks;
@@ -67,16 +67,18 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             }
             ReplicaFault::Stale { .. } | ReplicaFault::Corrupt => {
                 tracing::error!(%shard, %fault, "retiring a replica");
-                self.retire_replica(shard);
+                let is_corrupt = matches!(fault, ReplicaFault::Corrupt);
+                let loss = if is_corrupt { DataLoss::Content } else { DataLoss::Tail };
+                self.retire_replica(shard, loss);
             }
             _ => self.stop_replica(shard, &fault),
         }
     }
 
-    pub(super) fn retire_replica(&mut self, shard: ShardId) {
+    pub(super) fn retire_replica(&mut self, shard: ShardId, loss: DataLoss) {
         if self.discard_replica(shard).is_some() {
             self.context.resources.transmits.retain(|(_, message)| message.shard != shard);
-            self.context.resources.store.retire_replica(shard);
+            self.context.resources.store.retire_replica(shard, loss);
         }
     }
 

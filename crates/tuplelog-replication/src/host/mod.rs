@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use tuplelog_protocol::cluster::{Member, ShardPlacement};
 use tuplelog_protocol::ids::{PayloadId, ShardId, StoreId};
 use tuplelog_state::StateMachine;
-use tuplelog_storage::{CorruptionPolicy, FileSystem, LogStore, ReadId, Trust};
+use tuplelog_storage::{CorruptionPolicy, DataLoss, FileSystem, LogStore, ReadId, Trust};
 
 use self::faults::FaultHistory;
 use crate::config::{HostConfig, TICK_INTERVAL};
@@ -41,8 +41,6 @@ pub struct ReplicaHost<M: StateMachine, T> {
     has_cluster_map: bool,
     /// The verdict of the witness when the log was opened.
     opening_trust: Trust,
-    /// Whether the log may have lost replicas without a trace, and no map has named them yet.
-    has_lost_tail: bool,
     fault_histories: BTreeMap<ShardId, FaultHistory>,
     next_tick_time: Instant,
 }
@@ -102,7 +100,6 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             is_store_active: true,
             has_cluster_map: false,
             opening_trust: recovered.trust,
-            has_lost_tail: recovered.has_lost_tail,
             fault_histories: BTreeMap::new(),
             next_tick_time,
         })
@@ -120,20 +117,22 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         }
         self.context.lost_stores = lost_stores.to_vec();
         self.has_cluster_map = true;
-        let has_lost_tail = std::mem::take(&mut self.has_lost_tail);
+        let has_lost_tail = self.context.resources.store.has_lost_tail();
         let mut has_created_replica = false;
         for placement in placements {
             self.remove_replica_if_unlisted(placement);
             has_created_replica |= self.create_replica_if_listed(placement);
             if has_lost_tail {
-                self.retire_replica(placement.shard);
+                self.retire_replica(placement.shard, DataLoss::Tail);
             }
             self.notify_replica(placement.shard, |replica, context| {
                 replica.handle_placement(context, placement)
             });
         }
         let store = &mut self.context.resources.store;
-        if has_created_replica {
+        if has_lost_tail {
+            store.clear_lost_tail();
+        } else if has_created_replica {
             store.write_manifest();
         }
         store.release_retired_files();

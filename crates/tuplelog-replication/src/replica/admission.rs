@@ -8,7 +8,7 @@ use super::Replica;
 use crate::config::count_ticks;
 use crate::context::{Context, Resources};
 use crate::membership::Membership;
-use crate::message::{LogPosition, ReplicaView};
+use crate::message::{CheckResponse, LogPosition, ReplicaView};
 
 const WARNING_INTERVAL_TICKS: u64 = count_ticks(30_000);
 
@@ -63,15 +63,23 @@ impl<M: StateMachine, T> Replica<M, T> {
         members
     }
 
-    /// Returns the required peers whose response is missing or leaves the membership in doubt.
+    /// Returns the required peers whose response is missing or leaves something in doubt.
+    ///
+    /// A witness rules out that this replica has forgotten anything. Without one, it may have formed
+    /// a quorum with a retired peer, which therefore has to bound the terms and entries of that quorum.
     fn list_awaited_peers(&self, context: &Context<M, T>) -> Vec<Member> {
-        let is_membership_known =
-            context.resources.trust == Trust::Trusted || self.get_current_placement().is_some();
+        let is_trusted = context.resources.trust == Trust::Trusted;
+        let is_membership_known = is_trusted || self.get_current_placement().is_some();
         let has_responded = |member: &Member| {
             let check = self.peers.get_peer(member.replica).and_then(|peer| peer.check.as_ref());
-            check.is_some_and(|check| {
-                is_membership_known
-                    || matches!(check.view, ReplicaView::Absent | ReplicaView::Applied { .. })
+            check.is_some_and(|check| match check.view {
+                ReplicaView::Absent | ReplicaView::Applied { .. } => true,
+                ReplicaView::Deleted | ReplicaView::Applying => is_membership_known,
+                ReplicaView::Retired => {
+                    is_trusted
+                        || check.position != LogPosition::UNKNOWN
+                        || context.resources.config.ignores_retired_peers
+                }
             })
         };
         let mut members = self.list_required_peers();
@@ -79,6 +87,20 @@ impl<M: StateMachine, T> Replica<M, T> {
             !context.lost_stores.contains(&member.store) && !has_responded(member)
         });
         members
+    }
+
+    /// Returns the responses of the peers whose data the operator has not given up.
+    fn iter_binding_responses(
+        &self,
+        context: &Context<M, T>,
+    ) -> impl Iterator<Item = (Member, &CheckResponse)> {
+        let responses =
+            self.peers.iter().filter_map(|peer| Some((peer.member, peer.check.as_ref()?)));
+        responses.filter(|(member, check)| {
+            let is_ignored = context.resources.config.ignores_retired_peers
+                && matches!(check.view, ReplicaView::Retired);
+            !is_ignored && !context.lost_stores.contains(&member.store)
+        })
     }
 
     pub(super) fn finish_checking(&mut self, context: &Context<M, T>) {
@@ -107,14 +129,38 @@ impl<M: StateMachine, T> Replica<M, T> {
         }
     }
 
-    pub(super) fn warn_of_long_check(&self, context: &Context<M, T>) {
+    /// Returns the retired peers that may have acknowledged more than any other replica has.
+    fn list_blocking_retired_peers(&self, context: &Context<M, T>) -> Vec<Member> {
+        let (retired, running): (Vec<_>, Vec<_>) = (self.iter_binding_responses(context))
+            .partition(|(_, check)| matches!(check.view, ReplicaView::Retired));
+        let own_position = self.get_position(self.node.raft.raft_log.last_index());
+        let position = running.iter().map(|(_, check)| check.position).fold(own_position, Ord::max);
+        let blocking = retired.into_iter().filter(|(_, check)| check.position > position);
+        blocking.map(|(member, _)| member).collect()
+    }
+
+    pub(super) fn warn_of_blocked_admission(&self, context: &Context<M, T>) {
         let tick = context.resources.tick;
-        if tick > self.check_deadline_tick && tick.is_multiple_of(WARNING_INTERVAL_TICKS) {
-            let peers = self.list_awaited_peers(context);
-            let stores: Vec<_> = peers.iter().map(|member| member.store.to_string()).collect();
+        if self.is_admitted()
+            || tick <= self.check_deadline_tick
+            || !tick.is_multiple_of(WARNING_INTERVAL_TICKS)
+        {
+            return;
+        }
+        let list_stores = |peers: Vec<Member>| -> Vec<_> {
+            peers.iter().map(|member| member.store.to_string()).collect()
+        };
+        let retired_peers = self.list_blocking_retired_peers(context);
+        if !retired_peers.is_empty() {
             tracing::warn!(
                 shard = %self.address.shard,
-                ?stores,
+                stores = ?list_stores(retired_peers),
+                "the data directory has no witness, and the damaged replicas on these stores may have acknowledged writes that no other replica has; if no data directory is an old copy, or to accept that loss, restart the servers once with --ignore-retired-replicas"
+            );
+        } else if self.admission == Admission::Checking {
+            tracing::warn!(
+                shard = %self.address.shard,
+                stores = ?list_stores(self.list_awaited_peers(context)),
                 "the data directory has no witness, so the replica waits for its peers or a cluster map; start the other servers, or declare them lost"
             );
         }
@@ -155,9 +201,8 @@ impl<M: StateMachine, T> Replica<M, T> {
 
     /// Returns the log position below which a candidate gets no vote from a restricted replica.
     pub(super) fn get_vote_floor(&self, context: &Context<M, T>) -> LogPosition {
-        let peers =
-            self.peers.iter().filter(|peer| !context.lost_stores.contains(&peer.member.store));
-        peers.filter_map(|peer| Some(peer.check.as_ref()?.position)).max().unwrap_or_default()
+        let positions = self.iter_binding_responses(context).map(|(_, check)| check.position);
+        positions.max().unwrap_or_default()
     }
 
     /// Once its own durable log reaches the floor, the ordinary voting rule is as strict.

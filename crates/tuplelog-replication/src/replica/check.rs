@@ -14,6 +14,19 @@ use crate::raft_message::MAX_COUNTER;
 const CHECK_INTERVAL_TICKS: u64 = count_ticks(100);
 const SAVE_MARKS_INTERVAL_TICKS: u64 = count_ticks(500);
 
+/// Combines two responses of one peer to the same boot, in the order of their arrival.
+fn merge_responses(earlier: CheckResponse, mut later: CheckResponse) -> CheckResponse {
+    match later.view {
+        // The peer may have given the earlier response from an old disk.
+        ReplicaView::Retired => return later,
+        ReplicaView::Applying => later.view = earlier.view,
+        _ => {}
+    }
+    // Each response covers all that the peer had committed before this boot.
+    later.position = later.position.min(earlier.position);
+    later
+}
+
 impl<M: StateMachine, T> Replica<M, T> {
     /// Registers every listed peer, and asks those that have not responded.
     pub(super) fn check_peers(&mut self, context: &mut Context<M, T>) {
@@ -67,7 +80,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         &mut self,
         context: &mut Context<M, T>,
         from: Member,
-        mut response: CheckResponse,
+        response: CheckResponse,
     ) -> Result<(), ReplicaFault> {
         let Resources { store, tick, .. } = &context.resources;
         if response.evidence.is_some_and(|mark| !store.contains_mark(mark)) {
@@ -77,14 +90,10 @@ impl<M: StateMachine, T> Replica<M, T> {
             && response.term < MAX_COUNTER
             && let Some(peer) = self.peers.register_peer(from, *tick)
         {
-            // Each response in this boot covers all that the peer had committed before it.
-            if let Some(earlier) = peer.check.take() {
-                response.position = response.position.min(earlier.position);
-                if matches!(response.view, ReplicaView::Applying) {
-                    response.view = earlier.view;
-                }
-            }
-            peer.check = Some(response);
+            peer.check = Some(match peer.check.take() {
+                Some(earlier) => merge_responses(earlier, response),
+                None => response,
+            });
             self.finish_checking(context);
         }
         Ok(())

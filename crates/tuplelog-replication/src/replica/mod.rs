@@ -108,8 +108,8 @@ impl<M: StateMachine, T> Replica<M, T> {
 
     pub fn handle_tick(&mut self, context: &mut Context<M, T>) -> Result<(), ReplicaFault> {
         self.check_peers(context);
+        self.warn_of_blocked_admission(context);
         if self.admission == Admission::Checking {
-            self.warn_of_long_check(context);
             return Ok(());
         }
         self.tick_node(context)?;

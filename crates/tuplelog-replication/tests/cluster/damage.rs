@@ -81,6 +81,11 @@ fn corrupt_snapshots_of_different_shards_on_every_node_lose_nothing() {
     for is_moved in [false, true] {
         let mut simulation = Simulation::new(1, 3, &[&[0, 1, 2], &[1, 2, 0], &[2, 0, 1]]);
         simulation.run_for(3_000);
+        if is_moved {
+            // An entry that only a retired leader has looks like one that an old disk has forgotten.
+            simulation.load_percent = 0;
+            simulation.run_for(100);
+        }
         for node in 0..3 {
             simulation.cut_power(node);
             corrupt_snapshots(&simulation, node, node);
@@ -144,4 +149,108 @@ fn damage_to_an_unreplicated_shard_stops_its_server_and_modifies_nothing() {
     simulation.start_node(0);
     assert!(simulation.nodes[0].failure.is_some());
     assert_eq!(simulation.nodes[0].disk.list_files().unwrap(), files);
+}
+
+/// Nodes 0 and 1 commit entries of which node 2 knows nothing, and every node stops. Node 1 gets a
+/// copy of its disk from before those entries, without a witness. Returns the length of its history.
+fn restore_old_disk_of_last_quorum(simulation: &mut Simulation) -> usize {
+    simulation.run_for(3_000);
+    simulation.kill_node(2);
+    simulation.run_for(100);
+    simulation.load_percent = 0;
+    simulation.run_for(3_000);
+    let (copy, copied_length) =
+        (simulation.nodes[1].disk.deep_copy(), simulation.histories[0].len());
+    // Node 0 stops before it has saved the mark with which node 1 acknowledged the entry.
+    simulation.load_percent = 100;
+    simulation.run_for(1);
+    simulation.load_percent = 0;
+    simulation.run_until(1_000, |this| this.histories[0].len() > copied_length);
+    simulation.load_percent = 10;
+    (0..2).for_each(|node| simulation.kill_node(node));
+    simulation.nodes[1].disk = copy;
+    simulation.nodes[1].disk.remove_witness();
+    copied_length
+}
+
+#[track_caller]
+fn verify_shard_blocks_across_restarts(simulation: &mut Simulation) {
+    for _restart in 0..2 {
+        (0..3).for_each(|node| simulation.start_node(node));
+        for _ in 0..100 {
+            simulation.run_for(50);
+            assert_eq!(simulation.find_leader(0), None);
+        }
+        (0..3).for_each(|node| simulation.cut_power(node));
+    }
+    assert!(simulation.nodes[0].failed_shards.contains(&0));
+    assert!(simulation.nodes[1].failed_shards.is_empty(), "a peer had evidence against node 1");
+}
+
+#[test]
+fn old_disk_and_replica_with_lost_log_tail_block_until_its_store_is_declared_lost() {
+    let mut simulation = Simulation::new(1, 3, &[&[0, 1, 2]]);
+    let copied_length = restore_old_disk_of_last_quorum(&mut simulation);
+    corrupt_last_segment(&simulation.nodes[0].disk);
+    verify_shard_blocks_across_restarts(&mut simulation);
+
+    simulation.histories[0].truncate(copied_length);
+    simulation.controller.lost_stores = simulation.list_stores(&[0]);
+    (0..3).for_each(|node| simulation.start_node(node));
+    simulation.verify_convergence();
+}
+
+#[test]
+fn old_disk_blocks_while_no_log_reaches_the_last_index_of_a_retired_replica() {
+    let mut simulation = Simulation::new(1, 3, &[&[0, 1, 2]]);
+    let copied_length = restore_old_disk_of_last_quorum(&mut simulation);
+    corrupt_snapshots(&simulation, 0, 0);
+    verify_shard_blocks_across_restarts(&mut simulation);
+
+    simulation.histories[0].truncate(copied_length);
+    restart_ignoring_retired_peers(&mut simulation);
+    simulation.verify_convergence();
+}
+
+fn restart_ignoring_retired_peers(simulation: &mut Simulation) {
+    for node in 0..3 {
+        simulation.nodes[node].config.ignores_retired_peers = true;
+        simulation.start_node(node);
+    }
+}
+
+#[test]
+fn moved_cluster_with_a_lost_log_tail_needs_no_cluster_map_to_be_unblocked() {
+    let mut simulation = Simulation::new(1, 3, &[&[0, 1, 2]]);
+    simulation.run_for(3_000);
+    for node in 0..3 {
+        simulation.kill_node(node);
+        simulation.nodes[node].disk.remove_witness();
+    }
+    corrupt_last_segment(&simulation.nodes[0].disk);
+    simulation.delivers_maps = false;
+    for _restart in 0..2 {
+        (0..3).for_each(|node| simulation.start_node(node));
+        simulation.run_for(5_000);
+        assert_eq!(simulation.find_leader(0), None);
+        (0..3).for_each(|node| simulation.cut_power(node));
+    }
+
+    restart_ignoring_retired_peers(&mut simulation);
+    simulation.run_until(5_000, |this| this.find_leader(0).is_some());
+    simulation.delivers_maps = true;
+    simulation.verify_convergence();
+}
+
+#[test]
+fn moved_disk_is_verified_once_a_trusted_majority_has_removed_the_retired_replica() {
+    let mut simulation = Simulation::new(1, 5, &[&[0, 1, 2, 3, 4]]);
+    simulation.run_for(3_000);
+    (0..5).for_each(|node| simulation.kill_node(node));
+    corrupt_last_segment(&simulation.nodes[0].disk);
+    simulation.nodes[1].disk.remove_witness();
+    (0..5).for_each(|node| simulation.start_node(node));
+    simulation.verify_convergence();
+    assert!(simulation.nodes[1].failed_shards.is_empty());
+    assert_eq!(simulation.controller.list_stores(0).len(), 5);
 }

@@ -46,6 +46,10 @@ pub struct ServerOptions {
     /// restored copy of it [default: /var/tmp/tuplelog-UID]
     #[arg(long = "witness-dir", value_name = "DIR")]
     pub witness_directory: Option<PathBuf>,
+    /// Start the shards that block because this data directory has no witness and another replica
+    /// is damaged. If this directory is an old copy, acknowledged writes can be lost
+    #[arg(long = "ignore-retired-replicas")]
+    pub ignores_retired_replicas: bool,
     /// The most disk space for tuples and chunks, such as 750GB [default: the free space]
     #[arg(long, value_name = "SIZE")]
     pub disk_quota: Option<ByteSize>,
@@ -91,6 +95,7 @@ pub(super) struct ServerConfig {
     pub disk_quota: Option<ByteSize>,
     pub bulk_queue_size: ByteSize,
     pub memory_limit: ByteSize,
+    ignores_retired_replicas: bool,
     cache_size: Option<ByteSize>,
     scrub_period: Option<Duration>,
 }
@@ -126,6 +131,7 @@ impl ServerConfig {
             disk_quota: options.disk_quota,
             bulk_queue_size: options.bulk_queue_size,
             memory_limit: options.memory_limit.unwrap_or_else(|| ByteSize(get_memory_bytes() / 2)),
+            ignores_retired_replicas: options.ignores_retired_replicas,
             cache_size: options.cache_size,
             scrub_period: options.scrub_period,
         })
@@ -138,8 +144,11 @@ impl ServerConfig {
 
     /// Returns the share of the limits that one engine of `kind` gets.
     pub fn create_host_config(&self, layout: EngineLayout, kind: ShardKind) -> HostConfig {
-        let mut host =
-            HostConfig { replica_count: self.settings.replica_count, ..HostConfig::default() };
+        let mut host = HostConfig {
+            replica_count: self.settings.replica_count,
+            ignores_retired_peers: self.ignores_retired_replicas,
+            ..HostConfig::default()
+        };
         if kind == ShardKind::Control {
             return host;
         }

@@ -25,7 +25,8 @@ const CHANGE_TYPE: u8 = 2;
 pub(crate) struct Manifest {
     pub boots: BootHistory,
     pub tombstones: BTreeMap<ShardId, ReplicaId>,
-    /// One whose id is not above the tombstone is retired, and has no runs.
+    /// One whose id is not above the tombstone is retired, and has no runs. Its commit index is
+    /// its last index, or the maximum if that is unknown.
     pub replicas: BTreeMap<ShardId, ReplicaManifest>,
     /// Where the frames end in each segment that a run names.
     pub segment_ends: BTreeMap<FileId, u32>,

@@ -4,17 +4,18 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tuplelog_protocol::ids::ShardId;
 
+use super::retirement::{LOST_TAIL_MARKER, build_retired_state};
 use super::{Commit, LogStore, Reclaim, RecoveryScrub, Replica, Retirement, Scrub, Space};
 use crate::cache::Cache;
 use crate::disk::{get_free_bytes, remove_files, sync_directory, sync_witness};
 use crate::entry_log::EntryLog;
 use crate::error::{Corruption, IoError, OpenError, Operation};
 use crate::files::FileSet;
-use crate::format::record::{Manifest, ReplicaState};
+use crate::format::record::{Manifest, ReplicaManifest, ReplicaState};
 use crate::fs::FileSystem;
 use crate::options::{CorruptionPolicy, Options};
 use crate::recovery::{LogTail, Recovery};
-use crate::types::{Recovered, RecoveredReplica, Snapshot};
+use crate::types::{DataLoss, Recovered, RecoveredReplica, Snapshot};
 use crate::writer::{FrameQueue, FrameWriter};
 
 impl LogStore {
@@ -30,7 +31,6 @@ impl LogStore {
         let (mut tail, mut witness) = recovery.read_tail()?;
         let LoadedReplicas { replicas, recovered, retired } =
             load_replicas(&mut recovery, &mut tail, options.corruption_policy)?;
-        let has_lost_tail = tail.corruption.is_some();
 
         // Every check has passed; only from here on is anything written.
         let mut files = recovery.files;
@@ -70,7 +70,7 @@ impl LogStore {
             has_failed: false,
         };
         retired.into_iter().for_each(|(shard, state)| store.add_retired_replica(shard, state));
-        if has_lost_tail || !store.retirement.states.is_empty() {
+        if store.has_lost_tail() || !store.retirement.states.is_empty() {
             store.pin_all_files();
         }
         store.record_free_bytes(get_free_bytes(file_system)?);
@@ -82,7 +82,7 @@ impl LogStore {
             tracing::warn!(%corruption, "skipped a frame; replacing its segment");
             store.replace_recovery_file(segment);
         }
-        Ok((store, Recovered { trust: witness.trust, replicas: recovered, has_lost_tail }))
+        Ok((store, Recovered { trust: witness.trust, replicas: recovered }))
     }
 }
 
@@ -106,16 +106,25 @@ fn load_replicas(
     if let Some(corruption) = &tail.corruption {
         check_policy(corruption)?;
         tracing::error!(%corruption, "the end of the log is lost; retiring all its replicas");
+        tail.manifest.tombstones.entry(LOST_TAIL_MARKER).or_default();
     }
     let Manifest { replicas, tombstones, .. } = &mut tail.manifest;
-    let retired = replicas.extract_if(.., |shard, replica| {
-        tail.corruption.is_some() || tombstones.get(shard) >= Some(&replica.state.replica)
-    });
+    let retired =
+        replicas.extract_if(.., |shard, own| tombstones.get(shard) >= Some(&own.state.replica));
     let retired = retired.map(|(shard, replica)| (shard, replica.state)).collect();
     let mut loaded = LoadedReplicas { retired, ..LoadedReplicas::default() };
+    let retire_replica = |ReplicaManifest { state, runs }: &ReplicaManifest, loss| {
+        let last_index = runs.last().map_or(state.get_snapshot_index(), |run| run.last_index);
+        build_retired_state(state.clone(), last_index, loss)
+    };
+    if tombstones.contains_key(&LOST_TAIL_MARKER) {
+        for (shard, replica) in std::mem::take(replicas) {
+            loaded.retired.push((shard, retire_replica(&replica, DataLoss::Tail)));
+        }
+    }
     for (shard, log) in recovery.read_entry_logs(&tail.manifest)? {
-        let state = tail.manifest.replicas[&shard].state.clone();
-        match OpenError::separate_corruption(load_replica(recovery, state.clone(), log))? {
+        let manifest = &tail.manifest.replicas[&shard];
+        match OpenError::separate_corruption(load_replica(recovery, manifest.state.clone(), log))? {
             Ok((replica, snapshot)) => {
                 loaded.recovered.push(replica.describe(shard, snapshot));
                 loaded.replicas.insert(shard, replica);
@@ -123,7 +132,7 @@ fn load_replicas(
             Err(corruption) => {
                 check_policy(&corruption)?;
                 tracing::error!(%shard, %corruption, "retiring a replica");
-                loaded.retired.push((shard, state));
+                loaded.retired.push((shard, retire_replica(manifest, DataLoss::Content)));
             }
         }
     }

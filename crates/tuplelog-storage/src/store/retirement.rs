@@ -5,13 +5,17 @@
 
 use std::collections::BTreeMap;
 
-use tuplelog_protocol::ids::{ReplicaId, ShardId};
+use tuplelog_protocol::ids::{LogIndex, ReplicaId, ShardId, ShardKind};
 
 use super::LogStore;
 use crate::files::FileState;
 use crate::format::record::{ReplicaManifest, ReplicaState};
 use crate::format::{FileId, FileKind};
-use crate::types::{RetiredReplica, WriteTicket};
+use crate::types::{DataLoss, RetiredReplica, WriteTicket};
+
+const UNKNOWN_LAST_INDEX: LogIndex = LogIndex(u64::MAX);
+/// A tombstone for this shard, which no cluster has, carries a lost tail across restarts.
+pub(super) const LOST_TAIL_MARKER: ShardId = ShardId { kind: ShardKind::Control, number: u32::MAX };
 
 #[derive(Default)]
 pub(super) struct Retirement {
@@ -28,12 +32,27 @@ impl Retirement {
     }
 }
 
+/// Returns the state to keep of a replica whose log appears to end at `last_index`. Its commit index
+/// becomes an upper bound on what the replica has acknowledged.
+pub(super) fn build_retired_state(
+    mut state: ReplicaState,
+    last_index: LogIndex,
+    loss: DataLoss,
+) -> ReplicaState {
+    state.hard_state.commit = match loss {
+        DataLoss::Content => last_index,
+        DataLoss::Tail => UNKNOWN_LAST_INDEX,
+    };
+    state
+}
+
 impl LogStore {
     /// Retires the replica of `shard` for good. From now on the store has no replica of `shard`,
     /// but cannot create one before [`Self::remove_replica`].
-    pub fn retire_replica(&mut self, shard: ShardId) -> WriteTicket {
+    pub fn retire_replica(&mut self, shard: ShardId, loss: DataLoss) -> WriteTicket {
         self.abort_import(shard);
         let state = self.get_replica(shard).state.clone();
+        let state = build_retired_state(state, self.get_last_index(shard), loss);
         self.replicas.remove(&shard);
         self.add_retired_replica(shard, state);
         self.pin_all_files();
@@ -46,6 +65,7 @@ impl LogStore {
             replica: state.replica,
             metadata: state.metadata.clone().into(),
             term: state.hard_state.term,
+            last_index: Some(state.hard_state.commit).filter(|index| *index != UNKNOWN_LAST_INDEX),
             lazy_record: state.lazy_record.clone().into(),
         })
     }
@@ -53,6 +73,18 @@ impl LogStore {
     /// Lists the retired replicas that have not been removed.
     pub fn list_retired_replicas(&self) -> impl Iterator<Item = (ShardId, ReplicaId)> {
         self.retirement.states.iter().map(|(shard, state)| (*shard, state.replica))
+    }
+
+    /// Returns whether damage has destroyed the end of the log, which may have had replicas of which
+    /// no trace remains. It holds across restarts, until [`Self::clear_lost_tail`].
+    pub fn has_lost_tail(&self) -> bool {
+        self.tombstones.contains_key(&LOST_TAIL_MARKER)
+    }
+
+    /// Records that the caller has created and retired the replicas that the log should have had.
+    pub fn clear_lost_tail(&mut self) -> WriteTicket {
+        self.tombstones.remove(&LOST_TAIL_MARKER);
+        self.write_manifest()
     }
 
     /// Frees the files of retired replicas if all have been removed. After a lost tail, the caller

@@ -79,11 +79,11 @@ fn damaged_frame_that_no_manifest_follows_retires_every_replica() {
         write_entry(&mut driver, SHARD, 1, 1, 1);
         write_entry(&mut driver, SHARD, 2, 1, 2);
         corrupt_payload(&driver, PayloadId(damaged_seed));
-        for has_lost_tail in [true, false] {
+        for _restart in 0..2 {
             driver = reopen_log(&driver);
             assert_eq!(list_retired_shards(&driver), [SHARD, OTHER_SHARD]);
-            let Recovered { trust, has_lost_tail: actual, .. } = driver.recovered;
-            assert_eq!((trust, actual), (Trust::WitnessMissing, has_lost_tail));
+            let Recovered { trust, .. } = driver.recovered;
+            assert_eq!((trust, driver.store.has_lost_tail()), (Trust::WitnessMissing, true));
         }
     }
 }
@@ -121,7 +121,7 @@ fn files_of_a_retired_replica_stay_until_it_is_removed() {
     driver.put_payload(SHARD, 1000);
     driver.save_snapshot(SHARD);
     driver.run_jobs();
-    driver.store.retire_replica(SHARD);
+    driver.store.retire_replica(SHARD, tuplelog_storage::DataLoss::Content);
     driver.run_jobs();
     let mut driver = reopen_log(&driver);
     let count_snapshots = |driver: &mut Driver| {
@@ -154,7 +154,7 @@ fn witness_does_not_vouch_for_a_log_before_an_earlier_retirement_is_durable() {
     for _ in 0..10 {
         driver.put_payload(SHARD, 20_000);
     }
-    driver.store.retire_replica(SHARD);
+    driver.store.retire_replica(SHARD, tuplelog_storage::DataLoss::Content);
     driver.store.confirm_trust();
     let mut trusts = Vec::new();
     while let Some(job) = driver.store.poll_job() {
