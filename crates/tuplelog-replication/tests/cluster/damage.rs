@@ -78,11 +78,10 @@ fn corrupt_snapshots(simulation: &Simulation, node: usize, shard: usize) {
 
 #[test]
 fn corrupt_snapshots_of_different_shards_on_every_node_lose_nothing() {
-    for is_moved in [false, true] {
+    for (is_moved, is_idle) in [(false, false), (true, true), (true, false)] {
         let mut simulation = Simulation::new(1, 3, &[&[0, 1, 2], &[1, 2, 0], &[2, 0, 1]]);
         simulation.run_for(3_000);
-        if is_moved {
-            // An entry that only a retired leader has looks like one that an old disk has forgotten.
+        if is_idle {
             simulation.load_percent = 0;
             simulation.run_for(100);
         }
@@ -92,6 +91,8 @@ fn corrupt_snapshots_of_different_shards_on_every_node_lose_nothing() {
             if is_moved {
                 simulation.nodes[node].disk.remove_witness();
             }
+            // An entry that only a retired leader has looks like one that an old disk has forgotten.
+            simulation.nodes[node].config.ignores_retired_peers = is_moved && !is_idle;
             simulation.start_node(node);
         }
         simulation.verify_convergence();
