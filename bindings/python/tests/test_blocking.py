@@ -99,6 +99,35 @@ def test_child_of_a_fork_must_open_its_own_process(process: Process, open_proces
     assert process.take(("from child", int)) == ("from child", 2)
 
 
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_child_of_a_fork_is_unaffected_by_the_waiting_threads_of_its_parent(
+    open_process: Opener,
+) -> None:
+    def exchange_tuple(name: str) -> None:
+        with open_process(name) as handle:
+            handle.put((name,))
+            time.sleep(0.05)
+            assert handle.take((name,)) == (name,)
+
+    parents = [open_process(f"parent-{index}") for index in range(48)]
+    for fork_index in range(5):
+        for parent in parents:
+            # After a call, the background thread of the handle waits on a condition variable.
+            parent.put(("parent", fork_index))
+        names = [f"child-{fork_index}-{index}" for index in range(48)]
+        if (child_pid := os.fork()) == 0:
+            exit_code = 1
+            try:
+                with ThreadPoolExecutor(len(names)) as executor:
+                    list(executor.map(exchange_tuple, names))
+                exit_code = 0
+            finally:
+                os._exit(exit_code)
+        assert os.waitpid(child_pid, 0)[1] == 0
+    for parent in parents:
+        parent.finish()
+
+
 def test_outage_blocks_with_a_warning_unless_there_is_a_deadline(
     caplog: pytest.LogCaptureFixture,
 ) -> None:

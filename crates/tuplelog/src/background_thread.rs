@@ -7,13 +7,12 @@
 //! sleeps until that call ends, which costs one wakeup per long call.
 
 use std::future::poll_fn;
-use std::sync::Arc;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{io, mem};
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Runtime;
 
 /// The first delay before the thread looks again while there is background work. It doubles each
@@ -25,6 +24,7 @@ const MAX_DELAY: Duration = Duration::from_millis(40);
 const IDLE_DELAY: Duration = Duration::from_millis(500);
 /// How long the runtime keeps the thread that has read the rendezvous directory.
 const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(100);
+const NOT_POISONED: &str = "nothing panics while it holds the state";
 
 #[derive(Default)]
 struct State {
@@ -39,6 +39,8 @@ struct State {
     runner: Option<Waker>,
 }
 
+/// These are not the types of `parking_lot`, which links waiting threads into a global table. The
+/// child of a `fork` would inherit entries that point into the stacks of threads that it lacks.
 #[derive(Default)]
 struct Shared {
     state: Mutex<State>,
@@ -77,7 +79,7 @@ impl BackgroundThread {
 
     /// Tells the thread whether the session has more to do between calls than to renew its lease.
     pub fn set_has_work(&self, has_work: bool) {
-        let mut state = self.shared.state.lock();
+        let mut state = self.shared.lock_state();
         if has_work && state.is_waiting_for_work {
             self.shared.condition.notify_one();
         }
@@ -103,7 +105,7 @@ pub(crate) struct Claim<'a>(&'a Shared);
 
 impl Drop for Claim<'_> {
     fn drop(&mut self) {
-        let mut state = self.0.state.lock();
+        let mut state = self.0.lock_state();
         (state.is_claimed, state.is_claim_observed) = (false, false);
         if mem::take(&mut state.is_waiting_for_release) {
             self.0.condition.notify_one();
@@ -112,8 +114,12 @@ impl Drop for Claim<'_> {
 }
 
 impl Shared {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect(NOT_POISONED)
+    }
+
     fn stop_runner(&self, change: impl FnOnce(&mut State)) {
-        let mut state = self.state.lock();
+        let mut state = self.lock_state();
         change(&mut state);
         if let Some(runner) = state.runner.take() {
             drop(state);
@@ -123,28 +129,35 @@ impl Shared {
 }
 
 fn run_between_calls(runtime: &Runtime, shared: &Shared) {
-    let mut state = shared.state.lock();
+    let mut state = shared.lock_state();
     let mut delay = MIN_DELAY;
     while !state.is_closed {
         if state.is_claim_observed {
             state.is_waiting_for_release = true;
-            shared.condition.wait_while(&mut state, |state| state.is_waiting_for_release);
+            let is_waiting = |state: &mut State| state.is_waiting_for_release;
+            state = shared.condition.wait_while(state, is_waiting).expect(NOT_POISONED);
             delay = MIN_DELAY;
         } else if state.is_claimed {
             state.is_claim_observed = true;
             delay = MAX_DELAY.min(2 * delay);
         } else {
-            MutexGuard::unlocked(&mut state, || runtime.block_on(wait_for_claim(shared)));
+            drop(state);
+            runtime.block_on(wait_for_claim(shared));
+            state = shared.lock_state();
             delay = MIN_DELAY;
         }
         let had_work = state.has_work;
         let is_idle = |state: &mut State| !state.is_closed && !state.has_work;
         state.is_waiting_for_work = true;
-        let wait = shared.condition.wait_while_for(&mut state, is_idle, IDLE_DELAY);
+        let wait;
+        (state, wait) =
+            shared.condition.wait_timeout_while(state, IDLE_DELAY, is_idle).expect(NOT_POISONED);
         state.is_waiting_for_work = false;
         if !wait.timed_out() {
             delay = if had_work { delay } else { MIN_DELAY };
-            shared.condition.wait_while_for(&mut state, |state| !state.is_closed, delay);
+            let is_open = |state: &mut State| !state.is_closed;
+            (state, _) =
+                shared.condition.wait_timeout_while(state, delay, is_open).expect(NOT_POISONED);
         }
     }
 }
@@ -152,7 +165,7 @@ fn run_between_calls(runtime: &Runtime, shared: &Shared) {
 async fn wait_for_claim(shared: &Shared) {
     let mut has_started = false;
     poll_fn(|context| {
-        let mut state = shared.state.lock();
+        let mut state = shared.lock_state();
         if state.is_claimed || state.is_closed || (has_started && state.runner.is_none()) {
             return Poll::Ready(());
         }
