@@ -31,7 +31,8 @@ pub(crate) fn get_caching_algorithms() -> WebPkiSupportedAlgorithms {
 #[derive(Debug)]
 struct SignatureCache {
     inner: &'static dyn SignatureVerificationAlgorithm,
-    /// The public key, the message and the signature of recent successes, oldest first.
+    /// The public key, the message and the signature of recent successes, oldest first. Nothing waits
+    /// for the lock: in the child of a `fork` it may belong to a thread that no longer exists.
     entries: Mutex<VecDeque<[Vec<u8>; 3]>>,
 }
 
@@ -49,11 +50,11 @@ impl SignatureVerificationAlgorithm for SignatureCache {
         signature: &[u8],
     ) -> Result<(), InvalidSignature> {
         let inputs = [public_key, message, signature];
-        if self.entries.lock().iter().any(|entry| *entry == inputs) {
+        if self.entries.try_lock().is_some_and(|entries| entries.iter().any(|own| *own == inputs)) {
             return Ok(());
         }
         self.inner.verify_signature(public_key, message, signature)?;
-        let mut entries = self.entries.lock();
+        let Some(mut entries) = self.entries.try_lock() else { return Ok(()) };
         if entries.len() == MAX_ENTRY_COUNT {
             entries.pop_front();
         }
@@ -114,5 +115,13 @@ mod tests {
             assert!(cache.verify_signature(b"k", b"m", b"x").is_err());
         }
         assert_eq!(algorithm.0.load(Ordering::Relaxed), 1 + 2 * 3);
+    }
+
+    #[test]
+    fn cache_that_stays_locked_verifies_every_signature() {
+        let cache = SignatureCache::new(Box::leak(Box::<CountingAlgorithm>::default()));
+        let _entries = cache.entries.lock();
+        assert!(cache.verify_signature(b"k", b"m", b"s").is_ok());
+        assert!(cache.verify_signature(b"k", b"m", b"x").is_err());
     }
 }
