@@ -117,3 +117,20 @@ limit also meets the target at its own 80%, and was not chosen for that reason e
 
 The stall is the election (0.6 to 1.0 s) and the burst of repeated calls after it: nearly all slow calls end 0.75 to
 1.5 s after the fault. The election timeouts were not changed.
+
+## Other rows, and what was not measured
+
+| Row | Runs |
+|---|---|
+| Compute-bound: recovery; without recomputation; stall | quiet 41.5, 13.5, 0.77 s; busy 41.5, 13.7, 1.22 s; busy 41.6, 13.7, 0.90 s |
+| Full restart | quiet, 16 / 16 cores, 18.3 s; busy 30.2 s |
+| Rack failure, busy | 64,000/s on 16 / 16 cores, before the timerfd: 22.7 s, stall 1.8 s. 56,000/s on 14 / 18: 14.4 s, stall 2.1 s |
+| Replay of 1 KiB tuples, busy | 821,000, 627,000 and 568,000 calls/s |
+| Replay of 1 MiB tuples, busy | 0.92, 1.21, 1.45, 0.93, 0.87 and 0.84 GB/s; 0.83 under `perf`, with the worker's thread on a core throughout |
+
+Large replays gave 1.33 GB/s quiet and 0.73 busy before these changes, and were not run quiet after them.
+
+The quiet runs above each tried something different, and the idle VM was not free again in time, so **no rate has
+three runs**, and none has the forwarding of calls that came later. With 1,600 saturated workers, busy, a build from
+after that change carried 67,000 calls/s twice, against 78,000 and 75,000 for one from before it. Switching forwarding
+off showed nothing, because one unchanged configuration then gave 53,000 to 78,000. The limit may have moved.
