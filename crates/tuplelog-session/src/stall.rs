@@ -12,6 +12,9 @@ use crate::executor::Executor;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The router confirms the health of a shard with a blocked take only every 2 s.
 const MIN_DEADLINE: Duration = Duration::from_secs(3);
+/// A check that is later than this shows that the process itself was paused, and so could not have
+/// heard from a healthy shard.
+const MAX_CHECK_LATENESS: Duration = Duration::from_secs(1);
 const WARNING_DELAY: Duration = Duration::from_secs(5);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -28,6 +31,8 @@ enum StallCause {
 #[derive(Default)]
 pub(crate) struct StallMonitor {
     check_at: Option<Instant>,
+    /// When the last pause of the process ended. No stall counts from before it.
+    resumed_at: Option<Instant>,
     warned_at: Option<Instant>,
     warning: Option<String>,
 }
@@ -57,14 +62,17 @@ impl StallMonitor {
         executor: Option<&Executor>,
     ) -> Result<(), Error> {
         let now = context.now;
-        if self.check_at.take_if(|check_at| *check_at <= now).is_none() {
+        let Some(check_at) = self.check_at.take_if(|check_at| *check_at <= now) else {
             return Ok(());
+        };
+        if now - check_at > MAX_CHECK_LATENESS {
+            self.resumed_at = Some(now);
         }
         let Some((since, shard, cause)) = find_longest_stall(context, executor) else {
             return Ok(());
         };
         self.start_checking(now);
-        let duration = now - since;
+        let duration = now - self.resumed_at.map_or(since, |resumed_at| resumed_at.max(since));
         if context.options.deadline.is_some_and(|deadline| duration >= deadline.max(MIN_DEADLINE)) {
             return Err(Error::Unavailable { shard, duration, cause: cause.to_string() });
         }

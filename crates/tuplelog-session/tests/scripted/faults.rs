@@ -132,3 +132,16 @@ fn call_sends_a_renewal_that_is_nearly_due() {
     script.take_request();
     assert_eq!(script.lease_renewals.len(), 1);
 }
+
+#[test]
+fn deadline_does_not_count_a_pause_of_the_process() {
+    let mut script = Script::open_with(create_options_with_deadline(), create_opened(1));
+    script.start_call(create_take(template!["lock", ANY], None));
+    script.is_reachable = false;
+    script.now += Duration::from_secs(600);
+    script.advance_time(Duration::from_secs(4));
+    assert_eq!(script.take_events(), []);
+    assert_eq!(script.session.poll_warning(), None);
+    script.advance_time(Duration::from_secs(2));
+    assert!(matches!(script.take_failure(), Error::Unavailable { .. }));
+}
