@@ -44,7 +44,7 @@ The rate fell from run to run in that order whatever the setting, so only the la
 second row was a bad guess all the same: steps that bypass the window add to the bytes in flight, and a removal took up to 128 ms.
 Steps are now 4 MiB and wait in the window. The gain of the steps by themselves is shown only by the C program.
 
-No fixed window suits every disk. One at a time idles a disk that has one server, and on a shared machine whose disk was four times
+No fixed window suits every disk. One at a time idles a disk that has one server, and on a shared machine whose disk was up to four times
 slower, 2 x 1 MiB gave a p50 of 4 s (the open loop never caught up) where 1 x 512 KiB gave 11 ms. So the window follows the commits:
 each small commit of a tuple log moves it by 1/32 of the limit, down if it was slower than a target. It settles where the median
 commit meets the target. On a slow disk the target is four times the fastest commit; that part is tested but not timed.
