@@ -15,8 +15,8 @@ tunnel thread was at 98%. One second of its packets, by direction and size:
 | Raft, both directions, acknowledgements included | 2,400 |
 | retransmissions (from the counters) | 600 |
 
-That is 4.9 packets per call, against 3.1 (without Raft) on a server that was not saturated. The server
-had about 14% of all calls.
+That is 4.9 packets per call, against 2.7 (without Raft) on a server that was not saturated. The server
+had about 15% of all calls.
 
 ## Options
 
@@ -58,10 +58,10 @@ private switch, so it has the later queries.
 
 So the later queries alone gained nothing that I could measure; they stay because a query costs a
 saturated server as much as a call. With forwarding, the server that sent the most bytes had 46,000
-packets/s instead of 84,000, and the others 23,000 to 55,000, the lower figures on slower processors. A
-server that was sampled then spent 2.7 packets on each call of a client, 0.75 of them pure
-acknowledgements, and 13,000 packets/s on other servers. Every tunnel is now near its limit, and Zipf
-traffic gets 73% of the rate of even keys, whose processes each use one connection often enough to need
+packets/s instead of 84,000, and the others 23,000 to 55,000. A
+server that was sampled then spent 2.8 packets on each call of a client, 0.75 of them pure
+acknowledgements, and 13,000 packets/s on other servers. Its tunnel thread was at 71%. Zipf
+traffic now gets 73% of the rate of even keys, whose processes each use one connection often enough to need
 no pure acknowledgement. Sending every call through one home server would save those, but adds a hop to
 every call; I did not try it.
 
