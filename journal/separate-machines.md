@@ -1,5 +1,6 @@
 # Runs on separate machines
 
+The last three sections, and `forwarding.md`, supersede the open questions of the earlier ones.
 `docs/cluster-performance.md` has the set-up and the final figures. This is what the runs found. A
 figure is one run unless it says otherwise. No run found a wrong, lost or repeated tuple.
 
@@ -78,8 +79,55 @@ tests, but no run below saturation has confirmed them.
 - The driver of `checkpoint-storm` with 6,400 generators was killed at 16 GB: it kept a histogram for
   each second of each generator. It now sums them as they arrive.
 - `soak` reports 1,006 operations/s for 6,000 offered, because rates count only each worker's last
-  incarnation. Its 3,533,002 verified puts are 98% of those offered. Not fixed.
+  incarnation. Its 3,533,002 verified puts are 98% of those offered. It now counts steps, which are in
+  the checkpoint.
 - In the soak, the driver's blocked take twice warned of 5 s without a leader, each time as a killed
   node returned, while three of four servers were up. See [known faults](known-faults.md).
 - `mixed` with 1,000,000 keys, meant to cool the hottest key, gave 78,000 operations/s with a p99 of
   1 s. Machines were being added meanwhile, and it was before the pause in queries.
+
+## A history from 800 machines
+
+| Option | Why not |
+|---|---|
+| Stream records to the driver through the space | a killed worker loses its last records, which are the ones that its replay must match; and it adds to the measured load |
+| A compact binary format | 230 bytes per call is 2.4 GB for 11 million calls, which were copied in under 20 s and checked in 46 s |
+| A file on each machine, written before and after each call (chosen) | needs the disks of the killed rack afterwards |
+
+Every check of order concludes from "this ended before that began". So the reader delays every end by
+the clock uncertainty, and no check changed. The price: a violation of order within one process must
+also exceed the uncertainty. I measured each machine's offset from the driver with the fastest of 12
+round trips. They spanned 40 to 50 ms on 100 machines, 120 ms on 280 and 205 ms on 820, so my first
+setting of 100 ms was too small for the run that it checked; all later checks used 250 ms. Changing one
+digest in one replayed read, among the 2.2 million calls of a real run, gave exactly one violation.
+
+## The stall again
+
+Rack failure with the 16 KiB mean at 40,000 operations/s. A private build logged the sends and queries of
+every request slower than 1.3 s.
+
+| Build | Worker machines | Longest call of a survivor |
+|---|---|---|
+| release, 1 KiB at 80,000/s | 260 | 2.3 s |
+| with forwarding | 260 | 4.0 s |
+| fetches leave a server on any timeout; workers exit 1 s late | 260 | 1.7 s; 1.7 s |
+| followers campaign in turn | 80 | 1.1 s; 1.6 s; 1.9 s; 1.8 s; one report lost to a truncated output |
+
+- **4 s.** A lease renewal timed out on the dead server and made it suspected, without moving the chunk
+  fetch that waited there. This was a third path to the fault that I thought was fixed.
+- **Up to 2.7 s, after the end of the run.** The exits and reports of 6,400 workers delayed the last calls
+  of the others. That was the benchmark's fault; paced workers now wait 1 s before they exit.
+- **The election.** Clients heard of the new leader after 0.9 to 1.2 s. With turns (650 and 750 ms) it is
+  0.65 to 1.05 s. A narrower random range would split more votes. The two rows differ in their machines,
+  and the longest call did not clearly improve: its remaining causes are in `docs/cluster-performance.md`.
+- One of the two 1.7 s runs was killed 1.8 s late, because my command reached the rack late. The rack now
+  looks up the announced time by itself.
+
+## The second full-size run
+
+It carried 162,000 of 300,000 operations/s instead of 38,000 (801f807; the earlier run had other machines).
+No tunnel was above 78%, so each process is bound by its latency: 6,400 processes at 162,000/s take 39 ms
+per call, and 300,000/s needs 21 ms. The rate fell to 29,000-77,000 for some seconds, three times without
+a fault. My guess, not measured: a delay of 0.4 s makes every client drop its relay at once, the hottest
+server is overloaded directly, and the clients need two slow puts each to return. If so, a timeout should
+replace the relay instead of ending the forwarding. The same would explain the 59% after the failure.
