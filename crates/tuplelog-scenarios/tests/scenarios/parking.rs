@@ -205,3 +205,28 @@ fn taker_whose_lease_has_expired_waits_for_a_hint() {
     assert_eq!(cluster.run_call(producer, make_put(task.clone())), Ok(CallOutput::Done));
     assert_eq!(cluster.poll_output(taker), Some(expect_match(&task)));
 }
+
+#[test]
+fn takers_whose_replies_are_delayed_past_the_lease_all_get_a_task() {
+    for seed in 0..20 {
+        let (mut cluster, mut random) = (Cluster::default(), fastrand::Rng::with_seed(seed));
+        let takers = run_nearly_empty_bag(&mut cluster, 24, 100);
+        assert!(count_waiters(&mut cluster) > 0);
+        let producer = cluster.open_process("late-producer");
+        cluster.hold_messages(move |message| message.client != producer);
+        cluster.advance_time(Duration::from_secs(4));
+        let tasks = (0..40).map(|value| make_task(&mut cluster, random.u32(..2), value)).collect();
+        assert_eq!(cluster.run_call(producer, Call::Put(tasks)), Ok(CallOutput::Done));
+        cluster.advance_time(Duration::from_millis(random.u64(..200)));
+        let mut delayed_messages = cluster.stop_holding();
+        random.shuffle(&mut delayed_messages);
+
+        cluster.deliver_messages(&delayed_messages);
+        cluster.advance_time(Duration::from_millis(200));
+
+        for (taker, _) in takers {
+            assert!(matches!(cluster.poll_output(taker), Some(Ok(_))), "seed {seed}");
+        }
+        assert_eq!(count_tuples(&mut cluster), 40 - 24, "seed {seed}");
+    }
+}
