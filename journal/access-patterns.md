@@ -2,6 +2,8 @@
 
 The machines are those of `large-values.md`. Single runs of 3 to 4 s unless several figures are given.
 
+`parked-attempts.md` and `halo-exchange.md` continue the sections on the bag and the ocean.
+
 ## Bag of tasks
 
 | Machine | Takers | Tasks | Operations/s | Attempts per task | Keyed, same processes |
