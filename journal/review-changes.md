@@ -86,6 +86,8 @@ Each of these improves a figure without a change to the product, so such figures
 ## Left as it is
 
 - A taker that is parked on a shard without a majority waits for that shard, even if others have tuples or its timeout passes.
-- A paused client counts its own pause toward its warnings and its deadline.
 - `router.rs` (460 lines) and the simulator's `server.rs` (480) have outgrown one job each.
 - `duplicates` lists nine new pairs. All are test set-up or signatures.
+
+The simulator passed seeds 700000 to 705999 after the first five fixes, and 710000 to 718999 at e21dae9, which also has the
+vote floor of retired replicas.
