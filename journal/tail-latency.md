@@ -58,8 +58,10 @@ logs stay at 0.5 / 2.4 to 4.2 ms, so the disk is not the limit. Second VM, 120,0
 | 64 x 100 MB | 4 MiB | 98.7% | 13.4 and 17.8 ms | 46 |
 
 Four times the budget doubles the upload rate and stays within the target here. We kept 1 MiB, because the run on separate machines
-missed the target even with that. On the third VM the full storms did not end within 36 s: a fixed number of bytes in flight makes the
-upload rate fall as the commit latency rises. Its figures are in docs/recovery-performance.md.
+missed the target even with that. On the third VM the full storms did not end within 36 s, and on a shared machine not within 60 s.
+With `--replay-budget-seconds 600`, which prevents second checkpoints, one ended after 35.4 s. By the code, a request carries the
+retention of the moment when it was sent, so a second checkpoint overtakes first ones that have waited since the storm began. Next:
+give most turns to the oldest request once a backlog has lasted a few seconds, and double the budget. Neither was built.
 
 ## One process
 
