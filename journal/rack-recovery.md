@@ -123,7 +123,7 @@ The stall is the election (0.6 to 1.0 s) and the burst of repeated calls after i
 | Row | Runs |
 |---|---|
 | Compute-bound: recovery; without recomputation; stall | quiet 41.5, 13.5, 0.77 s; busy 41.5, 13.7, 1.22 s; busy 41.6, 13.7, 0.90 s |
-| Full restart | quiet, 16 / 16 cores, 18.3 s; busy 30.2 s |
+| Full restart | quiet, 16 / 16 cores, 18.3 s; busy 30.2 and 27.6 s |
 | Rack failure, busy | 64,000/s on 16 / 16 cores, before the timerfd: 22.7 s, stall 1.8 s. 56,000/s on 14 / 18: 14.4 s, stall 2.1 s |
 | Replay of 1 KiB tuples, busy | 821,000, 627,000 and 568,000 calls/s |
 | Replay of 1 MiB tuples, busy | 0.92, 1.21, 1.45, 0.93, 0.87 and 0.84 GB/s; 0.83 under `perf`, with the worker's thread on a core throughout |
