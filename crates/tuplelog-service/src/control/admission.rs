@@ -16,7 +16,7 @@ use crate::{ConnectionId, Origin};
 const MIN_BUDGET_BYTES_PER_SERVER: u64 = 1 << 20;
 /// The budget doubles each time that uploads have been waiting for this long without a break: late
 /// checkpoints lengthen recoveries, which is worse than slower calls.
-const BUDGET_GROWTH_INTERVAL: Duration = Duration::from_secs(30);
+const BUDGET_GROWTH_INTERVAL: Duration = Duration::from_secs(10);
 /// The budget halves each time that no upload has had to wait for this long.
 const BUDGET_DECAY_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_DOUBLING_COUNT: u32 = 4;
@@ -27,8 +27,11 @@ const MAX_CHARGE_BYTES: u64 = CHUNK_BYTES as u64;
 /// An upload loses its turn after this time, plus its length at `MIN_UPLOAD_BYTES_PER_SECOND`.
 const BASE_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 10 << 20;
-/// One turn in this many goes to the oldest request, so that a small retention cannot starve.
-const OLDEST_FIRST_PERIOD: u64 = 4;
+/// Once a request has waited this long, age goes before retention. Otherwise the second checkpoints
+/// of a long storm would overtake the first ones.
+const OVERDUE_AGE: Duration = Duration::from_secs(3);
+/// One turn in this many follows the other order, so that neither age nor retention starves.
+const OTHER_ORDER_PERIOD: u64 = 4;
 
 /// An `AdmitCheckpoint` request.
 #[derive(Clone, Copy)]
@@ -77,8 +80,8 @@ impl Budget {
 #[derive(Default)]
 pub(super) struct Admission {
     budget: Budget,
-    /// The waiting uploads by ticket, which is their order of arrival.
-    waiting: BTreeMap<u64, Upload>,
+    /// The waiting uploads by ticket, which is their order of arrival, each with its time of arrival.
+    waiting: BTreeMap<u64, (Upload, Uptime)>,
     tickets: BTreeMap<ProcessId, u64>,
     by_retention: BTreeSet<(Reverse<u64>, u64)>,
     /// The admitted uploads, each with its deadline.
@@ -97,16 +100,16 @@ impl Admission {
 
     /// Queues `upload`, and returns the origin of another request of its process that it replaces.
     /// A repeated request keeps its position.
-    pub fn enqueue_upload(&mut self, upload: Upload) -> Option<Origin> {
+    pub fn enqueue_upload(&mut self, upload: Upload, now: Uptime) -> Option<Origin> {
         self.last_ticket += 1;
         let ticket = self.tickets.get(&upload.process).copied().unwrap_or(self.last_ticket);
-        let replaced = self.waiting.get(&ticket).map(|old| old.origin);
+        let replaced = self.waiting.get(&ticket).copied();
         self.release_process(upload.process);
-        self.waiting.insert(ticket, upload);
+        self.waiting.insert(ticket, (upload, replaced.map_or(now, |(_, arrived_at)| arrived_at)));
         self.tickets.insert(upload.process, ticket);
         self.by_retention.insert((Reverse(upload.retained_bytes), ticket));
         self.by_connection.insert((upload.origin.connection, upload.process));
-        replaced.filter(|&origin| origin != upload.origin)
+        replaced.map(|(old, _)| old.origin).filter(|&origin| origin != upload.origin)
     }
 
     /// Admits one upload if the budget is not used up, and returns where to say so.
@@ -115,11 +118,11 @@ impl Admission {
             self.budget.adapt_to_backlog(!self.waiting.is_empty(), now);
             return None;
         }
-        let ticket = if (self.admission_count + 1).is_multiple_of(OLDEST_FIRST_PERIOD) {
-            *self.waiting.first_key_value()?.0
-        } else {
-            self.by_retention.first()?.1
-        };
+        let (&oldest_ticket, &(_, arrived_at)) = self.waiting.first_key_value()?;
+        let is_overdue = now - arrived_at >= OVERDUE_AGE;
+        let is_other_order = (self.admission_count + 1).is_multiple_of(OTHER_ORDER_PERIOD);
+        let ticket =
+            if is_overdue != is_other_order { oldest_ticket } else { self.by_retention.first()?.1 };
         let upload = self.remove_waiting(ticket)?;
         let transfer_time = Duration::from_secs(upload.length / MIN_UPLOAD_BYTES_PER_SECOND);
         self.admitted.insert(upload.process, (upload, now + BASE_TIMEOUT + transfer_time));
@@ -160,7 +163,7 @@ impl Admission {
     }
 
     fn remove_waiting(&mut self, ticket: u64) -> Option<Upload> {
-        let upload = self.waiting.remove(&ticket)?;
+        let (upload, _) = self.waiting.remove(&ticket)?;
         self.tickets.remove(&upload.process);
         self.by_retention.remove(&(Reverse(upload.retained_bytes), ticket));
         Some(upload)

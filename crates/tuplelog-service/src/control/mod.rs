@@ -299,7 +299,7 @@ impl ControlService {
         if is_finished || self.admission.is_admitted(upload.process) {
             return leader.reply(upload.origin, Ok(Response::Done));
         }
-        if let Some(replaced) = self.admission.enqueue_upload(upload) {
+        if let Some(replaced) = self.admission.enqueue_upload(upload, self.clock.now()) {
             leader.reply(replaced, Err(Refusal::Busy(BusyCause::Overloaded)));
         }
         self.admit_uploads(leader);

@@ -87,10 +87,27 @@ fn budget_grows_with_a_lasting_backlog_and_shrinks_without_one() {
         harness.run_for_seconds(5.0);
         harness.leader.replies.len()
     };
-    assert_eq!(count_turns(&mut harness, 22.5), 2);
+    assert_eq!(count_turns(&mut harness, 2.5), 2);
     assert_eq!(count_turns(&mut harness, 5.0), 4);
-    assert_eq!(count_turns(&mut harness, 30.0), 8);
-    assert_eq!(count_turns(&mut harness, 180.0), 0);
+    assert_eq!(count_turns(&mut harness, 5.0), 8);
+    assert_eq!(count_turns(&mut harness, 300.0), 0);
     (0..8).for_each(|_| _ = request_upload(&mut harness, 0));
     assert_eq!(harness.leader.replies.len(), 2);
+}
+
+#[test]
+fn overdue_requests_get_most_turns_ahead_of_larger_retentions() {
+    let mut harness = Harness::start(1);
+    let mut uploads: Vec<_> = (0..6).map(|_| request_upload(&mut harness, 0)).collect();
+    harness.run_for_seconds(4.0);
+    harness.leader.replies.clear();
+    uploads.extend([9, 8].map(|retained| request_upload(&mut harness, retained)));
+    commit_checkpoint(&mut harness, uploads[1].0);
+    let mut order = Vec::new();
+    while let Some((origin, _)) = harness.leader.replies.pop_first() {
+        let index = uploads.iter().position(|upload| upload.1 == origin).unwrap();
+        order.push(index);
+        commit_checkpoint(&mut harness, uploads[index].0);
+    }
+    assert_eq!(order, [2, 6, 3, 4, 5, 7]);
 }
