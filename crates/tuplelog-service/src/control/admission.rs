@@ -16,7 +16,7 @@ use crate::{ConnectionId, Origin};
 const MIN_BUDGET_BYTES_PER_SERVER: u64 = 1 << 20;
 /// The budget doubles each time that uploads have been waiting for this long without a break: late
 /// checkpoints lengthen recoveries, which is worse than slower calls.
-const BUDGET_GROWTH_INTERVAL: Duration = Duration::from_secs(10);
+const BUDGET_GROWTH_INTERVAL: Duration = Duration::from_secs(30);
 /// The budget halves each time that no upload has had to wait for this long.
 const BUDGET_DECAY_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_DOUBLING_COUNT: u32 = 4;

@@ -87,10 +87,10 @@ fn budget_grows_with_a_lasting_backlog_and_shrinks_without_one() {
         harness.run_for_seconds(5.0);
         harness.leader.replies.len()
     };
-    assert_eq!(count_turns(&mut harness, 2.5), 2);
+    assert_eq!(count_turns(&mut harness, 22.5), 2);
     assert_eq!(count_turns(&mut harness, 5.0), 4);
-    assert_eq!(count_turns(&mut harness, 5.0), 8);
-    assert_eq!(count_turns(&mut harness, 300.0), 0);
+    assert_eq!(count_turns(&mut harness, 30.0), 8);
+    assert_eq!(count_turns(&mut harness, 180.0), 0);
     (0..8).for_each(|_| _ = request_upload(&mut harness, 0));
     assert_eq!(harness.leader.replies.len(), 2);
 }
