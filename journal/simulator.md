@@ -113,3 +113,9 @@ With single replicas retired, the rule by replica, the stricter `finish` check a
 The last run retired 8,542 replicas and 800 stores, and rolled back 1,355 witnesses. It destroyed data 138 times
 beside a disk with unnoticed damage, which the narrowed rule forbade. These runs are far shorter than those above, which found
 7 failures in 100,000 seeds: 8 threads on a loaded machine ran 500 to 1,100 seeds a minute.
+
+## 120,000 seeds after the retirement of single replicas
+
+Seeds 1,020,000 to 1,139,999 at 7e348c2 had one failure, 1115996. A server whose log had only its first frame was corrupted more than once,
+the frame was no longer recognizable as the witnessed one, and the log was taken for an old copy. That cost the whole store instead of
+that log's replicas; no answer was wrong. A log with a segment and no valid frame is now damaged, whatever its header says.

@@ -74,7 +74,9 @@ impl Recovery<'_> {
         let other_file = self.files.iter().find(|(file, _)| Some(*file) != empty_tail.torn_segment);
         let corruption =
             other_file.map(|(file, _)| Corruption::new(file, "no segment has a manifest"));
-        Ok(LogTail { corruption, ..empty_tail })
+        // If the witness has any mark, the first frame was synced, however little of it is legible.
+        let synced_invalid_frame = empty_tail.torn_segment.map(|file| Location { file, offset: 0 });
+        Ok(LogTail { corruption, synced_invalid_frame, ..empty_tail })
     }
 
     fn replay_segment(

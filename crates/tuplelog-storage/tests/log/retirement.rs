@@ -116,6 +116,17 @@ fn interrupted_open_does_not_turn_a_damaged_log_into_an_old_one() {
 }
 
 #[test]
+fn illegible_only_frame_is_damage_and_not_an_old_copy() {
+    let options =
+        Options { corruption_policy: CorruptionPolicy::RetireReplicas, ..Options::tiny() };
+    let file_system = fs::MemoryFileSystem::new(1);
+    LogStore::open(&file_system, options.clone(), 1).unwrap();
+    file_system.edit_file(&list_files(&file_system, ".log")[0], |content| content[..128].fill(7));
+    let trust = LogStore::open(&file_system, options, 2).map(|(_, own)| own.trust);
+    assert!(matches!(trust, Ok(Trust::WitnessMissing)), "{trust:?}");
+}
+
+#[test]
 fn files_of_a_retired_replica_stay_until_it_is_removed() {
     let mut driver = Driver::create();
     driver.put_payload(SHARD, 1000);
