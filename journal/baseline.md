@@ -45,3 +45,23 @@ CPUs waited 45, 17 and 97 s for it in the runs of `baseline`, and 48, 127 and 83
 
 Only the lone call and the recovery time improved, by a little. `mixed` was lower in all three pairs, by 3, 30 and 7%. The
 30% coincides with the longest wait for the host; the rest may be the price of the limit on chunk I/O, which was not isolated.
+
+## Against 7e348c2
+
+Alternated on one VM, whose CPUs waited about 0.3 to 0.6 s per second for the host; every run verified. Both commits ran 16 generators.
+
+| Command | Figure | `baseline` | 7e348c2 |
+|---|---|---|---|
+| `put-take --processes 6400 --seconds 30` | thousand operations/s | 348, 322, 277 | 288, 337, 262 |
+| | p99, ms | 42, 47, 71 | 61, 41, 55 |
+| | µs of CPU per operation | 74, 76, 80 | 72, 74, 80 |
+| `put-take --processes 1 --seconds 4` | p50, ms | 0.71, 0.82, 0.78 | 0.65, 0.67, 0.77 |
+| `mixed --processes 640 --seconds 6` | thousand operations/s | 80, 63, 58 | 79, 73, 59 |
+| | p99, ms | 39, 25, 29 | 19, 21, 28 |
+| `put-take --processes 256 --batch 64 --seconds 4` | thousand operations/s | 1,136, 1,016, 951 | 1,244, 1,138, 972 |
+| `rack-failure --processes 192 --seconds 8` | slowest recovery, s | 11.44, 11.48, 11.12 | 11.14, 11.18, 11.17 |
+| | longest stall, s | 0.86, 0.98, 0.93 | 0.64, 0.65, 0.64 |
+
+The first row shows no gain: the 9% that wakeup moderation gave in runs of 3 s on a quiet host is not visible here. Either
+the host hides it, or later changes spent it (the timer of each call, admission by proposals in flight, segment turnover);
+we did not isolate them. `hot-key` fell from 188,000 in one run of 4 s to 156,000-172,000 in these, with the same doubt.

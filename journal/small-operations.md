@@ -1,6 +1,6 @@
 # Small operations: what a message costs
 
-**Result.** One process got 12% faster, and a server with two or three cores about 14%. The rate at 6,400 processes did not
+**Result of the first attempt** (the second is further down, and the last figures are in [baseline.md](baseline.md)). One process got 12% faster, and a server with two or three cores about 14%. The rate at 6,400 processes did not
 move, and all three targets are missed. The same quiet machine gave Valkey 264,000-278,000/s at p99 32-34 ms, and
 0.96-1.0 ms for one client, so the targets are higher than first estimated.
 
