@@ -84,3 +84,19 @@ None was kept. One system call saves about 0.01 ms, because the kernel sends the
 from a failed sync. io_uring was slower, so it was not built into the server. Polling removes the wakeups of four handovers, which
 bounds what fewer handovers could gain: at most 0.1 ms on the second VM, in two runs of four. The frame takes 0.29 of 0.73 ms. The rest is
 six wakeups and eight messages, with no single large term. An engine already serves its peers' sockets itself.
+
+## The order and the budget of checkpoint admission
+
+Before any change, at 50,000 to 150,000 calls/s, full storms kept 96 to 99.9% in their worst second (88% in one overloaded run),
+but had not committed after 36 and 60 s. Requests that have waited 3 s now get three turns in four. At 120,000 calls/s:
+
+| Budget doubles after | Length of the run after the storm began | Worst second | p99, steady and in the storm, ms | All committed |
+|---|---|---|---|---|
+| 10 s | 36 s, three runs | 65, 70, 68% | 17 and 1,394; 17 and 1,846; 11 and 780 | no |
+| 30 s (kept) | 52 s, two runs | 99, 96% | 82 and 55; 111 and 85 | no |
+| 30 s | 90 s | 72% | 35 and 141 | 58.7 s |
+| 30 s, 64 x 100 MB | 80 s | 65% | 21 and 765 | 57.7 s |
+
+The guess that a faster growth was free came from the first 5 s of a storm at 4 MiB, and was wrong over a whole one. The runs that
+reached a budget of 4 MiB or more all lost a third of their worst second, and those that ended at 2 MiB did not. Which resource
+the larger uploads exhaust was not traced. The new order was not timed by itself against the old one over a run long enough for both to end.
