@@ -66,7 +66,7 @@ pub enum StoreFailure {
     /// A write or a sync failed.
     #[error(transparent)]
     Io(#[from] IoError),
-    /// A peer knows of writes that neither the disk nor its witness has.
+    /// A peer knows of writes that neither the disk nor its rollback marker has.
     #[error("the log is an old copy: store {peer} has seen later writes to shard {shard}")]
     Stale {
         /// The shard whose peer has the evidence.
@@ -92,23 +92,25 @@ pub enum StoreFailure {
 
 /// What a server with replicated shards does after a [`StoreFailure`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Remedy {
+pub enum RecoveryAction {
     /// It stops and keeps its data.
     Stop,
-    /// It removes the witnesses of the store and opens it again. Each replica then has to be
+    /// It removes the rollback markers of the store and opens it again. Each replica then has to be
     /// verified by its peers, and those that have lost data are retired.
-    DiscardWitnesses,
+    DiscardRollbackMarkers,
     /// The whole directory is old or unusable, so the server rejoins empty under a new store id.
     RetireStore,
 }
 
 impl StoreFailure {
     /// Returns what the server does next.
-    pub fn get_remedy(&self) -> Remedy {
+    pub fn get_recovery_action(&self) -> RecoveryAction {
         match self {
-            Self::Open(OpenError::Stale { .. } | OpenError::Corrupt(_)) => Remedy::RetireStore,
-            Self::Stale { .. } => Remedy::DiscardWitnesses,
-            _ => Remedy::Stop,
+            Self::Open(OpenError::Stale { .. } | OpenError::Corrupt(_)) => {
+                RecoveryAction::RetireStore
+            }
+            Self::Stale { .. } => RecoveryAction::DiscardRollbackMarkers,
+            _ => RecoveryAction::Stop,
         }
     }
 }

@@ -20,7 +20,7 @@ mod replica;
 mod transfer;
 
 pub use config::HostConfig;
-pub use event::{Event, Remedy, StoreFailure};
+pub use event::{Event, RecoveryAction, StoreFailure};
 pub use host::ReplicaHost;
 pub use job::{DiskCompletion, DiskJob};
 pub use message::PeerMessage;

@@ -41,11 +41,12 @@ impl PeerMarks {
         }
     }
 
-    /// Returns a mark that the log of `asker` must contain. What an earlier replica on the same store
-    /// has lost says nothing about `asker`.
-    pub fn get_evidence(&self, asker: Member) -> Option<LogMark> {
-        let is_relevant = self.senders.get(&asker.store).is_none_or(|own| *own >= asker.replica);
-        self.marks.get(&asker.store).copied().filter(|_| is_relevant)
+    /// Returns a mark that the log of `requester` must contain. What an earlier replica on the same store
+    /// has lost says nothing about `requester`.
+    pub fn get_highest_mark(&self, requester: Member) -> Option<LogMark> {
+        let is_relevant =
+            self.senders.get(&requester.store).is_none_or(|own| *own >= requester.replica);
+        self.marks.get(&requester.store).copied().filter(|_| is_relevant)
     }
 
     pub fn retain_stores(&mut self, is_retained: impl Fn(StoreId) -> bool) {
@@ -72,17 +73,17 @@ mod tests {
     fn record_without_senders_is_evidence_for_any_replica() {
         let record = codec::encode(&BTreeMap::from([(STORE, build_mark(5))]));
         let marks = PeerMarks::decode(&record).unwrap();
-        assert_eq!(marks.get_evidence(build_member(9)), Some(build_mark(5)));
+        assert_eq!(marks.get_highest_mark(build_member(9)), Some(build_mark(5)));
     }
 
     #[test]
     fn newer_replica_on_old_disk_is_judged_by_its_own_marks() {
         let mut marks = PeerMarks::default();
         marks.record_mark(build_member(1), build_mark(5));
-        assert_eq!(marks.get_evidence(build_member(2)), None);
+        assert_eq!(marks.get_highest_mark(build_member(2)), None);
         marks.record_mark(build_member(2), build_mark(3));
         marks.record_mark(build_member(1), build_mark(6));
         let marks = PeerMarks::decode(&marks.encode()).unwrap();
-        assert_eq!(marks.get_evidence(build_member(2)), Some(build_mark(3)));
+        assert_eq!(marks.get_highest_mark(build_member(2)), Some(build_mark(3)));
     }
 }

@@ -20,7 +20,7 @@ use crate::upload::Upload;
 use crate::watches::Watches;
 
 /// What a step does before it sends its last requests.
-enum Prelude {
+enum StepPhase {
     /// The chunks of a put commit before any of its parts is sent, so that no tuple lacks them.
     Upload {
         upload: Upload,
@@ -39,7 +39,7 @@ enum Prelude {
 pub(crate) struct LiveStep {
     header: CallHeader,
     home_shard: ShardId,
-    prelude: Option<Box<Prelude>>,
+    phase: Option<Box<StepPhase>>,
     pending_part_count: usize,
     determinants: Routed<Determinant>,
 }
@@ -55,7 +55,7 @@ impl LiveStep {
         let mut live = Self {
             header,
             home_shard: space.get_home_shard(header.process),
-            prelude: None,
+            phase: None,
             pending_part_count: 0,
             determinants: Routed::new(),
         };
@@ -69,7 +69,7 @@ impl LiveStep {
             Step::Keyed { selectors, timeout } => live.start_keyed(context, selectors, timeout),
             Step::Scatter { selector, candidates, timeout } => {
                 let scatter = Scatter::new(context, watches, header, selector, candidates, timeout);
-                live.prelude = Some(Box::new(Prelude::Scatter(scatter)));
+                live.phase = Some(Box::new(StepPhase::Scatter(scatter)));
             }
             Step::ReadAll { selector, candidates } => {
                 for (index, shard) in (0..).zip(candidates.shards()) {
@@ -115,7 +115,7 @@ impl LiveStep {
         if upload.is_complete() {
             self.send_keyed_parts(context, tuples, selectors);
         } else {
-            self.prelude = Some(Box::new(Prelude::Upload { upload, tuples, selectors }));
+            self.phase = Some(Box::new(StepPhase::Upload { upload, tuples, selectors }));
         }
     }
 
@@ -131,7 +131,7 @@ impl LiveStep {
         }
         if let Some(expires_at) = timeout.and_then(|timeout| context.now.checked_add(timeout)) {
             let (shard, selector) = selectors[0].clone();
-            self.prelude = Some(Box::new(Prelude::Wait { expires_at, shard, selector }));
+            self.phase = Some(Box::new(StepPhase::Wait { expires_at, shard, selector }));
         }
         self.send_keyed_parts(context, Routed::new(), selectors);
     }
@@ -172,25 +172,25 @@ impl LiveStep {
         request: StepRequest,
         response: Response,
     ) -> Result<(), Error> {
-        match (request, self.prelude.as_deref_mut(), response) {
+        match (request, self.phase.as_deref_mut(), response) {
             (StepRequest::Part, _, Response::Done) => self.pending_part_count -= 1,
             (StepRequest::Part, _, Response::Determinants(determinants)) => {
                 self.pending_part_count -= 1;
-                self.prelude = None;
+                self.phase = None;
                 self.determinants.extend(determinants.into_iter().map(|entry| (shard, entry)));
             }
-            (StepRequest::Chunk { length }, Some(Prelude::Upload { upload, .. }), response) => {
+            (StepRequest::Chunk { length }, Some(StepPhase::Upload { upload, .. }), response) => {
                 expect_done(shard, &response)?;
                 upload.acknowledge(length);
             }
             (
                 StepRequest::Attempt,
-                Some(Prelude::Scatter(scatter)),
+                Some(StepPhase::Scatter(scatter)),
                 Response::Attempted(result),
             ) => {
                 scatter.handle_attempt_result(watches, shard, result);
             }
-            (StepRequest::Probe, Some(Prelude::Scatter(scatter)), Response::Probed(result)) => {
+            (StepRequest::Probe, Some(StepPhase::Scatter(scatter)), Response::Probed(result)) => {
                 scatter.handle_probe_result(watches, shard, result);
             }
             _ => return Err(reject_response(shard, "the result of the call")),
@@ -205,18 +205,18 @@ impl LiveStep {
         context: &mut Context,
         watches: &mut Watches,
     ) -> Option<Routed<Determinant>> {
-        self.advance_prelude(context, watches);
-        if self.prelude.is_some() || self.pending_part_count > 0 {
+        self.advance_phase(context, watches);
+        if self.phase.is_some() || self.pending_part_count > 0 {
             return None;
         }
         self.determinants.sort_by_key(|(_, determinant)| determinant.index);
         Some(std::mem::take(&mut self.determinants))
     }
 
-    fn advance_prelude(&mut self, context: &mut Context, watches: &mut Watches) {
-        match self.prelude.as_deref_mut() {
+    fn advance_phase(&mut self, context: &mut Context, watches: &mut Watches) {
+        match self.phase.as_deref_mut() {
             None => return,
-            Some(Prelude::Upload { upload, tuples, selectors }) => {
+            Some(StepPhase::Upload { upload, tuples, selectors }) => {
                 upload.fill_window(context, |chunk| {
                     Purpose::Step(StepRequest::Chunk { length: chunk.len() })
                 });
@@ -226,31 +226,31 @@ impl LiveStep {
                 let (tuples, selectors) = (std::mem::take(tuples), std::mem::take(selectors));
                 self.send_keyed_parts(context, tuples, selectors);
             }
-            Some(Prelude::Scatter(scatter)) => match scatter.poll(context, watches) {
+            Some(StepPhase::Scatter(scatter)) => match scatter.poll(context, watches) {
                 None => return,
                 Some(ScatterResult::Match(shard, entry)) => self.determinants.push((shard, entry)),
                 Some(ScatterResult::NoMatch) => {
                     self.send_part(context, self.home_shard, Operation::Record(None));
                 }
             },
-            Some(Prelude::Wait { expires_at, .. }) if *expires_at > context.now => return,
+            Some(StepPhase::Wait { expires_at, .. }) if *expires_at > context.now => return,
             // The shard decides between the match and the timeout, in whichever order it gets the
             // two requests, and the response to `Try` carries that decision (R11).
-            Some(Prelude::Wait { shard, selector, .. }) => {
+            Some(StepPhase::Wait { shard, selector, .. }) => {
                 let (shard, operation) = (*shard, Operation::Try(selector.clone()));
                 context.cancel(|purpose| matches!(purpose, Purpose::Step(_)));
                 self.pending_part_count = 0;
                 self.send_part(context, shard, operation);
             }
         }
-        self.prelude = None;
+        self.phase = None;
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        match self.prelude.as_deref()? {
-            Prelude::Upload { .. } => None,
-            Prelude::Scatter(scatter) => scatter.poll_timeout(),
-            Prelude::Wait { expires_at, .. } => Some(*expires_at),
+        match self.phase.as_deref()? {
+            StepPhase::Upload { .. } => None,
+            StepPhase::Scatter(scatter) => scatter.poll_timeout(),
+            StepPhase::Wait { expires_at, .. } => Some(*expires_at),
         }
     }
 }

@@ -170,8 +170,8 @@ pub(crate) fn sync_directory(file_system: &dyn FileSystem) -> Result<(), IoError
     file_system.sync_directory().map_err(Operation::Sync.on("the log directory"))
 }
 
-pub(crate) fn sync_witness(file_system: &dyn FileSystem) -> Result<(), IoError> {
-    file_system.sync_witness().map_err(Operation::Sync.on("the witness"))
+pub(crate) fn sync_rollback_marker(file_system: &dyn FileSystem) -> Result<(), IoError> {
+    file_system.sync_rollback_marker().map_err(Operation::Sync.on("the rollback marker"))
 }
 
 pub(crate) fn get_free_bytes(file_system: &dyn FileSystem) -> Result<u64, IoError> {

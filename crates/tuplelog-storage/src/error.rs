@@ -68,17 +68,17 @@ pub enum OpenError {
     /// Synced data is damaged or missing. The log was not modified.
     #[error(transparent)]
     Corrupt(#[from] Corruption),
-    /// The log lacks writes that were acknowledged: it is an old copy. Neither it nor the witness
+    /// The log lacks writes that were acknowledged: it is an old copy. Neither it nor the rollback marker
     /// was modified.
     #[error(
-        "the log lacks acknowledged writes: it ends at {log:?} and its witness is at {witness:?}; \
+        "the log lacks acknowledged writes: it ends at {log:?} and its rollback marker is at {rollback_marker:?}; \
          the replicas must be rebuilt from their peers"
     )]
     Stale {
         /// The last mark in the log.
         log: LogMark,
-        /// The mark in the witness.
-        witness: LogMark,
+        /// The mark in the rollback marker.
+        rollback_marker: LogMark,
     },
     /// Another release of tuplelog wrote the log. The log was not modified.
     #[error(

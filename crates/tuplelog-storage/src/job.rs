@@ -8,7 +8,7 @@ use crate::store::LogStore;
 pub enum JobQueue {
     /// Group commits. A log has at most one in flight.
     Writer,
-    /// Reads of entries and payloads, and the short periodic flush of the witness.
+    /// Reads of entries and payloads, and the short periodic flush of the rollback marker.
     Read,
     /// Snapshots, imports, cleaning, scrubbing, and the creation and removal of files.
     Background,

@@ -96,22 +96,22 @@ pub struct LogMark {
     pub sync_count: u64,
 }
 
-/// The result of comparing a log with its witness. An old log is [`OpenError::Stale`].
+/// The result of comparing a log with its rollback marker. An old log is [`OpenError::Stale`].
 ///
 /// [`OpenError::Stale`]: crate::OpenError::Stale
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trust {
-    /// The witness is not ahead of the log, or both are new.
+    /// The rollback marker is not ahead of the log, or both are new.
     Trusted,
-    /// No witness covers the previous boot, so only peers can tell whether the log is old. Every
+    /// No rollback marker covers the previous boot, so only peers can tell whether the log is old. Every
     /// open reports this until [`LogStore::confirm_trust`](crate::LogStore::confirm_trust).
-    WitnessMissing,
+    RollbackMarkerMissing,
 }
 
 /// What [`LogStore::open`](crate::LogStore::open) found.
 #[derive(Debug)]
 pub struct Recovered {
-    /// The verdict of the witness.
+    /// The verdict of the rollback marker.
     pub trust: Trust,
     /// The replicas that are not retired, in shard order.
     pub replicas: Vec<RecoveredReplica>,
@@ -179,7 +179,7 @@ pub struct DiskUsage {
 /// An output of [`LogStore::poll_event`](crate::LogStore::poll_event).
 #[derive(Debug)]
 pub enum Event {
-    /// Every write up to this ticket is synced, and the witness is raised.
+    /// Every write up to this ticket is synced, and the rollback marker is raised.
     Durable(WriteTicket),
     /// The result of `read_entries`: a prefix of the range. It is empty only if the first entry
     /// was replaced or compacted in the meantime.

@@ -7,7 +7,7 @@ use crate::disk::{AlignedBuffer, sync_directory};
 use crate::error::{IoError, Operation};
 use crate::format::frame::{FrameId, encode_frame};
 use crate::format::record::Record;
-use crate::format::witness::Witness;
+use crate::format::rollback_marker::RollbackMarker;
 use crate::format::{ENVELOPE_BYTES, FileId, Location};
 use crate::fs::{BLOCK_BYTES, File, FileSystem};
 use crate::types::{LogMark, Trust, WriteTicket};
@@ -149,17 +149,17 @@ impl FrameQueue {
 /// The resources for writing frames. They move into each job and back, so only one is in flight.
 pub(crate) struct FrameWriter {
     salt: u64,
-    witness: Witness,
+    rollback_marker: RollbackMarker,
     head: Option<Box<dyn File>>,
     buffer: AlignedBuffer,
 }
 
 impl FrameWriter {
-    pub(crate) fn new(salt: u64, witness: Witness) -> Self {
-        Self { salt, witness, head: None, buffer: AlignedBuffer::default() }
+    pub(crate) fn new(salt: u64, rollback_marker: RollbackMarker) -> Self {
+        Self { salt, rollback_marker, head: None, buffer: AlignedBuffer::default() }
     }
 
-    /// Writes and syncs `frame`, then raises the witness to `mark`. May be repeated after an error.
+    /// Writes and syncs `frame`, then raises the rollback marker to `mark`. May be repeated after an error.
     pub(crate) fn write_frame(
         &mut self,
         file_system: &dyn FileSystem,
@@ -177,8 +177,8 @@ impl FrameWriter {
         encode_frame(id, &frame.records, blocks);
         head.write_at(offset.into(), blocks).map_err(Operation::Write.on(file))?;
         head.sync().map_err(Operation::Sync.on(file))?;
-        self.witness = Witness { mark, trust, ..self.witness };
-        self.witness.write(file_system);
+        self.rollback_marker = RollbackMarker { mark, trust, ..self.rollback_marker };
+        self.rollback_marker.write(file_system);
         Ok(())
     }
 }

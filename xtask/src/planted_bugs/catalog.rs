@@ -94,7 +94,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
             replacement: "#[serde(skip)] pub row: SessionRow,",
         }],
     },
-    // Neither the witness nor a peer can show that a disk is an old copy.
+    // Neither the rollback marker nor a peer can show that a disk is an old copy.
     PlantedBug {
         name: "vote-with-old-disk",
         substitutions: &[Substitution {
@@ -112,7 +112,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
             replacement: "if current == Incarnation(0) {",
         }],
     },
-    // A disk that is rolled back with its witness joins before a peer can show that it is old.
+    // A disk that is rolled back with its rollback marker joins before a peer can show that it is old.
     PlantedBug {
         name: "no-wait-for-peers",
         substitutions: &[Substitution {

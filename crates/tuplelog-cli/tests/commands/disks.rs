@@ -67,7 +67,7 @@ enum Loss {
 }
 
 /// Damages the disk of each server in turn, so that at the end every copy has been rebuilt. `damage`
-/// gets the data directory and a copy of it from before the last puts. The witnesses of that time are
+/// gets the data directory and a copy of it from before the last puts. The rollback markers of that time are
 /// beside the copy, with the extension `witness`.
 fn damage_each_server(loss: Loss, damage: impl Fn(&Path, &Path, i64)) {
     let mut cluster = start_cluster("");
@@ -127,15 +127,15 @@ fn server_with_an_old_disk_rejoins_and_catches_up() {
 }
 
 #[test]
-fn server_with_an_old_disk_and_its_old_witness_rebuilds_the_outdated_replicas() {
+fn server_with_an_old_disk_and_its_old_rollback_marker_rebuilds_the_outdated_replicas() {
     damage_each_server(Loss::Replicas, |directory, copy, _| {
         fs::remove_dir_all(directory).unwrap();
         fs::rename(copy, directory).unwrap();
-        for (witness, _) in list_files(&copy.with_extension("witness")) {
-            let name = witness.file_name().unwrap().to_str().unwrap();
+        for (rollback_marker, _) in list_files(&copy.with_extension("witness")) {
+            let name = rollback_marker.file_name().unwrap().to_str().unwrap();
             let (store, _engine) = name.split_once('-').unwrap();
             if directory.join(format!("store-{store}")).exists() {
-                fs::copy(&witness, copy.with_file_name("witness").join(name)).unwrap();
+                fs::copy(&rollback_marker, copy.with_file_name("witness").join(name)).unwrap();
             }
         }
     });

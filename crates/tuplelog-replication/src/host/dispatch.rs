@@ -96,7 +96,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             (Some(replica), _) => replica.build_check_response(from, boot_id),
             (None, Some(RetiredReplica { term, last_index, lazy_record, .. })) => CheckResponse {
                 boot_id,
-                evidence: PeerMarks::decode(lazy_record).unwrap_or_default().get_evidence(from),
+                evidence: PeerMarks::decode(lazy_record).unwrap_or_default().get_highest_mark(from),
                 term: term.0,
                 position: last_index.map_or(LogPosition::UNKNOWN, |index| LogPosition {
                     term: term.0,
@@ -133,7 +133,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         self.update_all_replicas(Replica::handle_tick);
         self.reload_stopped_replicas();
         // Without a map, an old disk could lack a replica that it once had.
-        if self.context.resources.trust == Trust::WitnessMissing
+        if self.context.resources.trust == Trust::RollbackMarkerMissing
             && self.has_cluster_map
             && self.replicas.values().all(|replica| replica.is_admitted())
         {

@@ -39,7 +39,7 @@ pub struct ReplicaHost<M: StateMachine, T> {
     /// Whether the store may have an event.
     is_store_active: bool,
     has_cluster_map: bool,
-    /// The verdict of the witness when the log was opened.
+    /// The verdict of the rollback marker when the log was opened.
     opening_trust: Trust,
     fault_histories: BTreeMap<ShardId, FaultHistory>,
     next_tick_time: Instant,

@@ -16,7 +16,7 @@ const WARNING_INTERVAL_TICKS: u64 = count_ticks(30_000);
 pub(super) enum Admission {
     /// The replica takes no part in Raft.
     Checking,
-    /// No witness vouches for the disk, so the replica may have forgotten entries that it
+    /// No rollback marker vouches for the disk, so the replica may have forgotten entries that it
     /// acknowledged. It votes only for a log that is as up to date as those of all its peers.
     Restricted,
     Admitted,
@@ -65,7 +65,7 @@ impl<M: StateMachine, T> Replica<M, T> {
 
     /// Returns the required peers whose response is missing or leaves something in doubt.
     ///
-    /// A witness rules out that this replica has forgotten anything. Without one, it may have formed
+    /// A rollback marker rules out that this replica has forgotten anything. Without one, it may have formed
     /// a quorum with a retired peer, which therefore has to bound the terms and entries of that quorum.
     fn list_awaited_peers(&self, context: &Context<M, T>) -> Vec<Member> {
         let is_trusted = context.resources.trust == Trust::Trusted;
@@ -122,10 +122,10 @@ impl<M: StateMachine, T> Replica<M, T> {
         };
         match trust {
             Trust::Trusted if is_verified || has_timed_out => self.admission = Admission::Admitted,
-            Trust::WitnessMissing if is_verified && (has_timed_out || !is_sole_member) => {
+            Trust::RollbackMarkerMissing if is_verified && (has_timed_out || !is_sole_member) => {
                 self.restrict_voting()
             }
-            Trust::Trusted | Trust::WitnessMissing => {}
+            Trust::Trusted | Trust::RollbackMarkerMissing => {}
         }
     }
 
@@ -155,13 +155,13 @@ impl<M: StateMachine, T> Replica<M, T> {
             tracing::warn!(
                 shard = %self.address.shard,
                 stores = ?list_stores(retired_peers),
-                "the data directory has no witness, and the damaged replicas on these stores may have acknowledged writes that no other replica has; if no data directory is an old copy, or to accept that loss, restart the servers once with --ignore-retired-replicas"
+                "the data directory has no rollback marker, and the damaged replicas on these stores may have acknowledged writes that no other replica has; if no data directory is an old copy, or to accept that loss, restart the servers once with --ignore-retired-replicas"
             );
         } else if self.admission == Admission::Checking {
             tracing::warn!(
                 shard = %self.address.shard,
                 stores = ?list_stores(self.list_awaited_peers(context)),
-                "the data directory has no witness, so the replica waits for its peers or a cluster map; start the other servers, or declare them lost"
+                "the data directory has no rollback marker, so the replica waits for its peers or a cluster map; start the other servers, or declare them lost"
             );
         }
     }

@@ -31,7 +31,8 @@ impl<M: StateMachine, T> Replica<M, T> {
     /// Registers every listed peer, and asks those that have not responded.
     pub(super) fn check_peers(&mut self, context: &mut Context<M, T>) {
         let tick = context.resources.tick;
-        let is_unverified = !self.is_admitted() && context.resources.trust == Trust::WitnessMissing;
+        let is_unverified =
+            !self.is_admitted() && context.resources.trust == Trust::RollbackMarkerMissing;
         let reported = if is_unverified { self.list_required_peers() } else { Vec::new() };
         let placed = (self.placement.iter())
             .flat_map(|placement| placement.members.iter().chain(&placement.retiring).copied());
@@ -53,8 +54,8 @@ impl<M: StateMachine, T> Replica<M, T> {
         self.finish_checking(context);
     }
 
-    /// Returns what the replica knows, for the boot `boot_id` of `asker`.
-    pub fn build_check_response(&self, asker: Member, boot_id: u64) -> CheckResponse {
+    /// Returns what the replica knows, for the boot `boot_id` of `requester`.
+    pub fn build_check_response(&self, requester: Member, boot_id: u64) -> CheckResponse {
         let log = &self.node.raft.raft_log;
         let view = match self.applied_index < log.committed {
             true => ReplicaView::Applying,
@@ -69,7 +70,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         };
         CheckResponse {
             boot_id,
-            evidence: self.peers.marks.get_evidence(asker),
+            evidence: self.peers.marks.get_highest_mark(requester),
             term: self.node.raft.term,
             position: self.get_position(log.last_index()),
             view,
@@ -100,7 +101,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     }
 
     /// Lets the marks of the peers reach the disk with the next write. After a power loss of the
-    /// whole cluster they may be newer than the witnesses, which are flushed once a second.
+    /// whole cluster they may be newer than the rollback markers, which are flushed once a second.
     pub(super) fn save_marks(&self, resources: &mut Resources) {
         resources.store.set_lazy_record(self.address.shard, self.peers.marks.encode());
     }

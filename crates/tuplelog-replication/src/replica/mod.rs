@@ -68,7 +68,7 @@ pub(crate) struct Replica<M, T> {
     creation_version: PlacementVersion,
     peers: Peers,
     admission: Admission,
-    /// With a witness, the replica waits for its peers only until this tick.
+    /// With a rollback marker, the replica waits for its peers only until this tick.
     check_deadline_tick: u64,
     /// The term and the commit index at the last two saves of the marks of the peers.
     saved_progress: VecDeque<(u64, u64)>,
@@ -181,7 +181,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     }
 
     pub fn get_status(&self, context: &Context<M, T>) -> ReplicaStatus {
-        // A voter without a witness would wait for every peer after a restart, so it does not yet
+        // A voter without a rollback marker would wait for every peer after a restart, so it does not yet
         // let the shard survive the loss of one.
         let is_trusted = |voter: &Member| match self.peers.get_peer(voter.replica) {
             Some(peer) => peer.is_trusted,

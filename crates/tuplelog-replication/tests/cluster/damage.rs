@@ -36,7 +36,7 @@ fn replica_that_an_unnoticed_old_disk_gets_later_survives_the_loss_of_another() 
     }
     simulation.kill_node(3);
     simulation.nodes[3].disk = copy;
-    simulation.nodes[3].disk.remove_witness();
+    simulation.nodes[3].disk.remove_rollback_marker();
     simulation.start_node(3);
     simulation.run_for(2_000);
 
@@ -89,7 +89,7 @@ fn corrupt_snapshots_of_different_shards_on_every_node_lose_nothing() {
             simulation.cut_power(node);
             corrupt_snapshots(&simulation, node, node);
             if is_moved {
-                simulation.nodes[node].disk.remove_witness();
+                simulation.nodes[node].disk.remove_rollback_marker();
             }
             // An entry that only a retired leader has looks like one that an old disk has forgotten.
             simulation.nodes[node].config.ignores_retired_peers = is_moved && !is_idle;
@@ -153,7 +153,7 @@ fn damage_to_an_unreplicated_shard_stops_its_server_and_modifies_nothing() {
 }
 
 /// Nodes 0 and 1 commit entries of which node 2 knows nothing, and every node stops. Node 1 gets a
-/// copy of its disk from before those entries, without a witness. Returns the length of its history.
+/// copy of its disk from before those entries, without a rollback marker. Returns the length of its history.
 fn restore_old_disk_of_last_quorum(simulation: &mut Simulation) -> usize {
     simulation.run_for(3_000);
     simulation.kill_node(2);
@@ -170,7 +170,7 @@ fn restore_old_disk_of_last_quorum(simulation: &mut Simulation) -> usize {
     simulation.load_percent = 10;
     (0..2).for_each(|node| simulation.kill_node(node));
     simulation.nodes[1].disk = copy;
-    simulation.nodes[1].disk.remove_witness();
+    simulation.nodes[1].disk.remove_rollback_marker();
     copied_length
 }
 
@@ -226,7 +226,7 @@ fn moved_cluster_with_a_lost_log_tail_needs_no_cluster_map_to_be_unblocked() {
     simulation.run_for(3_000);
     for node in 0..3 {
         simulation.kill_node(node);
-        simulation.nodes[node].disk.remove_witness();
+        simulation.nodes[node].disk.remove_rollback_marker();
     }
     corrupt_last_segment(&simulation.nodes[0].disk);
     simulation.delivers_maps = false;
@@ -249,7 +249,7 @@ fn moved_disk_is_verified_once_a_trusted_majority_has_removed_the_retired_replic
     simulation.run_for(3_000);
     (0..5).for_each(|node| simulation.kill_node(node));
     corrupt_last_segment(&simulation.nodes[0].disk);
-    simulation.nodes[1].disk.remove_witness();
+    simulation.nodes[1].disk.remove_rollback_marker();
     (0..5).for_each(|node| simulation.start_node(node));
     simulation.verify_convergence();
     assert!(simulation.nodes[1].failed_shards.is_empty());

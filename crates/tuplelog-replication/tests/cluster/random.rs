@@ -106,7 +106,7 @@ fn seed_reproduces_its_run() {
     assert_eq!(run_faults_and_moves(1).histories, run_faults_and_moves(1).histories);
 }
 
-/// One disk is replaced by an earlier copy, with the current witness or without any.
+/// One disk is replaced by an earlier copy, with the current rollback marker or without any.
 #[test]
 fn old_disk_among_other_faults_loses_nothing() {
     for seed in get_seeds() {
@@ -122,7 +122,7 @@ fn old_disk_among_other_faults_loses_nothing() {
                 simulation.kill_node(victim);
                 simulation.nodes[victim].disk.restore_files(&copy);
                 if simulation.rng.u32(..4) > 0 {
-                    simulation.nodes[victim].disk.remove_witness();
+                    simulation.nodes[victim].disk.remove_rollback_marker();
                 }
             }
             inject_fault(&mut simulation);
@@ -132,7 +132,7 @@ fn old_disk_among_other_faults_loses_nothing() {
         heal_cluster(&mut simulation);
         simulation.run_for(3_000);
         if simulation.nodes[victim].failure.is_some() {
-            simulation.apply_remedy(victim);
+            simulation.apply_recovery_action(victim);
         }
         simulation.verify_convergence();
         assert!(simulation.nodes.iter().all(|node| node.failure.is_none()));

@@ -19,7 +19,7 @@ fn start_shard(node_count: usize) -> Simulation {
 }
 
 /// Stops every node after node 1 has acknowledged entries that node 2 lacks, and gives node 1 a
-/// copy of its disk and its witness from before those entries.
+/// copy of its disk and its rollback marker from before those entries.
 fn roll_back_voter() -> Simulation {
     let mut simulation = start_shard(3);
     let copy: MemoryFileSystem = simulation.nodes[1].disk.deep_copy();
@@ -257,12 +257,12 @@ fn idle_shard_writes_nothing() {
 }
 
 #[test]
-fn restarted_peer_proves_disk_old_that_was_rolled_back_with_its_witness() {
+fn restarted_peer_proves_disk_old_that_was_rolled_back_with_its_rollback_marker() {
     let mut simulation = roll_back_voter();
     (0..3).for_each(|index| simulation.start_node(index));
     simulation.run_for(100);
     assert!(matches!(simulation.nodes[1].failure, Some(StoreFailure::Stale { .. })));
-    simulation.apply_remedy(1);
+    simulation.apply_recovery_action(1);
     simulation.verify_convergence();
 }
 
@@ -277,15 +277,15 @@ fn peers_remember_recent_marks_through_power_loss_of_whole_cluster() {
         simulation.nodes[1].disk = copy;
         (0..3).for_each(|index| simulation.start_node(index));
         simulation.run_for(100);
-        simulation.apply_remedy(1);
+        simulation.apply_recovery_action(1);
         simulation.verify_convergence();
     }
 }
 
 #[test]
-fn disk_without_witness_does_not_vote_until_every_peer_has_responded() {
+fn disk_without_rollback_marker_does_not_vote_until_every_peer_has_responded() {
     let mut simulation = roll_back_voter();
-    simulation.nodes[1].disk.remove_witness();
+    simulation.nodes[1].disk.remove_rollback_marker();
     simulation.start_node(2);
     for _restart in 0..2 {
         simulation.kill_node(1);
@@ -299,14 +299,14 @@ fn disk_without_witness_does_not_vote_until_every_peer_has_responded() {
 }
 
 #[test]
-fn founder_without_witness_waits_for_voters_that_only_its_log_names() {
+fn founder_without_rollback_marker_waits_for_voters_that_only_its_log_names() {
     let mut simulation = Simulation::new(1, 3, &[&[0]]);
     simulation.load_percent = 0;
     simulation.run_for(1_000);
     simulation.move_shard(0, &[0, 1, 2]);
     simulation.run_until(5_000, |this| this.controller.is_converged());
     (0..3).for_each(|node| simulation.kill_node(node));
-    simulation.nodes[0].disk.remove_witness();
+    simulation.nodes[0].disk.remove_rollback_marker();
     simulation.start_node(0);
     simulation.start_node(2);
     simulation.run_for(5_000);
@@ -316,14 +316,14 @@ fn founder_without_witness_waits_for_voters_that_only_its_log_names() {
 }
 
 #[test]
-fn disk_without_witness_votes_only_for_log_as_long_as_every_peer_has() {
+fn disk_without_rollback_marker_votes_only_for_log_as_long_as_every_peer_has() {
     let mut simulation = start_shard(3);
     simulation.kill_node(2);
     simulation.run_for(1_000);
     // Node 0 alone gets more entries. They could be ones that node 1 acknowledged and forgot.
     simulation.kill_node(1);
     simulation.run_for(2_000);
-    simulation.nodes[1].disk.remove_witness();
+    simulation.nodes[1].disk.remove_rollback_marker();
     simulation.start_node(1);
     simulation.run_for(20);
     simulation.kill_node(0);
@@ -336,13 +336,13 @@ fn disk_without_witness_votes_only_for_log_as_long_as_every_peer_has() {
 }
 
 #[test]
-fn disk_without_witness_replaces_dead_voter_that_it_cannot_ask() {
+fn disk_without_rollback_marker_replaces_dead_voter_that_it_cannot_ask() {
     let mut simulation = start_shard(4);
     simulation.kill_node(2);
     simulation.kill_node(3);
     simulation.move_shard(0, &[0, 1, 3]);
     simulation.run_for(1_000);
-    simulation.nodes[3].disk.remove_witness();
+    simulation.nodes[3].disk.remove_rollback_marker();
     simulation.delivers_maps = false;
     simulation.start_node(3);
     let placements = simulation.controller.placements.clone();
@@ -360,7 +360,7 @@ fn voter_is_not_reported_as_current_until_its_disk_is_trusted() {
     };
     let mut simulation = start_shard(3);
     simulation.kill_node(1);
-    simulation.nodes[1].disk.remove_witness();
+    simulation.nodes[1].disk.remove_rollback_marker();
     simulation.delivers_maps = false;
     simulation.start_node(1);
     assert_eq!(count_current_voters(&mut simulation), 2);
@@ -375,7 +375,7 @@ fn voter_that_is_reported_as_current_is_still_trusted_after_power_loss() {
         let mut simulation = Simulation::new(seed, 3, &[&[0, 1, 2]]);
         simulation.run_for(3_000);
         simulation.kill_node(1);
-        simulation.nodes[1].disk.remove_witness();
+        simulation.nodes[1].disk.remove_rollback_marker();
         simulation.run_for(1_000);
         simulation.start_node(1);
         simulation.run_until(5_000, |this| {
@@ -399,7 +399,7 @@ fn copy_from_time_as_sole_voter_is_found_old_before_it_leads() {
     simulation.run_until(10_000, |this| this.find_leader(0) == Some(1));
     simulation.kill_node(0);
     simulation.nodes[0].disk = copy;
-    simulation.nodes[0].disk.remove_witness();
+    simulation.nodes[0].disk.remove_rollback_marker();
     simulation.delivers_maps = false;
     simulation.network.isolate_node(0, 3);
     simulation.start_node(0);
@@ -421,7 +421,7 @@ fn old_copy_of_sole_voter_that_has_since_left_the_group_never_leads() {
     simulation.run_for(15_000);
     simulation.kill_node(0);
     simulation.nodes[0].disk = copy;
-    simulation.nodes[0].disk.remove_witness();
+    simulation.nodes[0].disk.remove_rollback_marker();
     simulation.delivers_maps = false;
     simulation.start_node(0);
     simulation.run_for(5_000);
@@ -439,7 +439,7 @@ fn old_copy_whose_peers_have_all_been_replaced_waits_for_cluster_map() {
     simulation.network.blocked_links.extend([(0, 3), (3, 0), (0, 4), (4, 0)]);
     simulation.kill_node(0);
     simulation.nodes[0].disk = copy;
-    simulation.nodes[0].disk.remove_witness();
+    simulation.nodes[0].disk.remove_rollback_marker();
     simulation.delivers_maps = false;
     simulation.start_node(0);
     simulation.run_for(5_000);
@@ -453,7 +453,7 @@ fn unreplicated_shard_recovers_after_move_to_other_machine() {
     let mut simulation = Simulation::new(1, 1, &[&[0]]);
     simulation.run_for(1_000);
     simulation.cut_power(0);
-    simulation.nodes[0].disk.remove_witness();
+    simulation.nodes[0].disk.remove_rollback_marker();
     simulation.nodes[0].config.replica_count = 1;
     simulation.delivers_maps = false;
     simulation.start_node(0);
@@ -465,7 +465,7 @@ fn cluster_that_moved_to_other_machines_recovers_and_then_needs_only_majority() 
     let mut simulation = start_shard(3);
     for index in 0..3 {
         simulation.cut_power(index);
-        simulation.nodes[index].disk.remove_witness();
+        simulation.nodes[index].disk.remove_rollback_marker();
         simulation.start_node(index);
     }
     simulation.verify_convergence();

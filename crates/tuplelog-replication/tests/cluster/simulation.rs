@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
-use tuplelog_replication::{DiskJob, Event, HostConfig, Remedy, ReplicaHost, StoreFailure};
+use tuplelog_replication::{DiskJob, Event, HostConfig, RecoveryAction, ReplicaHost, StoreFailure};
 use tuplelog_storage::fs::MemoryFileSystem;
 
 use crate::controller::Controller;
@@ -152,11 +152,14 @@ impl Simulation {
     }
 
     /// Restarts a node whose store has failed, as a server does.
-    pub fn apply_remedy(&mut self, index: usize) {
-        match self.nodes[index].failure.take().expect("the store has failed").get_remedy() {
-            Remedy::Stop => panic!("node {index} has stopped"),
-            Remedy::DiscardWitnesses => self.nodes[index].disk.remove_witness(),
-            Remedy::RetireStore => {
+    pub fn apply_recovery_action(&mut self, index: usize) {
+        match self.nodes[index].failure.take().expect("the store has failed").get_recovery_action()
+        {
+            RecoveryAction::Stop => panic!("node {index} has stopped"),
+            RecoveryAction::DiscardRollbackMarkers => {
+                self.nodes[index].disk.remove_rollback_marker()
+            }
+            RecoveryAction::RetireStore => {
                 let new = self.format_node();
                 let old = std::mem::replace(&mut self.nodes[index], new);
                 self.controller.replace_store(old.store, self.nodes[index].store);

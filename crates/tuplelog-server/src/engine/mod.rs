@@ -135,7 +135,7 @@ pub fn open_engine(
 
 /// Returns the map that makes the control engine of `store` found a new cluster. Only one store may
 /// ever be given it.
-pub fn create_founding_map(store: StoreId) -> Arc<ClusterMap> {
+pub fn create_bootstrap_map(store: StoreId) -> Arc<ClusterMap> {
     let placement = ShardPlacement {
         shard: ShardId::CONTROL,
         version: PlacementVersion(1),

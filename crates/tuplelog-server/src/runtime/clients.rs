@@ -24,7 +24,7 @@ use tuplelog_service::{ConnectionId, Origin};
 use tuplelog_transport::{Accepted, Connection, ConnectionError, Incoming, Purpose};
 
 use super::ServerError;
-use super::mail::{CoordinatorMail, EngineMail, Mailboxes, NetworkMail, RequestBatch};
+use super::mail::{CoordinatorMail, EngineMessage, Mailboxes, NetworkMail, RequestBatch};
 use super::moderation::Moderator;
 use super::peers::decode_lane;
 use crate::engine::EngineInput;
@@ -123,7 +123,7 @@ impl NetworkThread {
                 let engine_index = self.mailboxes.layout.get_index(decode_lane(lane));
                 return self
                     .mailboxes
-                    .send_to_engine(engine_index, EngineMail::Peer(from, connection));
+                    .send_to_engine(engine_index, EngineMessage::Peer(from, connection));
             }
         };
         let client =
@@ -208,7 +208,7 @@ impl NetworkThread {
                     let permit = Arc::clone(&engine.fetch_budget).acquire_owned().await;
                     let permit = permit.expect("budgets are never closed");
                     let input = EngineInput::Request(origin, shard, request);
-                    let _ = engine.mail.send(EngineMail::Fetch(input, permit));
+                    let _ = engine.mail.send(EngineMessage::Fetch(input, permit));
                 }
                 ClientMessageBody::Shard(shard, request) if request.is_allowed_for(role) => {
                     let engine_index = self.mailboxes.layout.get_index(shard);

@@ -18,11 +18,11 @@ use tuplelog_transport::{Dialer, Driver, Listener, Publication};
 
 use super::ServerError;
 use super::data_directory::DataDirectory;
-use super::mail::{CoordinatorMail, EngineMail, Mailboxes, NetworkMail};
+use super::mail::{CoordinatorMail, EngineMessage, Mailboxes, NetworkMail};
 use super::metrics::Metrics;
 use super::options::ServerConfig;
 use crate::coordinator::{Coordinator, CoordinatorEvent};
-use crate::engine::{EngineInput, create_founding_map};
+use crate::engine::{EngineInput, create_bootstrap_map};
 
 /// How often the list of servers is refreshed, so that a server that started first finds the others.
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
@@ -52,7 +52,7 @@ impl Coordination<'_> {
             .map_err(ServerError::from_io("publish the address"))?;
         tracing::info!(name, rack, %store, %address, %memory_limit, "serving");
         tokio::task::spawn_local(accept_connections(listener, Arc::clone(&self.mailboxes)));
-        self.found_cluster_if_first(address)
+        self.bootstrap_cluster_if_first(address)
             .map_err(ServerError::from_io("claim the bootstrap token"))?;
 
         let server = self.config.describe_server(store);
@@ -145,14 +145,14 @@ impl Coordination<'_> {
         for (index, engine) in engines.filter(|(_, engine)| engine.kind != ShardKind::Control) {
             let quota_bytes = quota.0.saturating_sub(coordinator.sum_disk_usage(Some(engine)));
             self.mailboxes
-                .send_to_engine(index, EngineMail::Input(EngineInput::Quota(quota_bytes)));
+                .send_to_engine(index, EngineMessage::Input(EngineInput::Quota(quota_bytes)));
         }
     }
 
     fn distribute_map(&self, map: &Arc<ClusterMap>) {
         for index in 0..self.mailboxes.engines.len() {
             self.mailboxes
-                .send_to_engine(index, EngineMail::Input(EngineInput::Map(Arc::clone(map))));
+                .send_to_engine(index, EngineMessage::Input(EngineInput::Map(Arc::clone(map))));
         }
         let (claim_path, delete_stores) =
             (self.get_claim_path(), self.directory.prepare_deletion_of_replaced_stores(map));
@@ -166,7 +166,7 @@ impl Coordination<'_> {
     }
 
     /// Renaming is atomic, so exactly one store ever holds the claim, across its own crashes too.
-    fn found_cluster_if_first(&self, address: SocketAddr) -> io::Result<()> {
+    fn bootstrap_cluster_if_first(&self, address: SocketAddr) -> io::Result<()> {
         let (token_path, claim_path) =
             (self.dialer.cluster().get_bootstrap_token_path(), self.get_claim_path());
         if token_path.try_exists()? && self.may_claim_token(address)? {
@@ -180,10 +180,10 @@ impl Coordination<'_> {
                 .parent()
                 .map_or(Ok(()), |directory| std::fs::File::open(directory)?.sync_all())?;
             tracing::info!("founding the cluster");
-            let map = EngineInput::Map(create_founding_map(self.directory.store()));
+            let map = EngineInput::Map(create_bootstrap_map(self.directory.store()));
             self.mailboxes.send_to_engine(
                 self.mailboxes.layout.get_index(ShardId::CONTROL),
-                EngineMail::Input(map),
+                EngineMessage::Input(map),
             );
         }
         Ok(())

@@ -38,7 +38,7 @@ struct Identity {
 #[derive(Debug)]
 pub(super) struct DataDirectory {
     path: PathBuf,
-    witness_directory: PathBuf,
+    rollback_marker_directory: PathBuf,
     identity: Identity,
     /// Whether `store.json` names the store. It is written after every log exists, so that a log
     /// that is missing later is known to be lost.
@@ -49,11 +49,12 @@ pub(super) struct DataDirectory {
 impl DataDirectory {
     pub fn open(cluster: &ClusterFile, config: &ServerConfig) -> Result<Self, ServerError> {
         let path = create_private_directory(&config.data_directory)?;
-        let witness_directory = create_private_directory(&config.witness_directory)?;
+        let rollback_marker_directory =
+            create_private_directory(&config.rollback_marker_directory)?;
         let refuse = |problem: String| ServerError::DataDirectory { path: path.clone(), problem };
-        if witness_directory.starts_with(&path) {
+        if rollback_marker_directory.starts_with(&path) {
             return Err(refuse(
-                "contains the witness directory; choose another --witness-dir".into(),
+                "contains the rollback marker directory; choose another --witness-dir".into(),
             ));
         }
         let lock = File::create(path.join("lock")).map_err(describe_io("lock", &path))?;
@@ -83,7 +84,7 @@ impl DataDirectory {
             store: generate_store_id(),
             layout: config.initial_layout,
         });
-        Ok(Self { path, witness_directory, identity, is_committed, _lock: lock })
+        Ok(Self { path, rollback_marker_directory, identity, is_committed, _lock: lock })
     }
 
     pub fn store(&self) -> StoreId {
@@ -105,8 +106,10 @@ impl DataDirectory {
         ) {
             return Err(ServerError::Damaged(format!("log {log_path:?} is missing")));
         }
-        let witness_path = self.witness_directory.join(format!("{}-{engine}", self.store()));
-        RealFileSystem::open(&log_path, &witness_path).map_err(describe_io("open", &log_path))
+        let rollback_marker_path =
+            self.rollback_marker_directory.join(format!("{}-{engine}", self.store()));
+        RealFileSystem::open(&log_path, &rollback_marker_path)
+            .map_err(describe_io("open", &log_path))
     }
 
     /// Makes the identity of a new store durable. The server must not use it before.
@@ -118,11 +121,11 @@ impl DataDirectory {
         Ok(())
     }
 
-    /// Removes the witnesses of the store durably, because they vouch for an old copy.
-    pub fn discard_witnesses(&self) -> Result<(), ServerError> {
-        remove_witnesses(&self.witness_directory, self.store())
-            .and_then(|()| File::open(&self.witness_directory)?.sync_all())
-            .map_err(describe_io("remove witnesses from", &self.witness_directory))
+    /// Removes the rollback markers of the store durably, because they vouch for an old copy.
+    pub fn discard_rollback_markers(&self) -> Result<(), ServerError> {
+        remove_rollback_markers(&self.rollback_marker_directory, self.store())
+            .and_then(|()| File::open(&self.rollback_marker_directory)?.sync_all())
+            .map_err(describe_io("remove rollback markers from", &self.rollback_marker_directory))
     }
 
     /// Abandons the store for a new and empty one. The old files are kept.
@@ -143,8 +146,9 @@ impl DataDirectory {
             .flat_map(|placement| placement.members.iter().chain(&placement.retiring));
         let kept_stores: BTreeSet<_> =
             members.map(|member| member.store).chain([self.store()]).collect();
-        let (data_path, witness_directory) = (self.path.clone(), self.witness_directory.clone());
-        move || delete_other_stores(&data_path, &witness_directory, &kept_stores)
+        let (data_path, rollback_marker_directory) =
+            (self.path.clone(), self.rollback_marker_directory.clone());
+        move || delete_other_stores(&data_path, &rollback_marker_directory, &kept_stores)
     }
 
     fn get_store_path(&self) -> PathBuf {
@@ -174,10 +178,10 @@ fn read_identity(directory: &Path) -> Result<Option<Identity>, ServerError> {
     }
 }
 
-/// Other servers may share `witness_directory`, so only the stores in `data_path` lose their witnesses.
+/// Other servers may share `rollback_marker_directory`, so only the stores in `data_path` lose their rollback markers.
 fn delete_other_stores(
     data_path: &Path,
-    witness_directory: &Path,
+    rollback_marker_directory: &Path,
     kept_stores: &BTreeSet<StoreId>,
 ) -> io::Result<()> {
     for entry in fs::read_dir(data_path)? {
@@ -188,16 +192,16 @@ fn delete_other_stores(
         };
         tracing::info!(?store_path, "deleting a retired store");
         fs::remove_dir_all(store_path)?;
-        remove_witnesses(witness_directory, store)?;
+        remove_rollback_markers(rollback_marker_directory, store)?;
     }
     Ok(())
 }
 
-fn remove_witnesses(witness_directory: &Path, store: StoreId) -> io::Result<()> {
-    for witness in fs::read_dir(witness_directory)? {
-        let witness = witness?;
-        if witness.file_name().to_string_lossy().starts_with(&format!("{store}-")) {
-            fs::remove_file(witness.path())?;
+fn remove_rollback_markers(rollback_marker_directory: &Path, store: StoreId) -> io::Result<()> {
+    for rollback_marker in fs::read_dir(rollback_marker_directory)? {
+        let rollback_marker = rollback_marker?;
+        if rollback_marker.file_name().to_string_lossy().starts_with(&format!("{store}-")) {
+            fs::remove_file(rollback_marker.path())?;
         }
     }
     Ok(())
@@ -227,20 +231,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn retired_store_is_deleted_with_its_witnesses_and_no_others() {
-        let [data, witnesses] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    fn retired_store_is_deleted_with_its_rollback_markers_and_no_others() {
+        let [data, rollback_markers] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let stores @ [current, retired, _of_other_server] = [1, 2, 3].map(StoreId);
         let get_store_path = |store| data.path().join(format!("store-{store}"));
-        let get_witness_path = |store| witnesses.path().join(format!("{store}-tuple-0"));
+        let get_rollback_marker_path =
+            |store| rollback_markers.path().join(format!("{store}-tuple-0"));
         for store in [current, retired] {
             fs::create_dir(get_store_path(store)).unwrap();
         }
         for store in stores {
-            fs::write(get_witness_path(store), "").unwrap();
+            fs::write(get_rollback_marker_path(store), "").unwrap();
         }
-        delete_other_stores(data.path(), witnesses.path(), &BTreeSet::from([current])).unwrap();
+        delete_other_stores(data.path(), rollback_markers.path(), &BTreeSet::from([current]))
+            .unwrap();
         assert_eq!(stores.map(|store| get_store_path(store).exists()), [true, false, false]);
-        assert_eq!(stores.map(|store| get_witness_path(store).exists()), [true, false, true]);
+        assert_eq!(
+            stores.map(|store| get_rollback_marker_path(store).exists()),
+            [true, false, true]
+        );
     }
 
     #[test]

@@ -11,7 +11,7 @@ use tuplelog_storage::JobQueue;
 use tuplelog_storage::fs::RealFileSystem;
 
 use super::engine_thread::Progress;
-use super::mail::{EngineMail, Mailboxes};
+use super::mail::{EngineMessage, Mailboxes};
 use super::scheduling::{Slice, request_slice};
 use super::spawn_thread;
 use crate::engine::EngineId;
@@ -166,7 +166,7 @@ fn start_pool<'scope>(
             request_slice(slice);
             for Task { job, file_system, engine_index } in receiver {
                 let job = run_job(job, &file_system);
-                thread_mailboxes.send_to_engine(engine_index, EngineMail::Disk(job));
+                thread_mailboxes.send_to_engine(engine_index, EngineMessage::Disk(job));
             }
             Ok(())
         });

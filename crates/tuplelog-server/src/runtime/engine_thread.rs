@@ -15,7 +15,7 @@ use tuplelog_transport::Dialer;
 
 use super::ServerError;
 use super::disk::{DiskQueues, FinishedJob};
-use super::mail::{CoordinatorMail, EngineInbox, EngineMail, Mailboxes, NetworkMail};
+use super::mail::{CoordinatorMail, EngineInbox, EngineMessage, Mailboxes, NetworkMail};
 use super::peers::Peers;
 use crate::engine::{Engine, EngineId, EngineInput, EngineOutput};
 
@@ -104,10 +104,12 @@ impl EngineThread {
     fn receive_mail(&mut self, context: &mut Context<'_>, now: Instant) {
         while let Poll::Ready(Some(mail)) = self.inbox.mail.poll_recv(context) {
             match mail {
-                EngineMail::Input(input) => self.engine.handle_input(now, input),
-                EngineMail::Fetch(input, _permit) => self.engine.handle_input(now, input),
-                EngineMail::Disk(job) => self.complete_job(now, job),
-                EngineMail::Peer(from, connection) => self.peers.adopt_connection(from, connection),
+                EngineMessage::Input(input) => self.engine.handle_input(now, input),
+                EngineMessage::Fetch(input, _permit) => self.engine.handle_input(now, input),
+                EngineMessage::Disk(job) => self.complete_job(now, job),
+                EngineMessage::Peer(from, connection) => {
+                    self.peers.adopt_connection(from, connection)
+                }
             }
         }
     }
@@ -119,7 +121,7 @@ impl EngineThread {
             if engine_index == self.inbox.index {
                 self.engine.handle_input(now, input);
             } else {
-                self.mailboxes.send_to_engine(engine_index, EngineMail::Input(input));
+                self.mailboxes.send_to_engine(engine_index, EngineMessage::Input(input));
             }
         })
     }

@@ -27,7 +27,7 @@ const FORWARD_BUDGET_BYTES: usize = 2 * MAX_FRAME_BYTES;
 /// The number of chunk fetches that may wait for one engine.
 const MAX_QUEUED_FETCH_COUNT: usize = 1024;
 
-pub(super) enum EngineMail {
+pub(super) enum EngineMessage {
     Input(EngineInput),
     /// A fetch adds nothing to the log, so it does not wait behind the requests that do.
     Fetch(EngineInput, OwnedSemaphorePermit),
@@ -58,7 +58,7 @@ pub(super) enum CoordinatorMail {
 }
 
 pub(super) struct EngineMailbox {
-    pub mail: UnboundedSender<EngineMail>,
+    pub mail: UnboundedSender<EngineMessage>,
     /// Separate from `mail`, so that a saturated engine can leave its requests waiting.
     pub requests: UnboundedSender<RequestBatch>,
     pub request_budget: Semaphore,
@@ -67,7 +67,7 @@ pub(super) struct EngineMailbox {
 
 pub(super) struct EngineInbox {
     pub index: usize,
-    pub mail: UnboundedReceiver<EngineMail>,
+    pub mail: UnboundedReceiver<EngineMessage>,
     pub requests: UnboundedReceiver<RequestBatch>,
 }
 
@@ -145,7 +145,7 @@ impl Mailboxes {
         (connection.0 % self.networks.len() as u64) as usize
     }
 
-    pub fn send_to_engine(&self, index: usize, mail: EngineMail) {
+    pub fn send_to_engine(&self, index: usize, mail: EngineMessage) {
         let _ = self.engines[index].mail.send(mail);
     }
 

@@ -27,7 +27,7 @@ use std::time::Instant;
 use tuplelog_protocol::ids::ShardKind;
 use tuplelog_protocol::message::Role;
 use tuplelog_protocol::tuple::ArgumentError;
-use tuplelog_replication::{Remedy, StoreFailure};
+use tuplelog_replication::{RecoveryAction, StoreFailure};
 use tuplelog_storage::fs::{BulkQueue, LogTraffic, RealFileSystem};
 use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer};
 
@@ -67,18 +67,18 @@ impl ServerError {
         move |cause| Self::Io { action: action.into(), cause }
     }
 
-    fn get_remedy(&self) -> Remedy {
+    fn get_recovery_action(&self) -> RecoveryAction {
         match self {
-            Self::Damaged(_) => Remedy::RetireStore,
-            Self::Store { cause, .. } => cause.get_remedy(),
-            _ => Remedy::Stop,
+            Self::Damaged(_) => RecoveryAction::RetireStore,
+            Self::Store { cause, .. } => cause.get_recovery_action(),
+            _ => RecoveryAction::Stop,
         }
     }
 }
 
 /// Runs a server until it receives SIGTERM or SIGINT.
 ///
-/// If its data directory is incomplete or older than its witness, the server takes a new store id
+/// If its data directory is incomplete or older than its rollback marker, the server takes a new store id
 /// and rejoins empty. The old files stay until the cluster has rebuilt their replicas.
 pub fn run_server(cluster_file: &Path, options: ServerOptions) -> Result<(), ServerError> {
     let cluster = ClusterFile::load_for_role(cluster_file, Role::Server)?;
@@ -87,15 +87,15 @@ pub fn run_server(cluster_file: &Path, options: ServerOptions) -> Result<(), Ser
     loop {
         let Err(error) = run_store(&cluster, &config, &mut directory) else { return Ok(()) };
         let store = directory.store();
-        match error.get_remedy() {
+        match error.get_recovery_action() {
             // With one replica there is nothing to rebuild from, so an operator must decide.
             _ if config.settings.replica_count == 1 => return Err(error),
-            Remedy::Stop => return Err(error),
-            Remedy::DiscardWitnesses => {
+            RecoveryAction::Stop => return Err(error),
+            RecoveryAction::DiscardRollbackMarkers => {
                 tracing::error!(%store, "{error}; verifying every replica with its peers");
-                directory.discard_witnesses()?;
+                directory.discard_rollback_markers()?;
             }
-            Remedy::RetireStore => {
+            RecoveryAction::RetireStore => {
                 tracing::error!(%store, "{error}; retiring this store");
                 directory.retire_store();
             }

@@ -45,8 +45,8 @@ pub struct ServerOptions {
     /// A directory on this machine, outside the data directory, for the files that reveal a
     /// restored copy of it [default: /var/tmp/tuplelog-UID]
     #[arg(long = "witness-dir", value_name = "DIR")]
-    pub witness_directory: Option<PathBuf>,
-    /// Start the shards that block because this data directory has no witness and another replica
+    pub rollback_marker_directory: Option<PathBuf>,
+    /// Start the shards that block because this data directory has no rollback marker and another replica
     /// is damaged. If this directory is an old copy, acknowledged writes can be lost
     #[arg(long = "ignore-retired-replicas")]
     pub ignores_retired_replicas: bool,
@@ -84,7 +84,7 @@ fn parse_address(text: &str) -> Result<SocketAddr, AddrParseError> {
 pub(super) struct ServerConfig {
     pub settings: ClusterSettings,
     pub data_directory: PathBuf,
-    pub witness_directory: PathBuf,
+    pub rollback_marker_directory: PathBuf,
     pub name: String,
     pub rack: String,
     pub listen_address: SocketAddr,
@@ -116,7 +116,7 @@ impl ServerConfig {
         Ok(Self {
             settings: cluster.settings().expect("a server file has settings").clone(),
             data_directory: options.data_directory,
-            witness_directory: (options.witness_directory)
+            rollback_marker_directory: (options.rollback_marker_directory)
                 .unwrap_or_else(|| format!("/var/tmp/tuplelog-{user_id}").into()),
             listen_address: options.listen.map_or_else(|| resolve_host_name(&host_name), Ok)?,
             metrics_address: options.metrics_listen,

@@ -132,7 +132,7 @@ impl Admission {
     }
 
     /// Ends the turn of `process`, if it has one. A request that still waits is for a later upload.
-    pub fn release_turn(&mut self, process: ProcessId) {
+    pub fn release_permit(&mut self, process: ProcessId) {
         if let Some((upload, _)) = self.admitted.remove(&process) {
             self.charged_bytes -= upload.get_charge_bytes();
             self.by_connection.remove(&(upload.origin.connection, process));
@@ -141,7 +141,7 @@ impl Admission {
 
     /// Ends the turn of `process`, or drops its waiting request.
     fn release_process(&mut self, process: ProcessId) {
-        self.release_turn(process);
+        self.release_permit(process);
         let ticket = self.tickets.get(&process).copied();
         if let Some(upload) = ticket.and_then(|ticket| self.remove_waiting(ticket)) {
             self.by_connection.remove(&(upload.origin.connection, process));
@@ -158,7 +158,7 @@ impl Admission {
     pub fn release_expired(&mut self, now: Uptime) {
         let expired = self.admitted.iter().filter(|(_, (_, deadline))| *deadline <= now);
         for process in expired.map(|(process, _)| *process).collect::<Vec<_>>() {
-            self.release_turn(process);
+            self.release_permit(process);
         }
     }
 

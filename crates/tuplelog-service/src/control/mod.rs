@@ -100,11 +100,11 @@ impl Service for ControlService {
         {
             let holder = LeaseHolder::Process(opened.process, opened.incarnation);
             self.leases.renew_lease(leader.state(), holder, now);
-            self.admission.release_turn(opened.process);
+            self.admission.release_permit(opened.process);
         }
         match output.event {
             Some(ControlEvent::UploadEnded(process)) if output.result.is_ok() => {
-                self.admission.release_turn(process);
+                self.admission.release_permit(process);
                 self.admit_uploads(leader);
             }
             Some(ControlEvent::LeasesExpired) => self.is_expiry_unapplied = false,

@@ -84,7 +84,7 @@ impl ServerMonitor {
         }
         let mut commands = Vec::new();
         if cluster.settings().is_none() && store == leader_store {
-            commands.push(ClusterCommand::Found(heartbeat.settings.clone(), store));
+            commands.push(ClusterCommand::Bootstrap(heartbeat.settings.clone(), store));
         }
         if cluster.needs_registration(&heartbeat.server) {
             let ServerDescriptor { name, rack, .. } = &heartbeat.server;

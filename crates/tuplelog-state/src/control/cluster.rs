@@ -128,7 +128,7 @@ impl Cluster {
     /// Applies `command`.
     pub fn apply(&mut self, command: ClusterCommand) -> Result<(), Refusal> {
         match command {
-            ClusterCommand::Found(settings, store) => self.found_cluster(settings, store),
+            ClusterCommand::Bootstrap(settings, store) => self.bootstrap_cluster(settings, store),
             ClusterCommand::RegisterServer(descriptor) => self.register_server(descriptor),
             ClusterCommand::ChangeServer(store, change) => self.change_server(store, change)?,
             ClusterCommand::ForgetServer(store) => {
@@ -145,7 +145,7 @@ impl Cluster {
         Ok(())
     }
 
-    fn found_cluster(&mut self, settings: ClusterSettings, store: StoreId) {
+    fn bootstrap_cluster(&mut self, settings: ClusterSettings, store: StoreId) {
         if self.settings.is_some() {
             return;
         }

@@ -96,7 +96,7 @@ pub struct LeaseExpiry {
 pub enum ClusterCommand {
     /// Adopts the settings, and records the store as the only member of the control shard. Only the
     /// first such command has an effect.
-    Found(ClusterSettings, StoreId),
+    Bootstrap(ClusterSettings, StoreId),
     /// Adds a server or replaces its descriptor, unless an operator removed it.
     RegisterServer(ServerDescriptor),
     /// An operator's change.

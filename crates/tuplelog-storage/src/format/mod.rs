@@ -3,10 +3,10 @@
 pub(crate) mod frame;
 pub(crate) mod pack;
 pub(crate) mod record;
+pub(crate) mod rollback_marker;
 pub(crate) mod snapshot;
 #[cfg(test)]
 mod tests;
-pub(crate) mod witness;
 
 use std::fmt;
 
@@ -19,7 +19,7 @@ use crate::types::LogMark;
 /// The version of every format in this module.
 pub(crate) const FORMAT_VERSION: u32 = 1;
 
-/// The length of a frame header and of a witness slot.
+/// The length of a frame header and of a rollback marker slot.
 pub(crate) const ENVELOPE_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 
-use super::{BLOCK_BYTES, File, FileSystem, WITNESS_BYTES};
+use super::{BLOCK_BYTES, File, FileSystem, ROLLBACK_MARKER_BYTES};
 
 /// The unit in which a write is torn.
 const SECTOR_BYTES: usize = 512;
@@ -32,8 +32,8 @@ pub struct MemoryFileSystem(Arc<Mutex<Machine>>);
 #[derive(Clone)]
 struct Machine {
     disk: Disk,
-    witness: [u8; WITNESS_BYTES],
-    synced_witness: [u8; WITNESS_BYTES],
+    rollback_marker: [u8; ROLLBACK_MARKER_BYTES],
+    synced_rollback_marker: [u8; ROLLBACK_MARKER_BYTES],
     capacity_bytes: u64,
     operation_count: u64,
     /// The fault, and the value of `operation_count` from which it applies.
@@ -129,8 +129,8 @@ impl MemoryFileSystem {
     pub fn new(seed: u64) -> Self {
         Self(Arc::new(Mutex::new(Machine {
             disk: Disk::default(),
-            witness: [0; WITNESS_BYTES],
-            synced_witness: [0; WITNESS_BYTES],
+            rollback_marker: [0; ROLLBACK_MARKER_BYTES],
+            synced_rollback_marker: [0; ROLLBACK_MARKER_BYTES],
             capacity_bytes: 1 << 40,
             operation_count: 0,
             fault: None,
@@ -139,7 +139,7 @@ impl MemoryFileSystem {
     }
 
     /// Simulates a power loss: loses all, none or a random subset of the unsynced sectors of each
-    /// file, and of the unsynced changes to the directory and the witness. Clears any fault.
+    /// file, and of the unsynced changes to the directory and the rollback marker. Clears any fault.
     ///
     /// For a crash of the process alone, drop the store and its jobs without calling this.
     pub fn crash(&self) {
@@ -151,9 +151,9 @@ impl MemoryFileSystem {
         }
         machine.disk.lose_names(rng);
         if rng.bool() {
-            machine.witness = machine.synced_witness;
+            machine.rollback_marker = machine.synced_rollback_marker;
         }
-        machine.synced_witness = machine.witness;
+        machine.synced_rollback_marker = machine.rollback_marker;
         machine.fault = None;
     }
 
@@ -200,22 +200,22 @@ impl MemoryFileSystem {
         edit(&mut disk.inodes.get_mut(&disk.names[name]).expect("names are valid").content)
     }
 
-    /// Returns an independent copy of the files and the witness.
+    /// Returns an independent copy of the files and the rollback marker.
     pub fn deep_copy(&self) -> Self {
         Self(Arc::new(Mutex::new(self.0.lock().clone())))
     }
 
-    /// Replaces the files with those of `source` and keeps the witness: an old or an empty disk.
+    /// Replaces the files with those of `source` and keeps the rollback marker: an old or an empty disk.
     pub fn restore_files(&self, source: &Self) {
         let disk = source.0.lock().disk.clone();
         self.0.lock().disk = disk;
     }
 
-    /// Removes the witness, as when the data directory moves to another machine.
-    pub fn remove_witness(&self) {
+    /// Removes the rollback marker, as when the data directory moves to another machine.
+    pub fn remove_rollback_marker(&self) {
         let mut machine = self.0.lock();
-        machine.witness = [0; WITNESS_BYTES];
-        machine.synced_witness = [0; WITNESS_BYTES];
+        machine.rollback_marker = [0; ROLLBACK_MARKER_BYTES];
+        machine.synced_rollback_marker = [0; ROLLBACK_MARKER_BYTES];
     }
 
     fn begin_operation(&self) -> io::Result<MutexGuard<'_, Machine>> {
@@ -274,20 +274,20 @@ impl FileSystem for MemoryFileSystem {
         Ok(machine.capacity_bytes.saturating_sub(machine.disk.get_used_bytes()))
     }
 
-    fn read_witness(&self) -> [u8; WITNESS_BYTES] {
-        self.0.lock().witness
+    fn read_rollback_marker(&self) -> [u8; ROLLBACK_MARKER_BYTES] {
+        self.0.lock().rollback_marker
     }
 
-    fn write_witness(&self, offset: usize, bytes: &[u8]) {
+    fn write_rollback_marker(&self, offset: usize, bytes: &[u8]) {
         let mut machine = self.0.lock();
         if !machine.is_halted() {
-            machine.witness[offset..offset + bytes.len()].copy_from_slice(bytes);
+            machine.rollback_marker[offset..offset + bytes.len()].copy_from_slice(bytes);
         }
     }
 
-    fn sync_witness(&self) -> io::Result<()> {
+    fn sync_rollback_marker(&self) -> io::Result<()> {
         let mut machine = self.begin_operation()?;
-        machine.synced_witness = machine.witness;
+        machine.synced_rollback_marker = machine.rollback_marker;
         Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! The file system of one log: a flat directory, and a witness file outside it.
+//! The file system of one log: a flat directory, and a rollback marker file outside it.
 
 mod bulk;
 mod memory;
@@ -13,10 +13,10 @@ pub use real::{LogTraffic, RealFileSystem};
 /// The alignment of every file offset, transfer length and buffer address, as direct I/O requires.
 pub const BLOCK_BYTES: usize = 4096;
 
-/// The length of a witness.
-pub const WITNESS_BYTES: usize = 128;
+/// The length of a rollback marker.
+pub const ROLLBACK_MARKER_BYTES: usize = 128;
 
-/// The directory and the witness of one log.
+/// The directory and the rollback marker of one log.
 ///
 /// Creation, renaming and removal are durable only after [`FileSystem::sync_directory`].
 pub trait FileSystem: Send + Sync {
@@ -34,13 +34,13 @@ pub trait FileSystem: Send + Sync {
     fn sync_directory(&self) -> io::Result<()>;
     /// Returns the free space.
     fn get_free_bytes(&self) -> io::Result<u64>;
-    /// Returns the witness. A missing one reads as zeros.
-    fn read_witness(&self) -> [u8; WITNESS_BYTES];
-    /// Overwrites a part of the witness. This survives a crash of the process, but not of the
+    /// Returns the rollback marker. A missing one reads as zeros.
+    fn read_rollback_marker(&self) -> [u8; ROLLBACK_MARKER_BYTES];
+    /// Overwrites a part of the rollback marker. This survives a crash of the process, but not of the
     /// machine.
-    fn write_witness(&self, offset: usize, bytes: &[u8]);
-    /// Makes the witness durable.
-    fn sync_witness(&self) -> io::Result<()>;
+    fn write_rollback_marker(&self, offset: usize, bytes: &[u8]);
+    /// Makes the rollback marker durable.
+    fn sync_rollback_marker(&self) -> io::Result<()>;
 }
 
 /// An open file. Offsets, lengths and buffer addresses are multiples of [`BLOCK_BYTES`].

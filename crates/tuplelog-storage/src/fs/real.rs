@@ -13,20 +13,20 @@ use rustix::fs::{FallocateFlags, Mode, OFlags};
 use rustix::io::Errno;
 
 use super::bulk::{BulkQueue, QueuedFile, TimedFile};
-use super::{File, FileSystem, WITNESS_BYTES};
+use super::{File, FileSystem, ROLLBACK_MARKER_BYTES};
 
 /// The blocks of a removed file are freed this many bytes at a time.
 const DISCARD_STEP_BYTES: u64 = 4 << 20;
 /// The length of a write that occupies a device for about as long as one such step.
 const DISCARD_STEP_CHARGE_BYTES: usize = 1 << 20;
 
-/// A directory on disk and a memory-mapped witness. The caller must hold a lock that excludes
+/// A directory on disk and a memory-mapped rollback marker. The caller must hold a lock that excludes
 /// other processes from both.
 pub struct RealFileSystem {
     directory_path: PathBuf,
     directory: fs::File,
-    witness_file: fs::File,
-    witness: Mutex<MmapMut>,
+    rollback_marker_file: fs::File,
+    rollback_marker: Mutex<MmapMut>,
     bulk_queue: Option<(Arc<BulkQueue>, LogTraffic)>,
 }
 
@@ -40,22 +40,25 @@ pub enum LogTraffic {
 }
 
 impl RealFileSystem {
-    /// Opens the log directory and the witness, and creates them and their parents if needed.
+    /// Opens the log directory and the rollback marker, and creates them and their parents if needed.
     ///
-    /// `witness_path` must be outside the data directory, and specific to the store id and the log.
-    pub fn open(directory_path: &Path, witness_path: &Path) -> io::Result<Self> {
+    /// `rollback_marker_path` must be outside the data directory, and specific to the store id and the log.
+    pub fn open(directory_path: &Path, rollback_marker_path: &Path) -> io::Result<Self> {
         let directory_path = std::path::absolute(directory_path)?;
-        let witness_path = std::path::absolute(witness_path)?;
-        let witness_file = open_witness(&witness_path).map_err(add_path(&witness_path))?;
-        // SAFETY: the file is at least `WITNESS_BYTES` long, and the lock of the caller keeps
+        let rollback_marker_path = std::path::absolute(rollback_marker_path)?;
+        let rollback_marker_file =
+            open_rollback_marker(&rollback_marker_path).map_err(add_path(&rollback_marker_path))?;
+        // SAFETY: the file is at least `ROLLBACK_MARKER_BYTES` long, and the lock of the caller keeps
         // other processes from changing it.
-        let witness = unsafe { MmapOptions::new().len(WITNESS_BYTES).map_mut(&witness_file) }?;
+        let rollback_marker = unsafe {
+            MmapOptions::new().len(ROLLBACK_MARKER_BYTES).map_mut(&rollback_marker_file)
+        }?;
         let directory = open_directory(&directory_path).map_err(add_path(&directory_path))?;
         Ok(Self {
             directory_path,
             directory,
-            witness_file,
-            witness: Mutex::new(witness),
+            rollback_marker_file,
+            rollback_marker: Mutex::new(rollback_marker),
             bulk_queue: None,
         })
     }
@@ -107,13 +110,13 @@ fn open_directory(path: &Path) -> io::Result<fs::File> {
     fs::File::open(path)
 }
 
-fn open_witness(path: &Path) -> io::Result<fs::File> {
+fn open_rollback_marker(path: &Path) -> io::Result<fs::File> {
     let parent = open_directory(path.parent().unwrap_or(path))?;
     let mut options = fs::File::options();
     let file = options.read(true).write(true).create(true).mode(0o600).open(path)?;
-    if file.metadata()?.len() < WITNESS_BYTES as u64 {
+    if file.metadata()?.len() < ROLLBACK_MARKER_BYTES as u64 {
         // A write allocates the block, so a store through the mapping cannot run out of space.
-        file.write_all_at(&[0; WITNESS_BYTES], 0)?;
+        file.write_all_at(&[0; ROLLBACK_MARKER_BYTES], 0)?;
         parent.sync_all()?;
     }
     Ok(file)
@@ -166,17 +169,19 @@ impl FileSystem for RealFileSystem {
         Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
     }
 
-    fn read_witness(&self) -> [u8; WITNESS_BYTES] {
-        self.witness.lock()[..].try_into().expect("the mapping has the length of a witness")
+    fn read_rollback_marker(&self) -> [u8; ROLLBACK_MARKER_BYTES] {
+        self.rollback_marker.lock()[..]
+            .try_into()
+            .expect("the mapping has the length of a rollback marker")
     }
 
-    fn write_witness(&self, offset: usize, bytes: &[u8]) {
-        self.witness.lock()[offset..offset + bytes.len()].copy_from_slice(bytes);
+    fn write_rollback_marker(&self, offset: usize, bytes: &[u8]) {
+        self.rollback_marker.lock()[offset..offset + bytes.len()].copy_from_slice(bytes);
     }
 
-    fn sync_witness(&self) -> io::Result<()> {
+    fn sync_rollback_marker(&self) -> io::Result<()> {
         // This covers the mapped page too, and does not hold the lock that the log writer takes.
-        self.witness_file.sync_data()
+        self.rollback_marker_file.sync_data()
     }
 }
 

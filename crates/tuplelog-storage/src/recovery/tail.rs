@@ -1,4 +1,4 @@
-//! Replays the last segment, which yields the manifest, and compares it with the witness.
+//! Replays the last segment, which yields the manifest, and compares it with the rollback marker.
 
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::LogIndex;
@@ -7,7 +7,7 @@ use super::{Recovery, report_invalid_frame};
 use crate::error::{Corruption, OpenError};
 use crate::format::frame::SegmentReader;
 use crate::format::record::{Change, Manifest, Record, ReplicaManifest, Run};
-use crate::format::witness::Witness;
+use crate::format::rollback_marker::RollbackMarker;
 use crate::format::{FileId, FileKind, Location};
 use crate::fs::BLOCK_BYTES;
 use crate::types::{LogMark, Trust};
@@ -23,46 +23,53 @@ pub(crate) struct LogTail {
     /// Damage that no complete manifest follows. `manifest` is then outdated for any replica, and
     /// may lack some.
     pub corruption: Option<Corruption>,
-    /// The start of the invalid frame at the end of the log, if the witness shows it to be synced.
+    /// The start of the invalid frame at the end of the log, if the rollback marker shows it to be synced.
     synced_invalid_frame: Option<Location>,
 }
 
 impl Recovery<'_> {
-    /// Returns the end of the log, and the witness to continue from.
-    pub(crate) fn read_tail(&mut self) -> Result<(LogTail, Witness), OpenError> {
-        let witness = Witness::read(self.file_system)
-            .map_err(|error| OpenError::from_format_error("the witness", error))?;
-        let mut tail = self.replay_last_segment(witness.map(|witness| witness.mark))?;
+    /// Returns the end of the log, and the rollback marker to continue from.
+    pub(crate) fn read_tail(&mut self) -> Result<(LogTail, RollbackMarker), OpenError> {
+        let rollback_marker = RollbackMarker::read(self.file_system)
+            .map_err(|error| OpenError::from_format_error("the rollback marker", error))?;
+        let mut tail =
+            self.replay_last_segment(rollback_marker.map(|rollback_marker| rollback_marker.mark))?;
         let last_mark = tail.manifest.boots.get_last_mark();
-        let trust = match witness {
-            _ if tail.corruption.is_some() => Trust::WitnessMissing,
-            Some(Witness { mark, .. }) if !tail.manifest.boots.contains_mark(mark) => {
-                let stale = OpenError::Stale { log: last_mark, witness: mark };
+        let trust = match rollback_marker {
+            _ if tail.corruption.is_some() => Trust::RollbackMarkerMissing,
+            Some(RollbackMarker { mark, .. }) if !tail.manifest.boots.contains_mark(mark) => {
+                let stale = OpenError::Stale { log: last_mark, rollback_marker: mark };
                 tail.corruption =
                     Some(report_invalid_frame(tail.synced_invalid_frame.ok_or(stale)?));
-                Trust::WitnessMissing
+                Trust::RollbackMarkerMissing
             }
-            // A witness that missed the last boot, on another machine, proves nothing about it.
-            Some(Witness { mark, boot_id, trust, .. })
+            // A rollback marker that missed the last boot, on another machine, proves nothing about it.
+            Some(RollbackMarker { mark, boot_id, trust, .. })
                 if [mark.boot_id, boot_id].contains(&last_mark.boot_id) =>
             {
                 trust
             }
             None if last_mark == LogMark::default() => Trust::Trusted,
-            _ => Trust::WitnessMissing,
+            _ => Trust::RollbackMarkerMissing,
         };
-        let generation = witness.map_or(0, |witness| witness.generation);
-        Ok((tail, Witness { generation, mark: last_mark, boot_id: last_mark.boot_id, trust }))
+        let generation = rollback_marker.map_or(0, |rollback_marker| rollback_marker.generation);
+        Ok((
+            tail,
+            RollbackMarker { generation, mark: last_mark, boot_id: last_mark.boot_id, trust },
+        ))
     }
 
-    fn replay_last_segment(&mut self, witnessed: Option<LogMark>) -> Result<LogTail, OpenError> {
+    fn replay_last_segment(
+        &mut self,
+        rollback_markered: Option<LogMark>,
+    ) -> Result<LogTail, OpenError> {
         let files = self.files.iter().rev().map(|(file, _)| file);
         // A segment is created only once its predecessor is synced, so at most one is torn.
         let segments: Vec<_> =
             files.filter(|file| file.kind() == FileKind::Segment).take(2).collect();
         let mut empty_tail = LogTail::default();
         for segment in segments {
-            let mut tail = self.replay_segment(segment, witnessed)?;
+            let mut tail = self.replay_segment(segment, rollback_markered)?;
             tail.synced_invalid_frame =
                 tail.synced_invalid_frame.or(empty_tail.synced_invalid_frame);
             if tail.last_frame.is_some() || tail.corruption.is_some() {
@@ -74,7 +81,7 @@ impl Recovery<'_> {
         let other_file = self.files.iter().find(|(file, _)| Some(*file) != empty_tail.torn_segment);
         let corruption =
             other_file.map(|(file, _)| Corruption::new(file, "no segment has a manifest"));
-        // If the witness has any mark, the first frame was synced, however little of it is legible.
+        // If the rollback marker has any mark, the first frame was synced, however little of it is legible.
         let synced_invalid_frame = empty_tail.torn_segment.map(|file| Location { file, offset: 0 });
         Ok(LogTail { corruption, synced_invalid_frame, ..empty_tail })
     }
@@ -82,7 +89,7 @@ impl Recovery<'_> {
     fn replay_segment(
         &mut self,
         segment: FileId,
-        witnessed: Option<LogMark>,
+        rollback_markered: Option<LogMark>,
     ) -> Result<LogTail, OpenError> {
         let length = self.require_length(segment, 0)?;
         let mut reader = self.open_segment(segment, length - length % BLOCK_BYTES as u64)?;
@@ -96,7 +103,7 @@ impl Recovery<'_> {
             }
             tail.replay_frames(&mut reader)?;
         }
-        let is_synced = witnessed.is_some_and(|mark| reader.is_at_damaged_frame(mark));
+        let is_synced = rollback_markered.is_some_and(|mark| reader.is_at_damaged_frame(mark));
         tail.synced_invalid_frame = is_synced.then_some(reader.position);
         for ReplicaManifest { state, runs } in tail.manifest.replicas.values_mut() {
             runs.retain(|run| run.last_index > state.get_snapshot_index());

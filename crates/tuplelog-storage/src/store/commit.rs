@@ -2,7 +2,7 @@
 
 use super::LogStore;
 use crate::boots::BootHistory;
-use crate::disk::sync_witness;
+use crate::disk::sync_rollback_marker;
 use crate::error::IoError;
 use crate::format::record::{Change, Manifest, Record, ReplicaManifest};
 use crate::format::{FileKind, Location};
@@ -23,14 +23,14 @@ pub(super) struct Commit {
     /// The mark of the next frame.
     next_mark: LogMark,
     trust: Trust,
-    /// The witness gets `trust` with this write. An earlier frame may lack a retirement.
+    /// The rollback marker gets `trust` with this write. An earlier frame may lack a retirement.
     trust_ticket: WriteTicket,
-    /// The trust in the witness, and in its last flush.
+    /// The trust in the rollback marker, and in its last flush.
     written_trust: Trust,
     flushed_trust: Trust,
-    /// The mark at the start of the last flush of the witness.
+    /// The mark at the start of the last flush of the rollback marker.
     flushed_mark: LogMark,
-    is_flushing_witness: bool,
+    is_flushing_rollback_marker: bool,
     /// The next frame waits for free space.
     pub is_out_of_space: bool,
     pub written_bytes: u64,
@@ -58,7 +58,7 @@ impl Commit {
             written_trust: trust,
             flushed_trust: trust,
             flushed_mark: LogMark::default(),
-            is_flushing_witness: false,
+            is_flushing_rollback_marker: false,
             is_out_of_space: false,
             written_bytes: 0,
         }
@@ -82,11 +82,11 @@ impl LogStore {
         self.commit.boots.contains_mark(mark)
     }
 
-    /// Records that the peers found a log with [`Trust::WitnessMissing`] current, so that the next
+    /// Records that the peers found a log with [`Trust::RollbackMarkerMissing`] current, so that the next
     /// open trusts it.
     pub fn confirm_trust(&mut self) {
         if std::mem::replace(&mut self.commit.trust, Trust::Trusted) != Trust::Trusted {
-            // The witness is written with a frame, so start an empty one.
+            // The rollback marker is written with a frame, so start an empty one.
             self.reserve_frame(0);
             self.commit.trust_ticket = self.commit.frames.issue_ticket();
         }
@@ -167,15 +167,15 @@ impl LogStore {
         }))
     }
 
-    pub(super) fn flush_witness(&mut self) {
+    pub(super) fn flush_rollback_marker(&mut self) {
         let mark = self.get_mark();
-        if self.commit.is_flushing_witness || self.commit.flushed_mark == mark {
+        if self.commit.is_flushing_rollback_marker || self.commit.flushed_mark == mark {
             return;
         }
-        (self.commit.is_flushing_witness, self.commit.flushed_mark) = (true, mark);
+        (self.commit.is_flushing_rollback_marker, self.commit.flushed_mark) = (true, mark);
         let trust = self.commit.written_trust;
-        self.submit_job(JobQueue::Read, Vec::new(), sync_witness, move |store, result| {
-            store.commit.is_flushing_witness = false;
+        self.submit_job(JobQueue::Read, Vec::new(), sync_rollback_marker, move |store, result| {
+            store.commit.is_flushing_rollback_marker = false;
             match store.check_job_result(result) {
                 Some(()) => store.commit.flushed_trust = trust,
                 None => store.commit.flushed_mark = LogMark::default(),

@@ -104,7 +104,7 @@ impl LogStore {
         self.retry_removals();
         self.write_lazy_records();
         self.repeat_snapshot_requests();
-        self.flush_witness();
+        self.flush_rollback_marker();
         self.measure_free_space();
         self.advance_scrub();
         self.advance_recovery_scrub();

@@ -1,4 +1,4 @@
-//! Opening a log: recovery, the check of the witness, and the start of a boot epoch.
+//! Opening a log: recovery, the check of the rollback marker, and the start of a boot epoch.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -7,7 +7,7 @@ use tuplelog_protocol::ids::ShardId;
 use super::retirement::{LOST_TAIL_MARKER, build_retired_state};
 use super::{Commit, LogStore, Reclaim, RecoveryScrub, Replica, Retirement, Scrub, Space};
 use crate::cache::Cache;
-use crate::disk::{get_free_bytes, remove_files, sync_directory, sync_witness};
+use crate::disk::{get_free_bytes, remove_files, sync_directory, sync_rollback_marker};
 use crate::entry_log::EntryLog;
 use crate::error::{Corruption, IoError, OpenError, Operation};
 use crate::files::FileSet;
@@ -28,28 +28,28 @@ impl LogStore {
     ) -> Result<(Self, Recovered), OpenError> {
         let mut rng = fastrand::Rng::with_seed(seed);
         let mut recovery = Recovery::new(file_system)?;
-        let (mut tail, mut witness) = recovery.read_tail()?;
+        let (mut tail, mut rollback_marker) = recovery.read_tail()?;
         let LoadedReplicas { replicas, recovered, retired } =
             load_replicas(&mut recovery, &mut tail, options.corruption_policy)?;
 
         // Every check has passed; only from here on is anything written.
         let mut files = recovery.files;
         sync_tail(file_system, &tail, &mut files)?;
-        witness.boot_id = rng.u64(1..);
-        witness.write(file_system);
-        sync_witness(file_system)?;
+        rollback_marker.boot_id = rng.u64(1..);
+        rollback_marker.write(file_system);
+        sync_rollback_marker(file_system)?;
 
         let LogTail { manifest: Manifest { boots, tombstones, .. }, last_frame, .. } = tail;
         let (salt, end) = last_frame.unwrap_or_else(|| (rng.u64(..), Default::default()));
-        let writer = FrameWriter::new(salt, witness);
+        let writer = FrameWriter::new(salt, rollback_marker);
         let mut store = Self {
             commit: Commit::new(
                 FrameQueue::new(end),
                 writer,
                 end,
                 boots,
-                witness.boot_id,
-                witness.trust,
+                rollback_marker.boot_id,
+                rollback_marker.trust,
             ),
             scrub: Scrub::new(&replicas, &mut rng),
             recovery_scrub: RecoveryScrub::default(),
@@ -82,7 +82,7 @@ impl LogStore {
             tracing::warn!(%corruption, "skipped a frame; replacing its segment");
             store.replace_recovery_file(segment);
         }
-        Ok((store, Recovered { trust: witness.trust, replicas: recovered }))
+        Ok((store, Recovered { trust: rollback_marker.trust, replicas: recovered }))
     }
 }
 

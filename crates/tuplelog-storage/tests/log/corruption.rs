@@ -30,17 +30,17 @@ fn put_synced_payloads(count: usize) -> Driver {
 }
 
 #[test]
-fn damage_to_any_frame_but_the_last_is_corruption_even_without_a_witness() {
+fn damage_to_any_frame_but_the_last_is_corruption_even_without_a_rollback_marker() {
     for id in 1..18 {
         let driver = put_synced_payloads(18);
         corrupt_payload(&driver, PayloadId(id));
-        driver.file_system.remove_witness();
+        driver.file_system.remove_rollback_marker();
         assert!(matches!(driver.restart(), Err(OpenError::Corrupt { .. })), "payload {id}");
     }
 }
 
 #[test]
-fn damage_to_the_last_synced_frame_is_detected_by_the_witness() {
+fn damage_to_the_last_synced_frame_is_detected_by_the_rollback_marker() {
     let mut driver = put_synced_payloads(18);
     driver.advance_one_second();
     driver.run_jobs();

@@ -6,5 +6,5 @@ mod driver;
 mod model;
 mod operations;
 mod retirement;
+mod rollback_marker;
 mod space;
-mod witness;

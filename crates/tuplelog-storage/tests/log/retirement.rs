@@ -83,7 +83,7 @@ fn damaged_frame_that_no_manifest_follows_retires_every_replica() {
             driver = reopen_log(&driver);
             assert_eq!(list_retired_shards(&driver), [SHARD, OTHER_SHARD]);
             let Recovered { trust, .. } = driver.recovered;
-            assert_eq!((trust, driver.store.has_lost_tail()), (Trust::WitnessMissing, true));
+            assert_eq!((trust, driver.store.has_lost_tail()), (Trust::RollbackMarkerMissing, true));
         }
     }
 }
@@ -111,7 +111,7 @@ fn interrupted_open_does_not_turn_a_damaged_log_into_an_old_one() {
         let _ = LogStore::open(&file_system, options.clone(), 2);
         file_system.clear_fault();
         let trust = LogStore::open(&file_system, options.clone(), 3).map(|(_, own)| own.trust);
-        assert!(matches!(trust, Ok(Trust::WitnessMissing)), "{operation_count}: {trust:?}");
+        assert!(matches!(trust, Ok(Trust::RollbackMarkerMissing)), "{operation_count}: {trust:?}");
     }
 }
 
@@ -123,7 +123,7 @@ fn illegible_only_frame_is_damage_and_not_an_old_copy() {
     LogStore::open(&file_system, options.clone(), 1).unwrap();
     file_system.edit_file(&list_files(&file_system, ".log")[0], |content| content[..128].fill(7));
     let trust = LogStore::open(&file_system, options, 2).map(|(_, own)| own.trust);
-    assert!(matches!(trust, Ok(Trust::WitnessMissing)), "{trust:?}");
+    assert!(matches!(trust, Ok(Trust::RollbackMarkerMissing)), "{trust:?}");
 }
 
 #[test]
@@ -157,9 +157,9 @@ fn manifest_that_does_not_fit_in_its_segment_keeps_the_entries_there() {
 }
 
 #[test]
-fn witness_does_not_vouch_for_a_log_before_an_earlier_retirement_is_durable() {
+fn rollback_marker_does_not_vouch_for_a_log_before_an_earlier_retirement_is_durable() {
     let driver = Driver::create();
-    driver.file_system.remove_witness();
+    driver.file_system.remove_rollback_marker();
     let mut driver = driver.restart().unwrap();
     // These fill several segments, so their frames precede that of the retirement.
     for _ in 0..10 {
@@ -172,11 +172,15 @@ fn witness_does_not_vouch_for_a_log_before_an_earlier_retirement_is_durable() {
         driver.store.handle_completion(job.run(&driver.file_system));
         let copy = Driver::open(driver.file_system.deep_copy(), Options::tiny(), 1).unwrap();
         assert!(
-            copy.recovered.trust == Trust::WitnessMissing || copy.recovered.replicas.is_empty()
+            copy.recovered.trust == Trust::RollbackMarkerMissing
+                || copy.recovered.replicas.is_empty()
         );
         trusts.push(copy.recovered.trust);
     }
-    assert_eq!([trusts[0], trusts[trusts.len() - 1]], [Trust::WitnessMissing, Trust::Trusted]);
+    assert_eq!(
+        [trusts[0], trusts[trusts.len() - 1]],
+        [Trust::RollbackMarkerMissing, Trust::Trusted]
+    );
 }
 
 proptest! {

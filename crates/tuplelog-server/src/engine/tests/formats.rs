@@ -116,8 +116,8 @@ impl TestStore {
         let now = Instant::now();
         let open = |id: EngineId| {
             let log_path = path.join(format!("store-{STORE}/{id}"));
-            let witness_path = path.join(format!("witnesses/{STORE}-{id}"));
-            let file_system = RealFileSystem::open(&log_path, &witness_path).unwrap();
+            let rollback_marker_path = path.join(format!("witnesses/{STORE}-{id}"));
+            let file_system = RealFileSystem::open(&log_path, &rollback_marker_path).unwrap();
             let mut host = HostConfig::tiny();
             host.storage.snapshot_log_bytes = snapshot_log_bytes;
             let engine = open_engine(now, &file_system, build_config(id, host)).unwrap();
@@ -141,8 +141,8 @@ impl TestStore {
         }
     }
 
-    fn found_cluster(&mut self) {
-        self.deliver_map(&create_founding_map(STORE));
+    fn bootstrap_cluster(&mut self) {
+        self.deliver_map(&create_bootstrap_map(STORE));
         let settings = ClusterSettings {
             tuple_shard_count: 1,
             chunk_shard_count: 1,
@@ -318,7 +318,7 @@ fn write_data_directory() {
     let path = get_fixture_path();
     assert!(!path.join("witnesses").exists(), "{path:?} is already written");
     let mut store = TestStore::open_directory(&path, u64::MAX);
-    store.found_cluster();
+    store.bootstrap_cluster();
     store.write_run(RUNS[0]);
     // With a threshold of 0, every replica saves a snapshot at once.
     drop(store);

@@ -99,7 +99,7 @@ fn fetch_from_another_kind_of_shard_is_refused() {
     let config = build_config(LAYOUT.get_engine(ShardId::CONTROL), HostConfig::tiny());
     let engine = open_engine(now, &file_system, config).unwrap();
     let mut store = TestStore::new(now, vec![(engine, Box::new(file_system))]);
-    store.deliver_map(&create_founding_map(STORE));
+    store.deliver_map(&create_bootstrap_map(STORE));
     let reply = store.send_request(ShardId::CONTROL, Request::FetchTuples(Vec::new()));
     assert!(matches!(reply, Some(Err(Refusal::Invalid(_)))), "{reply:?}");
 }

@@ -42,7 +42,7 @@ fn panic_in_a_service_ends_only_its_term() {
     let config = build_config(id, HostConfig::tiny());
     let engine = ShardEngine::<FaultyService>::open(now, &file_system, config).unwrap();
     let mut store = TestStore::new(now, vec![(Box::new(engine), Box::new(file_system))]);
-    store.deliver_map(&create_founding_map(STORE));
+    store.deliver_map(&create_bootstrap_map(STORE));
     let get_term = |store: &TestStore| store.reports[&id].replicas[0].route.term;
     let first_term = get_term(&store);
 

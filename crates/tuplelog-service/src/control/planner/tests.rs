@@ -21,7 +21,7 @@ impl Model {
         let mut model = Self::default();
         racks.into_iter().for_each(|rack| model.add_server(rack));
         let settings = ClusterSettings::new(model.servers.len() as u32);
-        model.cluster.apply(ClusterCommand::Found(settings, StoreId(0))).unwrap();
+        model.cluster.apply(ClusterCommand::Bootstrap(settings, StoreId(0))).unwrap();
         model.run_round();
         assert!(model.cluster.is_initialized());
         model

@@ -9,7 +9,7 @@ const SHARD: ShardId = ShardId::tuple(0);
 /// Returns `server_count` servers, and `SHARD` at unconverged version 1 on the first three.
 fn create_cluster(server_count: u64) -> Cluster {
     let mut cluster = Cluster::default();
-    cluster.apply(ClusterCommand::Found(ClusterSettings::new(3), StoreId(1))).unwrap();
+    cluster.apply(ClusterCommand::Bootstrap(ClusterSettings::new(3), StoreId(1))).unwrap();
     for store in 1..=server_count {
         cluster.apply(ClusterCommand::RegisterServer(build_server(store))).unwrap();
     }
@@ -37,7 +37,7 @@ fn build_member(replica: u64, store: u64) -> Member {
 #[test]
 fn founder_is_replica_one_and_later_founders_are_ignored() {
     let mut cluster = create_cluster(3);
-    cluster.apply(ClusterCommand::Found(ClusterSettings::new(9), StoreId(2))).unwrap();
+    cluster.apply(ClusterCommand::Bootstrap(ClusterSettings::new(9), StoreId(2))).unwrap();
     assert_eq!(cluster.settings(), Some(&ClusterSettings::new(3)));
     assert_eq!(cluster.placements()[&ShardId::CONTROL].placement.members, [build_member(1, 1)]);
 }

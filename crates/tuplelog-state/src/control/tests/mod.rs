@@ -101,7 +101,7 @@ fn build_spawn(process: ProcessId, incarnation: u64, sequence: u64, name: &str) 
 fn create_state() -> ControlState {
     let mut state = ControlState::default();
     for command in [
-        ClusterCommand::Found(ClusterSettings::new(1), StoreId(1)),
+        ClusterCommand::Bootstrap(ClusterSettings::new(1), StoreId(1)),
         ClusterCommand::RegisterServer(build_server(1)),
         build_placement(ShardId::tuple(0), 0, &[1]),
         ClusterCommand::Converge(vec![(ShardId::tuple(0), PlacementVersion(1))]),

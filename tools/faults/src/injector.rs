@@ -219,9 +219,9 @@ impl Injector<'_> {
             }
             ExclusiveFault::RestoreOldCopy => self.restore_old_copy(&server, effects)?,
             ExclusiveFault::RestoreQuorumDisk => self.restore_quorum_disk(status, effects)?,
-            ExclusiveFault::RestoreOldCopyWithoutWitness => {
+            ExclusiveFault::RestoreOldCopyWithoutRollbackMarker => {
                 self.restore_old_copy(&server, effects)?;
-                disk::remove_witnesses(&self.cluster.directory().join("witness"), store)?;
+                disk::remove_rollback_markers(&self.cluster.directory().join("witness"), store)?;
                 server.name.clone()
             }
         };

@@ -31,7 +31,7 @@ fn old_or_empty_disk_is_stale_on_every_open_and_is_not_modified() {
 }
 
 #[test]
-fn witness_is_durable_after_one_second() {
+fn rollback_marker_is_durable_after_one_second() {
     let (mut driver, copy) = write_after_copy();
     driver.advance_one_second();
     driver.run_jobs();
@@ -43,13 +43,13 @@ fn witness_is_durable_after_one_second() {
 }
 
 #[test]
-fn missing_witness_is_reported_until_trust_is_confirmed() {
+fn missing_rollback_marker_is_reported_until_trust_is_confirmed() {
     let mut driver = Driver::create();
     assert_eq!(driver.recovered.trust, Trust::Trusted);
-    driver.file_system.remove_witness();
+    driver.file_system.remove_rollback_marker();
     for _ in 0..3 {
         driver = driver.restart().unwrap();
-        assert_eq!(driver.recovered.trust, Trust::WitnessMissing);
+        assert_eq!(driver.recovered.trust, Trust::RollbackMarkerMissing);
         driver.put_payload(SHARD, 10);
         driver.run_jobs();
     }
@@ -59,13 +59,16 @@ fn missing_witness_is_reported_until_trust_is_confirmed() {
 }
 
 #[test]
-fn witness_that_missed_a_boot_on_another_machine_counts_as_missing() {
+fn rollback_marker_that_missed_a_boot_on_another_machine_counts_as_missing() {
     let driver = Driver::create();
     let other_machine = driver.file_system.deep_copy();
-    other_machine.remove_witness();
+    other_machine.remove_rollback_marker();
     open_log(&other_machine, 1).unwrap();
     driver.file_system.restore_files(&other_machine);
-    assert_eq!(open_log(&driver.file_system, 2).unwrap().recovered.trust, Trust::WitnessMissing);
+    assert_eq!(
+        open_log(&driver.file_system, 2).unwrap().recovered.trust,
+        Trust::RollbackMarkerMissing
+    );
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The faults that destroy synced data or its witness.
+//! The faults that destroy synced data or its rollback marker.
 //!
 //! The promises cover the loss of a minority of each shard. So such a fault waits until the status
 //! shows full redundancy, on replicas that no earlier fault has hit.
@@ -19,11 +19,11 @@ use crate::world::World;
 
 /// Longer than any delayed message, so that a status cannot predate the last loss of data.
 const SETTLING_TIME: Duration = Duration::from_secs(4);
-/// A disk that is rolled back with its witness must hear from a peer within 1 s. This leaves time for
+/// A disk that is rolled back with its rollback marker must hear from a peer within 1 s. This leaves time for
 /// a repeated request and its response.
 const MAX_EVIDENCE_DELAY: Duration = Duration::from_millis(500);
 
-/// A copy of the logs of a store, and of their witnesses.
+/// A copy of the logs of a store, and of their rollback markers.
 pub(crate) struct Backup {
     pub store: StoreId,
     logs: Vec<MemoryFileSystem>,
@@ -53,7 +53,7 @@ impl World {
         if !self.is_data_loss_tolerable(kind) {
             return Ok(false);
         }
-        let is_rollback = kind == FaultKind::RollBackWitness;
+        let is_rollback = kind == FaultKind::RestoreRollbackMarker;
         if is_rollback {
             self.heal_faults();
             self.faults.paused_until.clear();
@@ -72,7 +72,7 @@ impl World {
         Ok(true)
     }
 
-    /// Starts server `index`, whose witness vouches for an old disk, and keeps the assumption that a
+    /// Starts server `index`, whose rollback marker vouches for an old disk, and keeps the assumption that a
     /// peer which knows better answers within 1 s. Messages are lost and delayed again after that.
     fn deliver_evidence_in_time(&mut self, index: usize) -> Result<(), Violation> {
         self.servers[index].schedule_start(&mut self.environment, Duration::ZERO);
@@ -147,15 +147,19 @@ impl World {
                 for (log, backup) in disk.logs.iter().zip(self.faults.backups.remove(&index)?.logs)
                 {
                     log.clear_fault();
-                    log.sync_witness().expect("no fault is pending");
+                    log.sync_rollback_marker().expect("no fault is pending");
                     log.restore_files(&backup);
                     if is_moved {
-                        log.remove_witness();
+                        log.remove_rollback_marker();
                     }
                 }
             }
-            FaultKind::RollBackWitness => disk.logs = self.faults.backups.remove(&index)?.logs,
-            FaultKind::MoveDisk => disk.logs.iter().for_each(MemoryFileSystem::remove_witness),
+            FaultKind::RestoreRollbackMarker => {
+                disk.logs = self.faults.backups.remove(&index)?.logs
+            }
+            FaultKind::MoveDisk => {
+                disk.logs.iter().for_each(MemoryFileSystem::remove_rollback_marker)
+            }
             FaultKind::CorruptDisk => {
                 let log_index = environment.random.usize(..disk.logs.len());
                 if disk.logs[log_index].corrupt_random_byte() {
@@ -164,7 +168,7 @@ impl World {
             }
             _ => server.is_destroyed = true,
         }
-        if matches!(kind, FaultKind::RestoreDisk | FaultKind::RollBackWitness) {
+        if matches!(kind, FaultKind::RestoreDisk | FaultKind::RestoreRollbackMarker) {
             disk.is_old = true;
             (0..disk.logs.len())
                 .for_each(|log_index| disk.record_damage(log_index, DamageKind::OldCopy));

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: audit/run.sh [WHEEL] [OPTION...]
+# Usage: tools/audit/run.sh [WHEEL] [OPTION...]
 # Without a wheel, it audits the tuplelog package of the `python3` on PATH.
 set -euo pipefail
 unset AUDIT_WHEEL

@@ -1,4 +1,4 @@
-//! The witness: the last acknowledged mark, kept outside the data directory.
+//! The rollback marker: the last acknowledged mark, kept outside the data directory.
 //!
 //! It has two slots that are written in turn, so a crash during a write leaves the previous value.
 
@@ -11,20 +11,20 @@ use crate::types::{LogMark, Trust};
 const MAGIC: [u8; 4] = *b"TWIT";
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Witness {
+pub(crate) struct RollbackMarker {
     /// Counts the writes. It selects the slot, and orders the two slots.
     pub generation: u64,
     pub mark: LogMark,
-    /// The latest boot that used this witness. It is durable before that boot writes to the log.
+    /// The latest boot that used this rollback marker. It is durable before that boot writes to the log.
     pub boot_id: u64,
     pub trust: Trust,
 }
 
-impl Witness {
+impl RollbackMarker {
     /// Returns the newer valid slot, if any.
     pub(crate) fn read(file_system: &dyn FileSystem) -> Result<Option<Self>, FormatError> {
         let mut slots = Vec::new();
-        for slot in file_system.read_witness().chunks(ENVELOPE_BYTES) {
+        for slot in file_system.read_rollback_marker().chunks(ENVELOPE_BYTES) {
             match open_envelope(MAGIC, slot) {
                 Ok(fields) => slots.push(Self::decode(fields)),
                 Err(FormatError::Invalid) => {}
@@ -43,7 +43,7 @@ impl Witness {
             output.put_u64_le(self.boot_id);
             output.put_u8(u8::from(self.trust == Trust::Trusted));
         });
-        file_system.write_witness((self.generation % 2) as usize * ENVELOPE_BYTES, &slot);
+        file_system.write_rollback_marker((self.generation % 2) as usize * ENVELOPE_BYTES, &slot);
     }
 
     fn decode(mut input: &[u8]) -> Self {
@@ -51,7 +51,7 @@ impl Witness {
             generation: input.get_u64_le(),
             mark: get_mark(&mut input),
             boot_id: input.get_u64_le(),
-            trust: if input.get_u8() == 1 { Trust::Trusted } else { Trust::WitnessMissing },
+            trust: if input.get_u8() == 1 { Trust::Trusted } else { Trust::RollbackMarkerMissing },
         }
     }
 }

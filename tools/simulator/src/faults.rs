@@ -53,8 +53,8 @@ define_fault_kinds! {
     WipeDisk: "disk wiped",
     RestoreDisk: "old disk restored",
     RestoreQuorumDisk: "old disk restored while the only other copy is cut off",
-    RollBackWitness: "old disk restored with its old witness",
-    MoveDisk: "witness missing",
+    RestoreRollbackMarker: "old disk restored with its old rollback marker",
+    MoveDisk: "rollback marker missing",
     CorruptDisk: "synced byte corrupted",
     DamageUnusedDisk: "disk without replicas damaged, and then offered some",
     DestroyServer: "server lost for good",
@@ -88,7 +88,7 @@ impl World {
         };
         let index = random.usize(..self.servers.len());
         let is_applied =
-            if matches!(kind, FaultKind::RestoreQuorumDisk | FaultKind::RollBackWitness) {
+            if matches!(kind, FaultKind::RestoreQuorumDisk | FaultKind::RestoreRollbackMarker) {
                 self.restore_quorum_disk(kind, index)?
             } else {
                 self.apply_fault(kind, index).is_some()
@@ -202,7 +202,7 @@ impl World {
                 self.faults.backups.insert(index, Backup::create(&server.disk));
                 return None;
             }
-            FaultKind::RestoreQuorumDisk | FaultKind::RollBackWitness => {
+            FaultKind::RestoreQuorumDisk | FaultKind::RestoreRollbackMarker => {
                 unreachable!("these faults take time")
             }
             FaultKind::DamageUnusedDisk => self.damage_unused_disk()?,

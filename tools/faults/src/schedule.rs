@@ -9,7 +9,7 @@ pub enum ExclusiveFault {
     WipeDisk,
     RestoreOldCopy,
     /// As if the old copy were started on another machine.
-    RestoreOldCopyWithoutWitness,
+    RestoreOldCopyWithoutRollbackMarker,
     /// Restores an old copy of one of the two servers that alone have the newest entries.
     RestoreQuorumDisk,
     CorruptBytes,
@@ -50,7 +50,7 @@ const EXCLUSIVE_FAULTS: &[ExclusiveFault] = {
     &[
         WipeDisk,
         RestoreOldCopy,
-        RestoreOldCopyWithoutWitness,
+        RestoreOldCopyWithoutRollbackMarker,
         RestoreQuorumDisk,
         CorruptBytes,
         AddServer,

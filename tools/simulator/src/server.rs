@@ -10,11 +10,12 @@ use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::{
     Channel, ClientMessage, ClientMessageBody, RequestId, ServerMessage,
 };
-use tuplelog_replication::{PeerMessage, Remedy, StoreFailure};
+use tuplelog_replication::{PeerMessage, RecoveryAction, StoreFailure};
 use tuplelog_router::{Endpoint, ForwardedReply, Forwarder};
 use tuplelog_server::coordinator::{Coordinator, CoordinatorEvent};
 use tuplelog_server::engine::{
-    Engine, EngineConfig, EngineInput, EngineLayout, EngineOutput, create_founding_map, open_engine,
+    Engine, EngineConfig, EngineInput, EngineLayout, EngineOutput, create_bootstrap_map,
+    open_engine,
 };
 use tuplelog_service::{ConnectionId, Origin};
 use tuplelog_storage::fs::MemoryFileSystem;
@@ -177,7 +178,7 @@ impl Server {
             Err(failure) => return self.handle_failure(environment, &failure),
         };
         if self.founding_store == Some(store) {
-            engines[0].engine.handle_input(now, EngineInput::Map(create_founding_map(store)));
+            engines[0].engine.handle_input(now, EngineInput::Map(create_bootstrap_map(store)));
         }
         let name = format!("server-{}", self.index);
         let rack = format!("rack-{}", self.index % environment.scenario.rack_count);
@@ -212,8 +213,8 @@ impl Server {
         let index = self.index;
         tracing::debug!(index, %failure, "server failed");
         self.kill(environment, false);
-        match failure.get_remedy() {
-            Remedy::RetireStore => {
+        match failure.get_recovery_action() {
+            RecoveryAction::RetireStore => {
                 ensure!(
                     self.disk.is_old,
                     "server {index} retired a disk that is not old: {failure}"
@@ -221,15 +222,15 @@ impl Server {
                 environment.increment_count("store retired");
                 self.disk = Disk::format(environment, self.layout);
             }
-            Remedy::DiscardWitnesses => {
+            RecoveryAction::DiscardRollbackMarkers => {
                 ensure!(
                     self.disk.is_damaged(),
                     "server {index} distrusted an intact disk: {failure}"
                 );
-                environment.increment_count("witnesses discarded");
-                self.disk.logs.iter().for_each(MemoryFileSystem::remove_witness);
+                environment.increment_count("rollback markers discarded");
+                self.disk.logs.iter().for_each(MemoryFileSystem::remove_rollback_marker);
             }
-            Remedy::Stop => {
+            RecoveryAction::Stop => {
                 ensure!(self.expects_io_error, "server {index} stopped: {failure}");
                 environment.increment_count("server stopped by an I/O error");
                 if environment.random.bool() {
