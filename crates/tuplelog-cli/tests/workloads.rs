@@ -110,6 +110,17 @@ fn rack_failure_restarts_the_lost_workers_and_no_others() {
 }
 
 #[test]
+fn ensemble_stands_still_during_an_outage_and_verifies_every_sum() {
+    let report = run_and_verify(
+        "bench ensemble --processes 6 --seconds 12 --compute-milliseconds 5 --outage-seconds 2",
+    );
+    assert_eq!(report["restarted_process_count"], 0);
+    assert_positive(&report, &["overhead_ratio", "verified_tuple_count"]);
+    assert!(report["time_lost_seconds"].is_f64(), "{report}");
+    assert!(report["survivor_stall_seconds_max"].as_f64().unwrap() > 1.0, "{report}");
+}
+
+#[test]
 fn history_of_a_killed_worker_passes_the_check_unless_a_result_is_changed() {
     let installation = Installation::new();
     let directory = installation.get_path("history");

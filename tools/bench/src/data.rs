@@ -37,10 +37,16 @@ fn generate_word(seed: u64, index: usize) -> [u8; 8] {
 
 /// Returns the first `length` bytes of the stream `seed`. They do not compress.
 pub fn generate_bytes(seed: u64, length: usize) -> Vec<u8> {
-    let words: Vec<_> = (0..length.div_ceil(8)).map(|index| generate_word(seed, index)).collect();
-    let mut bytes = words.into_flattened();
-    bytes.truncate(length);
+    let mut bytes = vec![0; length];
+    fill_bytes(seed, &mut bytes);
     bytes
+}
+
+/// Overwrites `bytes` with the start of the stream `seed`.
+pub fn fill_bytes(seed: u64, bytes: &mut [u8]) {
+    let (words, tail) = bytes.as_chunks_mut::<8>();
+    words.iter_mut().enumerate().for_each(|(index, word)| *word = generate_word(seed, index));
+    tail.copy_from_slice(&generate_word(seed, words.len())[..tail.len()]);
 }
 
 /// Returns whether `bytes` are the start of the stream `seed`.

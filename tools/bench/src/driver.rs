@@ -93,8 +93,8 @@ impl<'a> Run<'a> {
         Ok(run)
     }
 
-    /// Starts the warm-up. The disturbance, if the workload has one, is in the middle of the
-    /// measured interval. A storm takes most of a long run, so it may start earlier.
+    /// Starts the warm-up. The disturbance, if the workload has one, is by default in the middle of
+    /// the measured interval. A storm takes most of a long run, so it may start earlier.
     pub async fn start_load(&self) -> Result<Schedule> {
         let mut channel = Channel::open(&self.bench.target.open_options()).await?;
         let seconds = self.bench.options.seconds as usize;
@@ -104,7 +104,8 @@ impl<'a> Run<'a> {
         let schedule = Schedule {
             start_time: SystemTime::now() + self.bench.options.get_warmup(),
             seconds,
-            disturbance_second: latest_second.min(seconds / 2),
+            disturbance_second: (self.bench.options.fault_second)
+                .map_or(latest_second.min(seconds / 2), |second| second as usize),
             has_histogram_per_second: has_storm,
         };
         channel.publish_schedule(&schedule).await?;

@@ -46,6 +46,12 @@ impl RecordedProcess {
         Ok(this)
     }
 
+    /// Returns the process, for a workload whose calls have no form in a history.
+    pub fn get_unrecorded(&mut self) -> &mut AsyncProcess {
+        assert!(self.file.is_none(), "the history would lack a call");
+        &mut self.process
+    }
+
     pub async fn put_many(&mut self, items: Vec<Tuple>) -> Result<()> {
         self.record_event(|_| Ok(Event::Invoke(Call::Put(describe_items(&items)?))))?;
         self.process.put_many(items).await?;

@@ -72,6 +72,8 @@ pub struct Measurement {
     latencies: Vec<Latencies>,
     /// The longest time from making a call to its return.
     pub longest_call: Duration,
+    /// When each global sum of an ensemble ended, from the start of the interval, in one member.
+    pub cycle_ends: Vec<Duration>,
 }
 
 impl Measurement {
@@ -106,6 +108,9 @@ impl Measurement {
         merge_elements(&mut self.latencies, &other.latencies, Latencies::add_histogram);
         self.byte_count += other.byte_count;
         self.longest_call = self.longest_call.max(other.longest_call);
+        if other.cycle_ends.len() > self.cycle_ends.len() {
+            self.cycle_ends.clone_from(&other.cycle_ends);
+        }
     }
 
     /// Returns the mean rate in `seconds`, which are clipped to the interval.

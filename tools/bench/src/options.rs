@@ -35,6 +35,10 @@ pub struct CommonOptions {
     /// processes]
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(0..=3600))]
     pub warmup_seconds: Option<u32>,
+    /// The second of the measured interval at which the fault or the storm starts [default: the
+    /// middle; for a storm, 10 at the latest]
+    #[arg(long, value_name = "SECOND", value_parser = value_parser!(u32).range(1..))]
+    pub fault_second: Option<u32>,
     /// The payload size, such as 1024 or 4MiB; `heavy-tailed` is 1 KiB to 4 MiB with a 16 KiB mean
     #[arg(long, value_name = "SIZE", default_value = "1024", value_parser = parse_sizes)]
     pub tuple_bytes: Sizes,
@@ -101,6 +105,7 @@ impl CommonOptions {
             seed: self.seed,
             rate: self.rate.filter(|&rate| rate > 0).map(|rate| share * f64::from(rate)),
             compute_time: Duration::ZERO,
+            uses_processor: false,
             checkpoint_bytes: self.checkpoint_bytes,
             checkpoint_policy: CheckpointPolicy::WhenDue,
             history_directory: self.history_dir.clone(),

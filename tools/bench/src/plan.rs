@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::data::Sizes;
 
+/// The number of steps of an ensemble from one global sum to the next.
+pub const CYCLE_STEP_COUNT: u64 = 10;
+
 /// What a worker does in each step.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Pattern {
@@ -23,6 +26,8 @@ pub enum Pattern {
     Broadcast,
     /// Opens a new logical process, which puts, takes and finishes.
     Churn,
+    /// Exchanges halos with two neighbours, and joins a global sum at the end of each cycle.
+    Ensemble,
     /// Reads one of `item_count` initial items.
     Lookup { shape: Shape, item_count: u32 },
 }
@@ -73,6 +78,8 @@ pub struct Group {
     pub rate: Option<f64>,
     /// The time that stands for computation in each step. A replay repeats it.
     pub compute_time: Duration,
+    /// Whether the computation occupies a core instead of sleeping.
+    pub uses_processor: bool,
     pub checkpoint_bytes: usize,
     pub checkpoint_policy: CheckpointPolicy,
     /// Where each worker records its calls, on its own machine.

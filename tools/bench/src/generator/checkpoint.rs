@@ -21,14 +21,35 @@ pub struct State {
 struct Header {
     state: State,
     time: SystemTime,
+    padding_seed: u64,
     padding_length: usize,
 }
 
-/// Returns a checkpoint of `state` with `padding_length` further bytes.
-pub fn encode_checkpoint(state: State, padding_length: usize) -> Result<Bytes> {
-    let header = serde_json::to_vec(&Header { state, time: SystemTime::now(), padding_length })?;
-    let padding = data::generate_bytes(xxhash_rust::xxh3::xxh3_64(&header), padding_length);
-    Ok([&header[..], b"\n", &padding].concat().into())
+/// Incompressible bytes that stand for the arrays of a model.
+pub struct Padding {
+    seed: u64,
+    bytes: Vec<u8>,
+}
+
+impl Padding {
+    /// Creates `length` bytes.
+    pub fn new(length: usize) -> Self {
+        let seed = fastrand::u64(..);
+        Self { seed, bytes: data::generate_bytes(seed, length) }
+    }
+
+    /// Changes every byte, as a function of `seed`.
+    pub fn regenerate_bytes(&mut self, seed: u64) {
+        self.seed = seed;
+        data::fill_bytes(seed, &mut self.bytes);
+    }
+
+    /// Returns a checkpoint of `state` and a copy of the bytes.
+    pub fn encode_checkpoint(&self, state: State) -> Result<Bytes> {
+        let (padding_seed, padding_length) = (self.seed, self.bytes.len());
+        let header = Header { state, time: SystemTime::now(), padding_seed, padding_length };
+        Ok([&serde_json::to_vec(&header)?[..], b"\n", &self.bytes].concat().into())
+    }
 }
 
 /// Checks `checkpoint`, and returns its state and the time at which it was written.
@@ -36,8 +57,8 @@ pub fn decode_checkpoint(checkpoint: &[u8]) -> Result<(State, SystemTime)> {
     let mut parts = checkpoint.splitn(2, |&byte| byte == b'\n');
     let (line, padding) = parts.next().zip(parts.next()).context("the checkpoint has no header")?;
     let header: Header = serde_json::from_slice(line).context("the checkpoint is corrupt")?;
-    let is_intact = padding.len() == header.padding_length
-        && data::is_generated(xxhash_rust::xxh3::xxh3_64(line), padding);
+    let is_intact =
+        padding.len() == header.padding_length && data::is_generated(header.padding_seed, padding);
     ensure!(is_intact, "the checkpoint of step {} is corrupt", header.state.step);
     Ok((header.state, header.time))
 }
@@ -49,7 +70,7 @@ mod tests {
     #[test]
     fn only_an_intact_checkpoint_is_restored() {
         let state = State { step: 7, ledger: Ledger::new(3) };
-        let mut checkpoint = encode_checkpoint(state, 1000).unwrap().to_vec();
+        let mut checkpoint = Padding::new(1000).encode_checkpoint(state).unwrap().to_vec();
         assert_eq!(decode_checkpoint(&checkpoint).unwrap().0, state);
         assert!(decode_checkpoint(&checkpoint[..1000]).is_err());
         checkpoint[900] ^= 1;

@@ -108,10 +108,7 @@ impl Meter {
             }
             return;
         }
-        if let Some(Replay { recovery, sender }) = self.replay.take() {
-            // The receiver is gone only if the generator is failing.
-            let _ = sender.send(recovery);
-        }
+        self.end_recovery();
         let (Transfer::Sent(count, bytes) | Transfer::Received(count, bytes)) = transfer;
         if let Some(pacer) = &mut self.pacer {
             pacer.next_start = Some(intended_at + pacer.period * count as u32);
@@ -121,16 +118,24 @@ impl Meter {
         self.interval.measurement.borrow_mut().record_sample(self.interval.start, sample);
     }
 
-    /// Stands for `duration` of computation. It sleeps, so that a machine with a few cores can run
-    /// thousands of workers as if each had a core.
-    pub async fn simulate_computation(&mut self, duration: Duration, is_replayed: bool) {
-        if duration.is_zero() {
-            return;
+    /// Reports the recovery, if one is in progress.
+    pub fn end_recovery(&mut self) {
+        if let Some(Replay { recovery, sender }) = self.replay.take() {
+            // The receiver is gone only if the generator is failing.
+            let _ = sender.send(recovery);
         }
-        let started_at = Instant::now();
-        tokio::time::sleep(duration).await;
-        if let Some(replay) = self.replay.as_mut().filter(|_| is_replayed) {
-            replay.recovery.recomputation_time += started_at.elapsed();
+    }
+
+    /// Records that a replay has repeated `duration` of computation.
+    pub fn record_recomputation(&mut self, duration: Duration) {
+        if let Some(replay) = &mut self.replay {
+            replay.recovery.recomputation_time += duration;
         }
+    }
+
+    /// Records that a global sum has just ended, unless that is in the warm-up.
+    pub fn record_cycle_end(&mut self) {
+        let offset = Instant::now().checked_duration_since(self.interval.start);
+        self.interval.measurement.borrow_mut().cycle_ends.extend(offset);
     }
 }

@@ -1,6 +1,7 @@
 //! A load generator: an operating system process that runs workers on one thread.
 
 mod checkpoint;
+mod ensemble;
 mod meter;
 mod timer;
 mod worker;

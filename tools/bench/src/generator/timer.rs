@@ -2,7 +2,7 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
@@ -50,4 +50,18 @@ impl Timer {
             descriptor.readable().await.expect("the runtime is running").clear_ready();
         }
     }
+}
+
+/// Occupies a core until it has given `duration` of processor time. That happens on another thread,
+/// because the runtime of this one also sends the checkpoints.
+pub async fn consume_processor_time(duration: Duration) {
+    let read_thread_time = || {
+        let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+        Duration::try_from(time).expect("processor time is not negative")
+    };
+    let task = tokio::task::spawn_blocking(move || {
+        let end = read_thread_time() + duration;
+        while read_thread_time() < end {}
+    });
+    task.await.expect("the loop does not panic");
 }

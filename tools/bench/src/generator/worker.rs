@@ -11,9 +11,9 @@ use fastrand::Rng;
 use tokio::sync::mpsc::UnboundedSender;
 use tuplelog::{Bytes, OpenOptions, Tuple};
 
-use super::checkpoint::{State, decode_checkpoint, encode_checkpoint};
+use super::checkpoint::{Padding, State, decode_checkpoint};
 use super::meter::{Interval, Meter, Pacer, Replay, Transfer};
-use super::timer::Timer;
+use super::timer::{Timer, consume_processor_time};
 use crate::channel::Recovery;
 use crate::data::{self, Ledger, Selector, TAGS};
 use crate::history::RecordedProcess;
@@ -97,7 +97,7 @@ impl OpenWorker {
             self.process.put_many(items.collect()).await?;
         }
         if group.checkpoint_policy == CheckpointPolicy::InitiallyAndWhenDue {
-            let checkpoint = encode_checkpoint(self.state, group.checkpoint_bytes)?;
+            let checkpoint = Padding::new(group.checkpoint_bytes).encode_checkpoint(self.state)?;
             self.process.checkpoint_and_wait(checkpoint).await?;
         }
         Ok(())
@@ -127,27 +127,24 @@ impl OpenWorker {
     }
 }
 
-struct Worker {
-    setup: Rc<Setup>,
-    index: u32,
-    process: RecordedProcess,
-    state: State,
-    meter: Meter,
+/// A worker that is making its steps.
+pub(super) struct Worker {
+    pub setup: Rc<Setup>,
+    pub index: u32,
+    pub process: RecordedProcess,
+    pub state: State,
+    pub meter: Meter,
     /// Seeded anew in each step, so that checkpoints need not hold it.
-    rng: Rng,
+    pub rng: Rng,
     has_joined_storm: bool,
 }
 
 impl Worker {
     async fn run_to_end(mut self) -> Result<State> {
-        while self.meter.is_recovering() || Instant::now() < self.meter.interval.end {
-            let group = &self.setup.group;
-            let position = [u64::from(group.number) + 1, self.index.into(), self.state.step];
-            self.rng.seed(data::hash_values(group.seed, position));
-            self.meter.simulate_computation(group.compute_time, self.process.is_replaying()).await;
-            self.run_step().await?;
-            self.state.step += 1;
-            self.checkpoint_if_due().await?;
+        if self.setup.group.pattern == Pattern::Ensemble {
+            self.run_ensemble_steps().await?;
+        } else {
+            self.run_independent_steps().await?;
         }
         if self.setup.group.has_process_per_worker() && self.setup.group.rate.is_some() {
             tokio::time::sleep_until((self.meter.interval.end + EXIT_DELAY).into()).await;
@@ -161,6 +158,42 @@ impl Worker {
         }
         self.process.finish().await?;
         Ok(self.state)
+    }
+
+    async fn run_independent_steps(&mut self) -> Result<()> {
+        while self.meter.is_recovering() || Instant::now() < self.meter.interval.end {
+            self.seed_step();
+            if !self.setup.group.compute_time.is_zero() {
+                self.simulate_computation(Instant::now()).await;
+            }
+            self.run_step().await?;
+            self.state.step += 1;
+            self.checkpoint_if_due().await?;
+        }
+        Ok(())
+    }
+
+    /// Seeds `rng` for the next step, and returns the seed.
+    pub fn seed_step(&mut self) -> u64 {
+        let group = &self.setup.group;
+        let position = [u64::from(group.number) + 1, self.index.into(), self.state.step];
+        let seed = data::hash_values(group.seed, position);
+        self.rng.seed(seed);
+        seed
+    }
+
+    /// Stands for the rest of the computation that began at `started_at`. By default it sleeps, so
+    /// that a machine with a few cores can run thousands of workers as if each had a core.
+    pub async fn simulate_computation(&mut self, started_at: Instant) {
+        let remaining_time = self.setup.group.compute_time.saturating_sub(started_at.elapsed());
+        if self.setup.group.uses_processor {
+            consume_processor_time(remaining_time).await;
+        } else {
+            tokio::time::sleep(remaining_time).await;
+        }
+        if self.process.is_replaying() {
+            self.meter.record_recomputation(started_at.elapsed());
+        }
     }
 
     async fn run_step(&mut self) -> Result<()> {
@@ -186,6 +219,7 @@ impl Worker {
                 self.take_items(Selector::Key(0), 1).await?;
                 self.put_items(0, 1).await
             }
+            Pattern::Ensemble => unreachable!("the members of an ensemble are not independent"),
             Pattern::Broadcast => self.read_item(Selector::Key(0)).await,
             Pattern::Churn => self.run_short_process(first_key + i64::from(self.index)).await,
             Pattern::Lookup { shape, item_count } => {
@@ -272,7 +306,8 @@ impl Worker {
             None if self.process.is_checkpoint_due() => {
                 let padding_length =
                     storm_checkpoint.map_or(self.setup.group.checkpoint_bytes, |_| 0);
-                self.process.checkpoint(encode_checkpoint(self.state, padding_length)?).await?;
+                let checkpoint = Padding::new(padding_length).encode_checkpoint(self.state)?;
+                self.process.checkpoint(checkpoint).await?;
             }
             _ => {}
         }

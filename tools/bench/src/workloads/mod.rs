@@ -3,8 +3,10 @@
 mod capacity;
 mod churn;
 mod control;
+mod ensemble;
 mod lock;
 mod ocean;
+mod rack;
 mod recovery;
 mod soak;
 mod storm;
@@ -57,6 +59,14 @@ pub enum Workload {
     /// Silently kill the server and the workers of one rack, and time their recovery
     #[command(mut_args = set_defaults(&[("seconds", "40"), ("checkpoint_bytes", "64KiB")]))]
     RackFailure(Options<RackOptions>),
+    /// Run coupled processes with halos and global sums, and measure the time that they all lose
+    /// to the failure of a rack
+    #[command(mut_args = set_defaults(&[
+        ("seconds", "90"),
+        ("checkpoint_bytes", "1MB"),
+        ("compute_milliseconds", "200"),
+    ]))]
+    Ensemble(Options<ensemble::EnsembleOptions>),
     /// Kill one worker, and time its restart and its replay
     #[command(mut_args = set_defaults(&[("processes", "4"), ("rate", "0")]))]
     WorkerKill(Options<JobOptions>),
@@ -98,6 +108,7 @@ impl Workload {
                 (common, Some(own))
             }
             Self::RackFailure(Options { common, own }) => (common, Some(&own.job)),
+            Self::Ensemble(Options { common, own }) => (common, Some(&own.rack.job)),
             Self::Soak(Options { common, own }) => (common, Some(&own.job)),
         }
     }
@@ -119,6 +130,7 @@ impl Workload {
             Self::Broadcast(_) => throughput::run_broadcast(bench).await,
             Self::LargeValues(options) => throughput::run_large_values(bench, &options.own).await,
             Self::RackFailure(options) => recovery::run_rack_failure(bench, &options.own).await,
+            Self::Ensemble(options) => ensemble::run_ensemble(bench, &options.own).await,
             Self::WorkerKill(options) => recovery::run_worker_kill(bench, &options.own).await,
             Self::Restart(options) => recovery::run_restart(bench, &options.own).await,
             Self::CheckpointStorm(options) => storm::run_storm(bench, &options.own).await,
@@ -139,14 +151,27 @@ impl Workload {
             options.seconds
         );
         ensure!(
+            options.fault_second.is_none_or(|second| second < options.seconds),
+            "--fault-second must be less than --seconds, {}",
+            options.seconds
+        );
+        ensure!(
             options.servers >= 3
-                || !matches!(self, Self::RackFailure(_) | Self::Soak(_) | Self::Control(_)),
+                || !matches!(
+                    self,
+                    Self::RackFailure(_) | Self::Ensemble(_) | Self::Soak(_) | Self::Control(_)
+                ),
             "--servers is {}; a cluster needs at least 3 to survive the loss of one",
             options.servers
         );
         let is_recordable = !matches!(
             self,
-            Self::Churn(_) | Self::Capacity(_) | Self::Control(_) | Self::Soak(_) | Self::Ocean(_)
+            Self::Churn(_)
+                | Self::Capacity(_)
+                | Self::Control(_)
+                | Self::Soak(_)
+                | Self::Ocean(_)
+                | Self::Ensemble(_)
         );
         ensure!(
             is_recordable || options.history_dir.is_none(),

@@ -4,12 +4,13 @@
 //! hears that the worker has completed a new operation.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::value_parser;
-use tuplelog_local::{CoreAssignment, LocalOptions, Node, NodeRole, Signal};
+use tuplelog_local::{CoreAssignment, LocalOptions, Signal};
 
+use super::rack::{Rack, choose_rack, get_unix_seconds};
 use crate::channel::Recovery;
 use crate::driver::{Bench, Results, Run};
 use crate::history::record_kill;
@@ -35,10 +36,13 @@ pub struct JobOptions {
     #[arg(long, value_name = "COUNT", default_value_t = 8)]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     processes_per_agent: u32,
-    /// Make the workers compute-bound: each spends this long before every three operations, in a
-    /// replay too. Without this or --rate, each worker offers 46.875 operations per second
+    /// Make the workers compute-bound: each spends this long in each step, in a replay
+    /// too. Without this or --rate, each worker offers 46.875 operations per second
     #[arg(long, value_name = "MILLISECONDS", default_value_t = 0)]
     compute_milliseconds: u32,
+    /// Occupy a core during that time, instead of sleeping
+    #[arg(long)]
+    use_processor: bool,
 }
 
 impl JobOptions {
@@ -69,13 +73,14 @@ impl JobOptions {
             generator_count: common.processes,
             rate: if has_default_rate { Some(default_rate) } else { group.rate },
             compute_time: Duration::from_millis(self.compute_milliseconds.into()),
+            uses_processor: self.use_processor,
             checkpoint_policy: CheckpointPolicy::InitiallyAndWhenDue,
             ..group
         }
     }
 }
 
-/// The options of `rack-failure`.
+/// The options of the workloads in which a rack fails.
 #[derive(Clone, Debug, clap::Args)]
 pub struct RackOptions {
     #[command(flatten)]
@@ -84,18 +89,34 @@ pub struct RackOptions {
     /// rack of the control leader]
     #[arg(long, value_name = "NAME")]
     rack: Option<String>,
+    /// Let the rack return after this long, with its processes, instead of killing it
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    outage_seconds: Option<Duration>,
 }
 
-/// A fault, and the workers that it killed.
-struct Fault {
+fn parse_seconds(text: &str) -> Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+/// A fault, and the workers that it killed or cut off.
+pub struct Fault {
     instant: Instant,
     time: SystemTime,
     worker_names: BTreeSet<String>,
+    rack: Option<String>,
+    /// Whether the workers were only cut off, and so need not restart.
+    is_outage: bool,
 }
 
 impl Fault {
     fn begin(worker_names: BTreeSet<String>) -> Self {
-        Self { instant: Instant::now(), time: SystemTime::now(), worker_names }
+        Self {
+            instant: Instant::now(),
+            time: SystemTime::now(),
+            worker_names,
+            rack: None,
+            is_outage: false,
+        }
     }
 
     /// Returns the first recovery of each killed worker, with its time from the fault.
@@ -112,6 +133,9 @@ impl Fault {
     }
 
     async fn wait_for_recoveries(&self, run: &mut Run<'_>) -> Result<()> {
+        if self.is_outage {
+            return Ok(());
+        }
         let count = self.worker_names.len();
         run.wait_for("recover", |run| {
             run.recoveries.len() >= count && self.find_recoveries(&run.recoveries).len() == count
@@ -123,38 +147,35 @@ impl Fault {
 /// Silently kills the servers, the agents and the workers of one rack.
 pub async fn run_rack_failure(bench: &Bench, options: &RackOptions) -> Result<Report> {
     let mut run = prepare_job(bench, &options.job).await?;
-    let (rack, worker_names) = choose_rack(bench, options.rack.as_deref()).await?;
-    let mut workers = Vec::new();
-    if let Some(cluster) = &bench.target.local {
-        let is_affected = |node: &&Node| node.rack == rack && node.role == NodeRole::Agent;
-        for agent in cluster.nodes().iter().filter(is_affected) {
-            workers.extend(cluster.list_workers(&agent.name)?);
-        }
-    }
+    let (schedule, fault) = run_rack_fault(bench, &mut run, options).await?;
+    Ok(finish_job(bench, run, &schedule, &fault).await?.0)
+}
+
+/// Starts the load, and makes one rack fall silent: for good, or for the length of the outage.
+pub async fn run_rack_fault(
+    bench: &Bench,
+    run: &mut Run<'_>,
+    options: &RackOptions,
+) -> Result<(Schedule, Fault)> {
+    let (rack_name, worker_names) = choose_rack(bench, options.rack.as_deref()).await?;
+    let rack = Rack::find(bench.target.local.as_ref(), &rack_name)?;
     let schedule = run.start_load().await?;
-    let fault = if let Some(cluster) = &bench.target.local {
-        let nodes: Vec<_> = cluster.nodes().iter().filter(|node| node.rack == rack).collect();
-        run.wait_until(schedule.get_instant(schedule.disturbance_second)).await?;
-        let fault = Fault::begin(worker_names);
-        // A stopped process keeps its sockets open, so, as after a power loss, no peer gets a reset.
-        nodes.iter().try_for_each(|node| cluster.pause_node(&node.name))?;
-        workers.iter().for_each(|worker| worker.handle.send_signal(Signal::STOP));
-        fault
+    rack.announce_fault(
+        schedule.start_time + Duration::from_secs(schedule.disturbance_second as u64),
+    );
+    run.wait_until(schedule.get_instant(schedule.disturbance_second)).await?;
+    let is_outage = options.outage_seconds.is_some();
+    let fault = Fault { rack: Some(rack_name.clone()), is_outage, ..Fault::begin(worker_names) };
+    rack.pause_processes()?;
+    if let Some(outage) = options.outage_seconds {
+        run.wait_until(fault.instant + outage).await?;
+        rack.resume_processes()?;
     } else {
-        let time = schedule.start_time + Duration::from_secs(schedule.disturbance_second as u64);
-        eprintln!("prepare to kill {rack:?} at Unix time {:.3}", get_unix_seconds(time));
-        run.wait_until(schedule.get_instant(schedule.disturbance_second)).await?;
-        eprintln!("kill {rack:?} now");
-        Fault::begin(worker_names)
-    };
-    fault.wait_for_recoveries(&mut run).await?;
-    if let Some(cluster) = &bench.target.local {
+        fault.wait_for_recoveries(run).await?;
         run.wait_until(schedule.get_instant(schedule.seconds)).await?;
-        cluster.kill_rack(&rack)?;
+        rack.kill_processes()?;
     }
-    let mut report = finish_job(bench, run, &schedule, &fault).await?;
-    report.add_detail("rack", rack);
-    Ok(report)
+    Ok((schedule, fault))
 }
 
 /// Kills one worker with SIGKILL.
@@ -166,7 +187,7 @@ pub async fn run_worker_kill(bench: &Bench, options: &JobOptions) -> Result<Repo
     run.wait_until(schedule.get_instant(schedule.disturbance_second)).await?;
     let fault = Fault::begin([worker.name].into());
     worker.handle.send_signal(Signal::KILL);
-    finish_job(bench, run, &schedule, &fault).await
+    Ok(finish_job(bench, run, &schedule, &fault).await?.0)
 }
 
 /// Stops every node and worker, and starts the nodes again. The recovery counts from that start.
@@ -181,7 +202,7 @@ pub async fn run_restart(bench: &Bench, options: &JobOptions) -> Result<Report> 
     let fault = Fault::begin(worker_names);
     cluster.start_stopped_nodes()?;
     let start_seconds = fault.instant.elapsed().as_secs_f64();
-    let mut report = finish_job(bench, run, &schedule, &fault).await?;
+    let (mut report, _) = finish_job(bench, run, &schedule, &fault).await?;
     report.add_detail("cluster_stop_seconds", (fault.instant - stopped_at).as_secs_f64());
     report.add_detail("cluster_start_seconds", start_seconds);
     Ok(report)
@@ -193,27 +214,13 @@ async fn prepare_job<'a>(bench: &'a Bench, options: &JobOptions) -> Result<Run<'
     Run::prepare(bench, vec![options.create_group(&bench.options)]).await
 }
 
-/// Returns the rack to kill and the names of its workers.
-async fn choose_rack(bench: &Bench, name: Option<&str>) -> Result<(String, BTreeSet<String>)> {
-    let status = bench.target.admin.get_cluster_status().await?;
-    let rack = match name {
-        Some(name) => name.to_owned(),
-        None => bench.target.find_control_leader().await?.rack,
-    };
-    let agents = status.agents.iter().map(|agent| &agent.descriptor);
-    let agents: BTreeSet<_> = agents.filter(|agent| agent.rack == rack).map(|a| a.id).collect();
-    let mut processes = bench.target.list_processes().await?;
-    processes.retain(|process| process.agent.is_some_and(|agent| agents.contains(&agent)));
-    ensure!(!processes.is_empty(), "no worker runs in {rack:?}; pass another --rack");
-    Ok((rack, processes.into_iter().map(|process| process.name).collect()))
-}
-
-async fn finish_job(
+/// Waits for the recoveries and for the end of the run, and reports them.
+pub async fn finish_job(
     bench: &Bench,
     mut run: Run<'_>,
     schedule: &Schedule,
     fault: &Fault,
-) -> Result<Report> {
+) -> Result<(Report, Results)> {
     fault.wait_for_recoveries(&mut run).await?;
     if let Some(directory) = &bench.options.history_dir {
         record_kill(directory, fault.time, &fault.worker_names)?;
@@ -222,13 +229,17 @@ async fn finish_job(
     let mut report = results.create_report();
     let mut restarted = bench.target.list_processes().await?;
     restarted.retain(|process| process.incarnation.0 > 1);
+    report.add_detail("restarted_process_count", restarted.len());
     restarted.retain(|process| !fault.worker_names.contains(&process.name));
     report.add_detail("restarted_survivor_count", restarted.len());
     report.add_detail("killed_process_count", fault.worker_names.len());
     report.add_detail("kill_unix_seconds", get_unix_seconds(fault.time));
     add_recovery_details(&mut report, fault, &results, schedule);
     add_survivor_details(&mut report, &results, schedule);
-    Ok(report)
+    if let Some(rack) = &fault.rack {
+        report.add_detail("rack", rack);
+    }
+    Ok((report, results))
 }
 
 fn add_recovery_details(
@@ -287,8 +298,4 @@ fn add_survivor_details(report: &mut Report, results: &Results, schedule: &Sched
     report.add_detail("survivor_throughput_ratio_to_end", compute_ratio(ALL_SECONDS.end));
     report.add_detail("survivor_stall_seconds_max", survivors.longest_call.as_secs_f64());
     report.add_detail("survivor_ops_by_second", &survivors.operation_counts);
-}
-
-fn get_unix_seconds(time: SystemTime) -> f64 {
-    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64()
 }
