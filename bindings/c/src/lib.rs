@@ -17,3 +17,4 @@ mod matches;
 mod pointer;
 mod process;
 mod status;
+mod stdio;

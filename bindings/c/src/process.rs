@@ -11,6 +11,7 @@ use tuplelog::{OpenOptions, Process, Result};
 
 use crate::pointer::{borrow_bytes, borrow_slice, borrow_text, require_pointer};
 use crate::status::{Status, reject_argument, report_panic, run_guarded};
+use crate::stdio::{enable_line_buffering, flush_stdout};
 
 /// One incarnation of a logical process.
 pub struct Handle {
@@ -91,6 +92,7 @@ pub unsafe extern "C" fn tuplelog_open(
         // SAFETY: the contract is the same.
         let options = options.map(|options| unsafe { options.convert() }).transpose()?;
         let process = options.unwrap_or_default().open()?;
+        enable_line_buffering();
         *output = Box::into_raw(Box::new(Handle { process, has_panicked: false }));
         Ok(())
     })
@@ -99,6 +101,7 @@ pub unsafe extern "C" fn tuplelog_open(
 /// Ends the logical process. Its name cannot be opened again. `tuplelog_close` must still follow.
 #[unsafe(no_mangle)]
 pub extern "C" fn tuplelog_finish(process: Option<&mut Handle>) -> Status {
+    flush_stdout();
     run_call(process, Process::finish)
 }
 
@@ -126,6 +129,7 @@ pub unsafe extern "C" fn tuplelog_checkpoint(
         // SAFETY: the contract is the same.
         let data =
             unsafe { borrow_slice(data.cast::<u8>(), length, limit, "the checkpoint") }?.to_vec();
+        flush_stdout();
         if wait { process.checkpoint_and_wait(data) } else { process.checkpoint(data) }
     })
 }

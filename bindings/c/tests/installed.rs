@@ -3,6 +3,7 @@
 //! The tests need CMake, pkg-config, gfortran, a C++ compiler and the Python client, so plain
 //! `cargo test` skips them.
 
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::LazyLock;
@@ -67,7 +68,7 @@ struct TestCluster(LocalCluster);
 impl TestCluster {
     fn start() -> Self {
         let executable = BUILD_DIRECTORY.join("prefix/bin/tuplelog");
-        let options = LocalOptions { server_count: 1, ..LocalOptions::default() };
+        let options = LocalOptions { server_count: 1, agent_count: 1, ..LocalOptions::default() };
         Self(LocalCluster::start_temporary(&executable, &options).unwrap())
     }
 
@@ -95,6 +96,34 @@ fn every_call_works_live_and_replayed() {
     for program in ["calls-c", "calls-cpp", "calls-fortran"] {
         let cluster = TestCluster::start();
         Program::start(&mut cluster.create_command(program, "worker")).expect_success();
+    }
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn output_is_live_and_survives_sigkill_after_a_checkpoint() {
+    let python =
+        format!("\"$TUPLELOG_TEST_PYTHON\" '{BINDINGS_DIRECTORY}/c/tests/programs/output.py'");
+    let programs = ["programs/output-c", "programs/output-fortran", &python];
+    let build_scripts = |program| [format!("exec {program}"), format!("{program} | tee /dev/null")];
+    for script in programs.into_iter().flat_map(build_scripts) {
+        let cluster = TestCluster::start();
+        let mut command = cluster.create_command("../prefix/bin/tuplelog", "run");
+        command.args(["run", "--space", "test", "--", "bash", "-o", "pipefail", "-c", &script]);
+        let mut run = Program::start(command.current_dir(&*BUILD_DIRECTORY));
+        let stdout = BufReader::new(run.0.as_mut().unwrap().stdout.take().unwrap());
+        let (sender, lines) = std::sync::mpsc::channel();
+        std::thread::spawn(move || stdout.lines().try_for_each(|line| sender.send(line.unwrap())));
+        let expect_line = |expected: &str| {
+            let line = lines.recv_timeout(TIMEOUT).expect(&script);
+            assert!(line.starts_with(&format!("[worker-0] {expected}")), "{script}: {line}");
+        };
+
+        expect_line("started");
+        expect_line("waiting");
+        cluster.open_process().put(tuple!["continue"]).unwrap();
+        expect_line("before the checkpoint");
+        run.expect_success();
     }
 }
 

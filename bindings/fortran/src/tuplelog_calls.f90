@@ -1,6 +1,6 @@
 !> The calls of a process. Each has an optional `stat`; without it, an error stops the program.
 module tuplelog_calls
-  use, intrinsic :: iso_fortran_env, only: int8, real64
+  use, intrinsic :: iso_fortran_env, only: int8, output_unit, real64
   use tuplelog_c_api
   use tuplelog_errors
   use tuplelog_tuples
@@ -60,6 +60,7 @@ contains
   subroutine tuplelog_finish(process, stat)
     type(tuplelog_process), intent(inout) :: process
     integer, intent(out), optional :: stat
+    call flush_output_unit()
     call report_status(c_finish(process%handle), stat)
     call tuplelog_close(process)
   end subroutine
@@ -233,6 +234,7 @@ contains
     logical(c_bool) :: c_wait
     c_wait = .false.
     if (present(wait)) c_wait = wait
+    call flush_output_unit()
     call report_status(c_checkpoint(process%handle, bytes, size(bytes, kind=c_size_t), c_wait), stat)
   end subroutine
 
@@ -253,6 +255,12 @@ contains
     if (.not. c_associated(address)) return
     call c_f_pointer(address, checkpoint, [length])
     bytes = checkpoint
+  end subroutine
+
+  !> No replay repeats what was printed before a checkpoint or `tuplelog_finish`.
+  subroutine flush_output_unit()
+    integer :: ignored_status
+    flush (output_unit, iostat=ignored_status)
   end subroutine
 
   subroutine put_fields(process, fields, stat)

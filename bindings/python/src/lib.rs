@@ -6,6 +6,7 @@ mod blocking;
 mod errors;
 mod fields;
 mod process;
+mod stdio;
 mod warnings;
 
 use pyo3::prelude::*;

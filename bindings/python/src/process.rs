@@ -15,6 +15,7 @@ use crate::fields::{
     convert_tuple, convert_value, extract_checkpoint, extract_each, extract_template,
     extract_tuple, extract_value,
 };
+use crate::stdio::flush_standard_streams;
 
 type Object<'py> = Bound<'py, PyAny>;
 type OptionalTuple<'py> = PyResult<Option<Bound<'py, PyTuple>>>;
@@ -243,6 +244,7 @@ impl Process {
     #[pyo3(signature = (data, wait=false))]
     fn checkpoint(&self, data: &Object<'_>, wait: bool) -> PyResult<()> {
         let (py, data) = (data.py(), extract_checkpoint(data)?);
+        flush_standard_streams(py)?;
         self.run_call(py, |process| {
             if wait { process.checkpoint_and_wait(data) } else { process.checkpoint(data) }
         })
@@ -256,6 +258,7 @@ impl Process {
     /// End the logical process, and free its log. Its name cannot be opened again.
     fn finish(&self, py: Python<'_>) -> PyResult<()> {
         if !matches!(*self.lock_handle(py)?, Handle::Finished) {
+            flush_standard_streams(py)?;
             self.run_call(py, tuplelog::Process::finish)?;
             *self.lock_handle(py)? = Handle::Finished;
         }

@@ -12,6 +12,11 @@ use crate::directory::{DataDirectory, WorkerMetadata};
 use crate::output::format_file_name;
 use crate::process::ProcessHandle;
 
+/// Without these, Python and gfortran hold output in buffers that SIGKILL discards. Programs behind
+/// a wrapper script inherit them, and a job can override them.
+const UNBUFFERED_OUTPUT_VARIABLES: [(&str, &str); 2] =
+    [("PYTHONUNBUFFERED", "1"), ("GFORTRAN_UNBUFFERED_PRECONNECTED", "y")];
+
 /// What all workers of one agent have in common.
 #[derive(Debug)]
 pub struct Launcher {
@@ -66,6 +71,7 @@ impl Launcher {
         let mut command = Command::new(program);
         command
             .args(arguments)
+            .envs(UNBUFFERED_OUTPUT_VARIABLES)
             .envs(launch.environment.iter().cloned())
             .env(environment::CLUSTER, &self.client_file)
             .env(environment::SPACE, &assignment.space)

@@ -5,6 +5,7 @@ mod fields;
 mod history;
 mod job_file;
 mod job_monitor;
+mod output_directory;
 mod payloads;
 mod report;
 mod setup;

@@ -4,12 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rustix::process::Signal;
 use tuplelog_admin::Admin;
-use tuplelog_agent::output::escape_file_name;
 use tuplelog_local::{LocalCluster, LocalOptions};
 use tuplelog_protocol::control::JobChange;
 use tuplelog_protocol::inspect::JobSummary;
@@ -19,6 +18,9 @@ use tuplelog_protocol::tuple::validate_name;
 use crate::GlobalOptions;
 use crate::job_file::{Group, JobFile, convert_path};
 use crate::job_monitor::{JobMonitor, JobRow, warn_if_slow};
+use crate::output_directory::{
+    format_current_time, generate_subdirectory, release_directory, reserve_directory,
+};
 use crate::signals::{StopSignals, get_exit_code};
 use crate::space_options::{SpaceOptions, parse_duration};
 
@@ -91,7 +93,7 @@ fn resolve_variables(arguments: &[String]) -> anyhow::Result<Vec<(String, String
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let mut spec = arguments.build_spec()?;
+    let spec = arguments.build_spec()?;
     if arguments.resume || arguments.detach {
         global
             .get_cluster_path()
@@ -104,12 +106,9 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         None => global.get_cluster_path()?,
     };
     let admin = Admin::connect(&cluster_path)?;
-    if spec.output_directory.is_none() {
-        spec.output_directory = Some(choose_output_directory(&cluster_path, &spec.space)?);
-    }
     let unbounded_admin = admin.with_timeout(Duration::MAX);
     let (job, mut monitor) = tokio::select! {
-        started = start_job(global, &unbounded_admin, spec, arguments.resume) => started?,
+        started = start_job(global, &unbounded_admin, &cluster_path, spec, arguments.resume) => started?,
         signal = signals.receive_signal() => return Ok(get_exit_code(signal)),
     };
     if arguments.detach {
@@ -146,7 +145,8 @@ impl Arguments {
             space.is_some() || !self.resume,
             "--resume needs the name of a space; pass --space"
         );
-        let space = space.unwrap_or_else(|| format!("run-{}", generate_unique_suffix()));
+        let space = space
+            .unwrap_or_else(|| format!("run-{}-{:04x}", format_current_time(), fastrand::u16(..)));
         validate_name(&space)?;
         let output_directory = self.output_dir.as_ref().or(file.output_directory.as_ref());
         let max_failure_count = self.max_failures.or(file.max_failure_count);
@@ -172,18 +172,6 @@ impl Arguments {
     }
 }
 
-/// Returns the time in UTC and a random number, such as `20270107-150217-3fa9`.
-fn generate_unique_suffix() -> String {
-    let time = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
-    format!("{}-{:04x}", time.replace(['-', ':', 'Z'], "").replace('T', "-"), fastrand::u16(..))
-}
-
-/// Returns a new directory beside the cluster file, which agents usually share with this machine.
-fn choose_output_directory(cluster_path: &Path, space: &str) -> anyhow::Result<String> {
-    let directory = cluster_path.with_file_name("output").join(escape_file_name(space));
-    convert_path(&directory.join(generate_unique_suffix()))
-}
-
 fn start_cluster(spec: &JobSpec) -> anyhow::Result<LocalCluster> {
     let defaults = LocalOptions::default();
     let process_count = spec.groups.iter().map(|group| group.count).fold(0, u32::saturating_add);
@@ -198,14 +186,15 @@ fn start_cluster(spec: &JobSpec) -> anyhow::Result<LocalCluster> {
 async fn start_job(
     global: &GlobalOptions,
     admin: &Admin,
+    cluster_path: &Path,
     spec: JobSpec,
     may_resume: bool,
 ) -> anyhow::Result<(JobSummary, JobMonitor)> {
-    let jobs = warn_if_slow(admin.list_jobs()).await?.into_iter();
+    let jobs = warn_if_slow(admin.list_jobs()).await?;
     let previous =
-        jobs.filter(|job| may_resume && job.space == spec.space).max_by_key(|job| job.id);
-    let Some(mut job) = previous else {
-        let job = admin.submit_job(spec).await?;
+        jobs.iter().filter(|job| may_resume && job.space == spec.space).max_by_key(|job| job.id);
+    let Some(mut job) = previous.cloned() else {
+        let job = submit_job(admin, cluster_path, spec, &jobs).await?;
         eprintln!("tuplelog: submitted job {} in space {:?}", job.id, job.space);
         let monitor = JobMonitor::new(global, admin, &job, BTreeSet::new());
         return Ok((job, monitor));
@@ -217,4 +206,32 @@ async fn start_job(
         eprintln!("tuplelog: resumed job {} in space {:?}", job.id, job.space);
     }
     Ok((job, monitor))
+}
+
+/// Submits `spec` with an output directory that no other job uses.
+async fn submit_job(
+    admin: &Admin,
+    cluster_path: &Path,
+    mut spec: JobSpec,
+    jobs: &[JobSummary],
+) -> anyhow::Result<JobSummary> {
+    let directory = match spec.output_directory.clone().map(PathBuf::from) {
+        Some(requested) if reserve_directory(&requested, jobs) => {
+            return Ok(admin
+                .submit_job(spec)
+                .await
+                .inspect_err(|_| release_directory(&requested))?);
+        }
+        Some(requested) => {
+            let directory = generate_subdirectory(&requested, &spec.space);
+            eprintln!(
+                "tuplelog: another job may use {requested:?}; the output goes to {directory:?}"
+            );
+            directory
+        }
+        // Agents usually share the directory of the cluster file with this machine.
+        None => generate_subdirectory(&cluster_path.with_file_name("output"), &spec.space),
+    };
+    spec.output_directory = Some(convert_path(&directory)?);
+    Ok(admin.submit_job(spec).await?)
 }

@@ -12,5 +12,6 @@ mod local_cluster;
 mod membership;
 mod metrics;
 mod operations;
+mod output;
 mod supervision;
 mod support;

@@ -1,0 +1,45 @@
+//! Gives each job an output directory that no other job uses, in this cluster or another.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use tuplelog_agent::output::{escape_file_name, parse_file_name};
+use tuplelog_protocol::inspect::JobSummary;
+
+/// Marks a directory as used before it has output, so that only one of two concurrent jobs gets it.
+const MARKER_FILE: &str = ".tuplelog-output";
+
+/// Returns the time in UTC, such as `20270107-150217`.
+pub fn format_current_time() -> String {
+    let time = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
+    time.replace(['-', ':', 'Z'], "").replace('T', "-")
+}
+
+/// Returns `parent/SPACE/TIME-RANDOM`, which the agents create.
+pub fn generate_subdirectory(parent: &Path, space: &str) -> PathBuf {
+    let name = format!("{}-{:08x}", format_current_time(), fastrand::u32(..));
+    parent.join(escape_file_name(space)).join(name)
+}
+
+/// Reserves `directory` for a new job, and returns whether it succeeded. It fails if the directory
+/// belongs to one of `jobs` or to a job of another cluster, or if this machine cannot check that.
+pub fn reserve_directory(directory: &Path, jobs: &[JobSummary]) -> bool {
+    let create_marker = || -> io::Result<bool> {
+        fs::create_dir_all(directory)?;
+        for entry in fs::read_dir(directory)? {
+            if entry?.file_name().to_str().and_then(parse_file_name).is_some() {
+                return Ok(false);
+            }
+        }
+        File::create_new(directory.join(MARKER_FILE)).map(|_| true)
+    };
+    let mut used_directories = jobs.iter().filter_map(|job| job.output_directory.as_ref());
+    used_directories.all(|used| Path::new(used) != directory) && create_marker().unwrap_or(false)
+}
+
+/// Reverses [`reserve_directory`], for a job that was not submitted.
+pub fn release_directory(directory: &Path) {
+    let _ = fs::remove_file(directory.join(MARKER_FILE));
+}
