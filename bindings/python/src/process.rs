@@ -266,10 +266,13 @@ impl Process {
     }
 
     /// Release the connections without finishing the process. To the cluster this is a crash.
+    ///
+    /// After an interrupted take, wait up to 3 s until that take can no longer match.
     fn close(&self, py: Python<'_>) -> PyResult<()> {
         let mut handle = self.lock_handle(py)?;
         if matches!(*handle, Handle::Open(_)) {
-            *handle = Handle::Closed;
+            let open_handle = std::mem::replace(&mut *handle, Handle::Closed);
+            py.detach(|| drop(open_handle));
         }
         Ok(())
     }

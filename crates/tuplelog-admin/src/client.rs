@@ -10,7 +10,7 @@ use tuplelog_protocol::ids::{JobId, ProcessId, ShardId, SpaceId};
 use tuplelog_protocol::inspect::{
     ClusterStatus, Inspection, JobSummary, ProcessFilter, ProcessSummary, Report,
 };
-use tuplelog_protocol::job::JobSpec;
+use tuplelog_protocol::job::{JobSpec, JobState};
 use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::space::{Space, SpaceSettings};
 use tuplelog_transport::{ClusterClient, ClusterFile, ClusterFileError, Dialer, RequestError};
@@ -194,9 +194,22 @@ impl Admin {
         by_id.or(by_space).cloned().ok_or_else(|| AdminError::NoJob(reference.into()))
     }
 
-    /// Changes `job`, unless another operator has changed it since it was read.
+    /// Changes `job` on the control shard; see [`Self::propagate_job_stop`] for the other shards.
+    /// If another operator has changed it since it was read, `change` follows that change.
     pub async fn change_job(&self, job: &JobSummary, change: JobChange) -> Result<JobSummary> {
-        let request = ControlRequest::ChangeJob { job: job.id, revision: job.revision, change };
-        request_variant!(self, request => Job)
+        let mut revision = job.revision;
+        loop {
+            let request = ControlRequest::ChangeJob { job: job.id, revision, change };
+            let current = request_variant!(self, request => Job)?;
+            let is_in_effect = match change {
+                JobChange::Suspend { .. } => current.state != JobState::Running,
+                JobChange::Resume => current.state == JobState::Running,
+                JobChange::Cancel => current.state == JobState::Cancelled,
+            };
+            if is_in_effect || current.state == JobState::Finished || current.revision == revision {
+                return Ok(current);
+            }
+            revision = current.revision;
+        }
     }
 }

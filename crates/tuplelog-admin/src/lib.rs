@@ -3,6 +3,8 @@
 //! This crate depends on `tuplelog-protocol` and `tuplelog-transport`.
 
 mod client;
+mod propagation;
 pub mod status;
 
 pub use client::{Admin, AdminError};
+pub use propagation::DelayReporter;

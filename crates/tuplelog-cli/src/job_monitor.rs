@@ -13,7 +13,7 @@ use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState, Proces
 use tuplelog_protocol::job::{ExitCause, JobState};
 
 use crate::GlobalOptions;
-use crate::report::escape_lines;
+use crate::report::{escape_lines, report_pending_shards};
 use crate::worker_output::{OutputReader, Progress, Sink};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -153,12 +153,13 @@ pub fn describe_exit(cause: &ExitCause) -> String {
     }
 }
 
-/// Returns the job once it is neither running nor suspending.
+/// Returns the job once it is neither running nor suspending, and that is in effect on every shard.
 pub async fn wait_until_stopped(admin: &Admin, id: JobId) -> anyhow::Result<JobSummary> {
     let mut slot_warning_time = Some(Instant::now() + WARNING_DELAY);
     loop {
         let job = warn_if_slow(admin.get_job(id)).await?;
         if !matches!(job.state, JobState::Running | JobState::Suspending) {
+            admin.propagate_job_stop(&job, report_pending_shards).await?;
             return Ok(job);
         }
         if job.pending_count == 0 || job.state != JobState::Running {

@@ -1,12 +1,14 @@
 //! Prints serializable reports, as JSON or as text. In text, the keys are the headings, and the
 //! value of a key that ends in `_bytes` is a size.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 
 use bytesize::ByteSize;
 use comfy_table::{Table, presets};
 use serde::Serialize;
 use serde_json::Value;
+use tuplelog_protocol::ids::ShardId;
 
 use crate::GlobalOptions;
 
@@ -90,6 +92,16 @@ pub fn escape_lines(text: &str) -> String {
         }
     }
     escaped
+}
+
+/// Tells the user which shards a committed change is waiting for.
+pub fn report_pending_shards(shards: &BTreeSet<ShardId>) {
+    let names: Vec<_> = shards.iter().map(ShardId::to_string).collect();
+    eprintln!(
+        "tuplelog: the change is committed, but not yet in effect everywhere; waiting for a majority \
+         of the replicas of: {}; `tuplelog status` shows what is down",
+        names.join(", ")
+    );
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@ use tokio::signal::unix::{self, SignalKind};
 pub struct StopSignals {
     interrupt: unix::Signal,
     terminate: unix::Signal,
+    deferred_signal: Option<Signal>,
 }
 
 impl StopSignals {
@@ -17,10 +18,33 @@ impl StopSignals {
         Ok(Self {
             interrupt: unix::signal(SignalKind::interrupt())?,
             terminate: unix::signal(SignalKind::terminate())?,
+            deferred_signal: None,
         })
     }
 
+    /// Runs `task`, and keeps a signal for the next [`Self::receive_signal`]. A second signal
+    /// abandons `task`, and is returned as the error.
+    pub async fn defer_first_signal<T>(
+        &mut self,
+        task: impl Future<Output = T>,
+    ) -> Result<T, Signal> {
+        tokio::pin!(task);
+        let first_signal = tokio::select! {
+            output = &mut task => return Ok(output),
+            signal = self.receive_signal() => signal,
+        };
+        let output = tokio::select! {
+            output = task => output,
+            signal = self.receive_signal() => return Err(signal),
+        };
+        self.deferred_signal = Some(first_signal);
+        Ok(output)
+    }
+
     pub async fn receive_signal(&mut self) -> Signal {
+        if let Some(signal) = self.deferred_signal.take() {
+            return signal;
+        }
         tokio::select! {
             _ = self.interrupt.recv() => Signal::INT,
             _ = self.terminate.recv() => Signal::TERM,

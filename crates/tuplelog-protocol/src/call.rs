@@ -257,6 +257,20 @@ pub struct Fence {
     pub checkpoint: CheckpointMark,
 }
 
+/// Makes a tuple shard refuse incarnations that have no successor yet, and drop their waiters. It is
+/// the [`Fence`] that each successor will send, without the trimming, so a late copy cannot affect
+/// that successor (R6).
+///
+/// Chunk shards do not serve it. Their fence frees uncommitted uploads, which the control shard
+/// would still commit for these incarnations.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    /// The space of the processes.
+    pub space: SpaceId,
+    /// The newest incarnation to refuse, for at most `MAX_PAGE_LENGTH` processes.
+    pub incarnations: Vec<(ProcessId, Incarnation)>,
+}
+
 /// The last call of a process that a shard has applied.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LastCall {

@@ -9,7 +9,8 @@ use crate::chunk::CheckpointManifest;
 use crate::cluster::{ClusterSettings, Pressure, ServerDescriptor, ShardPlacement};
 use crate::control::RecoveryProgress;
 use crate::ids::{
-    AgentId, Incarnation, JobId, LogIndex, ProcessId, Sequence, SpaceId, StoreId, TupleId,
+    AgentId, FeedVersion, Incarnation, JobId, LogIndex, ProcessId, Sequence, SpaceId, StoreId,
+    TupleId,
 };
 use crate::job::{AgentDescriptor, ExitCause, JobState};
 use crate::key::{TemplateKey, TupleKey};
@@ -29,6 +30,8 @@ pub struct ClusterStatus {
     pub agents: Vec<AgentSummary>,
     /// Every shard.
     pub shards: Vec<ShardSummary>,
+    /// The newest version of the control feed.
+    pub feed_version: FeedVersion,
 }
 
 /// Whether a server may hold replicas.
@@ -178,6 +181,8 @@ pub enum Inspection {
         /// Where the page starts.
         start: TupleId,
     },
+    /// The response is `Report::FeedCursor`.
+    FeedCursor,
 }
 
 /// The answer to an [`Inspection`].
@@ -194,6 +199,8 @@ pub enum Report {
         /// Where the next page starts, if there is one.
         next_page: Option<TupleId>,
     },
+    /// The version up to which the shard has applied the control feed.
+    FeedCursor(FeedVersion),
 }
 
 /// The counters of one shard. Summing them over all shards counts everything once.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::{
     AttemptResult, Call, Determinant, DeterminantPosition, Fence, Gathered, Match, Probe,
-    ProbeResult, Watch,
+    ProbeResult, Revocation, Watch,
 };
 use crate::chunk::{ChunkId, ReleaseBatch, StoreChunk};
 use crate::cluster::{LeaseHolder, Pressure, ShardRoute};
@@ -136,6 +136,9 @@ pub enum Request {
 
     /// The control shard.
     Control(Box<ControlRequest>),
+
+    /// Tuple shards: stops incarnations. The response is `Done`.
+    Revoke(Revocation),
 }
 
 impl Request {
@@ -171,6 +174,7 @@ impl Request {
             | Self::StoreChunk(_)
             | Self::FetchChunk(_)
             | Self::Fence(_)
+            | Self::Revoke(_)
             | Self::Gather { .. }
             | Self::Inspect(_) => true,
         }
@@ -304,4 +308,6 @@ pub enum BusyCause {
     Full,
     #[error("the server has too many requests in progress")]
     Overloaded,
+    #[error("the leader withdrew the call, because a connection of the caller closed")]
+    Withdrawn,
 }

@@ -4,12 +4,14 @@
 use std::fmt::Debug;
 use std::ops::RangeInclusive;
 
-use tuplelog_protocol::call::{Call, CallHeader, NewTuple, Operation, Selector, TupleBody};
+use tuplelog_protocol::call::{
+    Call, CallHeader, NewTuple, Operation, Revocation, Selector, TupleBody,
+};
 use tuplelog_protocol::chunk::{ChunkOwner, ChunkedValue, StoreChunk};
 use tuplelog_protocol::ids::ShardKind;
 use tuplelog_protocol::limits::{
-    CHUNK_BYTES, MAX_CALL_PART_COUNT, MAX_CHECKPOINT_BYTES, MAX_INLINE_BYTES, MAX_RECORD_BYTES,
-    MAX_TUPLE_BYTES, TUPLE_OVERHEAD_BYTES, WATCH_SLOT_COUNT,
+    CHUNK_BYTES, MAX_CALL_PART_COUNT, MAX_CHECKPOINT_BYTES, MAX_INLINE_BYTES, MAX_PAGE_LENGTH,
+    MAX_RECORD_BYTES, MAX_TUPLE_BYTES, TUPLE_OVERHEAD_BYTES, WATCH_SLOT_COUNT,
 };
 use tuplelog_protocol::message::Refusal;
 
@@ -38,6 +40,14 @@ pub(crate) fn validate_call(Call { header, operation }: &Call) -> Result<(), Ref
             require_range("the length of a recorded value", length, 0..=MAX_RECORD_BYTES)
         }
     }
+}
+
+pub(crate) fn validate_revocation(revocation: &Revocation) -> Result<(), Refusal> {
+    let incarnations = &revocation.incarnations;
+    require_range("the number of revoked incarnations", incarnations.len(), 1..=MAX_PAGE_LENGTH)?;
+    incarnations.iter().try_for_each(|(_, incarnation)| {
+        require_range("a revoked incarnation", incarnation.0, 1..=u64::MAX - 1)
+    })
 }
 
 pub(crate) fn validate_watch_slot(slot: u8) -> Result<(), Refusal> {

@@ -1,10 +1,10 @@
 //! What every part of a session shares: the time, the identity, the requests and the events.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Instant;
 
 use rustc_hash::FxHashMap;
-use tuplelog_protocol::call::{CallHeader, LastCall};
+use tuplelog_protocol::call::{CallHeader, LastCall, Revocation};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::ids::{Incarnation, ProcessId, ShardId, SpaceId};
 use tuplelog_protocol::message::{Refusal, Request, RequestId, Response, ServerRequest};
@@ -31,6 +31,8 @@ pub(crate) enum Purpose {
     Finish,
     Lease,
     Report,
+    /// Withdraws the call that was outstanding when the session failed.
+    Revoke,
 }
 
 /// A request of the step that is executing.
@@ -129,6 +131,22 @@ impl Context {
     pub fn cancel(&mut self, is_selected: impl Fn(&Purpose) -> bool) {
         for (id, _) in self.pending.extract_if(|_, (_, purpose)| is_selected(purpose)) {
             self.router.cancel(id);
+        }
+    }
+
+    /// Revokes this incarnation on each shard that may still run a take or read of its current
+    /// step. A shard that has answered has recorded an outcome, and runs no copy of the request.
+    pub fn revoke_pending_step(&mut self) {
+        let shards: BTreeSet<_> = (self.pending.values())
+            .filter(|(_, purpose)| {
+                matches!(purpose, Purpose::Step(StepRequest::Part | StepRequest::Attempt))
+            })
+            .map(|(shard, _)| *shard)
+            .collect();
+        let revocation =
+            Revocation { space: self.space, incarnations: vec![(self.process, self.incarnation)] };
+        for shard in shards {
+            self.send(shard, Request::Revoke(revocation.clone()), Purpose::Revoke);
         }
     }
 

@@ -16,10 +16,10 @@ pub enum Error {
     #[error(transparent)]
     InvalidArgument(#[from] ArgumentError),
 
-    /// A newer incarnation or assignment has replaced this one.
+    /// A newer incarnation or assignment has replaced this one, or its job was stopped.
     #[error(
         "process {process:?} is fenced: incarnation {current} or a newer assignment has replaced \
-         this one; exit without finishing"
+         this one, or its job was stopped; exit without finishing"
     )]
     Fenced { process: String, current: Incarnation },
 

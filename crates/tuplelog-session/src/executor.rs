@@ -97,6 +97,12 @@ impl Executor {
         checked_call.sequence >= self.log.frontier()
     }
 
+    /// Returns whether the shards have yet to log an outcome of the current step.
+    pub fn is_awaiting_determinants(&self) -> bool {
+        (self.current.as_ref())
+            .is_some_and(|step| step.live.is_some() && step.expectation.determinant_count > 0)
+    }
+
     pub fn start_call(&mut self, call: Call) -> Result<(), Error> {
         self.output_shape = self.planner.plan_call(call, &mut self.later_steps)?;
         Ok(())

@@ -107,6 +107,7 @@ impl Process {
         let Reply { shard, purpose, response } = reply;
         match purpose {
             Purpose::Open => unreachable!("the open has completed"),
+            Purpose::Revoke => unreachable!("only a failed session revokes its incarnation"),
             Purpose::Gather => {
                 let gather = self.gather.as_mut().expect("a gather ends with its last response");
                 gather.handle_response(context, shard, response)?;

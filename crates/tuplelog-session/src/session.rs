@@ -98,12 +98,31 @@ impl Session {
     }
 
     /// Fails the session for a cause that only the driver sees, such as a rejected certificate.
+    ///
+    /// An outstanding take or read is then withdrawn; see [`Self::is_withdrawing`].
     pub fn fail(&mut self, error: Error) {
-        if self.is_active() {
-            self.context.cancel(|_| true);
-            self.context.events.push_back(Event::Failed(error.clone()));
-            self.failure = Some(error);
+        if !self.is_active() {
+            return;
         }
+        // After these two errors, the successor or the control feed drops the waiters.
+        if !matches!(error, Error::Fenced { .. } | Error::AlreadyFinished { .. })
+            && self
+                .process
+                .as_ref()
+                .is_some_and(|process| process.executor.is_awaiting_determinants())
+        {
+            self.context.revoke_pending_step();
+        }
+        self.context.cancel(|purpose| !matches!(purpose, Purpose::Revoke));
+        self.context.events.push_back(Event::Failed(error.clone()));
+        self.failure = Some(error);
+    }
+
+    /// Returns whether the session has failed, and a shard may still give a tuple to its last call.
+    /// The session needs a driver until this is false. If the call matched before its withdrawal,
+    /// the next incarnation gets that tuple.
+    pub fn is_withdrawing(&self) -> bool {
+        self.failure.is_some() && self.context.has_pending(|_| true)
     }
 
     /// Returns the id of the process, or 0 before the open has committed.
@@ -127,13 +146,14 @@ impl Session {
     }
 
     /// Returns whether the session has requests in progress that need a driver between calls: a
-    /// checkpoint upload, a prefetch, a standing watch or a report. Lease renewals, which are due
-    /// at [`Endpoint::poll_timeout`], need one too.
+    /// checkpoint upload, a prefetch, a standing watch, a report or a withdrawal. Lease renewals,
+    /// which are due at [`Endpoint::poll_timeout`], need one too.
     pub fn has_background_work(&self) -> bool {
         let is_retrying = |process: &Process| process.executor.fetcher.poll_timeout().is_some();
-        self.is_active()
-            && (self.context.has_pending(|purpose| !matches!(purpose, Purpose::Step(_)))
-                || self.process.as_ref().is_some_and(is_retrying))
+        self.is_withdrawing()
+            || self.is_active()
+                && (self.context.has_pending(|purpose| !matches!(purpose, Purpose::Step(_)))
+                    || self.process.as_ref().is_some_and(is_retrying))
     }
 
     /// Returns what the recovery has cost so far.
@@ -167,6 +187,12 @@ impl Session {
     /// Applies an input, and then does everything that has become possible.
     fn advance(&mut self, now: Instant, apply_input: impl FnOnce(&mut Context)) {
         self.context.now = now;
+        if self.is_withdrawing() {
+            apply_input(&mut self.context);
+            // The program already has its error, so a refusal only ends the request.
+            while !matches!(self.context.poll_reply(), Ok(None)) {}
+            return;
+        }
         if !self.is_active() {
             return;
         }
@@ -220,6 +246,9 @@ impl Endpoint for Session {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
+        if self.is_withdrawing() {
+            return self.context.router.poll_timeout();
+        }
         let timeouts = [
             self.context.router.poll_timeout(),
             self.stall_monitor.poll_timeout(),
@@ -229,7 +258,7 @@ impl Endpoint for Session {
     }
 
     fn poll_transmit(&mut self) -> Option<Transmit> {
-        if self.failure.is_some() {
+        if self.failure.is_some() && !self.is_withdrawing() {
             return None;
         }
         self.context.router.poll_transmit()

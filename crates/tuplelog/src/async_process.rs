@@ -19,8 +19,8 @@ use crate::session_driver::{Progress, SessionDriver};
 /// handle has its own connections.
 ///
 /// A call cannot be cancelled: if its future is dropped before it completes, the handle fails with
-/// [`Error::Interrupted`]. Use [`take_timeout`](Self::take_timeout), whose outcome is logged,
-/// instead of a timeout around `take`.
+/// [`Error::Interrupted`], and a take that has not matched is withdrawn in the background. To
+/// continue after a timeout, use [`take_timeout`](Self::take_timeout), whose outcome is logged.
 ///
 /// Dropping the handle does not [`finish`](Self::finish) the process; to the cluster it is a crash.
 ///
@@ -68,6 +68,18 @@ impl AsyncProcess {
         let identity =
             Identity { space, name, id, incarnation, group_position, restored_checkpoint };
         Ok(Self { driver: ProcessLocal::new(driver), identity })
+    }
+
+    /// Drops the handle, once the shards have confirmed that an interrupted or failed take can no
+    /// longer match, or after 3 s. A plain drop withdraws the take too, but does not wait for that.
+    pub async fn close(self) {
+        if let Some(withdrawal) = self.finish_withdrawal() {
+            withdrawal.await;
+        }
+    }
+
+    pub(crate) fn finish_withdrawal(&self) -> Option<impl Future<Output = ()> + Send + use<>> {
+        self.driver.get().ok()?.finish_withdrawal()
     }
 
     /// Runs `call`, and returns what `convert` makes of its output.

@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
+use std::sync::mpsc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 use std::{fmt, io};
@@ -22,6 +23,7 @@ const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// fail with [`Error::Forked`]. Calls panic in async code, which must use [`AsyncProcess`].
 ///
 /// Dropping the handle does not [`finish`](Self::finish) the process; to the cluster it is a crash.
+/// After an interrupted or failed take, the drop waits as [`AsyncProcess::close`] does.
 pub struct Process {
     process: AsyncProcess,
     executor: ProcessLocal<Executor>,
@@ -58,6 +60,24 @@ impl Process {
 
     pub(crate) fn as_async(&self) -> &AsyncProcess {
         &self.process
+    }
+}
+
+impl Drop for Process {
+    /// The background thread does the I/O, because `block_on` would panic in async code.
+    fn drop(&mut self) {
+        if let Some(withdrawal) = self.process.finish_withdrawal()
+            && let Ok(Executor { thread, .. }) = self.executor.get()
+        {
+            let (sender, receiver) = mpsc::channel();
+            thread.runtime().spawn(async move {
+                withdrawal.await;
+                sender.send(())
+            });
+            thread.set_has_work(true);
+            // It fails only if the task has panicked, which has been printed.
+            let _ = receiver.recv();
+        }
     }
 }
 

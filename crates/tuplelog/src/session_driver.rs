@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
@@ -14,6 +15,10 @@ use tuplelog_session::{CallOutput, Event, Session};
 use tuplelog_transport::{ConnectError, Dialer, Driver};
 
 use crate::{Error, Result};
+
+/// How long closing a handle waits for the withdrawal of its call: the lowest deadline. Afterwards
+/// the leader withdraws the call, when it sees the connection close or starts its term.
+const WITHDRAWAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What the events of the session have reported, and a caller may be waiting for.
 #[derive(Default)]
@@ -128,6 +133,30 @@ impl SessionDriver {
         guard.is_complete = true;
         result
     }
+
+    /// If the session is withdrawing a call, returns a future that does the I/O for that.
+    pub fn finish_withdrawal(&self) -> Option<impl Future<Output = ()> + Send + use<>> {
+        let mut state = self.lock();
+        if !state.session().is_withdrawing() {
+            return None;
+        }
+        state.is_caller_polling = true;
+        let state = self.state.clone();
+        let withdrawal = poll_fn(move |context| {
+            let mut state = state.lock();
+            state.poll(context);
+            if state.session().is_withdrawing() { Poll::Pending } else { Poll::Ready(()) }
+        });
+        Some(async {
+            if tokio::time::timeout(WITHDRAWAL_TIMEOUT, withdrawal).await.is_err() {
+                report_warning(&format!(
+                    "a shard did not confirm the withdrawal of the last call within \
+                     {WITHDRAWAL_TIMEOUT:?}; if the call has taken a tuple, the next open of the \
+                     process gets it"
+                ));
+            }
+        })
+    }
 }
 
 impl Drop for SessionDriver {
@@ -151,8 +180,10 @@ impl Drop for CallerGuard<'_> {
             state.driver.endpoint_mut().fail(Error::Interrupted);
         }
         // Without a waker the task has yet to run for the first time, and it polls then.
-        if let Some(waker) = &state.background_waker {
-            state.driver.register_task(waker);
+        match &state.background_waker {
+            Some(waker) if state.session().is_withdrawing() => waker.wake_by_ref(),
+            Some(waker) => state.driver.register_task(waker),
+            None => {}
         }
     }
 }

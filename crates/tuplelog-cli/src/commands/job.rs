@@ -12,6 +12,7 @@ use tuplelog_protocol::inspect::JobSummary;
 
 use crate::GlobalOptions;
 use crate::job_monitor::{JobMonitor, JobRow, wait_until_stopped};
+use crate::report::report_pending_shards;
 use crate::space_options::parse_duration;
 
 #[derive(Debug, clap::Subcommand)]
@@ -86,6 +87,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         }
         Arguments::Cancel(reference) => {
             let job = reference.change_job(&admin, JobChange::Cancel).await?;
+            admin.propagate_job_stop(&job, report_pending_shards).await?;
             global.print_record(&JobRow::from(&job))?;
         }
     }

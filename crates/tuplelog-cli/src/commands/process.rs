@@ -16,6 +16,7 @@ use tuplelog_protocol::job::environment;
 use crate::GlobalOptions;
 use crate::history::gather_history;
 use crate::job_monitor::describe_exit;
+use crate::report::report_pending_shards;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Arguments {
@@ -111,6 +112,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
                 reference.find_process(&admin).await?;
             ensure!(agent.is_none(), "an agent is running {name:?}; use `tuplelog job cancel`");
             admin.request_control(ControlRequest::Finish { process: id, incarnation }).await?;
+            admin.wait_for_feed(report_pending_shards).await?;
             global.print_report(
                 &json!({ "finished": name }),
                 &format!("finished process {name:?}"),

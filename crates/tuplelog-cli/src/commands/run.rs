@@ -107,9 +107,25 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
     };
     let admin = Admin::connect(&cluster_path)?;
     let unbounded_admin = admin.with_timeout(Duration::MAX);
-    let (job, mut monitor) = tokio::select! {
-        started = start_job(global, &unbounded_admin, &cluster_path, spec, arguments.resume) => started?,
+    let jobs = tokio::select! {
+        jobs = warn_if_slow(unbounded_admin.list_jobs()) => jobs?,
         signal = signals.receive_signal() => return Ok(get_exit_code(signal)),
+    };
+    // A submission that has been sent may commit, and SIGTERM must then suspend its job.
+    let submission = warn_if_slow(start_job(
+        global,
+        &unbounded_admin,
+        &cluster_path,
+        jobs,
+        spec,
+        arguments.resume,
+    ));
+    let (job, mut monitor) = match signals.defer_first_signal(submission).await {
+        Ok(started) => started?,
+        Err(signal) => {
+            eprintln!("tuplelog: the job may still start; see `tuplelog job list`");
+            return Ok(get_exit_code(signal));
+        }
     };
     if arguments.detach {
         global.print_record(&JobRow::from(&job))?;
@@ -187,10 +203,10 @@ async fn start_job(
     global: &GlobalOptions,
     admin: &Admin,
     cluster_path: &Path,
+    jobs: Vec<JobSummary>,
     spec: JobSpec,
     may_resume: bool,
 ) -> anyhow::Result<(JobSummary, JobMonitor)> {
-    let jobs = warn_if_slow(admin.list_jobs()).await?;
     let previous =
         jobs.iter().filter(|job| may_resume && job.space == spec.space).max_by_key(|job| job.id);
     let Some(mut job) = previous.cloned() else {

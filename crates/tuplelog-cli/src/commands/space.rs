@@ -14,6 +14,7 @@ use tuplelog_protocol::space::Space;
 use tuplelog_protocol::tuple::validate_name;
 
 use crate::GlobalOptions;
+use crate::report::report_pending_shards;
 use crate::space_options::{LimitOptions, SpaceOptions};
 
 #[derive(Debug, clap::Subcommand)]
@@ -106,6 +107,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
                 ensure_no_active_job(&admin, &name).await?;
             }
             admin.delete_space(space).await?;
+            admin.wait_for_feed(report_pending_shards).await?;
             global.print_report(&json!({ "deleted": name }), &format!("deleted space {name:?}"))?;
         }
         Arguments::SetLimits { name, limits } => {

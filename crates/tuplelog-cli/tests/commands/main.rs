@@ -2,6 +2,7 @@
 
 mod activity;
 mod backlog;
+mod deadlines;
 mod discovery;
 mod disks;
 mod hung_disk;
@@ -15,3 +16,4 @@ mod operations;
 mod output;
 mod supervision;
 mod support;
+mod withdrawal;

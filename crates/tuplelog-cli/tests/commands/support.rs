@@ -81,6 +81,12 @@ pub fn wait_until<T>(description: &str, mut poll: impl FnMut() -> Option<T>) -> 
     }
 }
 
+fn read_unbuffered_line(pipe: impl Read) -> String {
+    let mut line = String::new();
+    BufReader::with_capacity(1, pipe).read_line(&mut line).unwrap();
+    line
+}
+
 /// A command in the background. It is killed if the test ends first.
 pub struct Background(Child);
 
@@ -94,9 +100,11 @@ impl Background {
     }
 
     pub fn read_line(&mut self) -> String {
-        let mut line = String::new();
-        BufReader::with_capacity(1, self.0.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
-        line
+        read_unbuffered_line(self.0.stdout.as_mut().unwrap())
+    }
+
+    pub fn read_error_line(&mut self) -> String {
+        read_unbuffered_line(self.0.stderr.as_mut().unwrap())
     }
 
     /// The output must fit the buffers of the pipes.
@@ -127,6 +135,17 @@ impl TestCluster {
     pub fn start_with(mut options: LocalOptions) -> Self {
         options.server_arguments.extend(["--threads".into(), "1".into()]);
         Self(LocalCluster::start_temporary(Path::new(EXECUTABLE), &options).unwrap())
+    }
+
+    /// Starts two servers whose shards have one replica each. Also returns the name of the server
+    /// without the control shard, whose failure leaves the cluster partly available.
+    pub fn start_unreplicated() -> (Self, String) {
+        let cluster = Self::start_with(LocalOptions { server_count: 2, ..LocalOptions::default() });
+        let status = cluster.get_json("status --timeout 60");
+        let mut shards = status["shards"].as_array().unwrap().iter();
+        let control = shards.find(|shard| shard["name"].as_str().unwrap().starts_with("control"));
+        let index = usize::from(control.unwrap()["leader"] == "server-0");
+        (cluster, format!("server-{index}"))
     }
 
     pub fn build_command(&self, arguments: &str) -> Command {

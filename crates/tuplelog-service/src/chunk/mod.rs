@@ -130,6 +130,9 @@ impl Service for ChunkService {
             Request::Inspect(Inspection::Statistics) => {
                 report(Report::Statistics(state.get_statistics()))
             }
+            Request::Inspect(Inspection::FeedCursor) => {
+                report(Report::FeedCursor(state.sessions().feed_cursor()))
+            }
             Request::Inspect(Inspection::Activity) => {
                 report(Report::Activity(ShardActivity::default()))
             }

@@ -369,6 +369,7 @@ impl ControlService {
             removed_servers: cluster.removed_servers().cloned().collect(),
             agents: self.leases.summarize_agents(state, now),
             shards: self.servers.summarize_shards(cluster, now),
+            feed_version: state.feed_version(),
         })
     }
 }

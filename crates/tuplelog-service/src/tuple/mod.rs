@@ -6,6 +6,7 @@ mod responses;
 mod sampling;
 mod waits;
 mod watches;
+mod withdrawals;
 
 use std::mem;
 use std::time::{Duration, Instant};
@@ -26,8 +27,11 @@ use self::probes::ProbeTrackers;
 use self::sampling::Sampler;
 use self::waits::{AwaitedOutcome, BlockedWaits};
 use self::watches::Watches;
+use self::withdrawals::Withdrawals;
 use crate::admission::PutAdmission;
-use crate::validation::{refuse_wrong_shard, validate_call, validate_watch_slot};
+use crate::validation::{
+    refuse_wrong_shard, validate_call, validate_revocation, validate_watch_slot,
+};
 use crate::{Backlog, ConnectionId, Leader, Origin, Service};
 
 /// What each process may add to a full tuple shard.
@@ -47,6 +51,7 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(10);
 pub struct TupleService {
     waits: BlockedWaits,
     parking: ParkingLeases,
+    withdrawals: Withdrawals,
     watches: Watches,
     probes: ProbeTrackers,
     sampler: Sampler,
@@ -69,6 +74,7 @@ impl TupleService {
     ) -> Result<(), Refusal> {
         match &request {
             Request::Call(call) => validate_call(call)?,
+            Request::Revoke(revocation) => validate_revocation(revocation)?,
             Request::Watch(watch) => validate_watch_slot(watch.slot)?,
             _ => {}
         }
@@ -104,6 +110,9 @@ impl TupleService {
                 leader.reply(origin, Ok(Response::Releases(leader.state().list_releases())));
             }
             Request::Fence(fence) => leader.propose(TupleCommand::Fence(fence), Some(origin)),
+            Request::Revoke(revocation) => {
+                leader.propose(TupleCommand::Revoke(revocation), Some(origin));
+            }
             Request::ApplyFeed(update) => {
                 leader.propose(TupleCommand::ApplyFeed(update), Some(origin));
             }
@@ -122,7 +131,11 @@ impl TupleService {
         call: Call,
     ) -> Result<(), Refusal> {
         let delivery = leader.state().sessions().check_call(&call.header)?;
-        if delivery == Delivery::Repeated && is_applied(leader.state(), &call) {
+        if call.operation.may_block() {
+            self.withdrawals.record_connection(call.header.process, origin.connection);
+        }
+        let may_lose_waiter = call.operation.may_block() && self.withdrawals.is_in_progress();
+        if delivery == Delivery::Repeated && !may_lose_waiter && is_applied(leader.state(), &call) {
             self.answer_call(leader, origin, &call);
             return Ok(());
         }
@@ -156,7 +169,7 @@ impl TupleService {
             Operation::Park(selector, attempt)
                 if leader.state().get_parked_attempt(header.process) == Some(*attempt) =>
             {
-                self.parking.grant_lease(leader.now(), header.process, origin.connection);
+                self.parking.grant_lease(leader.now(), header.process);
                 let outcome = AwaitedOutcome::Attempt { index: selector.index, number: *attempt };
                 return self.waits.attach_origin(leader, origin, *header, outcome);
             }
@@ -199,6 +212,7 @@ impl TupleService {
         let state = leader.state();
         match inspection {
             Inspection::Statistics => Report::Statistics(state.get_statistics()),
+            Inspection::FeedCursor => Report::FeedCursor(state.sessions().feed_cursor()),
             Inspection::Activity => Report::Activity(ShardActivity {
                 applied_index: leader.applied_index(),
                 blocked: (state.iter_blocked_calls().chain(self.watches.iter_blocked_calls()))
@@ -229,7 +243,8 @@ impl Service for TupleService {
         let mut random = fastrand::Rng::with_seed(seed);
         Self {
             waits: BlockedWaits::default(),
-            parking: ParkingLeases::new(now),
+            parking: ParkingLeases::default(),
+            withdrawals: Withdrawals::new(now),
             watches: Watches::new(random.fork()),
             probes: ProbeTrackers::default(),
             sampler: Sampler::new(now, random),
@@ -242,6 +257,7 @@ impl Service for TupleService {
     }
 
     fn handle_request(&mut self, leader: &mut impl Leader<Self>, origin: Origin, request: Request) {
+        self.withdrawals.propose_due(leader);
         if let Err(refusal) = self.dispatch_request(leader, origin, request) {
             leader.reply(origin, Err(refusal));
         }
@@ -268,11 +284,17 @@ impl Service for TupleService {
             Ok(TupleCommand::Fence(fence)) => {
                 self.watches.remove_fenced(leader, fence.process, fence.incarnation)
             }
+            Ok(TupleCommand::Revoke(revocation)) => {
+                for &(process, revoked) in &revocation.incarnations {
+                    self.watches.remove_fenced(leader, process, revoked.next());
+                }
+            }
             Ok(TupleCommand::BuildIndex(..)) => {
                 for (origin, request) in mem::take(&mut self.deferred_requests) {
                     self.handle_request(leader, origin, request);
                 }
             }
+            Ok(TupleCommand::Withdraw(_)) => self.withdrawals.handle_applied(),
             Ok(TupleCommand::CollectGarbage) => self.is_collecting_garbage = false,
             _ => {}
         }
@@ -310,21 +332,24 @@ impl Service for TupleService {
 
     fn handle_disconnect(&mut self, connection: ConnectionId) {
         self.watches.handle_disconnect(connection);
-        self.parking.handle_disconnect(connection);
+        self.withdrawals.handle_disconnect(connection);
+        self.deferred_requests.retain(|(origin, _)| origin.connection != connection);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
         let timeouts = self.watches.poll_timeout().into_iter().chain(self.parking.poll_timeout());
-        timeouts.chain([self.next_housekeeping]).min()
+        timeouts.chain(self.withdrawals.poll_timeout()).chain([self.next_housekeeping]).min()
     }
 
     fn handle_timeout(&mut self, leader: &mut impl Leader<Self>) {
+        self.withdrawals.propose_due(leader);
         self.watches.handle_timeout(leader);
         self.parking.handle_timeout(leader);
         let now = leader.now();
         if now >= self.next_housekeeping {
             self.next_housekeeping = now + HOUSEKEEPING_INTERVAL;
             self.watches.remove_finished(leader);
+            self.withdrawals.remove_finished(leader.state());
             self.probes.remove_idle();
             self.sampler.start_window(now);
             self.collect_garbage(leader);

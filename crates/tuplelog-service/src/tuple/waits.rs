@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tuplelog_protocol::call::CallHeader;
 use tuplelog_protocol::ids::{AttemptNumber, ProcessId};
-use tuplelog_protocol::message::{Refusal, Response};
+use tuplelog_protocol::message::{BusyCause, Refusal, Response};
 
 use super::TupleService;
 use super::responses::{respond_to_attempt, respond_with_determinants};
@@ -59,9 +59,17 @@ impl BlockedWait {
     /// Replies if the call is complete or refused, and returns whether it did.
     fn try_reply(&self, leader: &mut impl Leader<TupleService>) -> bool {
         let Some(result) = self.build_response(leader).transpose() else { return false };
+        self.send_reply(leader, result);
+        true
+    }
+
+    fn send_reply(
+        &self,
+        leader: &mut impl Leader<TupleService>,
+        result: Result<Response, Refusal>,
+    ) {
         let results = std::iter::repeat_n(result, self.origins.len());
         self.origins.iter().zip(results).for_each(|(&origin, result)| leader.reply(origin, result));
-        true
     }
 }
 
@@ -92,12 +100,15 @@ impl BlockedWaits {
         self.0.insert(header.process, wait);
     }
 
-    /// Answers the wait of `process`, whose last waiter was resolved or cancelled.
+    /// Answers the wait of `process`, whose last waiter was resolved, cancelled or withdrawn.
     pub fn handle_unblocked(&mut self, leader: &mut impl Leader<TupleService>, process: ProcessId) {
-        if let Entry::Occupied(wait) = self.0.entry(process)
-            && (wait.get().try_reply(leader) || !leader.state().is_waiting(process))
-        {
+        let Entry::Occupied(wait) = self.0.entry(process) else { return };
+        if wait.get().try_reply(leader) {
             wait.remove();
+        } else if !leader.state().is_waiting(process) {
+            // The caller may have reconnected while the withdrawal was committing. A transient
+            // refusal makes it repeat the call now, instead of after its retransmission timeout.
+            wait.remove().send_reply(leader, Err(Refusal::Busy(BusyCause::Withdrawn)));
         }
     }
 }

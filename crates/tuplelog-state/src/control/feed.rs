@@ -40,6 +40,10 @@ enum Change {
 }
 
 impl Feed {
+    pub fn version(&self) -> FeedVersion {
+        self.version
+    }
+
     pub fn publish_checkpoint(&mut self, process: ProcessId, mark: CheckpointMark) {
         self.drop_checkpoint(process);
         self.append_change(Change::Checkpoint(process, mark));

@@ -77,6 +77,11 @@ impl ControlState {
         self.tables.processes.get(&process)
     }
 
+    /// Returns the newest version of the control feed.
+    pub fn feed_version(&self) -> FeedVersion {
+        self.tables.feed.version()
+    }
+
     /// Returns one page of the changes after version `after`.
     pub fn read_feed(&self, after: FeedVersion) -> FeedUpdate {
         self.tables.feed.read_page(after)

@@ -4,7 +4,8 @@ use std::mem;
 
 use smallvec::SmallVec;
 use tuplelog_protocol::call::{
-    Access, Call, CallHeader, DeterminantPosition, Fence, NewTuple, Operation, Selector, TupleBody,
+    Access, Call, CallHeader, CheckpointMark, DeterminantPosition, Fence, NewTuple, Operation,
+    Revocation, Selector, TupleBody,
 };
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::ids::{AttemptNumber, ProcessId, SpaceId, TupleId};
@@ -115,6 +116,25 @@ impl TupleState {
         }
     }
 
+    pub(super) fn revoke_incarnations(&mut self, revocation: &Revocation, effects: &mut Effects) {
+        let (space, checkpoint) = (revocation.space, CheckpointMark::default());
+        for &(process, revoked) in &revocation.incarnations {
+            let fence = Fence { space, process, incarnation: revoked.next(), checkpoint };
+            // A shard that refuses the successor also refuses `revoked`.
+            let _ = self.apply_fence(&fence, effects);
+        }
+    }
+
+    pub(super) fn withdraw_waiters(&mut self, processes: &[ProcessId], effects: &mut Effects<'_>) {
+        self.unpark_attempts(processes, effects);
+        for &process in processes {
+            if let Some(session) = self.sessions.get(process).filter(|_| self.is_waiting(process)) {
+                session.data.waiters.values().for_each(|&waiter| self.waiters.remove(waiter));
+                effects.unblocked.push(process);
+            }
+        }
+    }
+
     /// Checks `header`, and makes it the last call of its process.
     fn begin_call(
         &mut self,
@@ -187,14 +207,16 @@ impl TupleState {
         if self.try_match(header, selector, effects) {
             return;
         }
-        let waiter = self.waiters.insert(Waiter {
+        let ids = &mut self.sessions.get_or_create(header.process).data.waiters;
+        let id = *ids.entry(selector.index).or_insert_with(|| self.waiters.allocate_id());
+        let waiter = Waiter {
             space: header.space,
             process: header.process,
             index: selector.index,
             template: selector.template.clone(),
             access: selector.access,
-        });
-        self.sessions.get_or_create(header.process).data.waiters.insert(selector.index, waiter);
+        };
+        self.waiters.insert(id, waiter);
     }
 
     /// Returns whether to run `attempt`. It runs only once, and not after a later one: after a miss
@@ -284,7 +306,8 @@ impl TupleState {
     /// has a waiter or a determinant.
     pub fn is_started(&self, header: &CallHeader, index: u32) -> bool {
         let session = self.sessions.get(header.process);
-        session.is_some_and(|session| session.data.waiters.contains_key(&index))
+        let waiter = session.and_then(|session| session.data.waiters.get(&index));
+        waiter.is_some_and(|&waiter| self.waiters.contains(waiter))
             || self.has_determinant(header, index)
     }
 }

@@ -19,7 +19,7 @@ use std::hint::black_box;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tuplelog_protocol::call::{Call, Fence, Operation};
+use tuplelog_protocol::call::{Call, Fence, Operation, Revocation};
 use tuplelog_protocol::codec::DecodeError;
 use tuplelog_protocol::control::FeedUpdate;
 use tuplelog_protocol::ids::{AttemptNumber, OutboxPosition, ProcessId, SpaceId};
@@ -59,6 +59,11 @@ pub enum TupleCommand {
     CollectGarbage,
     /// Turns the parked attempts of these processes into misses.
     Unpark(Vec<ProcessId>),
+    /// Refuses incarnations from now on, and drops their waiters.
+    Revoke(Revocation),
+    /// Unparks the attempts of these processes, and removes their keyed waiters until their calls
+    /// are repeated.
+    Withdraw(Vec<ProcessId>),
 }
 
 /// The result of a [`TupleCommand`]. It holds no determinants: the leader reads those from the
@@ -78,7 +83,8 @@ pub struct TupleSession {
     /// The last scatter attempt of the last call by the current incarnation. It is parked if the call
     /// has a waiter.
     attempt: AttemptNumber,
-    /// The waiters of the last call, by operation index.
+    /// The waiters of the last call, by operation index. A withdrawn waiter keeps its id here, and
+    /// so its position in the queue, while the [`WaiterTable`] does not have it.
     waiters: BTreeMap<u32, WaiterId>,
     determinants: DeterminantLog,
 }
@@ -119,6 +125,8 @@ impl TupleState {
             }
             TupleCommand::CollectGarbage => self.collect_garbage(effects.payload_changes),
             TupleCommand::Unpark(processes) => self.unpark_attempts(processes, effects),
+            TupleCommand::Revoke(revocation) => self.revoke_incarnations(revocation, effects),
+            TupleCommand::Withdraw(processes) => self.withdraw_waiters(processes, effects),
         }
         Ok(())
     }

@@ -44,7 +44,14 @@ impl TupleState {
 
     /// Returns whether the last call of `process` has a waiter.
     pub fn is_waiting(&self, process: ProcessId) -> bool {
-        self.sessions.get(process).is_some_and(|session| !session.data.waiters.is_empty())
+        self.sessions.get(process).is_some_and(|session| {
+            session.data.waiters.values().any(|&waiter| self.waiters.contains(waiter))
+        })
+    }
+
+    /// Iterates over the process of each waiter.
+    pub fn iter_waiting_processes(&self) -> impl Iterator<Item = ProcessId> {
+        self.waiters.iter().map(|waiter| waiter.process)
     }
 
     /// Returns the number of the parked attempt of the last call of `process`, if it has one.
@@ -54,8 +61,7 @@ impl TupleState {
 
     /// Iterates over the processes that have a parked attempt.
     pub fn iter_parked_processes(&self) -> impl Iterator<Item = ProcessId> {
-        let processes = self.waiters.iter().map(|waiter| waiter.process);
-        processes.filter(|&process| self.get_parked_attempt(process).is_some())
+        self.iter_waiting_processes().filter(|&process| self.get_parked_attempt(process).is_some())
     }
 
     /// Returns the determinant at `position` unless it is trimmed, with its first `max_match_count`

@@ -82,20 +82,29 @@ impl WaiterTable {
         self.waiters.iter().map(|(_, waiter)| waiter)
     }
 
-    pub fn insert(&mut self, waiter: Waiter) -> WaiterId {
+    pub fn contains(&self, id: WaiterId) -> bool {
+        self.waiters.get(id).is_some()
+    }
+
+    pub fn allocate_id(&mut self) -> WaiterId {
         let id = self.next_id;
         self.next_id.0 += 1;
+        id
+    }
+
+    pub fn insert(&mut self, id: WaiterId, waiter: Waiter) {
+        debug_assert!(id < self.next_id && !self.contains(id));
         enqueue_waiter(&mut self.queues, id, &waiter);
         self.waiters.insert(id, waiter);
-        id
     }
 
     pub fn get(&self, id: WaiterId) -> &Waiter {
         self.waiters.get(id).expect("queues name existing waiters")
     }
 
+    /// Does nothing if the waiter has been withdrawn.
     pub fn remove(&mut self, id: WaiterId) {
-        let waiter = self.waiters.remove(id).expect("sessions name existing waiters");
+        let Some(waiter) = self.waiters.remove(id) else { return };
         self.queues.retain_one(waiter.space, &waiter.template, |queues| {
             queues.get_mut(waiter.access).remove(&id);
             !(queues.takes.is_empty() && queues.reads.is_empty())

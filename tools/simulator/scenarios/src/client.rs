@@ -51,6 +51,17 @@ impl Cluster {
     /// Ends `client` and its connection. Its held messages can still be delivered.
     pub fn crash_client(&mut self, client: Client) {
         self.sessions.remove(&client);
+        self.report_disconnect(client);
+    }
+
+    /// Makes the program of `client` stop waiting for its call. Its connection stays open.
+    pub fn interrupt_call(&mut self, client: Client) {
+        self.get_session(client).fail(Error::Interrupted);
+        self.run_until_idle();
+    }
+
+    /// Tells the leaders, but not `client`, that its connection has closed.
+    pub fn report_disconnect(&mut self, client: Client) {
         self.shards.values_mut().for_each(|shard| shard.handle_disconnect(ConnectionId(client.0)));
     }
 

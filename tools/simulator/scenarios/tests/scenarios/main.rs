@@ -7,3 +7,4 @@ mod random_faults;
 mod replay;
 mod rules;
 mod support;
+mod withdrawal;

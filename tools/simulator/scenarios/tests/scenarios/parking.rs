@@ -154,14 +154,32 @@ fn duplicate_of_a_cancelled_attempt_takes_no_second_task() {
 fn r02_task_that_was_handed_to_a_crashed_taker_is_replayed() {
     let (mut cluster, producer, taker) = park_taker();
     let tasks = [0, 1].map(|shard_number| make_task(&mut cluster, shard_number, 1));
-    cluster.crash_client(taker);
+    cluster.hold_messages(move |message| message.client == taker);
     tasks.iter().for_each(|task| cluster.put_tuple(producer, task));
+    cluster.crash_client(taker);
+    assert_eq!(count_tuples(&mut cluster), 1);
 
     let taker = cluster.open_process("taker");
 
     assert_eq!(cluster.take_tuple(taker, &task_template()), make_task(&mut cluster, 0, 0));
     assert_eq!(cluster.take_tuple(taker, &task_template()), tasks[0]);
     assert_eq!(count_tuples(&mut cluster), 1);
+}
+
+#[test]
+fn interrupt_withdraws_a_parked_attempt_and_its_duplicates() {
+    let (mut cluster, producer, taker) = park_taker();
+    let (duplicates, task) =
+        (cluster.list_sent_requests(taker, is_park), make_task(&mut cluster, 0, 1));
+
+    cluster.interrupt_call(taker);
+    cluster.deliver_messages(&duplicates);
+
+    cluster.put_tuple(producer, &task);
+    assert_eq!(count_tuples(&mut cluster), 1);
+    let taker = cluster.open_process("taker");
+    assert_eq!(cluster.take_tuple(taker, &task_template()), make_task(&mut cluster, 0, 0));
+    assert_eq!(cluster.take_tuple(taker, &task_template()), task);
 }
 
 #[test]

@@ -1,0 +1,215 @@
+//! A process that was stopped, cancelled or closed takes no further tuple.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use serde_json::json;
+use tuplelog::{ANY, Error, OpenOptions, Process, Tuple, template, tuple};
+use tuplelog_local::{LocalOptions, Signal};
+use tuplelog_protocol::cluster::ClusterSettings;
+
+use crate::support::{Background, TestCluster, wait_until};
+
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_blocked_worker() {
+    let mut process = tuplelog::open().unwrap();
+    println!("took {}", process.take(&template!["item", ANY]).unwrap());
+    process.finish().unwrap();
+}
+
+/// The agent is paused, so that it kills no worker and only the shards can stop the take.
+fn start_blocked_job() -> (TestCluster, Background, Process) {
+    let lease = Duration::from_secs(3600);
+    let settings = Some(ClusterSettings { lease, ..ClusterSettings::new(3) });
+    let cluster =
+        TestCluster::start_with(LocalOptions { agent_count: 1, settings, ..Default::default() });
+    let mut command = cluster.build_command("run --space test --suspend-timeout 0 --");
+    command.arg(std::env::current_exe().unwrap());
+    command.args(["--exact", "withdrawal::run_blocked_worker", "--ignored", "--nocapture"]);
+    let job = Background::spawn(&mut command);
+    wait_for_waiter_count(&cluster, 1);
+    cluster.0.pause_node("agent-0").unwrap();
+    let producer = cluster.open_process("producer");
+    (cluster, job, producer)
+}
+
+fn create_taker_options(cluster: &TestCluster) -> OpenOptions {
+    OpenOptions::new().cluster(cluster.0.cluster_file()).space("test").name("taker")
+}
+
+fn start_blocked_take(
+    cluster: &TestCluster,
+    options: &OpenOptions,
+) -> JoinHandle<(Result<Tuple, Error>, Process)> {
+    let mut process = options.open().unwrap();
+    let take = thread::spawn(move || (process.take(&template!["item", ANY]), process));
+    wait_for_waiter_count(cluster, 1);
+    take
+}
+
+#[track_caller]
+fn wait_for_waiter_count(cluster: &TestCluster, expected_count: u64) {
+    wait_until("the shards have the expected waiters", || {
+        let status = cluster.get_json("status --timeout 60");
+        (status["waiter_count"] == expected_count).then_some(())
+    });
+}
+
+#[track_caller]
+fn assert_put_is_not_taken(producer: &mut Process) {
+    producer.put(tuple!["item", 1]).unwrap();
+    assert_eq!(producer.try_read(&template!["item", ANY]), Ok(Some(tuple!["item", 1])));
+}
+
+#[test]
+fn cancelled_job_takes_no_tuple() {
+    let (cluster, job, mut producer) = start_blocked_job();
+
+    cluster.get_json("job cancel test");
+
+    assert_put_is_not_taken(&mut producer);
+    job.expect_exit(1);
+}
+
+#[test]
+fn suspended_job_takes_no_tuple_until_it_is_resumed() {
+    let (cluster, job, mut producer) = start_blocked_job();
+    drop(job);
+
+    cluster.get_json("job suspend test --timeout 0");
+
+    assert_put_is_not_taken(&mut producer);
+    cluster.0.resume_node("agent-0").unwrap();
+    cluster.get_json("job resume test");
+    let (stdout, _) = cluster.expect_exit("job logs --follow test", 0);
+    assert_eq!(stdout.matches(r#"took ("item", 1)"#).count(), 1, "{stdout}");
+}
+
+#[test]
+fn job_of_a_terminated_run_takes_no_tuple() {
+    let (_cluster, job, mut producer) = start_blocked_job();
+
+    job.send_signal(Signal::TERM);
+    job.expect_exit(75);
+
+    assert_put_is_not_taken(&mut producer);
+}
+
+#[test]
+fn process_that_an_operator_finished_takes_no_tuple() {
+    let cluster = TestCluster::start(0);
+    let mut producer = cluster.open_process("producer");
+    let take = start_blocked_take(&cluster, &create_taker_options(&cluster));
+
+    cluster.get_json("process finish taker");
+
+    assert_put_is_not_taken(&mut producer);
+    assert!(matches!(take.join().unwrap().0, Err(Error::AlreadyFinished { .. })));
+}
+
+#[test]
+fn deleted_space_acknowledges_no_put() {
+    let cluster = TestCluster::start(0);
+    let mut producer = cluster.open_process("producer");
+
+    cluster.get_json("space delete test");
+
+    assert!(matches!(producer.put(tuple!["item", 1]), Err(Error::AlreadyFinished { .. })));
+}
+
+#[test]
+fn command_names_the_shards_without_a_majority_and_waits_for_them() {
+    let (cluster, server) = TestCluster::start_unreplicated();
+    let mut producer = cluster.open_process("producer");
+    cluster.0.pause_node(&server).unwrap();
+
+    let mut deletion = Background::spawn(&mut cluster.build_command("space delete test"));
+
+    let line = deletion.read_error_line();
+    assert!(line.contains("waiting for a majority") && line.contains("tuple-"), "{line}");
+    cluster.0.resume_node(&server).unwrap();
+    deletion.expect_exit(0);
+    assert!(matches!(producer.put(tuple!["item", 1]), Err(Error::AlreadyFinished { .. })));
+}
+
+#[test]
+fn interrupted_take_is_withdrawn_whether_or_not_its_handle_is_closed() {
+    let cluster = TestCluster::start(0);
+    let mut producer = cluster.open_process("producer");
+    for (name, should_close) in [("closed", true), ("open", false)] {
+        let is_interrupted = Arc::new(AtomicBool::new(false));
+        let hook_flag = is_interrupted.clone();
+        let options = (create_taker_options(&cluster).name(name))
+            .interrupt_hook(move || hook_flag.load(Ordering::Relaxed));
+        let take = start_blocked_take(&cluster, &options);
+
+        is_interrupted.store(true, Ordering::Relaxed);
+        let (result, process) = take.join().unwrap();
+        if should_close {
+            drop(process)
+        } else {
+            wait_for_waiter_count(&cluster, 0)
+        }
+
+        assert_eq!(result, Err(Error::Interrupted));
+        assert_put_is_not_taken(&mut producer);
+        assert_eq!(cluster.open_process(name).take(&template!["item", ANY]), Ok(tuple!["item", 1]));
+    }
+}
+
+#[test]
+fn dropped_future_of_a_closed_async_handle_takes_no_tuple() {
+    let cluster = TestCluster::start(0);
+    let mut producer = cluster.open_process("producer");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut process = runtime.block_on(create_taker_options(&cluster).open_async()).unwrap();
+    let template = template!["item", ANY];
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            wait_for_waiter_count(&cluster, 1);
+            sender.send(()).unwrap();
+        });
+        runtime.block_on(async {
+            tokio::select! {
+                result = process.take(&template) => panic!("the take returned {result:?}"),
+                result = receiver => result.unwrap(),
+            }
+            process.close().await;
+        });
+    });
+
+    assert_put_is_not_taken(&mut producer);
+}
+
+#[test]
+fn take_whose_deadline_passed_in_an_outage_takes_no_tuple_afterwards() {
+    let mut cluster = TestCluster::start(0);
+    let mut producer = cluster.open_process("producer");
+    let options = create_taker_options(&cluster).deadline(Duration::from_secs(8));
+    let take = start_blocked_take(&cluster, &options);
+
+    cluster.0.kill_all().unwrap();
+    assert!(matches!(take.join().unwrap().0, Err(Error::Unavailable { .. })));
+    cluster.0.start_stopped_nodes().unwrap();
+
+    assert_put_is_not_taken(&mut producer);
+}
+
+#[test]
+fn take_of_a_killed_command_is_withdrawn() {
+    let cluster = TestCluster::start(0);
+    cluster.get_json("space create test");
+    let take = Background::spawn(&mut cluster.build_command("tuple take item any"));
+    wait_for_waiter_count(&cluster, 1);
+
+    drop(take);
+
+    wait_for_waiter_count(&cluster, 0);
+    cluster.get_json("tuple put item 1");
+    assert_eq!(cluster.get_json("tuple take --timeout 0 item any"), json!(["item", 1]));
+}

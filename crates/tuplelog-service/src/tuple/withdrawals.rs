@@ -1,0 +1,88 @@
+//! Withdraws the waiters whose callers are not connected to this leader, so that a put does not hand
+//! its tuple to a program that has exited.
+//!
+//! A withdrawal is always safe. It is logged and records no outcome, so the call has simply not run
+//! yet. A caller that still waits sends it again, and its waiter returns to the same position.
+
+use std::mem;
+use std::time::Instant;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tuplelog_protocol::ids::ProcessId;
+use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
+use tuplelog_state::tuple::{TupleCommand, TupleState};
+
+use super::TupleService;
+use crate::{ConnectionId, Leader};
+
+#[derive(Debug)]
+pub(super) struct Withdrawals {
+    /// The connection of the last request of each process that may have blocked. It is recorded
+    /// before the proposal, because the connection can close before the waiter exists.
+    connections: FxHashMap<ProcessId, ConnectionId>,
+    closed_connections: FxHashSet<ConnectionId>,
+    /// Whether the waiters of earlier terms remain. Their callers may have exited during an outage.
+    has_inherited_waiters: bool,
+    term_start: Instant,
+    unapplied_command_count: usize,
+}
+
+impl Withdrawals {
+    pub fn new(term_start: Instant) -> Self {
+        let (connections, closed_connections) = Default::default();
+        Self {
+            connections,
+            closed_connections,
+            has_inherited_waiters: true,
+            term_start,
+            unapplied_command_count: 0,
+        }
+    }
+
+    pub fn record_connection(&mut self, process: ProcessId, connection: ConnectionId) {
+        self.connections.insert(process, connection);
+    }
+
+    pub fn handle_disconnect(&mut self, connection: ConnectionId) {
+        self.closed_connections.insert(connection);
+    }
+
+    /// Returns a time in the past if [`Self::propose_due`] has work.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        (self.has_inherited_waiters || !self.closed_connections.is_empty())
+            .then_some(self.term_start)
+    }
+
+    /// Must precede every request, so that no put that arrives later is logged first.
+    pub fn propose_due(&mut self, leader: &mut impl Leader<TupleService>) {
+        if self.poll_timeout().is_none() {
+            return;
+        }
+        let closed = mem::take(&mut self.closed_connections);
+        let disconnected = self.connections.extract_if(|_, connection| closed.contains(connection));
+        let mut processes: Vec<_> = disconnected.map(|(process, _)| process).collect();
+        if mem::take(&mut self.has_inherited_waiters) {
+            processes.extend(leader.state().iter_waiting_processes());
+        }
+        processes.sort_unstable();
+        processes.dedup();
+        for page in processes.chunks(MAX_PAGE_LENGTH) {
+            self.unapplied_command_count += 1;
+            leader.propose(TupleCommand::Withdraw(page.to_vec()), None);
+        }
+    }
+
+    pub fn handle_applied(&mut self) {
+        self.unapplied_command_count -= 1;
+    }
+
+    /// Returns whether a waiter in the applied state may be about to be withdrawn.
+    pub fn is_in_progress(&self) -> bool {
+        self.unapplied_command_count > 0
+    }
+
+    /// The connection of a relay outlives the processes whose calls it forwards.
+    pub fn remove_finished(&mut self, state: &TupleState) {
+        self.connections.retain(|&process, _| !state.sessions().is_finished(process));
+    }
+}
