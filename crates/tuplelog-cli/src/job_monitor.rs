@@ -146,9 +146,10 @@ fn report_failure(process: &ProcessSummary) {
 
 pub fn describe_exit(cause: &ExitCause) -> String {
     match cause {
+        ExitCause::Code(0) => "exit code 0 without a call of `finish`".into(),
         ExitCause::Code(code) => format!("exit code {code}"),
         ExitCause::Signal(signal) => format!("killed by signal {signal}"),
-        ExitCause::LaunchFailed(reason) => reason.clone(),
+        ExitCause::LaunchFailed(reason) | ExitCause::MachineFault(reason) => reason.clone(),
         ExitCause::Unknown => "its agent did not see the exit status".into(),
     }
 }

@@ -173,7 +173,7 @@ pub struct AssignmentList {
 /// How a worker ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ExitCause {
-    /// It exited. Code 0 finishes the process.
+    /// It exited. Code 0 is a failure if the process was ever opened and has not called `finish`.
     Code(i32),
     /// A signal killed it.
     Signal(i32),
@@ -181,6 +181,8 @@ pub enum ExitCause {
     LaunchFailed(String),
     /// It was not a child of the agent, or its machine restarted.
     Unknown,
+    /// The agent could not start it for this reason, which is probably a fault of its machine.
+    MachineFault(String),
 }
 
 impl ExitCause {
@@ -193,7 +195,7 @@ impl ExitCause {
         match *self {
             Self::Signal(signal) => EXTERNAL_SIGNALS.contains(&signal),
             Self::Code(code) => EXTERNAL_SIGNALS.contains(&code.wrapping_sub(SHELL_SIGNAL_BASE)),
-            Self::LaunchFailed(_) => false,
+            Self::LaunchFailed(_) | Self::MachineFault(_) => false,
             Self::Unknown => true,
         }
     }

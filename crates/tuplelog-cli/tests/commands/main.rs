@@ -5,6 +5,7 @@ mod backlog;
 mod deadlines;
 mod discovery;
 mod disks;
+mod exits;
 mod hung_disk;
 mod job_files;
 mod jobs;

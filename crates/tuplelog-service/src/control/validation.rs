@@ -66,7 +66,7 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
 pub(super) fn truncate_report(mut report: ExitReport) -> ExitReport {
     let excess = report.output_tail.len().saturating_sub(MAX_OUTPUT_TAIL_BYTES);
     report.output_tail.drain(..report.output_tail.ceil_char_boundary(excess));
-    if let ExitCause::LaunchFailed(reason) = &mut report.cause {
+    if let ExitCause::LaunchFailed(reason) | ExitCause::MachineFault(reason) = &mut report.cause {
         reason.truncate(reason.floor_char_boundary(MAX_OUTPUT_TAIL_BYTES));
     }
     report

@@ -39,7 +39,8 @@ pub enum ControlCommand {
         process: ProcessId,
         incarnation: Incarnation,
     },
-    ReportExit(ExitReport),
+    /// Only in logs of release 0.1, where exit code 0 finished any process.
+    ReportFinishingExit(ExitReport),
     SubmitJob {
         token: u64,
         spec: JobSpec,
@@ -78,6 +79,7 @@ pub enum ControlCommand {
         settings: SpaceSettings,
         version: SpaceTableVersion,
     },
+    ReportExit(ExitReport),
 }
 
 /// What the leader concluded from the leases in its memory.

@@ -93,6 +93,15 @@ impl ControlState {
             Command::Open(open, guard) => self.open_guarded_process(open, guard)?,
             Command::UnguardedOpen(open) => self.open_process(open)?,
             Command::ReportExit(report) => ControlResponse::Restart(self.report_exit(report)),
+            Command::ReportFinishingExit(report) => {
+                let is_current = |row: &Process| row.agent.is_some() && row.epoch == report.epoch;
+                if report.cause == tuplelog_protocol::job::ExitCause::Code(0)
+                    && self.get_process(report.process).is_some_and(is_current)
+                {
+                    self.finish_process(report.process);
+                }
+                ControlResponse::Restart(self.report_exit(report))
+            }
             Command::SubmitJob { token, spec } => {
                 let job = self.submit_job(token, spec)?;
                 self.schedule_and_summarize(job)?

@@ -65,7 +65,10 @@ impl ControlState {
             let is_repeated = process.restarted_epoch == Some(epoch) && !process.is_finished();
             return self.build_assignment(id).filter(|_| is_repeated);
         }
-        let failure = (cause != ExitCause::Code(0)).then_some((cause, output_tail));
+        // A pipeline, a signal handler or a Fortran `stop` turns a crash into exit code 0, and
+        // finishing frees the checkpoint and the log. So code 0 finishes only a process without either.
+        let needs_finish = process.open_token.is_some() && !process.is_finished();
+        let failure = (needs_finish || cause != ExitCause::Code(0)).then_some((cause, output_tail));
         match failure {
             Some(failure) if process.is_open() => {
                 process.failures.count_failure_after_open(failure)

@@ -1,0 +1,49 @@
+//! Only `finish` ends a process that was ever opened.
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::support::{Background, TestCluster, get_worker_arguments};
+
+/// Starts a job whose worker writes the file `pid` and runs inside a pipeline, which exits with code
+/// 0 however the worker ends. While the file `skip` exists, the pipeline does not start the worker.
+fn spawn_pipeline_job(cluster: &TestCluster) -> Background {
+    let script = r#"test -e skip || sh -c 'echo $$ > pid; exec "$@"' -- "$@" | tee log"#;
+    let mut command = cluster.build_command("run --space test --max-failures 3 -- sh -c");
+    command.arg(script).args(get_worker_arguments()).current_dir(cluster.0.directory());
+    Background::spawn(&mut command)
+}
+
+fn kill_pipeline_worker(cluster: &TestCluster) {
+    let pid = std::fs::read_to_string(cluster.0.directory().join("pid")).unwrap();
+    kill_process(Pid::from_raw(pid.trim().parse().unwrap()).unwrap(), Signal::KILL).unwrap();
+}
+
+#[test]
+fn worker_killed_inside_a_pipeline_recovers_from_its_checkpoint() {
+    let cluster = TestCluster::start(1);
+    let job = spawn_pipeline_job(&cluster);
+    assert_eq!((cluster.add_term(0, -5), cluster.add_term(0, 2)), (-5, -3));
+
+    kill_pipeline_worker(&cluster);
+
+    cluster.finish_workers(1);
+    let (stdout, _) = job.expect_exit(0);
+    assert!(stdout.contains("restored -5\n") && stdout.contains("total -3\n"), "{stdout}");
+}
+
+#[test]
+fn repeated_exit_without_finish_fails_the_job_and_keeps_the_checkpoint() {
+    let cluster = TestCluster::start(1);
+    let job = spawn_pipeline_job(&cluster);
+    assert_eq!((cluster.add_term(0, -5), cluster.add_term(0, 2)), (-5, -3));
+    let skip_path = cluster.0.directory().join("skip");
+    std::fs::write(&skip_path, "").unwrap();
+
+    kill_pipeline_worker(&cluster);
+
+    let (_, stderr) = job.expect_exit(1);
+    assert!(stderr.contains("exit code 0 without a call of `finish`"), "{stderr}");
+    std::fs::remove_file(skip_path).unwrap();
+    cluster.get_json("job resume test");
+    assert_eq!(cluster.add_term(0, 4), 1);
+}
