@@ -1,4 +1,4 @@
-//! The data directory of an agent: its id, its lock, and one record per worker.
+//! The data directory of an agent: its id, its lock, and one record and FIFO per worker.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -8,12 +8,14 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
+use tuplelog_protocol::job::{AssignmentId, Launch};
 
 use crate::error::AgentError;
 use crate::process::ProcessRecord;
 
 const WORKERS_DIRECTORY: &str = "workers";
-/// The child of a killed agent holds the lock until it has recorded itself and called `exec`.
+const FIFOS_DIRECTORY: &str = "fifos";
+/// The child of a killed agent holds the lock until it has called `exec`.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What an agent records about a worker, so that its successor can adopt it.
@@ -29,6 +31,15 @@ pub struct WorkerMetadata {
     pub name: String,
     /// The file that receives the output of the worker.
     pub output_path: PathBuf,
+    /// What the shim starts. Records of release 0.1.0 lack it.
+    #[serde(default)]
+    pub launch: Launch,
+}
+
+impl WorkerMetadata {
+    pub(crate) fn get_assignment_id(&self) -> AssignmentId {
+        AssignmentId { process: self.process, epoch: self.epoch }
+    }
 }
 
 /// The locked data directory of an agent. While it exists, nobody else starts a worker there.
@@ -42,9 +53,10 @@ impl DataDirectory {
     /// Creates the directory if needed, for its owner alone, and locks it.
     pub fn lock(path: &Path) -> Result<Self, AgentError> {
         let path = std::path::absolute(path).map_err(AgentError::for_path(path))?;
-        let mut builder = fs::DirBuilder::new();
-        let created = builder.recursive(true).mode(0o700).create(path.join(WORKERS_DIRECTORY));
-        created.map_err(AgentError::for_path(&path))?;
+        for name in [WORKERS_DIRECTORY, FIFOS_DIRECTORY] {
+            let created = fs::DirBuilder::new().recursive(true).mode(0o700).create(path.join(name));
+            created.map_err(AgentError::for_path(&path))?;
+        }
         let lock = File::create(path.join("lock")).map_err(AgentError::for_path(&path))?;
         let deadline = Instant::now() + LOCK_TIMEOUT;
         loop {
@@ -75,6 +87,20 @@ impl DataDirectory {
         self.path.join(WORKERS_DIRECTORY).join(process.to_string())
     }
 
+    /// Returns the path of the FIFO that the shim of that worker reads.
+    pub(crate) fn get_fifo_path(&self, process: ProcessId) -> PathBuf {
+        self.path.join(FIFOS_DIRECTORY).join(process.to_string())
+    }
+
+    pub(crate) fn remove_record(&self, process: ProcessId) {
+        let _ = fs::remove_file(self.get_fifo_path(process));
+        let _ = fs::remove_file(self.get_record_path(process));
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// Returns where the output of `space` goes if its job names no directory.
     pub(crate) fn get_output_directory(&self, space: &str) -> PathBuf {
         self.path.join("output").join(crate::output::escape_file_name(space))
@@ -82,7 +108,7 @@ impl DataDirectory {
 }
 
 /// Reads the worker records in `data_directory`, in order of process id. The list is complete if
-/// the caller holds the [`DataDirectory`]; otherwise the agent may be starting more workers.
+/// the caller holds the [`DataDirectory`], but a worker that is still starting has no handle.
 pub fn list_workers(
     data_directory: &Path,
 ) -> Result<Vec<ProcessRecord<WorkerMetadata>>, AgentError> {

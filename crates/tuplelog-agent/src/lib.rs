@@ -1,16 +1,21 @@
 //! The agent: it starts the workers that the control shard assigns to one machine, restarts them
 //! when they crash, and adopts those of its predecessor.
 //!
-//! This crate depends on `tuplelog-protocol` and `tuplelog-transport`.
+//! [`core`] makes every decision and does no I/O. `runtime` connects it to sockets, signals and
+//! shims. A shim is the parent process of one worker, and outlives the agent.
+//!
+//! This crate depends on `tuplelog-protocol`, `tuplelog-router` and `tuplelog-transport`.
 
-mod agent;
+pub mod core;
 mod directory;
 mod error;
-mod launch;
 pub mod output;
 pub mod process;
-mod supervisor;
+mod procfs;
+mod runtime;
+mod shim;
 
-pub use agent::{AgentOptions, run_agent};
 pub use directory::{DataDirectory, WorkerMetadata, list_workers};
 pub use error::AgentError;
+pub use runtime::{AgentOptions, run_agent};
+pub use shim::{SHIM_SUBCOMMAND, kill_workers, run_shim};

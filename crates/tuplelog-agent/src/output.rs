@@ -10,7 +10,7 @@ use tuplelog_protocol::ids::{AssignmentEpoch, Digest};
 const ESCAPED_BYTES: &AsciiSet = &CONTROLS.add(b'/').add(b'%');
 /// Leaves room for the epoch and the extension within the 255 bytes of a file name.
 const MAX_ESCAPED_LENGTH: usize = 220;
-const TAIL_BYTES: usize = 4096;
+pub(crate) const TAIL_BYTES: usize = 4096;
 
 /// Returns a file name for `name` that cannot leave its directory and that no other name has.
 pub fn escape_file_name(name: &str) -> String {
@@ -51,9 +51,14 @@ pub fn read_tail(path: &Path) -> io::Result<String> {
     file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(TAIL_BYTES as u64)))?;
     let mut bytes = Vec::new();
     file.take(TAIL_BYTES as u64).read_to_end(&mut bytes)?;
+    Ok(decode_tail(&bytes))
+}
+
+/// Returns the end of `bytes` as text of at most 4 KiB.
+pub(crate) fn decode_tail(bytes: &[u8]) -> String {
     // Replacement characters are longer than the bytes that they replace.
-    let text = String::from_utf8_lossy(&bytes);
-    Ok(text[text.ceil_char_boundary(text.len().saturating_sub(TAIL_BYTES))..].to_owned())
+    let text = String::from_utf8_lossy(bytes);
+    text[text.ceil_char_boundary(text.len().saturating_sub(TAIL_BYTES))..].to_owned()
 }
 
 #[cfg(test)]

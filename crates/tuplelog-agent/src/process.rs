@@ -1,110 +1,128 @@
 //! Handles to operating system processes that stay valid when a pid is recycled, and records that
 //! let another process obtain such a handle later.
 //!
-//! A record file has three parts, separated by newlines: the boot id, the caller's metadata as JSON,
-//! and the `/proc/self/stat` of the recorded process. The child writes the last part itself, before
+//! A record file starts with three lines: the boot id, the caller's metadata as JSON,
+//! and the `/proc/self/stat` of the recorded process. The child writes the last one itself, before
 //! `exec`, so no program runs unrecorded, even if its parent is killed during the spawn.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::{Mode, OFlags};
-use rustix::io::{Errno, retry_on_intr};
 pub use rustix::process::Signal;
-use rustix::process::{self, Pid, PidfdFlags, WaitId, WaitIdOptions};
+use rustix::process::{self, Pid, WaitOptions, WaitStatus};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tuplelog_protocol::job::ExitCause;
 
-const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+use crate::procfs::{Identity, ProcessStat, list_process_trees, read_boot_id, read_if_present};
 
-/// One process, which leads its own process group.
-#[derive(Debug)]
-pub struct ProcessHandle {
-    pid: Pid,
-    pidfd: OwnedFd,
-}
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// One process, identified by its pid and its start time.
+///
+/// A signal follows a check of the start time. To reach another process, the kernel would have to
+/// cycle through every pid between the two system calls.
+#[derive(Clone, Debug)]
+pub struct ProcessHandle(pub(crate) Identity);
 
 impl ProcessHandle {
     /// Starts `command` in a new session and records it, with `metadata`, at `record_path`.
     pub fn spawn(
-        mut command: Command,
+        command: Command,
         record_path: &Path,
         metadata: &impl Serialize,
     ) -> io::Result<Self> {
-        let mut record = File::create(record_path)?;
-        let header = format!("{}\n{}\n", read_boot_id()?, serde_json::to_string(metadata)?);
-        record.write_all(header.as_bytes())?;
+        Self::spawn_with_record(command, create_record(record_path, metadata)?)
+    }
+
+    /// Starts `command` in a new session, and completes the `record` from [`create_record`].
+    pub(crate) fn spawn_with_record(mut command: Command, record: File) -> io::Result<Self> {
         // SAFETY: the closure makes only system calls, on a stack buffer, so it is
         // async-signal-safe.
         unsafe { command.pre_exec(move || record_own_process(&record)) };
         let mut child = command.spawn()?;
-        Self::open(Pid::from_child(&child)).map_err(|error| {
-            let _ = child.kill().and_then(|()| child.wait());
-            error.into()
-        })
+        let stat = ProcessStat::read(Pid::from_child(&child).as_raw_pid());
+        let stat = stat.and_then(|stat| stat.ok_or_else(|| io::ErrorKind::NotFound.into()));
+        let stat = stat.inspect_err(|_| drop(child.kill().and_then(|()| child.wait())))?;
+        Ok(Self(stat.identity))
     }
 
-    fn open(pid: Pid) -> Result<Self, Errno> {
-        Ok(Self { pid, pidfd: process::pidfd_open(pid, PidfdFlags::empty())? })
+    /// Returns the process that `record` names, if it started since the last boot.
+    pub(crate) fn parse_record(record: &str) -> io::Result<Option<Self>> {
+        let mut lines = record.lines();
+        let is_current_boot = lines.next() == Some(&read_boot_id()?);
+        let stat = lines.nth(1).filter(|_| is_current_boot).and_then(ProcessStat::parse);
+        Ok(stat.map(|stat| Self(stat.identity)))
     }
 
     /// Returns the process id.
     pub fn pid(&self) -> u32 {
-        self.pid.as_raw_pid().unsigned_abs()
+        self.0.pid.as_raw_pid().unsigned_abs()
     }
 
     /// Sends `signal` to the process, unless it has exited.
     pub fn send_signal(&self, signal: Signal) {
-        let _ = process::pidfd_send_signal(&self.pidfd, signal);
+        if self.is_running() {
+            let _ = process::kill_process(self.0.pid, signal);
+        }
     }
 
-    /// Sends `signal` to the process and to its descendants that stayed in its process group. If the
-    /// process has exited, call this soon after the exit.
-    pub fn send_group_signal(&self, signal: Signal) {
-        // The kernel does not recycle the pid while the group has a member. So if another process
-        // runs under the pid, the group is empty, and its id may name another one.
-        let is_recycled =
-            !self.is_running() && Self::open(self.pid).is_ok_and(|other| other.is_running());
-        if !is_recycled {
-            let _ = process::kill_process_group(self.pid, signal);
+    /// Kills the session that the process leads or led, and the descendants of its members.
+    pub(crate) fn kill_session(&self) {
+        // The kernel does not recycle the pid while the session has a member. So if another process
+        // has the pid, the session is empty, and its id may name another one.
+        let session = self.0.pid.as_raw_pid();
+        if ProcessStat::read(session)
+            .is_ok_and(|stat| stat.is_none_or(|stat| stat.identity == self.0))
+        {
+            for identity in list_process_trees(|process| process.session == session) {
+                Self(identity).send_signal(Signal::KILL);
+            }
         }
     }
 
     /// Waits at most `timeout` for the process to exit, and returns whether it has.
     pub fn wait_for_exit(&self, timeout: Duration) -> bool {
-        let timeout = Timespec::try_from(timeout).ok();
-        let mut descriptors = [PollFd::new(&self.pidfd, PollFlags::IN)];
-        retry_on_intr(|| rustix::event::poll(&mut descriptors, timeout.as_ref())) == Ok(1)
+        let start_time = Instant::now();
+        while self.is_running() {
+            if start_time.elapsed() >= timeout {
+                return false;
+            }
+            std::thread::sleep(EXIT_POLL_INTERVAL);
+        }
+        true
     }
 
     /// Returns whether the process has not exited. A paused process is running.
     pub fn is_running(&self) -> bool {
-        !self.wait_for_exit(Duration::ZERO)
+        matches!(self.read_stat(), Ok(Some(stat)) if !stat.has_exited)
     }
 
     /// Collects the status of a process that has exited. Only its parent learns the cause.
     pub fn reap(&self) -> ExitCause {
-        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG;
-        let status = process::waitid(WaitId::PidFd(self.pidfd.as_fd()), options).ok().flatten();
-        match status.map(|status| (status.exit_status(), status.terminating_signal())) {
-            Some((Some(code), _)) => ExitCause::Code(code),
-            Some((_, Some(signal))) => ExitCause::Signal(signal),
+        let Ok(Some(_)) = self.read_stat() else { return ExitCause::Unknown };
+        match process::waitpid(Some(self.0.pid), WaitOptions::NOHANG) {
+            Ok(Some((_, status))) => convert_wait_status(status),
             _ => ExitCause::Unknown,
         }
     }
+
+    /// Returns `None` once the process has been reaped.
+    fn read_stat(&self) -> io::Result<Option<ProcessStat>> {
+        Ok(ProcessStat::read(self.0.pid.as_raw_pid())?.filter(|stat| stat.identity == self.0))
+    }
 }
 
-impl AsFd for ProcessHandle {
-    /// Returns a descriptor that becomes readable when the process exits.
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.pidfd.as_fd()
+pub(crate) fn convert_wait_status(status: WaitStatus) -> ExitCause {
+    match (status.exit_status(), status.terminating_signal()) {
+        (Some(code), _) => ExitCause::Code(code),
+        (_, Some(signal)) => ExitCause::Signal(signal),
+        _ => ExitCause::Unknown,
     }
 }
 
@@ -121,57 +139,27 @@ impl<T: DeserializeOwned> ProcessRecord<T> {
     /// Reads the record at `path`. Returns `None` if the file is missing or has no metadata, in
     /// which case no process was started since the last boot.
     pub fn read(path: &Path) -> io::Result<Option<Self>> {
-        let Some(contents) = read_if_present(path)? else { return Ok(None) };
-        let [boot_id, metadata, stat] = contents.splitn(3, '\n').collect::<Vec<_>>()[..] else {
-            return Ok(None);
-        };
-        let Ok(metadata) = serde_json::from_str(metadata) else { return Ok(None) };
-        let handle = match parse_identity(stat) {
-            Some(identity) if boot_id == read_boot_id()? => open_identity(identity)?,
+        read_if_present(path)?.map_or(Ok(None), |record| Self::parse(&record))
+    }
+
+    pub(crate) fn parse(record: &str) -> io::Result<Option<Self>> {
+        let metadata = record.lines().nth(1).and_then(|line| serde_json::from_str(line).ok());
+        let Some(metadata) = metadata else { return Ok(None) };
+        let handle = match ProcessHandle::parse_record(record)? {
+            Some(handle) if handle.read_stat()?.is_some() => Some(handle),
             _ => None,
         };
         Ok(Some(Self { metadata, handle }))
     }
 }
 
-/// Identifies a process within one boot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Identity {
-    pid: Pid,
-    start_ticks: u64,
-}
-
-fn parse_identity(stat: &str) -> Option<Identity> {
-    // Field 2 is the program name in parentheses, and may contain anything. Field 22 is the start.
-    let pid = Pid::from_raw(stat.split_once(' ')?.0.parse().ok()?)?;
-    let start_ticks = stat.rsplit_once(") ")?.1.split(' ').nth(19)?.parse().ok()?;
-    Some(Identity { pid, start_ticks })
-}
-
-fn open_identity(identity: Identity) -> io::Result<Option<ProcessHandle>> {
-    let handle = match ProcessHandle::open(identity.pid) {
-        Ok(handle) => handle,
-        // The last two mean that the pid now names a thread.
-        Err(Errno::SRCH | Errno::INVAL | Errno::NOENT) => return Ok(None),
-        Err(error) => return Err(error.into()),
-    };
-    // If the pid still has the recorded start time, it had it when the pidfd was opened.
-    let stat = read_if_present(Path::new(&format!("/proc/{}/stat", handle.pid())))?;
-    Ok((stat.as_deref().and_then(parse_identity) == Some(identity)).then_some(handle))
-}
-
-fn read_if_present(path: &Path) -> io::Result<Option<String>> {
-    match fs::read(path) {
-        Ok(bytes) => Ok(Some(String::from_utf8_lossy(&bytes).into_owned())),
-        Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::NOENT | Errno::SRCH)) => {
-            Ok(None)
-        }
-        Err(error) => Err(error),
-    }
-}
-
-fn read_boot_id() -> io::Result<String> {
-    Ok(fs::read_to_string(BOOT_ID_PATH)?.trim_end().to_owned())
+/// Writes the first two lines of a record, and returns the file, positioned at its end.
+pub(crate) fn create_record(path: &Path, metadata: &impl Serialize) -> io::Result<File> {
+    let mut record =
+        File::options().read(true).write(true).create(true).truncate(true).open(path)?;
+    let header = format!("{}\n{}\n", read_boot_id()?, serde_json::to_string(metadata)?);
+    record.write_all(header.as_bytes())?;
+    Ok(record)
 }
 
 /// Runs in the child, between `fork` and `exec`.
@@ -185,6 +173,8 @@ fn record_own_process(record: &File) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     fn spawn_sleep(record_path: &Path) -> ProcessHandle {
@@ -202,15 +192,14 @@ mod tests {
         assert_eq!(record.metadata, "metadata");
         assert!(child.is_running());
 
-        record.handle.unwrap().send_group_signal(Signal::KILL);
+        record.handle.unwrap().send_signal(Signal::KILL);
         assert!(child.wait_for_exit(Duration::MAX));
         assert_eq!(child.reap(), ExitCause::Signal(9));
         assert!(ProcessRecord::<String>::read(&path).unwrap().unwrap().handle.is_none());
     }
 
-    /// The agent is not the parent of an adopted worker, so another process reaps it.
     #[test]
-    fn group_signal_reaches_the_children_of_a_reaped_process() {
+    fn killing_a_session_reaches_the_children_of_a_reaped_process() {
         let directory = tempfile::tempdir().unwrap();
         let (reader, writer) = io::pipe().unwrap();
         let mut command = Command::new("sh");
@@ -219,7 +208,7 @@ mod tests {
         assert!(parent.wait_for_exit(Duration::MAX));
         assert_eq!(parent.reap(), ExitCause::Code(0));
 
-        parent.send_group_signal(Signal::KILL);
+        parent.kill_session();
 
         assert_eq!(io::read_to_string(reader).unwrap(), "");
     }
@@ -230,7 +219,7 @@ mod tests {
         let path = directory.path().join("record");
         let child = spawn_sleep(&path);
         let contents = fs::read_to_string(&path).unwrap();
-        let start_ticks = parse_identity(contents.lines().nth(2).unwrap()).unwrap().start_ticks;
+        let start_ticks = child.0.start_ticks;
         for field in [format!(" {start_ticks} "), read_boot_id().unwrap()] {
             fs::write(&path, contents.replace(&field, " 1 ")).unwrap();
             assert!(ProcessRecord::<String>::read(&path).unwrap().unwrap().handle.is_none());

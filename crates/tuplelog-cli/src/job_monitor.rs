@@ -13,6 +13,7 @@ use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState, Proces
 use tuplelog_protocol::job::{ExitCause, JobState};
 
 use crate::GlobalOptions;
+use crate::report::print_notice;
 use crate::report::{escape_lines, report_pending_shards};
 use crate::worker_output::{OutputReader, Progress, Sink};
 
@@ -57,6 +58,7 @@ pub struct JobMonitor {
     job: JobId,
     pub output: OutputReader,
     sink: Sink,
+    has_copy_failed: bool,
 }
 
 impl JobMonitor {
@@ -72,6 +74,7 @@ impl JobMonitor {
         Self {
             admin: admin.with_timeout(Duration::MAX),
             job: job.id,
+            has_copy_failed: false,
             output: OutputReader::new(directory.into(), names),
             sink: if global.json { Sink::new(io::stderr()) } else { Sink::new(io::stdout()) },
         }
@@ -80,18 +83,36 @@ impl JobMonitor {
     /// Copies the output until the job has stopped, through any outage of the cluster. It is safe to
     /// cancel.
     pub async fn follow_job(&mut self) -> anyhow::Result<JobSummary> {
-        let stopped = wait_until_stopped(&self.admin, self.job);
+        let admin = self.admin.clone();
+        let stopped = wait_until_stopped(&admin, self.job);
         tokio::pin!(stopped);
         loop {
             let start_time = Instant::now();
-            self.output.copy_new_lines(&mut self.sink, Progress::Ongoing)?;
+            self.copy_or_warn(Progress::Ongoing)?;
             // Thousands of files on a shared file system take long to list, so list them less often.
             let delay = (4 * start_time.elapsed()).clamp(POLL_INTERVAL, WARNING_DELAY);
             if let Ok(job) = tokio::time::timeout(delay, &mut stopped).await {
-                self.output.copy_new_lines(&mut self.sink, Progress::Ended)?;
+                self.copy_or_warn(Progress::Ended)?;
                 return job;
             }
         }
+    }
+
+    /// Fails only if the reader has closed the pipe, as `head` does. After any other error, such as
+    /// a full disk, the next call tries the same lines again.
+    fn copy_or_warn(&mut self, progress: Progress) -> io::Result<()> {
+        match self.output.copy_new_lines(&mut self.sink, progress) {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Err(error),
+            Err(error) if !self.has_copy_failed => {
+                self.has_copy_failed = true;
+                let job = self.job;
+                print_notice!(
+                    "tuplelog: cannot copy the output: {error}; see `tuplelog job logs {job}`"
+                );
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     /// Copies the output so far.
@@ -113,7 +134,7 @@ impl JobMonitor {
             Some((cause, _)) => matches!(cause, ExitCause::Code(_)) || !cause.is_external(),
             None => false,
         };
-        eprintln!(
+        print_notice!(
             "tuplelog: job {id} {}: {finished_count} of {process_count} processes finished, \
              restart count {restart_count}",
             format_variant(job.state)
@@ -141,7 +162,7 @@ fn report_failure(process: &ProcessSummary) {
     for line in &lines[lines.len().saturating_sub(FAILURE_LINE_COUNT)..] {
         message += &format!("\n    {line}");
     }
-    eprintln!("{}", escape_lines(&message));
+    print_notice!("{}", escape_lines(&message));
 }
 
 pub fn describe_exit(cause: &ExitCause) -> String {
@@ -166,10 +187,11 @@ pub async fn wait_until_stopped(admin: &Admin, id: JobId) -> anyhow::Result<JobS
         if job.pending_count == 0 || job.state != JobState::Running {
             slot_warning_time = Some(Instant::now() + WARNING_DELAY);
         } else if slot_warning_time.take_if(|time| *time <= Instant::now()).is_some() {
-            eprintln!(
+            print_notice!(
                 "tuplelog: {} of {} processes wait for a free slot; start agents with `tuplelog \
                  agent` or `tuplelog local start --agents COUNT`",
-                job.pending_count, job.process_count
+                job.pending_count,
+                job.process_count
             );
         }
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -182,6 +204,6 @@ pub async fn warn_if_slow<T>(request: impl Future<Output = T>) -> T {
     if let Ok(response) = tokio::time::timeout(WARNING_DELAY, &mut request).await {
         return response;
     }
-    eprintln!("tuplelog: waiting for the control shard; `tuplelog status` shows what is down");
+    print_notice!("tuplelog: waiting for the control shard; `tuplelog status` shows what is down");
     request.await
 }

@@ -73,7 +73,7 @@ fn main() -> ExitCode {
         }
         match global.log_format {
             setup::LogFormat::Text => {
-                eprintln!("error: {}", report::escape_lines(&format!("{error:#}")))
+                report::print_notice!("error: {}", report::escape_lines(&format!("{error:#}")))
             }
             setup::LogFormat::Json => tracing::error!("{error:#}"),
         }

@@ -12,6 +12,15 @@ use tuplelog_protocol::ids::ShardId;
 
 use crate::GlobalOptions;
 
+/// Like `eprintln!`, but does not panic if standard error is closed or on a full disk.
+macro_rules! print_notice {
+    ($($argument:tt)*) => {{
+        use std::io::Write as _;
+        let _ = writeln!(std::io::stderr(), $($argument)*);
+    }};
+}
+pub(crate) use print_notice;
+
 /// A cell shows this many elements of a list.
 const MAX_ELEMENT_COUNT: usize = 6;
 
@@ -97,7 +106,7 @@ pub fn escape_lines(text: &str) -> String {
 /// Tells the user which shards a committed change is waiting for.
 pub fn report_pending_shards(shards: &BTreeSet<ShardId>) {
     let names: Vec<_> = shards.iter().map(ShardId::to_string).collect();
-    eprintln!(
+    print_notice!(
         "tuplelog: the change is committed, but not yet in effect everywhere; waiting for a majority \
          of the replicas of: {}; `tuplelog status` shows what is down",
         names.join(", ")

@@ -20,6 +20,8 @@ pub fn initialize_logging(format: LogFormat, default_level: Level) {
         .with_env_var("TUPLELOG_LOG")
         .from_env_lossy();
     let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // The report of a failed write would go to standard error too, and panic.
+    let subscriber = subscriber.log_internal_errors(false);
     match format {
         LogFormat::Text => subscriber.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => subscriber.json().flatten_event(true).init(),

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use tuplelog_agent::output::parse_file_name;
 use tuplelog_protocol::ids::AssignmentEpoch;
 
-use crate::report::escape_lines;
+use crate::report::{escape_lines, print_notice};
 
 /// A longer line is split.
 const MAX_LINE_BYTES: u64 = 1 << 20;
@@ -91,7 +91,7 @@ impl OutputReader {
             let is_restart = index > 0 && files[index - 1].name == file.name;
             if is_restart && !self.offsets.contains_key(&file.path) {
                 sink.stream.flush()?;
-                eprintln!("tuplelog: {} restarted", escape_lines(&file.name));
+                print_notice!("tuplelog: {} restarted", escape_lines(&file.name));
             }
             let offset = self.offsets.entry(file.path.clone()).or_default();
             let is_replaced = files.get(index + 1).is_some_and(|next| next.name == file.name);

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tuplelog_agent::DataDirectory;
 use tuplelog_agent::process::{ProcessHandle, ProcessRecord, Signal};
+use tuplelog_agent::{DataDirectory, kill_workers};
 use tuplelog_transport::ClusterPaths;
 
 use crate::error::LocalError;
@@ -161,9 +161,11 @@ impl LocalCluster {
         // Without a lock, the workers that are recorded so far are still killed.
         let locks: Vec<Result<DataDirectory, LocalError>> = locks.collect();
         let workers = self.list_workers_of(nodes)?;
-        workers.iter().for_each(|worker| worker.handle.send_group_signal(Signal::KILL));
+        workers.iter().for_each(|worker| worker.handle.send_signal(Signal::KILL));
         processes.iter().chain(workers.iter().map(|worker| &worker.handle)).for_each(reap_process);
-        locks.into_iter().try_for_each(|lock| lock.map(drop))?;
+        for lock in locks {
+            kill_workers(&lock?)?;
+        }
         Ok(workers)
     }
 

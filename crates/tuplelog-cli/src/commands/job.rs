@@ -73,6 +73,8 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
                 JobMonitor::new(global, &admin, &job, processes.into_iter().collect());
             if follow {
                 monitor.follow_job().await?;
+                // Unlike `run`, this command fails if it cannot write the output.
+                monitor.copy_output()?;
             } else {
                 print_logs(global, &job, &mut monitor)?;
             }

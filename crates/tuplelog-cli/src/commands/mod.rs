@@ -64,6 +64,8 @@ pub enum Command {
     Check(check::Arguments),
     /// Print a completion script for a shell
     Completions(completions::Arguments),
+    #[command(name = tuplelog_agent::SHIM_SUBCOMMAND, hide = true)]
+    Shim,
     #[command(name = demo::WORKER_SUBCOMMAND, hide = true)]
     DemoWorker,
     #[command(name = tuplelog_bench::GENERATOR_SUBCOMMAND, hide = true)]
@@ -86,6 +88,7 @@ impl Command {
             Self::Tuple(arguments) => tuple::execute(global, arguments),
             Self::Node(arguments) => node::execute(global, arguments),
             Self::Demo => demo::execute(global),
+            Self::Shim => agent::execute_shim(),
             Self::DemoWorker => demo::execute_worker(),
             Self::Bench(arguments) => bench::execute(global, arguments),
             Self::BenchGenerator(options) => bench::execute_generator(&options),

@@ -21,6 +21,7 @@ use crate::job_monitor::{JobMonitor, JobRow, warn_if_slow};
 use crate::output_directory::{
     format_current_time, generate_subdirectory, release_directory, reserve_directory,
 };
+use crate::report::print_notice;
 use crate::signals::{StopSignals, get_exit_code};
 use crate::space_options::{SpaceOptions, parse_duration};
 
@@ -123,7 +124,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
     let (job, mut monitor) = match signals.defer_first_signal(submission).await {
         Ok(started) => started?,
         Err(signal) => {
-            eprintln!("tuplelog: the job may still start; see `tuplelog job list`");
+            print_notice!("tuplelog: the job may still start; see `tuplelog job list`");
             return Ok(get_exit_code(signal));
         }
     };
@@ -137,14 +138,14 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             signal = signals.receive_signal() => signal,
         };
         if temporary_cluster.is_some() {
-            eprintln!("tuplelog: stopping the job and removing its temporary cluster");
+            print_notice!("tuplelog: stopping the job and removing its temporary cluster");
             return Ok(get_exit_code(signal));
         }
         if signal == Signal::INT {
-            eprintln!("tuplelog: the job continues; see `tuplelog job attach {}`", job.id);
+            print_notice!("tuplelog: the job continues; see `tuplelog job attach {}`", job.id);
             return Ok(get_exit_code(signal));
         }
-        eprintln!("tuplelog: suspending job {}", job.id);
+        print_notice!("tuplelog: suspending job {}", job.id);
         let change = JobChange::Suspend { timeout: arguments.suspend_timeout };
         admin.change_job(&admin.get_job(job.id).await?, change).await?;
     }
@@ -211,7 +212,7 @@ async fn start_job(
         jobs.iter().filter(|job| may_resume && job.space == spec.space).max_by_key(|job| job.id);
     let Some(mut job) = previous.cloned() else {
         let job = submit_job(admin, cluster_path, spec, &jobs).await?;
-        eprintln!("tuplelog: submitted job {} in space {:?}", job.id, job.space);
+        print_notice!("tuplelog: submitted job {} in space {:?}", job.id, job.space);
         let monitor = JobMonitor::new(global, admin, &job, BTreeSet::new());
         return Ok((job, monitor));
     };
@@ -219,7 +220,7 @@ async fn start_job(
     monitor.output.skip_existing_output();
     if !matches!(job.state, JobState::Finished | JobState::Cancelled) {
         job = admin.change_job(&job, JobChange::Resume).await?;
-        eprintln!("tuplelog: resumed job {} in space {:?}", job.id, job.space);
+        print_notice!("tuplelog: resumed job {} in space {:?}", job.id, job.space);
     }
     Ok((job, monitor))
 }
@@ -240,7 +241,7 @@ async fn submit_job(
         }
         Some(requested) => {
             let directory = generate_subdirectory(&requested, &spec.space);
-            eprintln!(
+            print_notice!(
                 "tuplelog: another job may use {requested:?}; the output goes to {directory:?}"
             );
             directory

@@ -18,6 +18,7 @@ use tuplelog_transport::RequestError;
 use crate::GlobalOptions;
 use crate::fields::{convert_to_json, format_contents, parse_pattern, parse_value};
 use crate::payloads::load_tuples;
+use crate::report::print_notice;
 use crate::signals::{StopSignals, get_exit_code};
 use crate::space_options::parse_duration;
 
@@ -169,7 +170,7 @@ async fn list_tuples(
                 row
             }));
             if listed.len() < tuples.len() {
-                eprintln!(
+                print_notice!(
                     "tuplelog: there are more than {limit} tuples; raise --limit to see them"
                 );
                 break 'shards;

@@ -1,6 +1,7 @@
 //! Tests of the `tuplelog` command on real processes, sockets and disks.
 
 mod activity;
+mod agent_runtime;
 mod backlog;
 mod deadlines;
 mod discovery;

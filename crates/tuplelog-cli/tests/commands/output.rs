@@ -1,9 +1,12 @@
 //! The output of a job is its own, and a failure to write it stops nothing.
 
+use std::fs::{self, File};
 use std::path::Path;
 use std::process::Command;
 
-use crate::support::{Background, TestCluster, build_command};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+use crate::support::{Background, TestCluster, build_command, wait_until};
 
 fn spawn_echo(mut command: Command, output_directory: &Path, text: &str) -> Background {
     Background::spawn(command.arg("--output-dir").arg(output_directory).args(["--", "echo", text]))
@@ -23,7 +26,7 @@ fn jobs_with_one_output_directory_show_only_their_own_output() {
 
     assert_eq!(cluster.expect_exit("job logs first", 0).0, "[worker-0] first\n");
     assert_eq!(cluster.expect_exit("job logs second", 0).0, "[worker-0] second\n");
-    assert_eq!(std::fs::read_to_string(directory.join("worker-0.1.log")).unwrap(), "first\n");
+    assert_eq!(fs::read_to_string(directory.join("worker-0.1.log")).unwrap(), "first\n");
 }
 
 #[test]
@@ -41,10 +44,52 @@ fn concurrent_clusters_with_one_output_directory_show_only_their_own_output() {
 fn output_of_an_earlier_release_is_neither_shown_nor_changed() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("worker-0.1.log");
-    std::fs::write(&path, "old\n").unwrap();
+    fs::write(&path, "old\n").unwrap();
 
     let (stdout, _) = spawn_echo(build_command("run"), directory.path(), "new").expect_exit(0);
 
     assert_eq!(stdout, "[worker-0] new\n");
-    assert_eq!(std::fs::read_to_string(path).unwrap(), "old\n");
+    assert_eq!(fs::read_to_string(path).unwrap(), "old\n");
+}
+
+#[test]
+fn job_finishes_while_the_streams_of_the_agent_and_of_run_are_on_a_full_disk() {
+    let mut cluster = TestCluster::start(1);
+    cluster.0.stop_node("agent-0").unwrap();
+    let log_path = cluster.0.get_log_path("agent-0");
+    fs::remove_file(&log_path).unwrap();
+    std::os::unix::fs::symlink("/dev/full", &log_path).unwrap();
+    cluster.0.start_stopped_nodes().unwrap();
+
+    let mut command = cluster.build_command("run --space test -- seq 100000");
+    let open_full_disk = || File::options().write(true).open("/dev/full").unwrap();
+    Background::spawn(command.stdout(open_full_disk()).stderr(open_full_disk())).expect_exit(0);
+
+    assert_eq!(cluster.expect_exit("job logs test", 0).0.lines().count(), 100_000);
+}
+
+/// A limit on the file size of the shim stands in for a disk that fills up and is freed again.
+#[test]
+fn worker_continues_while_its_output_file_cannot_grow_and_the_gap_is_marked() {
+    let cluster = TestCluster::start(1);
+    let mut command = cluster.build_command("run --space test -- sh -ec");
+    command.current_dir(cluster.0.directory()).arg(
+        "wait_for_file() { until test -e $1; do sleep 0.05; done; }
+        echo $PPID; wait_for_file full; seq 100000; touch printed; wait_for_file freed; echo end",
+    );
+    let mut job = Background::spawn(&mut command);
+    let shim = Pid::from_raw(job.read_line()["[worker-0] ".len()..].trim().parse().unwrap());
+    let set_limit = |current, file_name| {
+        prlimit(shim, Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+        fs::write(cluster.0.directory().join(file_name), "").unwrap();
+    };
+
+    set_limit(Some(0), "full");
+    wait_until("the worker has printed", || cluster.0.directory().join("printed").metadata().ok());
+    set_limit(None, "freed");
+
+    let lines = std::iter::repeat_with(|| job.read_line()).take_while(|line| !line.is_empty());
+    let stdout: String = lines.collect();
+    assert!(stdout.contains("bytes of output: File too large") && stdout.ends_with("] end\n"));
+    assert!(job.expect_exit(0).1.contains("restart count 0"));
 }

@@ -112,8 +112,8 @@ impl Background {
     pub fn expect_exit(mut self, expected_code: i32) -> (String, String) {
         let status = wait_until("the command exits", || self.0.try_wait().unwrap());
         let mut output = Output { status, stdout: Vec::new(), stderr: Vec::new() };
-        self.0.stdout.take().unwrap().read_to_end(&mut output.stdout).unwrap();
-        self.0.stderr.take().unwrap().read_to_end(&mut output.stderr).unwrap();
+        self.0.stdout.take().map(|mut pipe| pipe.read_to_end(&mut output.stdout).unwrap());
+        self.0.stderr.take().map(|mut pipe| pipe.read_to_end(&mut output.stderr).unwrap());
         expect_exit(output, expected_code)
     }
 }

@@ -1,0 +1,44 @@
+//! What an agent and its runtime tell each other.
+
+use tuplelog_protocol::ids::ProcessId;
+use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause};
+use tuplelog_protocol::message::Refusal;
+
+/// What the runtime must do, in order.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    /// Record the assignment for the next agent, start its worker, and call
+    /// [`handle_worker_exit`](super::Agent::handle_worker_exit) when it has ended or cannot start.
+    /// No other worker of the process is running.
+    Spawn(Assignment),
+    /// Signal a worker and its descendants.
+    Signal(AssignmentId, StopSignal),
+    /// Delete the record of a process that is no longer assigned, and whose exit was reported.
+    RemoveRecord(ProcessId),
+    /// End the agent: it has shut down, or the cluster refused to register it.
+    Exit(Result<(), Refusal>),
+}
+
+/// How to stop a worker, in order of increasing force.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum StopSignal {
+    /// SIGTERM.
+    Terminate,
+    /// SIGKILL.
+    Kill,
+}
+
+/// How a worker ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WorkerExit {
+    /// Its exit status, or why it did not start.
+    pub cause: ExitCause,
+    /// The last 4 KiB of its output, at most.
+    pub output_tail: String,
+}
+
+impl From<ExitCause> for WorkerExit {
+    fn from(cause: ExitCause) -> Self {
+        Self { cause, output_tail: String::new() }
+    }
+}

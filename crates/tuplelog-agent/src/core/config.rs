@@ -1,0 +1,50 @@
+//! The tuning of an agent.
+
+use std::time::Duration;
+
+/// The timeouts and delays of an [`Agent`](super::Agent).
+#[derive(Clone, Debug)]
+pub struct AgentConfig {
+    /// The time between lease renewals. It must be a small part of the lease.
+    pub renewal_interval: Duration,
+    /// The delay after a poll that was refused, or answered with an outdated list.
+    pub poll_retry_delay: Duration,
+    /// The delay after an exit report that was refused.
+    pub report_retry_delay: Duration,
+    /// How long a stopping agent waits for the control shard to withdraw its slots.
+    pub withdrawal_timeout: Duration,
+    /// How long a worker has between SIGTERM and SIGKILL when the agent stops.
+    pub termination_timeout: Duration,
+    /// A worker that exits sooner than this after its start failed quickly.
+    pub quick_failure_duration: Duration,
+    /// The number of consecutive quick failures that are still followed by an immediate restart.
+    pub immediate_restart_count: u32,
+    /// The first restart delay. It doubles with each further quick failure.
+    pub min_restart_delay: Duration,
+    /// The limit of that doubling.
+    pub max_restart_delay: Duration,
+}
+
+impl Default for AgentConfig {
+    fn default() -> Self {
+        Self {
+            renewal_interval: Duration::from_secs(1),
+            poll_retry_delay: Duration::from_millis(500),
+            report_retry_delay: Duration::from_secs(5),
+            withdrawal_timeout: Duration::from_secs(1),
+            termination_timeout: Duration::from_secs(5),
+            quick_failure_duration: Duration::from_secs(2),
+            immediate_restart_count: 3,
+            min_restart_delay: Duration::from_millis(100),
+            max_restart_delay: Duration::from_secs(5),
+        }
+    }
+}
+
+impl AgentConfig {
+    pub(super) fn get_restart_delay(&self, quick_failure_count: u32) -> Duration {
+        let exponent = quick_failure_count.checked_sub(self.immediate_restart_count + 1);
+        let delay = exponent.map(|exponent| self.min_restart_delay * (1 << exponent.min(16)));
+        delay.unwrap_or_default().min(self.max_restart_delay)
+    }
+}

@@ -1,0 +1,62 @@
+//! What the parts of an agent share: the time, the router and the queue of actions.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
+
+use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::ids::{ProcessId, ShardId};
+use tuplelog_protocol::message::{Refusal, RequestId, Response};
+use tuplelog_router::{Completion, Router};
+
+use super::{Action, AgentConfig};
+
+/// Which part of the agent awaits a response.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Purpose {
+    Poll,
+    Withdrawal,
+    ExitReport(ProcessId),
+}
+
+/// The response to a control request, or `None` if it has no contents.
+pub(super) type ControlResult = Result<Option<ControlResponse>, Refusal>;
+
+pub(super) struct Context {
+    pub now: Instant,
+    pub config: AgentConfig,
+    pub router: Router,
+    pub actions: VecDeque<Action>,
+    purposes: BTreeMap<RequestId, Purpose>,
+}
+
+impl Context {
+    pub fn new(now: Instant, config: AgentConfig, seed: u64) -> Self {
+        let router = Router::new(0, seed);
+        Self { now, config, router, actions: VecDeque::new(), purposes: BTreeMap::new() }
+    }
+
+    /// Sends `request`, which the router retries through every transient fault.
+    pub fn send_control(&mut self, request: ControlRequest, purpose: Purpose) -> RequestId {
+        let id = self.router.send(self.now, ShardId::CONTROL, request.into());
+        self.purposes.insert(id, purpose);
+        id
+    }
+
+    pub fn cancel_request(&mut self, id: RequestId) {
+        self.purposes.remove(&id);
+        self.router.cancel(id);
+    }
+
+    /// Returns the next response to [`Self::send_control`].
+    pub fn poll_response(&mut self) -> Option<(Purpose, ControlResult)> {
+        loop {
+            let Completion { id, result } = self.router.poll_completion()?;
+            let Some(purpose) = self.purposes.remove(&id) else { continue };
+            let result = result.map(|response| match response {
+                Response::Control(response) => Some(*response),
+                _ => None,
+            });
+            return Some((purpose, result));
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! The agent as a state machine without I/O, which the runtime and the simulator both drive.
+//!
+//! Its inputs are the messages and timeouts of an [`Endpoint`], the exits of workers, and the
+//! request to shut down. After any input, poll it for transmits, [`Action`]s and its next timeout.
+
+mod action;
+mod config;
+mod context;
+mod registration;
+mod supervisor;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use tuplelog_protocol::ids::{ProcessId, StoreId};
+use tuplelog_protocol::job::{AgentDescriptor, AssignmentId, AssignmentList};
+use tuplelog_protocol::message::{Channel, ServerMessage};
+use tuplelog_router::{Endpoint, Transmit};
+
+pub use self::action::{Action, StopSignal, WorkerExit};
+pub use self::config::AgentConfig;
+use self::context::{Context, Purpose};
+use self::registration::Registration;
+use self::supervisor::{Supervisor, Target};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Running,
+    /// It is stopping, and waits until `deadline` for the control shard to withdraw its slots.
+    Withdrawing {
+        deadline: Instant,
+    },
+    /// It is stopping, and waits only for its workers.
+    Stopping,
+    Stopped,
+}
+
+/// The supervision of the workers of one machine.
+pub struct Agent {
+    context: Context,
+    registration: Registration,
+    supervisors: BTreeMap<ProcessId, Supervisor>,
+    phase: Phase,
+}
+
+impl Agent {
+    /// Creates an agent. `recorded_workers` are the records that its predecessor left; each needs a
+    /// call of [`Self::handle_worker_exit`], at once if its worker has already ended.
+    pub fn new(
+        now: Instant,
+        config: AgentConfig,
+        descriptor: AgentDescriptor,
+        recorded_workers: impl IntoIterator<Item = AssignmentId>,
+        seed: u64,
+    ) -> Self {
+        let adopt = |worker: AssignmentId| (worker.process, Supervisor::adopt_worker(now, worker));
+        Self {
+            context: Context::new(now, config, seed),
+            registration: Registration::new(now, descriptor),
+            supervisors: recorded_workers.into_iter().map(adopt).collect(),
+            phase: Phase::Running,
+        }
+    }
+
+    /// Returns whether the cluster has accepted this agent.
+    pub fn is_registered(&self) -> bool {
+        self.registration.is_registered()
+    }
+
+    /// Learns that `worker` and its descendants have ended, or that it could not start.
+    pub fn handle_worker_exit(&mut self, now: Instant, worker: AssignmentId, exit: WorkerExit) {
+        self.context.now = now;
+        let supervisor = self.supervisors.get_mut(&worker.process);
+        supervisor.expect("a worker has a supervisor").handle_exit(&self.context, worker, exit);
+        self.advance_state(now);
+    }
+
+    /// Starts to stop the workers. [`Action::Exit`] follows when they have ended.
+    pub fn begin_shutdown(&mut self, now: Instant) {
+        if self.phase != Phase::Running {
+            return;
+        }
+        self.context.now = now;
+        self.phase = Phase::Withdrawing { deadline: now + self.context.config.withdrawal_timeout };
+        self.registration.withdraw_slots(&mut self.context);
+        let kill_at = now + self.context.config.termination_timeout;
+        for supervisor in self.supervisors.values_mut() {
+            supervisor.target = Target::Shutdown { kill_at };
+        }
+        self.advance_state(now);
+    }
+
+    /// Returns the next action.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.context.actions.pop_front()
+    }
+
+    /// Runs after every input.
+    fn advance_state(&mut self, now: Instant) {
+        self.context.now = now;
+        self.dispatch_responses();
+        let context = &mut self.context;
+        self.registration.send_due_requests(context);
+        self.supervisors.retain(|&process, supervisor| {
+            supervisor.reconcile_worker(context);
+            if supervisor.is_done() {
+                context.actions.push_back(Action::RemoveRecord(process));
+            }
+            !supervisor.is_done()
+        });
+        if matches!(self.phase, Phase::Withdrawing { deadline } if deadline <= now) {
+            self.phase = Phase::Stopping;
+        }
+        if self.phase == Phase::Stopping && !self.supervisors.values().any(Supervisor::is_running) {
+            self.phase = Phase::Stopped;
+            context.actions.push_back(Action::Exit(Ok(())));
+        }
+    }
+
+    fn dispatch_responses(&mut self) {
+        while let Some((purpose, result)) = self.context.poll_response() {
+            let context = &mut self.context;
+            match purpose {
+                Purpose::Poll => {
+                    if let Some(list) = self.registration.handle_poll_response(context, result) {
+                        self.apply_list(list);
+                    }
+                }
+                Purpose::Withdrawal => {
+                    if let Phase::Withdrawing { deadline } = &mut self.phase {
+                        *deadline = context.now;
+                    }
+                }
+                Purpose::ExitReport(process) => {
+                    let supervisor = self.supervisors.get_mut(&process);
+                    let supervisor = supervisor.expect("a supervisor outlives its report");
+                    supervisor.handle_report_response(context, result);
+                }
+            }
+        }
+    }
+
+    fn apply_list(&mut self, list: AssignmentList) {
+        self.supervisors.values_mut().for_each(|supervisor| supervisor.target = Target::Unassigned);
+        for assignment in list.assignments {
+            let process = assignment.process;
+            if let Some(supervisor) = self.supervisors.get_mut(&process) {
+                supervisor.target = Target::Assigned(assignment);
+            } else {
+                let supervisor = Supervisor::start_worker(&mut self.context, assignment);
+                self.supervisors.insert(process, supervisor);
+            }
+        }
+    }
+}
+
+impl Endpoint for Agent {
+    fn handle_servers(&mut self, now: Instant, servers: Vec<StoreId>) {
+        self.context.router.handle_servers(now, servers);
+        self.advance_state(now);
+    }
+
+    fn handle_message(&mut self, now: Instant, from: StoreId, message: ServerMessage) {
+        self.context.router.handle_message(now, from, message);
+        self.advance_state(now);
+    }
+
+    fn handle_disconnect(&mut self, now: Instant, store: StoreId, channel: Channel) {
+        self.context.router.handle_disconnect(now, store, channel);
+        self.advance_state(now);
+    }
+
+    fn handle_timeout(&mut self, now: Instant) {
+        self.context.router.handle_timeout(now);
+        self.advance_state(now);
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        let withdrawal_deadline = match self.phase {
+            Phase::Withdrawing { deadline } => Some(deadline),
+            _ => None,
+        };
+        (self.supervisors.values().filter_map(Supervisor::poll_timeout))
+            .chain([self.registration.poll_timeout()])
+            .chain(withdrawal_deadline)
+            .chain(self.context.router.poll_timeout())
+            .min()
+    }
+
+    fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.context.router.poll_transmit()
+    }
+}

@@ -1,0 +1,102 @@
+//! The membership of an agent in its cluster: lease renewals, and the long poll for assignments.
+
+use std::cmp::Ordering;
+use std::time::Instant;
+
+use tuplelog_protocol::cluster::LeaseHolder;
+use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::job::{AgentDescriptor, AssignmentList};
+use tuplelog_protocol::message::{RequestId, ServerRequest};
+
+use super::Action;
+use super::context::{Context, ControlResult, Purpose};
+
+#[derive(Clone, Copy)]
+enum PollState {
+    Due(Instant),
+    Sent(RequestId),
+    Stopped,
+}
+
+pub(super) struct Registration {
+    descriptor: AgentDescriptor,
+    known_version: Option<u64>,
+    poll: PollState,
+    renewal: Option<RequestId>,
+    renew_at: Instant,
+}
+
+impl Registration {
+    pub fn new(now: Instant, descriptor: AgentDescriptor) -> Self {
+        let poll = PollState::Due(now);
+        Self { descriptor, known_version: None, poll, renewal: None, renew_at: now }
+    }
+
+    pub fn is_registered(&self) -> bool {
+        self.known_version.is_some()
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        match self.poll {
+            PollState::Due(time) => time.min(self.renew_at),
+            PollState::Sent(_) | PollState::Stopped => self.renew_at,
+        }
+    }
+
+    pub fn send_due_requests(&mut self, context: &mut Context) {
+        if matches!(self.poll, PollState::Due(time) if time <= context.now) {
+            let (agent, known_version) = (self.descriptor.clone(), self.known_version);
+            let request = ControlRequest::PollAssignments { agent, known_version };
+            self.poll = PollState::Sent(context.send_control(request, Purpose::Poll));
+        }
+        // Any server takes a renewal, whether or not the control shard answers polls.
+        if self.renew_at <= context.now {
+            self.renew_at = context.now + context.config.renewal_interval;
+            if let Some(previous) = self.renewal {
+                context.cancel_request(previous);
+            }
+            let request = ServerRequest::RenewLease(LeaseHolder::Agent(self.descriptor.id), None);
+            self.renewal = Some(context.router.send_to_any_server(context.now, request));
+        }
+    }
+
+    /// Schedules the next poll, and returns the list in `result` if it is newer than the last one.
+    pub fn handle_poll_response(
+        &mut self,
+        context: &mut Context,
+        result: ControlResult,
+    ) -> Option<AssignmentList> {
+        self.poll = PollState::Due(context.now + context.config.poll_retry_delay);
+        match result {
+            Ok(Some(ControlResponse::Assignments(list))) => {
+                match Some(list.version).cmp(&self.known_version) {
+                    Ordering::Less => {}
+                    // The leader holds a poll only for a limited time.
+                    Ordering::Equal => self.poll = PollState::Due(context.now),
+                    Ordering::Greater => {
+                        self.poll = PollState::Due(context.now);
+                        self.known_version = Some(list.version);
+                        return Some(list);
+                    }
+                }
+            }
+            Err(refusal) if !self.is_registered() => {
+                self.poll = PollState::Stopped;
+                context.actions.push_back(Action::Exit(Err(refusal)));
+            }
+            result => tracing::warn!(?result, "the control shard did not return the assignments"),
+        }
+        None
+    }
+
+    /// Stops polling, and keeps new processes from being assigned until the lease expires.
+    pub fn withdraw_slots(&mut self, context: &mut Context) {
+        if let PollState::Sent(id) = std::mem::replace(&mut self.poll, PollState::Stopped) {
+            context.cancel_request(id);
+        }
+        let agent =
+            AgentDescriptor { slot_count: 0, spare_slot_count: 0, ..self.descriptor.clone() };
+        let request = ControlRequest::PollAssignments { agent, known_version: None };
+        context.send_control(request, Purpose::Withdrawal);
+    }
+}

@@ -1,0 +1,175 @@
+//! Keeps one logical process running for as long as it is assigned to this agent.
+//!
+//! Assignments arrive in two ways, in any order: in lists, and in the reply to an exit report. A
+//! supervisor starts only an epoch above the last one that it started, so it starts each at most
+//! once, and a list that predates a restart neither kills nor duplicates the new worker.
+
+use std::time::Instant;
+
+use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::job::{Assignment, AssignmentId, ExitReport};
+
+use super::context::{Context, ControlResult, Purpose};
+use super::{Action, StopSignal, WorkerExit};
+
+/// The desired state of one process.
+#[derive(Clone, Debug)]
+pub(super) enum Target {
+    /// No list has arrived since the agent started.
+    Unknown,
+    /// The latest list has this assignment.
+    Assigned(Assignment),
+    /// The latest list does not have the process.
+    Unassigned,
+    /// The agent is stopping.
+    Shutdown { kill_at: Instant },
+}
+
+/// The state of the last worker that was started.
+#[derive(Debug)]
+enum WorkerState {
+    Running {
+        started_at: Instant,
+        sent_signal: Option<StopSignal>,
+    },
+    /// The report is due at `send_at`, or in flight if that is `None`.
+    Exited {
+        report: ExitReport,
+        send_at: Option<Instant>,
+    },
+    /// The reply to the report had the next assignment.
+    Restarting {
+        assignment: Assignment,
+        start_at: Instant,
+    },
+    /// The reply had none.
+    Reported,
+}
+
+pub(super) struct Supervisor {
+    pub target: Target,
+    /// The assignment of the last worker that was started.
+    worker: AssignmentId,
+    state: WorkerState,
+    quick_failure_count: u32,
+}
+
+impl Supervisor {
+    /// Supervises a worker that an earlier agent started.
+    pub fn adopt_worker(now: Instant, worker: AssignmentId) -> Self {
+        let state = WorkerState::Running { started_at: now, sent_signal: None };
+        Self { target: Target::Unknown, worker, state, quick_failure_count: 0 }
+    }
+
+    /// Starts the first worker of a newly assigned process.
+    pub fn start_worker(context: &mut Context, assignment: Assignment) -> Self {
+        let supervisor = Self::adopt_worker(context.now, assignment.get_id());
+        context.actions.push_back(Action::Spawn(assignment.clone()));
+        Self { target: Target::Assigned(assignment), ..supervisor }
+    }
+
+    pub fn is_running(&self) -> bool {
+        matches!(self.state, WorkerState::Running { .. })
+    }
+
+    /// Returns whether nothing remains to be done for the process.
+    pub fn is_done(&self) -> bool {
+        matches!((&self.state, &self.target), (WorkerState::Reported, Target::Unassigned))
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        match (&self.state, &self.target) {
+            (WorkerState::Running { sent_signal, .. }, Target::Shutdown { kill_at }) => {
+                (*sent_signal < Some(StopSignal::Kill)).then_some(*kill_at)
+            }
+            (_, Target::Shutdown { .. }) => None,
+            (WorkerState::Exited { send_at, .. }, _) => *send_at,
+            (WorkerState::Restarting { start_at, .. }, _) => Some(*start_at),
+            (WorkerState::Running { .. } | WorkerState::Reported, _) => None,
+        }
+    }
+
+    pub fn handle_exit(&mut self, context: &Context, worker: AssignmentId, exit: WorkerExit) {
+        assert_eq!(worker, self.worker, "only the last worker of a process can be running");
+        let WorkerState::Running { started_at, .. } = self.state else {
+            panic!("worker {worker} exited twice");
+        };
+        let is_quick = context.now - started_at < context.config.quick_failure_duration;
+        self.quick_failure_count = if is_quick { self.quick_failure_count + 1 } else { 0 };
+        let (AssignmentId { process, epoch }, WorkerExit { cause, output_tail }) = (worker, exit);
+        let report = ExitReport { process, epoch, cause, output_tail };
+        self.state = WorkerState::Exited { report, send_at: Some(context.now) };
+    }
+
+    pub fn handle_report_response(&mut self, context: &Context, result: ControlResult) {
+        let WorkerState::Exited { send_at: send_at @ None, .. } = &mut self.state else {
+            panic!("worker {} has no report in flight", self.worker);
+        };
+        match result {
+            Ok(Some(ControlResponse::Restart(Some(assignment))))
+                if assignment.epoch > self.worker.epoch =>
+            {
+                let delay = context.config.get_restart_delay(self.quick_failure_count);
+                self.state = WorkerState::Restarting { assignment, start_at: context.now + delay };
+            }
+            Ok(Some(ControlResponse::Restart(_))) => self.state = WorkerState::Reported,
+            result => {
+                let worker = self.worker;
+                tracing::warn!(%worker, ?result, "the control shard did not accept an exit report");
+                *send_at = Some(context.now + context.config.report_retry_delay);
+            }
+        }
+    }
+
+    /// Takes the step toward `target` that is due, if any.
+    pub fn reconcile_worker(&mut self, context: &mut Context) {
+        let now = context.now;
+        match (&mut self.state, &self.target) {
+            (WorkerState::Running { sent_signal, .. }, target) => {
+                let signal = match target {
+                    Target::Unknown => return,
+                    Target::Assigned(listed) if listed.epoch <= self.worker.epoch => return,
+                    Target::Shutdown { kill_at } if now < *kill_at => StopSignal::Terminate,
+                    _ => StopSignal::Kill,
+                };
+                if *sent_signal < Some(signal) {
+                    *sent_signal = Some(signal);
+                    context.actions.push_back(Action::Signal(self.worker, signal));
+                }
+            }
+            // The record stays, so that the next agent reports the exit.
+            (_, Target::Shutdown { .. }) => {}
+            (WorkerState::Exited { report, send_at }, _) => {
+                if send_at.take_if(|time| *time <= now).is_some() {
+                    let request = ControlRequest::ReportExit(report.clone());
+                    context.send_control(request, Purpose::ExitReport(report.process));
+                }
+            }
+            (WorkerState::Restarting { .. }, Target::Unassigned) => {
+                self.state = WorkerState::Reported;
+            }
+            (WorkerState::Restarting { assignment, .. }, Target::Assigned(listed))
+                if listed.epoch > assignment.epoch =>
+            {
+                self.restart_worker(context, listed.clone());
+            }
+            (WorkerState::Restarting { assignment, start_at }, _) if *start_at <= now => {
+                let assignment = assignment.clone();
+                self.restart_worker(context, assignment);
+            }
+            (WorkerState::Reported, Target::Assigned(listed))
+                if listed.epoch > self.worker.epoch =>
+            {
+                self.restart_worker(context, listed.clone());
+            }
+            (WorkerState::Restarting { .. } | WorkerState::Reported, _) => {}
+        }
+    }
+
+    fn restart_worker(&mut self, context: &mut Context, assignment: Assignment) {
+        assert!(assignment.epoch > self.worker.epoch, "an epoch starts at most once");
+        self.worker = assignment.get_id();
+        self.state = WorkerState::Running { started_at: context.now, sent_signal: None };
+        context.actions.push_back(Action::Spawn(assignment));
+    }
+}

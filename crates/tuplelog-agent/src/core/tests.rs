@@ -1,0 +1,107 @@
+//! The races between lists, exits and the replies to exit reports.
+
+use std::time::Duration;
+
+use tuplelog_protocol::control::ControlResponse;
+use tuplelog_protocol::job::{Assignment, ExitCause, Launch};
+
+use super::*;
+
+fn build_assignment(epoch: u64) -> Assignment {
+    Assignment {
+        process: 1.into(),
+        epoch: epoch.into(),
+        incarnation: 0.into(),
+        job: 1.into(),
+        space: "space".into(),
+        name: "worker-0".into(),
+        rank: 0,
+        size: 1,
+        launch: Launch::default(),
+        output_directory: None,
+    }
+}
+
+struct Fixture {
+    context: Context,
+    supervisor: Supervisor,
+}
+
+impl Fixture {
+    /// Adopts a running worker of epoch 1.
+    fn new() -> Self {
+        let context = Context::new(Instant::now(), AgentConfig::default(), 0);
+        let supervisor = Supervisor::adopt_worker(context.now, build_assignment(1).get_id());
+        Self { context, supervisor }
+    }
+
+    fn take_actions(&mut self) -> Vec<Action> {
+        self.supervisor.reconcile_worker(&mut self.context);
+        self.context.actions.drain(..).collect()
+    }
+
+    fn set_target(&mut self, target: Target) -> Vec<Action> {
+        self.supervisor.target = target;
+        self.take_actions()
+    }
+
+    fn exit_worker(&mut self, epoch: u64) {
+        let worker = build_assignment(epoch).get_id();
+        self.supervisor.handle_exit(&self.context, worker, ExitCause::Code(1).into());
+        assert_eq!(self.take_actions(), []);
+    }
+
+    fn reply_with_restart(&mut self, epoch: u64) -> Vec<Action> {
+        let response = ControlResponse::Restart(Some(build_assignment(epoch)));
+        self.supervisor.handle_report_response(&self.context, Ok(Some(response)));
+        self.take_actions()
+    }
+}
+
+#[test]
+fn epoch_in_both_a_list_and_a_reply_starts_once() {
+    let mut fixture = Fixture::new();
+    fixture.exit_worker(1);
+    assert_eq!(fixture.set_target(Target::Assigned(build_assignment(2))), []);
+    assert_eq!(fixture.reply_with_restart(2), [Action::Spawn(build_assignment(2))]);
+    assert_eq!(fixture.set_target(Target::Assigned(build_assignment(2))), []);
+}
+
+#[test]
+fn list_that_predates_a_restart_leaves_the_new_worker_running() {
+    let mut fixture = Fixture::new();
+    fixture.exit_worker(1);
+    assert_eq!(fixture.reply_with_restart(2), [Action::Spawn(build_assignment(2))]);
+    assert_eq!(fixture.set_target(Target::Assigned(build_assignment(1))), []);
+}
+
+#[test]
+fn reply_that_arrives_after_the_process_was_unassigned_starts_nothing() {
+    let mut fixture = Fixture::new();
+    fixture.exit_worker(1);
+    assert_eq!(fixture.set_target(Target::Unassigned), []);
+    assert_eq!(fixture.reply_with_restart(2), []);
+    assert!(fixture.supervisor.is_done());
+}
+
+#[test]
+fn shutdown_sends_sigkill_when_sigterm_has_timed_out() {
+    let mut fixture = Fixture::new();
+    let worker = build_assignment(1).get_id();
+    let kill_at = fixture.context.now + Duration::from_secs(5);
+    let actions = fixture.set_target(Target::Shutdown { kill_at });
+    assert_eq!(actions, [Action::Signal(worker, StopSignal::Terminate)]);
+    assert_eq!(fixture.supervisor.poll_timeout(), Some(kill_at));
+
+    fixture.context.now = kill_at;
+
+    assert_eq!(fixture.take_actions(), [Action::Signal(worker, StopSignal::Kill)]);
+    fixture.exit_worker(1);
+    assert_eq!(fixture.supervisor.poll_timeout(), None);
+}
+
+#[test]
+fn restart_is_delayed_only_after_repeated_quick_failures() {
+    let get_delay = |count| AgentConfig::default().get_restart_delay(count).as_millis();
+    assert_eq!([0, 3, 4, 5, 9, u32::MAX].map(get_delay), [0, 0, 100, 200, 3200, 5000]);
+}

@@ -1,0 +1,84 @@
+//! Reads the processes of this machine from `/proc`.
+
+use std::collections::HashSet;
+use std::path::Path;
+use std::{fs, io};
+
+use rustix::io::Errno;
+use rustix::process::{Pid, RawPid};
+
+/// Identifies a process within one boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Identity {
+    pub pid: Pid,
+    pub start_ticks: u64,
+}
+
+/// A part of `/proc/PID/stat`.
+#[derive(Clone, Copy, Debug)]
+pub struct ProcessStat {
+    pub identity: Identity,
+    pub parent: RawPid,
+    pub session: RawPid,
+    /// Whether it is a zombie. The main thread can be one while other threads still hold its files.
+    pub has_exited: bool,
+}
+
+impl ProcessStat {
+    pub fn parse(text: &str) -> Option<Self> {
+        // Field 2 is the program name in parentheses, and may contain anything.
+        let fields: Vec<&str> = text.rsplit_once(") ")?.1.split(' ').collect();
+        // The numbers are those of proc(5).
+        let get_field = |number: usize| fields.get(number - 3).copied();
+        let pid = Pid::from_raw(text.split_once(' ')?.0.parse().ok()?)?;
+        Some(Self {
+            identity: Identity { pid, start_ticks: get_field(22)?.parse().ok()? },
+            parent: get_field(4)?.parse().ok()?,
+            session: get_field(6)?.parse().ok()?,
+            has_exited: matches!((get_field(3)?, get_field(20)?), ("Z" | "X", "0" | "1")),
+        })
+    }
+
+    /// Returns `None` if no process has the id `pid`.
+    pub fn read(pid: RawPid) -> io::Result<Option<Self>> {
+        let text = read_if_present(Path::new(&format!("/proc/{pid}/stat")))?;
+        Ok(text.as_deref().and_then(Self::parse))
+    }
+}
+
+/// Lists the running processes that satisfy `is_root`, and their descendants.
+pub fn list_process_trees(is_root: impl Fn(&ProcessStat) -> bool) -> Vec<Identity> {
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    let mut others: Vec<_> = pids.filter_map(|pid| ProcessStat::read(pid).ok()?).collect();
+    let mut generation: Vec<_> = others.extract_if(.., |process| is_root(process)).collect();
+    let mut members = Vec::new();
+    while !generation.is_empty() {
+        let parents: HashSet<RawPid> =
+            generation.iter().map(|process| process.identity.pid.as_raw_pid()).collect();
+        members.append(&mut generation);
+        generation.extend(others.extract_if(.., |process| parents.contains(&process.parent)));
+    }
+    members.iter().filter(|process| !process.has_exited).map(|process| process.identity).collect()
+}
+
+/// Returns whether the standard input of the process `pid` is a pipe.
+pub fn is_reading_pipe(pid: u32) -> bool {
+    let target = fs::read_link(format!("/proc/{pid}/fd/0"));
+    target.is_ok_and(|target| target.to_string_lossy().starts_with("pipe:"))
+}
+
+pub fn read_boot_id() -> io::Result<String> {
+    Ok(fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim_end().to_owned())
+}
+
+/// Returns the text of a file, or `None` if the file or its process does not exist.
+pub fn read_if_present(path: &Path) -> io::Result<Option<String>> {
+    match fs::read(path) {
+        Ok(bytes) => Ok(Some(String::from_utf8_lossy(&bytes).into_owned())),
+        Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::NOENT | Errno::SRCH)) => {
+            Ok(None)
+        }
+        Err(error) => Err(error),
+    }
+}

@@ -1,0 +1,56 @@
+//! Derives the environment and the output file of a worker from its assignment.
+
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use tuplelog_protocol::job::{Assignment, Launch, environment};
+
+use crate::directory::{DataDirectory, WorkerMetadata};
+use crate::output::format_file_name;
+
+/// Without these, Python and gfortran hold output in buffers that SIGKILL discards. Programs behind
+/// a wrapper script inherit them, and a job can override them.
+const UNBUFFERED_OUTPUT_VARIABLES: [(&str, &str); 2] =
+    [("PYTHONUNBUFFERED", "1"), ("GFORTRAN_UNBUFFERED_PRECONNECTED", "y")];
+
+/// What all workers of one agent have in common.
+#[derive(Debug)]
+pub struct Launcher {
+    pub directory: Arc<DataDirectory>,
+    pub client_file: PathBuf,
+    pub source_ip: Option<IpAddr>,
+}
+
+impl Launcher {
+    /// Returns what is recorded about the worker of `assignment`, and what its shim starts.
+    pub fn describe_worker(&self, assignment: Assignment) -> WorkerMetadata {
+        let environment = self.build_environment(&assignment);
+        let Assignment { process, epoch, space, name, launch, output_directory, .. } = assignment;
+        let output_directory = match output_directory {
+            Some(directory) => PathBuf::from(directory),
+            None => self.directory.get_output_directory(&space),
+        };
+        let output_path = output_directory.join(format_file_name(&name, epoch));
+        let launch = Launch { environment, ..launch };
+        WorkerMetadata { process, epoch, space, name, output_path, launch }
+    }
+
+    /// A later variable overrides an earlier one.
+    fn build_environment(&self, assignment: &Assignment) -> Vec<(String, String)> {
+        let defaults = UNBUFFERED_OUTPUT_VARIABLES.map(|(name, value)| (name.into(), value.into()));
+        let identity = [
+            (environment::CLUSTER, self.client_file.to_string_lossy().into_owned()),
+            (environment::SPACE, assignment.space.clone()),
+            (environment::PROCESS, assignment.name.clone()),
+            (environment::RANK, assignment.rank.to_string()),
+            (environment::SIZE, assignment.size.to_string()),
+            (environment::ASSIGNMENT, assignment.get_id().to_string()),
+        ];
+        let source_ip = self.source_ip.map(|ip| (environment::SOURCE_IP, ip.to_string()));
+        (defaults.into_iter())
+            .chain(assignment.launch.environment.iter().cloned())
+            .chain(identity.into_iter().chain(source_ip).map(|(name, value)| (name.into(), value)))
+            .collect()
+    }
+}

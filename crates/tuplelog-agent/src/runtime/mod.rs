@@ -1,0 +1,159 @@
+//! Connects an [`Agent`] to sockets, signals and shims. It makes no decisions.
+
+mod launch;
+mod options;
+
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::path::Path;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Instant;
+
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::task::{JoinSet, spawn_blocking};
+use tracing::{info, warn};
+use tuplelog_protocol::ids::ProcessId;
+use tuplelog_protocol::job::{AssignmentId, ExitCause};
+use tuplelog_protocol::message::Role;
+use tuplelog_transport::{ClusterFile, Dialer, Driver, RequestError};
+
+use self::launch::Launcher;
+pub use self::options::AgentOptions;
+use crate::core::{Action, Agent, AgentConfig, StopSignal, WorkerExit};
+use crate::directory::{DataDirectory, WorkerMetadata, list_workers};
+use crate::error::AgentError;
+use crate::shim::{collect_exit, spawn_shim, wait_for_shim};
+
+/// Runs an agent until SIGTERM or SIGINT, which also stop its workers. If the agent is killed
+/// instead, its workers continue, and the next agent with the same data directory adopts them.
+pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), AgentError> {
+    let cluster_file = ClusterFile::load_for_role(cluster_file, Role::Agent)?;
+    let directory = Arc::new(DataDirectory::lock(&options.data_dir)?);
+    let descriptor = options.build_descriptor(directory.load_agent_id()?)?;
+    let records = list_workers(&options.data_dir)?;
+    let client_file = cluster_file.get_client_file_path();
+    let launcher = Launcher { directory, client_file, source_ip: options.source_ip };
+    let executor = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    executor.map_err(AgentError::Runtime)?.block_on(async {
+        info!(?descriptor, "the agent has started");
+        let workers = records.iter().map(|record| record.metadata.get_assignment_id());
+        let (config, seed) = (AgentConfig::default(), fastrand::u64(..));
+        let agent = Agent::new(Instant::now(), config, descriptor, workers, seed);
+        let mut runtime = Runtime {
+            driver: Driver::new(Dialer::new(cluster_file, options.source_ip), agent),
+            launcher,
+            signal_senders: HashMap::new(),
+            workers: JoinSet::new(),
+        };
+        for record in records {
+            runtime.watch_worker(record.metadata, std::future::ready(Ok(())));
+        }
+        runtime.run_event_loop().await
+    })
+}
+
+struct Runtime {
+    driver: Driver<Agent>,
+    launcher: Launcher,
+    /// One entry per task in `workers`.
+    signal_senders: HashMap<ProcessId, mpsc::UnboundedSender<StopSignal>>,
+    workers: JoinSet<(AssignmentId, WorkerExit)>,
+}
+
+impl Runtime {
+    async fn run_event_loop(mut self) -> Result<(), AgentError> {
+        let mut terminate = signal(SignalKind::terminate()).map_err(AgentError::Runtime)?;
+        let mut interrupt = signal(SignalKind::interrupt()).map_err(AgentError::Runtime)?;
+        loop {
+            tokio::select! {
+                biased;
+                _ = terminate.recv() => self.begin_shutdown(),
+                _ = interrupt.recv() => self.begin_shutdown(),
+                Some(result) = self.workers.join_next() => {
+                    let (worker, exit) = result.expect("the task of a worker does not panic");
+                    self.signal_senders.remove(&worker.process);
+                    self.driver.endpoint_mut().handle_worker_exit(Instant::now(), worker, exit);
+                }
+                action = poll_fn(|context| poll_action(&mut self.driver, context)) => {
+                    let action = action.map_err(AgentError::Registration)?;
+                    if let Some(result) = self.execute_action(action) {
+                        return result;
+                    }
+                }
+            }
+        }
+    }
+
+    fn begin_shutdown(&mut self) {
+        info!("stopping the workers");
+        self.driver.endpoint_mut().begin_shutdown(Instant::now());
+    }
+
+    /// Returns the result of the agent if `action` ends it.
+    fn execute_action(&mut self, action: Action) -> Option<Result<(), AgentError>> {
+        match action {
+            Action::Spawn(assignment) => {
+                let metadata = self.launcher.describe_worker(assignment);
+                let directory = self.launcher.directory.clone();
+                // `exec` can be slow on a shared file system, and must not delay the lease renewals.
+                self.watch_worker(metadata.clone(), async {
+                    let task = spawn_blocking(move || spawn_shim(&directory, &metadata));
+                    task.await.expect("`spawn_shim` does not panic")
+                });
+            }
+            Action::Signal(worker, signal) => {
+                if let Some(sender) = self.signal_senders.get(&worker.process) {
+                    let _ = sender.send(signal);
+                }
+            }
+            Action::RemoveRecord(process) => self.launcher.directory.remove_record(process),
+            Action::Exit(result) => {
+                return Some(result.map_err(|refusal| AgentError::Registration(refusal.into())));
+            }
+        }
+        None
+    }
+
+    /// Spawns the task that awaits `start`, and then the exit of the shim.
+    fn watch_worker(
+        &mut self,
+        metadata: WorkerMetadata,
+        start: impl Future<Output = Result<(), String>> + Send + 'static,
+    ) {
+        let worker = metadata.get_assignment_id();
+        let WorkerMetadata { process, epoch, space, name, .. } = metadata;
+        let (sender, signals) = mpsc::unbounded_channel();
+        self.signal_senders.insert(process, sender);
+        let directory = self.launcher.directory.clone();
+        self.workers.spawn(async move {
+            let exit = match start.await {
+                Ok(()) => {
+                    info!(space, name, epoch = epoch.0, "supervising a worker");
+                    wait_for_shim(&directory.get_fifo_path(process), signals).await;
+                    let task =
+                        spawn_blocking(move || collect_exit(&directory.get_record_path(process)));
+                    task.await.expect("`collect_exit` does not panic")
+                }
+                Err(message) => ExitCause::MachineFault(message).into(),
+            };
+            info!(space, name, epoch = epoch.0, cause = ?exit.cause, "a worker exited");
+            (worker, exit)
+        });
+    }
+}
+
+/// Exchanges the messages of the agent, until it has an action.
+fn poll_action(
+    driver: &mut Driver<Agent>,
+    context: &mut Context<'_>,
+) -> Poll<Result<Action, RequestError>> {
+    if let Err(error) = driver.poll(context) {
+        if !driver.endpoint().is_registered() {
+            return Poll::Ready(Err(RequestError::Connect(error.into())));
+        }
+        warn!(%error, "a server refused the connection");
+    }
+    driver.endpoint_mut().poll_action().map_or(Poll::Pending, |action| Poll::Ready(Ok(action)))
+}
