@@ -8,6 +8,7 @@ pub mod chunk;
 pub mod cluster;
 pub mod codec;
 pub mod control;
+pub mod health;
 pub mod ids;
 pub mod inspect;
 pub mod job;

@@ -10,6 +10,7 @@ use crate::chunk::{ChunkId, ReleaseBatch, StoreChunk};
 use crate::cluster::{LeaseHolder, Pressure, ShardRoute};
 use crate::codec::Payload;
 use crate::control::{ControlRequest, ControlResponse, FeedUpdate};
+use crate::health::OutageReport;
 use crate::ids::{
     Incarnation, JobId, OutboxPosition, ProcessId, Sequence, ShardId, ShardKind, SpaceId, StoreId,
     TupleId,
@@ -88,6 +89,11 @@ pub struct ForwardedCall {
 pub enum ServerRequest {
     /// Returns the `Routes` of these shards, or of all shards if the list is empty.
     GetRoutes(Vec<ShardId>),
+    /// Reports a broken link; the server forwards this to the control leader. The response is
+    /// `Done` or `ServerDown`.
+    ReportOutage(OutageReport),
+    /// Returns `Payloads` with this payload, to measure the link.
+    Echo(Payload),
     /// Renews a lease; the server forwards this to the control leader. The response is
     /// `LeaseRenewed`.
     RenewLease(LeaseHolder, Option<JobId>),
@@ -260,6 +266,8 @@ pub enum Response {
     Control(Box<ControlResponse>),
     /// The routes that the server knows.
     Routes(Vec<ShardRoute>),
+    /// The server that was reported as unreachable is down for the control shard too.
+    ServerDown(StoreId),
     /// The renewal will be forwarded.
     LeaseRenewed {
         /// The revision of the job of the holder, if it is being suspended. The map of the server

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::ids::StoreId;
@@ -13,16 +13,11 @@ use tuplelog_protocol::message::{
     Response, ServerMessage,
 };
 
+use crate::config::RouterConfig;
 use crate::endpoint::{Endpoint, Transmit};
-use crate::relays::MAX_FORWARD_TIMEOUT;
 
 /// The handle in the ids of the requests of a forwarder.
 const HANDLE: u32 = u32::MAX;
-/// The least time between batches. Only calls to a leader that takes ten times as long come here.
-const BATCH_INTERVAL: Duration = Duration::from_millis(2);
-/// How long a reply is awaited. The client has stopped waiting for it by then.
-const EXPIRY_TIME: Duration = MAX_FORWARD_TIMEOUT.saturating_add(Duration::from_secs(1));
-const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The answer of a leader to a forwarded call.
 #[derive(Debug)]
@@ -47,6 +42,7 @@ struct Entry<T> {
 /// call occupies memory here, so it can hold a share of a budget.
 #[derive(Debug)]
 pub struct Forwarder<T> {
+    config: RouterConfig,
     /// The calls from `first_number` on; `None` once answered.
     entries: VecDeque<Option<Entry<T>>>,
     first_number: u64,
@@ -62,6 +58,7 @@ impl<T> Forwarder<T> {
     /// whose replies can still reach this one.
     pub fn new(now: Instant, first_number: u64) -> Self {
         Self {
+            config: RouterConfig::default(),
             entries: VecDeque::new(),
             first_number,
             batch: VecDeque::new(),
@@ -90,7 +87,8 @@ impl<T> Forwarder<T> {
 
     fn remove_finished_entries(&mut self, now: Instant) {
         let is_expired = |entry: &Entry<T>| {
-            now - entry.created_at >= EXPIRY_TIME && entry.message.strong_count() == 0
+            now - entry.created_at >= self.config.forward_expiry_time
+                && entry.message.strong_count() == 0
         };
         while self.entries.pop_front_if(|entry| entry.as_ref().is_none_or(is_expired)).is_some() {
             self.first_number += 1;
@@ -117,10 +115,10 @@ impl<T> Endpoint for Forwarder<T> {
     fn handle_timeout(&mut self, now: Instant) {
         if self.next_batch_at <= now && !self.batch.is_empty() {
             self.transmits.append(&mut self.batch);
-            self.next_batch_at = now + BATCH_INTERVAL;
+            self.next_batch_at = now + self.config.forward_batch_interval;
         }
         self.remove_finished_entries(now);
-        self.next_expiry_check_at = now + EXPIRY_CHECK_INTERVAL;
+        self.next_expiry_check_at = now + self.config.forward_expiry_interval;
     }
 
     fn poll_timeout(&self) -> Option<Instant> {

@@ -3,13 +3,16 @@
 //! Clients, agents and servers all use it. It does no I/O: a transport or the simulator drives it
 //! through [`Endpoint`]. It depends only on `tuplelog-protocol`.
 
+mod config;
 mod endpoint;
+mod failure_detector;
 mod forwarder;
 mod pending;
 mod relays;
 mod router;
 mod routes;
 
+pub use config::RouterConfig;
 pub use endpoint::{Endpoint, Transmit};
 pub use forwarder::{ForwardedReply, Forwarder};
 pub use pending::Stall;

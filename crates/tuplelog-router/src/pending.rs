@@ -10,16 +10,7 @@ use tuplelog_protocol::message::{
     BusyCause, Channel, ClientMessage, ClientMessageBody, ForwardedCall, Request,
 };
 
-pub(crate) const MIN_BACKOFF: Duration = Duration::from_millis(5);
-const MAX_BACKOFF: Duration = Duration::from_millis(250);
-pub(crate) const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(250);
-pub(crate) const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(2);
-/// How long to wait before trying another server, when any can answer. It doubles with each try.
-const FAILOVER_TIMEOUT: Duration = Duration::from_millis(750);
-/// How long to wait before repeating a request to the same leader. It doubles with each try.
-const RETRANSMIT_TIMEOUT: Duration = Duration::from_secs(4);
-/// The upper limit of both timeouts. Chunks start at it, since repeating one adds to an overload.
-const MAX_TIMEOUT: Duration = Duration::from_secs(30);
+use crate::config::RouterConfig;
 
 /// A request that is held up by a fault, rather than by a missing tuple.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +46,23 @@ pub(crate) struct PendingRequest {
 }
 
 impl PendingRequest {
+    pub fn new(now: Instant, message: ClientMessage) -> Self {
+        Self {
+            message: Arc::new(message),
+            target: None,
+            relay: None,
+            created_at: now,
+            sent_at: now,
+            send_at: now,
+            query_at: now,
+            healthy_at: now,
+            refused_by: None,
+            busy_cause: None,
+            failure_count: 0,
+            timeout_count: 0,
+        }
+    }
+
     pub fn get_shard(&self) -> Option<ShardId> {
         match self.message.body {
             ClientMessageBody::Shard(shard, _) => Some(shard),
@@ -84,7 +92,7 @@ impl PendingRequest {
 
     /// Returns how long after `now` to ask who leads. The control leader holds thousands of
     /// checkpoint admissions and polls of agents at a time, and neither delays a call.
-    pub fn get_query_interval(&self, now: Instant) -> Duration {
+    pub fn get_query_interval(&self, config: &RouterConfig, now: Instant) -> Duration {
         match &self.message.body {
             ClientMessageBody::Shard(_, Request::Control(request))
                 if self.target.is_some()
@@ -94,9 +102,10 @@ impl PendingRequest {
                             | ControlRequest::PollAssignments { .. }
                     ) =>
             {
-                MAX_QUERY_INTERVAL
+                config.max_query_interval
             }
-            _ => ((now - self.created_at) / 8).clamp(MIN_QUERY_INTERVAL, MAX_QUERY_INTERVAL),
+            _ => ((now - self.created_at) / 8)
+                .clamp(config.min_query_interval, config.max_query_interval),
         }
     }
 
@@ -128,21 +137,22 @@ impl PendingRequest {
     }
 
     /// A request that was refused counts as accepted once a repetition has gone unrefused.
-    pub fn is_accepted(&self, now: Instant) -> bool {
-        self.busy_cause.is_none() || now - self.sent_at > MIN_QUERY_INTERVAL
+    pub fn is_accepted(&self, config: &RouterConfig, now: Instant) -> bool {
+        self.busy_cause.is_none() || now - self.sent_at > config.min_query_interval
     }
 
-    pub fn get_timeout(&self) -> Duration {
+    pub fn get_timeout(&self, config: &RouterConfig) -> Duration {
         let initial_timeout = match (self.needs_leader(), self.get_channel()) {
-            (true, Channel::Bulk) => MAX_TIMEOUT,
-            (true, Channel::Interactive) | (false, Channel::Bulk) => RETRANSMIT_TIMEOUT,
-            (false, Channel::Interactive) => FAILOVER_TIMEOUT,
+            (true, Channel::Bulk) => config.max_timeout,
+            (true, Channel::Interactive) | (false, Channel::Bulk) => config.retransmit_timeout,
+            (false, Channel::Interactive) => config.failover_timeout,
         };
-        (initial_timeout * (1 << self.timeout_count.min(6))).min(MAX_TIMEOUT)
+        (initial_timeout * (1 << self.timeout_count.min(6))).min(config.max_timeout)
     }
 
-    pub fn back_off(&mut self, now: Instant, random: &mut fastrand::Rng) {
-        let backoff = (MIN_BACKOFF * (1 << self.failure_count.min(6))).min(MAX_BACKOFF);
+    pub fn back_off(&mut self, config: &RouterConfig, now: Instant, random: &mut fastrand::Rng) {
+        let backoff =
+            (config.min_backoff * (1 << self.failure_count.min(6))).min(config.max_backoff);
         self.failure_count = self.failure_count.saturating_add(1);
         self.target = None;
         self.send_at = now + backoff.mul_f64(0.5 + random.f64() / 2.0);

@@ -9,14 +9,7 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::ids::StoreId;
 
-/// A server is slow if it takes this long, and `SLOWNESS_RATIO` times the median of the others.
-const MIN_SLOW_LATENCY: Duration = Duration::from_millis(20);
-const SLOWNESS_RATIO: u32 = 2;
-/// The mean time for which a client keeps a relay.
-const RELAY_DURATION: Duration = Duration::from_secs(20);
-/// The limits of the time after which a forwarded call is sent directly.
-const MIN_FORWARD_TIMEOUT: Duration = Duration::from_millis(400);
-pub(crate) const MAX_FORWARD_TIMEOUT: Duration = Duration::from_secs(4);
+use crate::config::RouterConfig;
 
 #[derive(Debug, Default)]
 struct Server {
@@ -49,13 +42,14 @@ impl Relays {
         self.0.get(&leader)?.get_relay(now)
     }
 
-    pub fn get_forward_timeout(&self, leader: StoreId) -> Duration {
-        (3 * self.get_latency(leader)).clamp(MIN_FORWARD_TIMEOUT, MAX_FORWARD_TIMEOUT)
+    pub fn get_forward_timeout(&self, config: &RouterConfig, leader: StoreId) -> Duration {
+        (3 * self.get_latency(leader)).clamp(config.min_forward_timeout, config.max_forward_timeout)
     }
 
     /// Records how long `leader` took for a call that waited for no tuple.
     pub fn record_latency(
         &mut self,
+        config: &RouterConfig,
         now: Instant,
         leader: StoreId,
         latency: Duration,
@@ -63,9 +57,9 @@ impl Relays {
     ) {
         let server = self.0.entry(leader).or_default();
         server.latencies = [latency, server.latencies[0]];
-        if server.get_latency() >= MIN_SLOW_LATENCY && server.get_relay(now).is_none() {
-            let end = now + RELAY_DURATION.mul_f64(0.5 + random.f64());
-            let relay = self.choose_relay(now, leader, random).map(|relay| (relay, end));
+        if server.get_latency() >= config.min_slow_latency && server.get_relay(now).is_none() {
+            let end = now + config.relay_duration.mul_f64(0.5 + random.f64());
+            let relay = self.choose_relay(config, now, leader, random).map(|relay| (relay, end));
             self.0.entry(leader).or_default().relay = relay;
         }
     }
@@ -81,6 +75,7 @@ impl Relays {
     /// Chooses among the faster half of the other servers, at random so that clients spread.
     fn choose_relay(
         &self,
+        config: &RouterConfig,
         now: Instant,
         leader: StoreId,
         random: &mut fastrand::Rng,
@@ -93,6 +88,6 @@ impl Relays {
         others.truncate(others.len().div_ceil(2));
         let &(median, _) = others.last()?;
         let (_, relay) = random.choice(others)?;
-        (self.get_latency(leader) >= SLOWNESS_RATIO * median).then_some(relay)
+        (self.get_latency(leader) >= config.slowness_ratio * median).then_some(relay)
     }
 }

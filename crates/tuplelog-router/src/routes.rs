@@ -1,19 +1,17 @@
 //! What a router believes about leaders and servers, and its choice among servers.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use rustc_hash::FxHashMap;
 use tuplelog_protocol::cluster::ShardRoute;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 
-/// How long a server that failed to answer is avoided when another one will do.
-const SUSPICION_DURATION: Duration = Duration::from_secs(10);
+use crate::failure_detector::FailureDetector;
 
 #[derive(Debug)]
 pub(crate) struct Routes {
     shards: FxHashMap<ShardId, ShardRoute>,
     servers: Vec<StoreId>,
-    suspected_until: FxHashMap<StoreId, Instant>,
     replica_rotation: usize,
     /// A counter that other choices also advanced could skip the same servers in every round.
     server_rotation: usize,
@@ -24,7 +22,6 @@ impl Routes {
         Self {
             shards: FxHashMap::default(),
             servers: Vec::new(),
-            suspected_until: FxHashMap::default(),
             replica_rotation: rotation,
             server_rotation: rotation,
         }
@@ -60,36 +57,31 @@ impl Routes {
         }
     }
 
-    pub fn suspect(&mut self, now: Instant, store: StoreId) {
-        self.suspected_until.retain(|_, until| *until > now);
-        self.suspected_until.insert(store, now + SUSPICION_DURATION);
-    }
-
-    pub fn clear_suspicion(&mut self, store: StoreId) {
-        if !self.suspected_until.is_empty() {
-            self.suspected_until.remove(&store);
-        }
-    }
-
-    pub fn is_suspected(&self, now: Instant, store: StoreId) -> bool {
-        self.suspected_until.get(&store).is_some_and(|until| *until > now)
-    }
-
     /// Chooses the replicas of `shard` in turn.
-    pub fn choose_replica(&mut self, now: Instant, shard: ShardId) -> Option<StoreId> {
+    pub fn choose_replica(
+        &mut self,
+        detector: &FailureDetector,
+        now: Instant,
+        shard: ShardId,
+    ) -> Option<StoreId> {
         self.replica_rotation = self.replica_rotation.wrapping_add(1);
-        self.choose_among(now, &self.shards.get(&shard)?.replicas, self.replica_rotation)
+        Self::choose_among(detector, now, &self.shards.get(&shard)?.replicas, self.replica_rotation)
     }
 
     /// Chooses the discovered servers in turn.
-    pub fn choose_server(&mut self, now: Instant) -> Option<StoreId> {
+    pub fn choose_server(&mut self, detector: &FailureDetector, now: Instant) -> Option<StoreId> {
         self.server_rotation = self.server_rotation.wrapping_add(1);
-        self.choose_among(now, &self.servers, self.server_rotation)
+        Self::choose_among(detector, now, &self.servers, self.server_rotation)
     }
 
-    fn choose_among(&self, now: Instant, stores: &[StoreId], rotation: usize) -> Option<StoreId> {
+    fn choose_among(
+        detector: &FailureDetector,
+        now: Instant,
+        stores: &[StoreId],
+        rotation: usize,
+    ) -> Option<StoreId> {
         let (before, after) = stores.split_at(rotation.checked_rem(stores.len())?);
         let mut rotated = after.iter().chain(before).copied();
-        rotated.find(|&store| !self.is_suspected(now, store)).or(Some(after[0]))
+        rotated.find(|&store| !detector.is_suspected(now, store)).or(Some(after[0]))
     }
 }

@@ -97,6 +97,8 @@ impl Coordinator {
             ServerRequest::GetRoutes(shards) => {
                 Response::Routes(self.directory.get_routes(now, shards))
             }
+            ServerRequest::ReportOutage(_) => Response::Done,
+            ServerRequest::Echo(payload) => Response::Payloads(vec![Some(payload)]),
             ServerRequest::RenewLease(holder, job) => {
                 if self.renewals.len() < MAX_RENEWAL_COUNT {
                     self.renewals.insert(holder);

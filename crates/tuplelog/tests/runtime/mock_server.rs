@@ -120,7 +120,7 @@ fn answer_request(body: ClientMessageBody) -> (Option<Response>, Option<Observat
             Operation::Put(_) => (done, None),
             _ => (None, Some(Observation::Wait)),
         },
-        ClientMessageBody::Shard(..) | ClientMessageBody::Forward(_) => (done, None),
+        _ => (done, None),
     }
 }
 

@@ -230,6 +230,9 @@ impl Cluster {
             ClientMessageBody::Server(ServerRequest::GetRoutes(_)) => {
                 Response::Routes(self.list_routes())
             }
+            ClientMessageBody::Server(ServerRequest::ReportOutage(_) | ServerRequest::Echo(_)) => {
+                Response::Done
+            }
             ClientMessageBody::Server(ServerRequest::RenewLease(..)) => {
                 Response::LeaseRenewed { suspension_revision: None }
             }

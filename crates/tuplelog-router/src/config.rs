@@ -1,0 +1,94 @@
+//! The tuning of a router.
+
+use std::time::Duration;
+
+/// The timeouts and thresholds of a [`Router`](crate::Router) and a [`Forwarder`](crate::Forwarder).
+/// The defaults assume one data centre, and elections of about 750 ms.
+#[derive(Clone, Copy, Debug)]
+pub struct RouterConfig {
+    /// The delay after the first refusal or disconnect of a request. It doubles with each.
+    pub min_backoff: Duration,
+    /// The upper limit of that delay.
+    pub max_backoff: Duration,
+    /// How long to wait before trying another server, when any can answer. It doubles with each try.
+    pub failover_timeout: Duration,
+    /// How long to wait before repeating a request to the same leader. It doubles with each try.
+    pub retransmit_timeout: Duration,
+    /// The upper limit of both timeouts. Chunks start at it, since repeating one adds to an overload.
+    pub max_timeout: Duration,
+    /// How long the pressure in a reply is remembered.
+    pub pressure_duration: Duration,
+
+    /// The lower limit of the interval between route queries, and of their timeout.
+    pub min_query_interval: Duration,
+    /// The upper limit of both.
+    pub max_query_interval: Duration,
+    /// The first query for a request waits for twice the usual latency, up to this long. Otherwise
+    /// an overload would add a query to every request.
+    pub max_first_query_delay: Duration,
+    /// One query in this many goes to any server, since all known replicas may have been replaced.
+    pub exploration_period: u64,
+    /// The same while the server that has the request answers queries. Each costs a new connection.
+    pub healthy_exploration_period: u64,
+    /// The pause in queries after a server that has a request has answered one. Without it, the
+    /// queries of thousands of processes take the network of a slow server, and keep it slow.
+    pub query_pause: Duration,
+
+    /// How long a server that failed to answer is avoided when another one will do.
+    pub suspicion_duration: Duration,
+    /// A server is reported as unreachable after this many consecutive failures. `None` disables
+    /// the reports.
+    pub outage_failure_count: Option<u32>,
+    /// Failures count once if they are less than this apart.
+    pub min_failure_interval: Duration,
+    /// How often an unreachable server is tried while no request goes to it.
+    pub outage_probe_interval: Duration,
+
+    /// Calls to a server are forwarded if it takes at least this long.
+    pub min_slow_latency: Duration,
+    /// It must also take this many times the median of the other servers.
+    pub slowness_ratio: u32,
+    /// The mean time for which a client keeps a relay.
+    pub relay_duration: Duration,
+    /// The lower limit of the time after which a forwarded call is sent directly.
+    pub min_forward_timeout: Duration,
+    /// The upper limit of that time.
+    pub max_forward_timeout: Duration,
+    /// The least time between the batches of a forwarder: a tenth of `min_slow_latency`.
+    pub forward_batch_interval: Duration,
+    /// How long a forwarder awaits a reply. It exceeds `max_forward_timeout`.
+    pub forward_expiry_time: Duration,
+    /// How often a forwarder drops its expired calls.
+    pub forward_expiry_interval: Duration,
+}
+
+impl Default for RouterConfig {
+    fn default() -> Self {
+        Self {
+            min_backoff: Duration::from_millis(5),
+            max_backoff: Duration::from_millis(250),
+            failover_timeout: Duration::from_millis(750),
+            retransmit_timeout: Duration::from_secs(4),
+            max_timeout: Duration::from_secs(30),
+            pressure_duration: Duration::from_secs(2),
+            min_query_interval: Duration::from_millis(250),
+            max_query_interval: Duration::from_secs(2),
+            max_first_query_delay: Duration::from_millis(750),
+            exploration_period: 4,
+            healthy_exploration_period: 16,
+            query_pause: Duration::from_millis(750),
+            suspicion_duration: Duration::from_secs(10),
+            outage_failure_count: Some(3),
+            min_failure_interval: Duration::from_secs(1),
+            outage_probe_interval: Duration::from_secs(2),
+            min_slow_latency: Duration::from_millis(20),
+            slowness_ratio: 2,
+            relay_duration: Duration::from_secs(20),
+            min_forward_timeout: Duration::from_millis(400),
+            max_forward_timeout: Duration::from_secs(4),
+            forward_batch_interval: Duration::from_millis(2),
+            forward_expiry_time: Duration::from_secs(5),
+            forward_expiry_interval: Duration::from_millis(250),
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! Sends calls through the relays that [`Relays`](crate::relays::Relays) chooses.
+
+use std::time::Instant;
+
+use tuplelog_protocol::message::Channel;
+
+use super::Router;
+use crate::endpoint::Transmit;
+use crate::pending::PendingRequest;
+
+impl Router {
+    /// Sends a new `request` through the relay of its leader, if it has one. Every repetition goes
+    /// to the leader itself, so a relay can delay a call once and no more.
+    pub(super) fn forward_call(
+        &mut self,
+        now: Instant,
+        request: &mut PendingRequest,
+    ) -> Option<()> {
+        let target @ (leader, _) = self.routes.get_leader(request.get_shard()?)?;
+        let relay = self.relays.get_relay(now, leader)?;
+        let message = request.create_forward_message(leader)?;
+        (request.target, request.relay) = (Some(target), Some(relay));
+        request.send_at = now + self.relays.get_forward_timeout(&self.config, leader);
+        request.query_at = request.send_at;
+        self.transmits.push_back(Transmit { store: relay, channel: Channel::Interactive, message });
+        Some(())
+    }
+
+    pub(super) fn record_leader_latency(&mut self, now: Instant, request: &PendingRequest) {
+        if let Some((leader, _)) = request.target.filter(|_| request.is_latency_sample()) {
+            let latency = now - request.sent_at;
+            self.relays.record_latency(&self.config, now, leader, latency, &mut self.random);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Asks who leads the shards whose requests are overdue.
+
+use std::time::{Duration, Instant};
+
+use tuplelog_protocol::cluster::ShardRoute;
+use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::message::ServerRequest;
+
+use super::Router;
+use crate::config::RouterConfig;
+
+#[derive(Debug, Default)]
+pub(super) struct RouteQueries {
+    /// The server that has not yet answered the last route query, and when it was asked.
+    unanswered_query: Option<(StoreId, Instant)>,
+    /// How long that server may take. It grows with each failure, because the next server needs a
+    /// new connection, and handshakes are what makes servers slow when a whole job starts.
+    query_timeout: Duration,
+    query_count: u64,
+    query_pause_end: Option<Instant>,
+    /// The moving average of the time in which requests to shards complete.
+    mean_latency: Duration,
+}
+
+impl RouteQueries {
+    pub fn new(config: &RouterConfig) -> Self {
+        Self { query_timeout: config.min_query_interval, ..Self::default() }
+    }
+
+    pub fn record_latency(&mut self, config: &RouterConfig, latency: Duration) {
+        let latency = latency.min(config.max_first_query_delay);
+        self.mean_latency = (3 * self.mean_latency + latency) / 4;
+        // Prompt replies cause no query, so they too must undo the growth of its timeout.
+        if latency < config.min_query_interval {
+            self.query_timeout = (15 * self.query_timeout / 16).max(config.min_query_interval);
+        }
+    }
+
+    /// Returns whether `store` had an unanswered query.
+    pub fn cancel_query(&mut self, store: StoreId) -> bool {
+        self.unanswered_query.take_if(|(queried, _)| *queried == store).is_some()
+    }
+}
+
+impl Router {
+    /// Returns how long a new request to `store` waits before it causes a query.
+    pub(super) fn get_first_query_delay(&self, store: StoreId) -> Duration {
+        (2 * self.queries.mean_latency)
+            .min(self.config.max_first_query_delay)
+            .max((2 * self.relays.get_latency(store)).min(self.config.max_query_interval))
+    }
+
+    /// Suspects the server that has left a route query unanswered.
+    pub(super) fn expire_query(&mut self, now: Instant) {
+        let is_expired =
+            |(_, sent_at): &mut (StoreId, Instant)| now - *sent_at >= self.queries.query_timeout;
+        let Some((store, _)) = self.queries.unanswered_query.take_if(is_expired) else { return };
+        self.queries.query_timeout =
+            (2 * self.queries.query_timeout).min(self.config.max_query_interval);
+        self.abandon_server(now, store);
+    }
+
+    /// Asks one server for the routes of every shard with an overdue request.
+    pub(super) fn query_routes(&mut self, now: Instant) {
+        let mut shards = Vec::new();
+        let (mut fetch_targets, mut targets) = (Vec::new(), Vec::new());
+        for request in self.pending.values_mut() {
+            let age = now - request.created_at;
+            if request.query_at <= now
+                || age >= self.config.min_query_interval && request.target.is_some()
+            {
+                request.query_at = now + request.get_query_interval(&self.config, now);
+                shards.extend(request.get_shard());
+                let list = if request.needs_leader() { &mut targets } else { &mut fetch_targets };
+                list.push(request.target.map(|(store, _)| store));
+            }
+        }
+        let is_trusted = |target: &Option<StoreId>| {
+            target.is_some_and(|id| !self.detector.is_suspected(now, id))
+        };
+        if self.queries.query_pause_end.is_some_and(|end| now < end)
+            && targets.iter().chain(&fetch_targets).all(is_trusted)
+        {
+            return;
+        }
+        shards.sort_unstable();
+        shards.dedup();
+        let shard = self.random.choice(&shards).copied();
+        let (Some(shard), None) = (shard, self.queries.unanswered_query) else { return };
+        // A slow server and a dead one look alike, so the query tests one that has a request. That
+        // also needs no new connection. Otherwise replicas have the freshest route.
+        self.queries.query_count += 1;
+        let target = (fetch_targets.into_iter().flatten().next())
+            .or_else(|| self.random.choice(targets).flatten())
+            .filter(|&store| !self.detector.is_suspected(now, store));
+        let period = target
+            .map_or(self.config.exploration_period, |_| self.config.healthy_exploration_period);
+        let replica = target
+            .or_else(|| self.routes.choose_replica(&self.detector, now, shard))
+            .filter(|_| !self.queries.query_count.is_multiple_of(period));
+        let Some(store) = replica.or_else(|| self.routes.choose_server(&self.detector, now)) else {
+            return;
+        };
+        if shards.iter().any(|&shard| self.routes.get(shard).is_none()) {
+            shards.clear();
+        }
+        self.queries.unanswered_query = Some((store, now));
+        self.send_untracked(store, ServerRequest::GetRoutes(shards));
+    }
+
+    pub(super) fn handle_query_reply(
+        &mut self,
+        now: Instant,
+        from: StoreId,
+        routes: Vec<ShardRoute>,
+    ) {
+        if let Some((_, sent_at)) = self.queries.unanswered_query.take_if(|query| query.0 == from) {
+            self.queries.query_timeout = (4 * (now - sent_at))
+                .max(3 * self.queries.query_timeout / 4)
+                .clamp(self.config.min_query_interval, self.config.max_query_interval);
+        }
+        if self.pending.values().any(|request| request.is_sent_to(from)) {
+            self.queries.query_pause_end = Some(now + self.config.query_pause);
+        }
+        self.handle_routes(now, from, routes);
+    }
+}
