@@ -3,7 +3,7 @@
 use std::ffi::c_void;
 use std::mem::MaybeUninit;
 
-use tuplelog::limits::MAX_ARRAY_RANK;
+use tuplelog::limits::{MAX_ARRAY_RANK, MAX_CHECKPOINT_BYTES};
 use tuplelog::{ElementType, Order, Result};
 
 use crate::field::{Field, TypeCode};
@@ -127,7 +127,7 @@ pub unsafe extern "C" fn tuplelog_copy_array(
         // SAFETY: the contract is the same.
         let (data, stored, expected) = unsafe {
             (
-                field.borrow_data()?,
+                field.borrow_data(MAX_CHECKPOINT_BYTES as usize)?,
                 field.borrow_layout()?,
                 Layout::new(element_type, order, shape, rank)?,
             )

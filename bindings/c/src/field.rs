@@ -124,11 +124,9 @@ impl Field {
         }
     }
 
-    pub(crate) unsafe fn borrow_data(&self) -> Result<&[u8]> {
+    pub(crate) unsafe fn borrow_data(&self, max_length: usize) -> Result<&[u8]> {
         // SAFETY: the contract covers the pointers in a field.
-        unsafe {
-            borrow_slice(self.data.cast(), self.length, MAX_TUPLE_BYTES, "the data of a field")
-        }
+        unsafe { borrow_slice(self.data.cast(), self.length, max_length, "the data of a field") }
     }
 
     pub(crate) unsafe fn borrow_layout(&self) -> Result<Layout<'_>> {
@@ -141,7 +139,7 @@ impl Field {
             return Err(reject_argument("a field is a wildcard, which only a template may have"));
         };
         // SAFETY: the contract is the same.
-        let (data, layout) = unsafe { (self.borrow_data()?, self.borrow_layout()?) };
+        let (data, layout) = unsafe { (self.borrow_data(MAX_TUPLE_BYTES)?, self.borrow_layout()?) };
         Ok(match field_type {
             FieldType::Int => Value::Int(self.integer),
             FieldType::Float => Value::Float(self.real),
@@ -239,8 +237,11 @@ pub unsafe extern "C" fn tuplelog_get_field(
 ) -> Status {
     run_guarded(|| {
         let expected_type = tuplelog_wildcard(field_type).get_type()?;
-        // SAFETY: the contract is the same.
-        let candidate = unsafe { tuple.borrow_fields() }?.get(index);
+        // A checkpoint of the Fortran client may have more fields than a tuple in a space.
+        let max_count = i32::MAX as usize;
+        // SAFETY: the contract covers the pointer in a tuple.
+        let fields = unsafe { borrow_slice(tuple.fields, tuple.field_count, max_count, "fields") }?;
+        let candidate = fields.get(index);
         let is_expected =
             |field: &&Field| expected_type.is_none() || field.field_type == field_type;
         let found = candidate.filter(is_expected).ok_or_else(|| {

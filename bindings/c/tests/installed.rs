@@ -26,6 +26,8 @@ static BUILD_DIRECTORY: LazyLock<PathBuf> = LazyLock::new(|| {
         cmake --build programs
         export PKG_CONFIG_PATH="$PWD/prefix/lib/pkgconfig"
         cc "$1/c/examples/ring.c" -o programs/ring-c $(pkg-config --cflags --libs tuplelog)
+        gfortran -Ofast "$1/fortran/tests/values.f90" -o programs/values-fortran \
+            $(pkg-config --cflags --libs tuplelog-fortran)
         gfortran "$1/fortran/examples/ring.f90" -o programs/ring-fortran \
             $(pkg-config --cflags --libs tuplelog-fortran)"#;
     let directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("bindings");
@@ -186,4 +188,37 @@ fn array_keeps_its_values_and_shape_between_every_pair_of_languages() {
         assert_eq!(array.shape(), [1000, 6], "{language}");
         assert!(array.to_elements().as_ref() == Some(expected), "{language}");
     }
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn fortran_transfer_of_an_allocatable_component_is_refused_and_the_checkpoint_stays() {
+    let cluster = TestCluster::start();
+    let create_command = || cluster.create_command("values-fortran", "worker");
+    Program::start(create_command().arg("save")).expect_success();
+
+    for case in ["transfer-checkpoint", "transfer-field"] {
+        let output = create_command().arg(case).output().unwrap();
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && stderr.contains("allocatable"), "{case}: {stderr}");
+    }
+
+    Program::start(create_command().arg("restore")).expect_success();
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn zero_matches_no_subnormal_under_fast_math() {
+    let cluster = TestCluster::start();
+    cluster.open_process().put(tuple!["from rust", f64::from_bits(1)]).unwrap();
+    Program::start(cluster.create_command("values-fortran", "worker").arg("subnormal"))
+        .expect_success();
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn fortran_take_into_an_array_of_another_type_loses_no_tuple() {
+    let cluster = TestCluster::start();
+    Program::start(cluster.create_command("values-fortran", "worker").arg("mismatch"))
+        .expect_success();
 }

@@ -4,36 +4,39 @@
 !   gfortran ring.f90 -o ring $(pkg-config --cflags --libs tuplelog-fortran)
 !   tuplelog run -n 4 -- ./ring
 program ring
-  use, intrinsic :: iso_fortran_env, only: int8, real64
+  use, intrinsic :: iso_fortran_env, only: real64
   use tuplelog
   implicit none
 
-  type :: model_state
-    integer :: step = 0
-    real(real64) :: cells(4) = 0
-  end type
-  type(model_state) :: state
   type(tuplelog_process) :: process
-  integer(int8), allocatable :: checkpoint(:)
-  real(real64), allocatable :: halo(:)
-  integer :: rank, neighbor
+  type(tuplelog_tuple) :: checkpoint
+  real(real64), allocatable :: cells(:), halo(:)
+  integer :: rank, neighbor, step
 
   call tuplelog_open(process)
   rank = tuplelog_rank(process)
   neighbor = mod(rank + 1, tuplelog_size(process))
   call tuplelog_restored_checkpoint(process, checkpoint)
-  if (allocated(checkpoint)) state = transfer(checkpoint, state)
-  print '(a, i0)', "starting at step ", state%step
+  if (tuplelog_field_count(checkpoint) > 0) then
+    call tuplelog_get(checkpoint, 1, step)
+    call tuplelog_get(checkpoint, 2, cells)
+  else
+    step = 0
+    cells = [0, 0, 0, 0]
+  end if
+  print '(a, i0)', "starting at step ", step
 
-  do while (state%step < 100)
-    call tuplelog_put(process, tuplelog_fields("halo", rank, state%step), state%cells)
-    call tuplelog_take(process, tuplelog_fields("halo", neighbor, state%step), halo)
-    state%cells = (state%cells + halo) / 2 + [0, 1, 2, 3]
-    state%step = state%step + 1
-    if (tuplelog_is_checkpoint_due(process) .or. mod(state%step, 20) == 0) then
-      call tuplelog_checkpoint(process, transfer(state, [0_int8]), wait=.true.)
+  do while (step < 100)
+    call tuplelog_put(process, tuplelog_fields("halo", rank, step), cells)
+    call tuplelog_take(process, tuplelog_fields("halo", neighbor, step), halo)
+    cells = (cells + halo) / 2 + [0, 1, 2, 3]
+    step = step + 1
+    if (tuplelog_is_checkpoint_due(process) .or. mod(step, 20) == 0) then
+      checkpoint = tuplelog_fields(step)
+      call tuplelog_add(checkpoint, cells)
+      call tuplelog_checkpoint(process, checkpoint, wait=.true.)
     end if
   end do
-  print '(a, f0.3)', "last cell: ", state%cells(4)
+  print '(a, f0.3)', "last cell: ", cells(4)
   call tuplelog_finish(process)
 end program

@@ -33,7 +33,13 @@
     ELEMENT, allocatable, intent(out) :: array(DIMENSIONS)
     real(real64), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
-    call MATCH_ARRAY(c_take, process, key, array, timeout, stat)
+    logical :: is_matched
+    call MATCH_ARRAY(c_take, process, key, array, is_matched, timeout, stat)
+    if (is_matched .and. .not. allocated(array)) then
+      ! Only the log has the tuple now, so no checkpoint or finish may follow.
+      call tuplelog_close(process)
+      call report_status(tuplelog_status_failed, stat)
+    end if
   end subroutine
 
   subroutine READ_ARRAY(process, key, array, timeout, stat)
@@ -42,22 +48,25 @@
     ELEMENT, allocatable, intent(out) :: array(DIMENSIONS)
     real(real64), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
-    call MATCH_ARRAY(c_read, process, key, array, timeout, stat)
+    logical :: is_matched
+    call MATCH_ARRAY(c_read, process, key, array, is_matched, timeout, stat)
   end subroutine
 
-  subroutine MATCH_ARRAY(operation, process, key, array, timeout, stat)
+  subroutine MATCH_ARRAY(operation, process, key, array, is_matched, timeout, stat)
     procedure(c_timed_call) :: operation
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in), target :: key
     ELEMENT, allocatable, intent(out) :: array(DIMENSIONS)
     real(real64), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
+    logical, intent(out) :: is_matched
     type(c_field), pointer :: fields(:)
     type(c_field) :: any_array
     type(c_matches) :: matches
     any_array = c_field(tuplelog_type_array, is_wildcard=.true.)
     call match_fields(operation, process, [view_fields(key), any_array], matches, timeout, stat)
-    if (matches%tuple_count == 0) return
+    is_matched = matches%tuple_count > 0
+    if (.not. is_matched) return
     fields => view_match(matches, 1)
     call COPY_ARRAY(fields(size(fields)), array, stat)
     call c_free_matches(matches)

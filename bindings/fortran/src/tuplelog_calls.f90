@@ -2,6 +2,8 @@
 module tuplelog_calls
   use, intrinsic :: iso_fortran_env, only: int8, output_unit, real64
   use tuplelog_c_api
+  use tuplelog_checkpoint_format
+  use tuplelog_descriptors
   use tuplelog_errors
   use tuplelog_tuples
   implicit none
@@ -32,6 +34,18 @@ module tuplelog_calls
   !> Like `tuplelog_take`, but the tuple stays in the space.
   interface tuplelog_read
     module procedure read_tuple
+  end interface
+
+  !> Copies a tuple or bytes as the state after the last call, and uploads it in the background. With
+  !> `wait` it returns once that is committed. During replay it does nothing.
+  interface tuplelog_checkpoint
+    module procedure checkpoint_tuple, checkpoint_bytes
+  end interface
+
+  !> Copies the checkpoint to resume from. Without one, a tuple has no fields and bytes are not
+  !> allocated.
+  interface tuplelog_restored_checkpoint
+    module procedure restore_tuple, restore_bytes
   end interface
 
   type :: c_string
@@ -224,9 +238,26 @@ contains
     call report_status(c_spawn(process%handle, c_name, words, size(words, kind=c_size_t)), stat)
   end subroutine
 
-  !> Copies `bytes` as the state after the last call, and uploads them in the background. With `wait`
-  !> it returns once they are committed. During replay it does nothing.
-  subroutine tuplelog_checkpoint(process, bytes, wait, stat)
+  subroutine checkpoint_tuple(process, tuple, wait, stat)
+    type(tuplelog_process), intent(inout) :: process
+    type(tuplelog_tuple), intent(in), target :: tuple
+    logical, intent(in), optional :: wait
+    integer, intent(out), optional :: stat
+    integer(int8), allocatable :: bytes(:)
+    call encode_fields(view_fields(tuple), bytes)
+    call store_checkpoint(process, bytes, wait, stat)
+  end subroutine
+
+  subroutine checkpoint_bytes(process, bytes, wait, stat)
+    type(tuplelog_process), intent(inout) :: process
+    integer(int8), intent(in), contiguous :: bytes(:)
+    logical, intent(in), optional :: wait
+    integer, intent(out), optional :: stat
+    call refuse_descriptors(bytes)
+    call store_checkpoint(process, bytes, wait, stat)
+  end subroutine
+
+  subroutine store_checkpoint(process, bytes, wait, stat)
     type(tuplelog_process), intent(inout) :: process
     integer(int8), intent(in), contiguous :: bytes(:)
     logical, intent(in), optional :: wait
@@ -244,8 +275,15 @@ contains
     tuplelog_is_checkpoint_due = c_is_checkpoint_due(process%handle)
   end function
 
-  !> Copies the checkpoint to resume from. Without one, `bytes` is not allocated.
-  subroutine tuplelog_restored_checkpoint(process, bytes)
+  subroutine restore_tuple(process, tuple)
+    type(tuplelog_process), intent(in) :: process
+    type(tuplelog_tuple), intent(out) :: tuple
+    integer(int8), allocatable :: bytes(:)
+    call restore_bytes(process, bytes)
+    if (allocated(bytes)) call decode_tuple(bytes, tuple)
+  end subroutine
+
+  subroutine restore_bytes(process, bytes)
     type(tuplelog_process), intent(in) :: process
     integer(int8), allocatable, intent(out) :: bytes(:)
     integer(int8), pointer, contiguous :: checkpoint(:)

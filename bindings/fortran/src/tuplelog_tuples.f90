@@ -2,6 +2,7 @@
 module tuplelog_tuples
   use, intrinsic :: iso_fortran_env, only: int8, int32, int64, real32, real64
   use tuplelog_c_api
+  use tuplelog_descriptors
   use tuplelog_errors
   implicit none
   private
@@ -97,6 +98,7 @@ contains
     type(tuplelog_tuple), intent(inout) :: tuple
     integer(int8), intent(in), contiguous, target :: bytes(:)
     type(c_field) :: field
+    call refuse_descriptors(bytes)
     field = c_field(tuplelog_type_bytes, length=size(bytes, kind=c_size_t))
     if (field%length > 0) field%data = c_loc(bytes)
     call append_field(tuple, field)
@@ -149,7 +151,11 @@ contains
     type is (integer(int64))
       if (get_field(tuple, index, tuplelog_type_int, field, stat)) value = field%integer
     type is (real(real32))
-      if (get_field(tuple, index, tuplelog_type_float, field, stat)) value = real(field%real, real32)
+      if (.not. get_field(tuple, index, tuplelog_type_float, field, stat)) return
+      ! The exponent of an infinity or a NaN is `huge(0)`.
+      if (exponent(field%real) > maxexponent(value) .and. exponent(field%real) /= huge(0)) &
+        call stop_with_error("the field overflows a real(real32); use a real(real64)")
+      value = real(field%real, real32)
     type is (real(real64))
       if (get_field(tuple, index, tuplelog_type_float, field, stat)) value = field%real
     type is (logical)

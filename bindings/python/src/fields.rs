@@ -77,10 +77,21 @@ pub fn extract_checkpoint(data: &Bound<'_, PyAny>) -> PyResult<Bytes> {
 
 pub fn extract_value(object: &Bound<'_, PyAny>) -> PyResult<Value> {
     if let Some(value) = extract_builtin(object)? {
+        if !is_exact_builtin(object) {
+            import_helper!(object.py(), "check_attributes").call1((object,))?;
+        }
         return Ok(value);
     }
     let reduced = import_helper!(object.py(), "reduce_field").call1((object,))?;
     extract_builtin(&reduced)?.map_or_else(|| extract_array(&reduced), Ok)
+}
+
+fn is_exact_builtin(object: &Bound<'_, PyAny>) -> bool {
+    object.is_exact_instance_of::<PyString>()
+        || object.is_exact_instance_of::<PyInt>()
+        || object.is_exact_instance_of::<PyBytes>()
+        || object.is_exact_instance_of::<PyFloat>()
+        || object.is_exact_instance_of::<PyBool>()
 }
 
 fn extract_builtin(object: &Bound<'_, PyAny>) -> PyResult<Option<Value>> {

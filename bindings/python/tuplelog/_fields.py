@@ -6,6 +6,11 @@ NumPy is imported only when a field is not of a built-in type, so that other wor
 import enum
 from typing import Any, Final
 
+from tuplelog._self_contained import check_attributes, view_buffer
+
+# Other libraries define dtypes too, with the kind and size of a built-in one but another encoding.
+_BUILTIN_DTYPE_NUMBERS: Final = range(256)
+
 
 class Wildcard(enum.Enum):
     """The type of `ANY`."""
@@ -23,7 +28,8 @@ ANY: Final = Wildcard.ANY
 def reduce_field(value: object) -> object:
     """Return `value` as a built-in field, or as (dtype, is_column_major, shape, bytes view)."""
     if isinstance(value, bytearray | memoryview):
-        return bytes(value)
+        with view_buffer(value) as view:
+            return view.tobytes()
     if isinstance(value, type | Wildcard):
         raise TypeError(f"{value!r} is a wildcard; it is allowed only in a template")
 
@@ -42,10 +48,10 @@ def reduce_field(value: object) -> object:
 def _reduce_array(array: Any) -> object:
     import numpy
 
-    if type(array) is not numpy.ndarray and isinstance(array, numpy.ma.MaskedArray):
-        raise TypeError("a masked array would lose its mask; pass array.filled(), or two fields")
+    if type(array) is not numpy.ndarray:
+        check_attributes(array)
     dtype = array.dtype
-    if dtype.kind not in "iufc":
+    if dtype.kind not in "iufc" or dtype.num not in _BUILTIN_DTYPE_NUMBERS:
         raise TypeError(f"an array of dtype {dtype} is not a field; use astype")
     is_column_major = array.flags.f_contiguous and not array.flags.c_contiguous
     # This copies only an array that is strided or big-endian.
@@ -66,7 +72,7 @@ def check_array_wildcard(wildcard: type) -> None:
 
 def copy_checkpoint(data: Any, limit_bytes: int) -> bytes:
     """Return the contents of the buffer `data`, which the program may modify after the call."""
-    with memoryview(data) as view:
+    with view_buffer(data) as view:
         if view.nbytes > limit_bytes:
             raise ValueError(
                 f"checkpoint is {view.nbytes} bytes; the limit is {limit_bytes}; split it"

@@ -186,12 +186,15 @@ impl Admin {
         job.ok_or_else(|| AdminError::NoJob(id.to_string()))
     }
 
-    /// Returns the job whose id is `reference`, or else the newest job of the space of that name.
-    pub async fn find_job(&self, reference: &str) -> Result<JobSummary> {
-        let jobs = self.list_jobs().await?;
-        let by_id = jobs.iter().find(|job| job.id.to_string() == reference);
-        let by_space = jobs.iter().filter(|job| job.space == reference).max_by_key(|job| job.id);
-        by_id.or(by_space).cloned().ok_or_else(|| AdminError::NoJob(reference.into()))
+    /// Returns what job `job` was submitted with.
+    pub async fn get_job_spec(&self, job: JobId) -> Result<JobSpec> {
+        request_variant!(self, ControlRequest::GetJobSpec { job } => JobSpec)
+    }
+
+    /// Returns the newest job of the space `space`.
+    pub async fn find_newest_job(&self, space: &str) -> Result<JobSummary> {
+        let jobs = self.list_jobs().await?.into_iter().filter(|job| job.space == space);
+        jobs.max_by_key(|job| job.id).ok_or_else(|| AdminError::NoJob(space.into()))
     }
 
     /// Changes `job` on the control shard; see [`Self::propagate_job_stop`] for the other shards.

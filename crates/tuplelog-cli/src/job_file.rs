@@ -11,6 +11,7 @@ use serde::Deserialize;
 use tuplelog_protocol::job::{Launch, ProcessGroup};
 use tuplelog_protocol::space::KeyDeclaration;
 use tuplelog_protocol::tuple::validate_name;
+use tuplelog_transport::config_value::{self, deserialize_path};
 
 use crate::space_options::{LimitOptions, SpaceOptions};
 
@@ -22,9 +23,10 @@ const SEARCH_PATH_VARIABLES: [&str; 3] = ["PATH", "LD_LIBRARY_PATH", "PYTHONPATH
 #[serde(deny_unknown_fields)]
 pub struct JobFile {
     pub space: Option<String>,
+    #[serde(default, deserialize_with = "deserialize_path")]
     pub output_directory: Option<PathBuf>,
     pub max_failure_count: Option<NonZeroU32>,
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "config_value::duration")]
     pub replay_budget: Option<Duration>,
     pub retention_limit: Option<ByteSize>,
     pub chunk_threshold: Option<ByteSize>,
@@ -43,7 +45,7 @@ pub struct Group {
     pub command: Vec<String>,
     #[serde(default)]
     pub environment: BTreeMap<String, String>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_path")]
     pub working_directory: PathBuf,
 }
 

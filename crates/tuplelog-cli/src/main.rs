@@ -3,8 +3,10 @@
 mod commands;
 mod fields;
 mod history;
+mod job_comparison;
 mod job_file;
 mod job_monitor;
+mod job_reference;
 mod output_directory;
 mod payloads;
 mod report;
@@ -13,14 +15,17 @@ mod signals;
 mod space_options;
 mod worker_output;
 
+use std::any::TypeId;
 use std::io::{self, ErrorKind::BrokenPipe};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use clap::{Args, Parser};
+use clap::builder::{PathBufValueParser, TypedValueParser};
+use clap::{Args, CommandFactory, FromArgMatches, Parser};
 use rustix::process::Signal;
 use tuplelog_protocol::job::environment;
+use tuplelog_transport::config_value::expand_home;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -53,16 +58,31 @@ struct GlobalOptions {
 impl GlobalOptions {
     /// Returns the absolute path of the cluster file, for a command that requires one.
     fn get_cluster_path(&self) -> anyhow::Result<PathBuf> {
-        let path = self.cluster.as_ref().context(
+        self.cluster.clone().context(
             "no cluster file; pass --cluster FILE or set TUPLELOG_CLUSTER \
              (`tuplelog local start --dir DIR` writes DIR/client.toml)",
-        )?;
-        Ok(std::path::absolute(path)?)
+        )
     }
 }
 
+/// Makes every path argument of `command` and its subcommands absolute, with `~` expanded.
+fn resolve_path_arguments(command: clap::Command) -> clap::Command {
+    let resolve_path = |path: PathBuf| anyhow::Ok(std::path::absolute(expand_home(&path)?)?);
+    command.mut_subcommands(resolve_path_arguments).mut_args(|argument| {
+        if argument.get_value_parser().type_id() != TypeId::of::<PathBuf>() {
+            return argument;
+        }
+        argument.value_parser(PathBufValueParser::new().try_map(resolve_path))
+    })
+}
+
+fn parse_command_line() -> CommandLine {
+    let matches = resolve_path_arguments(CommandLine::command()).get_matches();
+    CommandLine::from_arg_matches(&matches).unwrap_or_else(|error| error.exit())
+}
+
 fn main() -> ExitCode {
-    let CommandLine { global, command } = CommandLine::parse();
+    let CommandLine { global, command } = parse_command_line();
     setup::initialize_logging(global.log_format, command.get_default_log_level());
     setup::raise_descriptor_limit();
     setup::seed_random_numbers();

@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use tuplelog_protocol::limits::{MAX_FIELD_COUNT, MAX_INLINE_BYTES};
 use tuplelog_protocol::space::{KeyDeclaration, SpaceLimits, SpaceSettings};
+use tuplelog_transport::config_value::parse_duration;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct LimitOptions {
@@ -76,12 +77,4 @@ fn parse_key_declaration(text: &str) -> anyhow::Result<KeyDeclaration> {
         tag: tag.into(),
         field_indexes: indexes.collect::<Result<_, _>>().context(FORM)?,
     })
-}
-
-/// Parses a duration with a unit, such as `500ms` or `2m`, or a number of seconds.
-pub fn parse_duration(text: &str) -> anyhow::Result<Duration> {
-    match text.parse() {
-        Ok(seconds) => Ok(Duration::try_from_secs_f64(seconds)?),
-        Err(_) => Ok(humantime::parse_duration(text)?),
-    }
 }

@@ -53,6 +53,8 @@ pub enum ControlRequest {
     ChangeJob { job: JobId, revision: u64, change: JobChange },
     /// The response is `Jobs`.
     ListJobs,
+    /// The response is `JobSpec`.
+    GetJobSpec { job: JobId },
     /// The response is `Processes`: one page, in order of id, starting after `after`.
     ListProcesses { filter: ProcessFilter, after: ProcessId },
     /// Creates a space unless it exists. The response is `Spaces`, with that space, or
@@ -89,6 +91,8 @@ pub enum ControlResponse {
     Job(JobSummary),
     /// Every job.
     Jobs(Vec<JobSummary>),
+    /// What a job was submitted with, and the current settings of its space.
+    JobSpec(JobSpec),
     /// One page of processes. An empty page is the last.
     Processes(Vec<ProcessSummary>),
     /// Spaces.

@@ -211,7 +211,7 @@ fn append_value(key: &mut KeyBytes, value: &Value) {
     let field_type = value.field_type();
     match value {
         Value::Int(number) => append_word(key, field_type, (number << 1 ^ number >> 63) as u64),
-        Value::Float(number) => append_word(key, field_type, normalize_float(*number).to_bits()),
+        Value::Float(number) => append_word(key, field_type, normalize_float(number.to_bits())),
         Value::Bool(flag) => append_word(key, field_type, u64::from(*flag)),
         Value::Str(text) => append_contents(key, field_type, text.as_bytes()),
         Value::Bytes(bytes) => append_contents(key, field_type, bytes),
@@ -224,9 +224,17 @@ fn append_value(key: &mut KeyBytes, value: &Value) {
 }
 
 /// Maps both zeros to one bit pattern, and all NaNs to another.
-fn normalize_float(number: f64) -> f64 {
-    const CANONICAL_NAN: f64 = f64::from_bits(0x7ff8 << 48);
-    if number.is_nan() { CANONICAL_NAN } else { number + 0.0 }
+///
+/// It uses no floating-point operation, because the calling program owns the floating-point mode:
+/// under `-Ofast` a subnormal counts as zero, and when rounding down `-0.0 + 0.0` is `-0.0`.
+fn normalize_float(bits: u64) -> u64 {
+    const SIGN_BIT: u64 = 1 << 63;
+    const CANONICAL_NAN: u64 = 0x7ff8 << 48;
+    match bits {
+        SIGN_BIT => 0,
+        _ if bits & !SIGN_BIT > f64::INFINITY.to_bits() => CANONICAL_NAN,
+        _ => bits,
+    }
 }
 
 fn append_word(key: &mut KeyBytes, field_type: FieldType, word: u64) {

@@ -202,6 +202,7 @@ impl ControlRequest {
             | Self::SubmitJob { .. }
             | Self::ChangeJob { .. }
             | Self::ListJobs
+            | Self::GetJobSpec { .. }
             | Self::ListProcesses { .. }
             | Self::CreateSpace { .. }
             | Self::SetSpaceLimits { .. }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tuplelog_protocol::cluster::ClusterSettings;
 use tuplelog_protocol::message::Role;
 
+use crate::config_value::{self, deserialize_path, expand_home};
 use crate::credentials::{Authority, Credentials, ROLES, get_role_name};
 use crate::error::ClusterFileError;
 
@@ -28,11 +29,15 @@ const LEASES: RangeInclusive<Duration> = Duration::from_secs(3)..=Duration::from
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Document {
+    #[serde(deserialize_with = "deserialize_path")]
     authority: PathBuf,
+    #[serde(deserialize_with = "deserialize_path")]
     credential: PathBuf,
+    #[serde(default, deserialize_with = "deserialize_path")]
     rendezvous_directory: Option<PathBuf>,
     #[serde(default)]
     seeds: Vec<String>,
+    #[serde(default, deserialize_with = "deserialize_path")]
     client_file: Option<PathBuf>,
     settings: Option<SettingsTable>,
 }
@@ -48,9 +53,9 @@ struct SettingsDefinition {
     replica_count: u32,
     tuple_shard_count: u32,
     chunk_shard_count: u32,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "config_value::duration")]
     lease: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "config_value::duration")]
     repair_delay: Duration,
 }
 
@@ -199,6 +204,7 @@ impl ClusterFile {
     /// Reads the cluster file at `path` and the credential that it names.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ClusterFileError> {
         let path = path.as_ref();
+        let path = &expand_home(path).map_err(|cause| describe_invalid(path, cause))?;
         let describe_read = |cause| ClusterFileError::Read { path: path.to_owned(), cause };
         let path = fs::canonicalize(path).map_err(describe_read)?;
         let text = fs::read_to_string(&path).map_err(describe_read)?;

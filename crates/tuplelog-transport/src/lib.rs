@@ -13,6 +13,7 @@ mod address_book;
 mod backoff;
 mod cluster_client;
 mod cluster_file;
+pub mod config_value;
 mod connection;
 mod credentials;
 mod dialer;

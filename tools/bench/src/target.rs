@@ -84,7 +84,7 @@ impl Target {
 
     /// Fails, with the cause, if the job of the space has stopped before its end.
     pub async fn check_job(&self) -> Result<()> {
-        let job = self.admin.find_job(&self.space.name).await?;
+        let job = self.admin.find_newest_job(&self.space.name).await?;
         if matches!(job.state, JobState::Running | JobState::Finished) {
             return Ok(());
         }

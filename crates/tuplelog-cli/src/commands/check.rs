@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use tuplelog_checker::{CheckOptions, Report, check_history};
+use tuplelog_transport::config_value::parse_duration;
 
 use crate::GlobalOptions;
-use crate::space_options::parse_duration;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {

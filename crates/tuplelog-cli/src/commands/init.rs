@@ -7,10 +7,10 @@ use std::time::Duration;
 use serde_json::json;
 use shlex::try_quote;
 use tuplelog_protocol::cluster::ClusterSettings;
+use tuplelog_transport::config_value::parse_duration;
 use tuplelog_transport::create_cluster_files;
 
 use crate::GlobalOptions;
-use crate::space_options::parse_duration;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {

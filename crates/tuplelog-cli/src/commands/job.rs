@@ -9,11 +9,12 @@ use serde_json::json;
 use tuplelog_admin::Admin;
 use tuplelog_protocol::control::JobChange;
 use tuplelog_protocol::inspect::JobSummary;
+use tuplelog_transport::config_value::parse_duration;
 
 use crate::GlobalOptions;
 use crate::job_monitor::{JobMonitor, JobRow, wait_until_stopped};
+use crate::job_reference::JobReference;
 use crate::report::report_pending_shards;
-use crate::space_options::parse_duration;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Arguments {
@@ -46,12 +47,6 @@ pub enum Arguments {
     Cancel(JobReference),
 }
 
-#[derive(Debug, clap::Args)]
-pub struct JobReference {
-    /// The id of a job, or the name of a space for its newest job
-    job: String,
-}
-
 #[tokio::main(flavor = "current_thread")]
 pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<ExitCode> {
     let admin = Admin::connect(&global.get_cluster_path()?)?;
@@ -60,15 +55,15 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             let jobs = admin.list_jobs().await?;
             global.print_rows(&jobs.iter().map(JobRow::from).collect::<Vec<_>>())?;
         }
-        Arguments::Attach(JobReference { job }) => {
-            let job = admin.find_job(&job).await?;
+        Arguments::Attach(reference) => {
+            let job = reference.find_job(&admin).await?;
             let mut monitor = JobMonitor::new(global, &admin, &job, BTreeSet::new());
             monitor.output.skip_existing_output();
             let job = monitor.follow_job().await?;
             return monitor.report_outcome(global, &job).await;
         }
         Arguments::Logs { reference, processes, follow } => {
-            let job = admin.find_job(&reference.job).await?;
+            let job = reference.find_job(&admin).await?;
             let mut monitor =
                 JobMonitor::new(global, &admin, &job, processes.into_iter().collect());
             if follow {
@@ -98,7 +93,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
 
 impl JobReference {
     async fn change_job(&self, admin: &Admin, change: JobChange) -> anyhow::Result<JobSummary> {
-        Ok(admin.change_job(&admin.find_job(&self.job).await?, change).await?)
+        Ok(admin.change_job(&self.find_job_to_change(admin).await?, change).await?)
     }
 }
 

@@ -6,16 +6,18 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use rustix::process::Signal;
-use tuplelog_admin::Admin;
+use tuplelog_admin::{Admin, AdminError};
 use tuplelog_local::{LocalCluster, LocalOptions};
 use tuplelog_protocol::control::JobChange;
 use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::{JobSpec, JobState};
 use tuplelog_protocol::tuple::validate_name;
+use tuplelog_transport::config_value::parse_duration;
 
 use crate::GlobalOptions;
+use crate::job_comparison::{check_space, find_conflict, list_kept_job_settings};
 use crate::job_file::{Group, JobFile, convert_path};
 use crate::job_monitor::{JobMonitor, JobRow, warn_if_slow};
 use crate::output_directory::{
@@ -23,7 +25,7 @@ use crate::output_directory::{
 };
 use crate::report::print_notice;
 use crate::signals::{StopSignals, get_exit_code};
-use crate::space_options::{SpaceOptions, parse_duration};
+use crate::space_options::SpaceOptions;
 
 const DEFAULT_MAX_FAILURE_COUNT: u32 = 5;
 
@@ -58,7 +60,7 @@ pub struct Arguments {
     /// Fail the job when a process fails this often without progress [default: 5]
     #[arg(long, value_name = "COUNT")]
     max_failures: Option<NonZeroU32>,
-    /// If the space has a job, continue it instead of submitting this one
+    /// If the space has this job, continue it; it is an error if it has only other jobs
     #[arg(long)]
     resume: bool,
     /// Return once the job is submitted
@@ -94,33 +96,28 @@ fn resolve_variables(arguments: &[String]) -> anyhow::Result<Vec<(String, String
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let spec = arguments.build_spec()?;
+    let request = arguments.build_request()?;
     if arguments.resume || arguments.detach {
         global
             .get_cluster_path()
             .context("--resume and --detach need a cluster that outlives `run`")?;
     }
     let mut signals = StopSignals::install()?;
-    let temporary_cluster = global.cluster.is_none().then(|| start_cluster(&spec)).transpose()?;
+    let temporary_cluster =
+        global.cluster.is_none().then(|| start_cluster(&request.spec)).transpose()?;
     let cluster_path = match &temporary_cluster {
         Some(cluster) => cluster.cluster_file(),
         None => global.get_cluster_path()?,
     };
     let admin = Admin::connect(&cluster_path)?;
     let unbounded_admin = admin.with_timeout(Duration::MAX);
-    let jobs = tokio::select! {
-        jobs = warn_if_slow(unbounded_admin.list_jobs()) => jobs?,
+    let previous = tokio::select! {
+        previous = warn_if_slow(check_request(&unbounded_admin, &request)) => previous?,
         signal = signals.receive_signal() => return Ok(get_exit_code(signal)),
     };
     // A submission that has been sent may commit, and SIGTERM must then suspend its job.
-    let submission = warn_if_slow(start_job(
-        global,
-        &unbounded_admin,
-        &cluster_path,
-        jobs,
-        spec,
-        arguments.resume,
-    ));
+    let submission =
+        warn_if_slow(start_job(global, &unbounded_admin, &cluster_path, request.spec, previous));
     let (job, mut monitor) = match signals.defer_first_signal(submission).await {
         Ok(started) => started?,
         Err(signal) => {
@@ -151,8 +148,17 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
     }
 }
 
+/// What the command line and the job file ask for.
+struct JobRequest {
+    spec: JobSpec,
+    space_options: SpaceOptions,
+    /// The variables that are set by their full names.
+    named_variables: BTreeSet<String>,
+    may_resume: bool,
+}
+
 impl Arguments {
-    fn build_spec(&self) -> anyhow::Result<JobSpec> {
+    fn build_request(&self) -> anyhow::Result<JobRequest> {
         let file = match &self.job_file {
             Some(path) => JobFile::load(path)?,
             None => JobFile { groups: vec![self.build_group()], ..JobFile::default() },
@@ -167,15 +173,19 @@ impl Arguments {
         validate_name(&space)?;
         let output_directory = self.output_dir.as_ref().or(file.output_directory.as_ref());
         let max_failure_count = self.max_failures.or(file.max_failure_count);
-        Ok(JobSpec {
+        let space_options = file.merge_space_options(self.space_options.clone());
+        let spec = JobSpec {
             space,
-            space_settings: file
-                .merge_space_options(self.space_options.clone())
-                .build_settings()?,
+            space_settings: space_options.build_settings()?,
             groups: file.build_groups(&resolve_variables(&self.environment)?)?,
             output_directory: output_directory.map(|path| convert_path(path)).transpose()?,
             max_failure_count: max_failure_count.map_or(DEFAULT_MAX_FAILURE_COUNT, NonZeroU32::get),
-        })
+        };
+        let named_variables = (self.environment.iter())
+            .map(|argument| argument.split_once('=').map_or(&**argument, |(name, _)| name).into())
+            .chain(file.groups.iter().flat_map(|group| group.environment.keys().cloned()))
+            .collect();
+        Ok(JobRequest { spec, space_options, named_variables, may_resume: self.resume })
     }
 
     fn build_group(&self) -> Group {
@@ -199,19 +209,57 @@ fn start_cluster(spec: &JobSpec) -> anyhow::Result<LocalCluster> {
         .context("cannot start a temporary cluster")
 }
 
-/// Submits the job, or with `may_resume` continues the newest job of its space.
+/// Compares `request` with its space, if that exists, and returns the job to resume.
+async fn check_request(admin: &Admin, request: &JobRequest) -> anyhow::Result<Option<JobSummary>> {
+    let space = match admin.find_space(&request.spec.space).await {
+        Err(AdminError::NoSpace(_)) => return Ok(None),
+        space => space?,
+    };
+    let kept_settings = check_space(&space, &request.space_options)?;
+    if !kept_settings.is_empty() {
+        print_notice!(
+            "tuplelog: space {:?} exists and keeps its values of {kept_settings:?}; see `tuplelog \
+             space set-limits`",
+            space.name
+        );
+    }
+    if request.may_resume { find_job_to_resume(admin, request).await } else { Ok(None) }
+}
+
+/// Returns the job of the space that runs the requested workers. Fails if the space has only others.
+async fn find_job_to_resume(
+    admin: &Admin,
+    JobRequest { spec, named_variables, .. }: &JobRequest,
+) -> anyhow::Result<Option<JobSummary>> {
+    let mut result = Ok(None);
+    for job in admin.list_jobs().await?.into_iter().filter(|job| job.space == spec.space) {
+        let (id, stored) = (job.id, admin.get_job_spec(job.id).await?);
+        let Some(conflict) = find_conflict(&stored, spec, named_variables) else {
+            let kept_settings = list_kept_job_settings(&stored, spec);
+            if !kept_settings.is_empty() {
+                print_notice!("tuplelog: job {id} keeps its original values of {kept_settings:?}");
+            }
+            return Ok(Some(job));
+        };
+        result = Err(anyhow!(
+            "cannot resume: job {id} in space {:?} {conflict}; continue it unchanged with \
+             `tuplelog job resume {id}`, or choose another space",
+            job.space
+        ));
+    }
+    result
+}
+
+/// Continues the job `previous`, or else submits `spec`.
 async fn start_job(
     global: &GlobalOptions,
     admin: &Admin,
     cluster_path: &Path,
-    jobs: Vec<JobSummary>,
     spec: JobSpec,
-    may_resume: bool,
+    previous: Option<JobSummary>,
 ) -> anyhow::Result<(JobSummary, JobMonitor)> {
-    let previous =
-        jobs.iter().filter(|job| may_resume && job.space == spec.space).max_by_key(|job| job.id);
-    let Some(mut job) = previous.cloned() else {
-        let job = submit_job(admin, cluster_path, spec, &jobs).await?;
+    let Some(mut job) = previous else {
+        let job = submit_job(admin, cluster_path, spec, &admin.list_jobs().await?).await?;
         print_notice!("tuplelog: submitted job {} in space {:?}", job.id, job.space);
         let monitor = JobMonitor::new(global, admin, &job, BTreeSet::new());
         return Ok((job, monitor));

@@ -8,10 +8,10 @@ use serde::Serialize;
 use tuplelog_admin::Admin;
 use tuplelog_admin::status::{ActivityReport, Rates, StatusReport, get_activity, get_status};
 use tuplelog_protocol::inspect::ShardStatistics;
+use tuplelog_transport::config_value::parse_duration;
 
 use crate::GlobalOptions;
 use crate::report::format_table;
-use crate::space_options::parse_duration;
 
 /// The shortest time between the two samples that give the rates.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);

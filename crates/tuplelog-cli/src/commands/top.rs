@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use console::Term;
 use tuplelog_admin::Admin;
+use tuplelog_transport::config_value::parse_duration;
 
 use super::status::{self, Overview};
 use crate::GlobalOptions;
 use crate::report::escape_lines;
-use crate::space_options::parse_duration;
 
 #[derive(Debug, clap::Args)]
 #[group(skip)]

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::json;
 use tuplelog::{AsyncProcess, OpenOptions};
-use tuplelog_admin::Admin;
+use tuplelog_admin::{Admin, AdminError};
 use tuplelog_protocol::call::Access;
 use tuplelog_protocol::ids::{ShardId, TupleId};
 use tuplelog_protocol::inspect::{Inspection, Report};
@@ -14,18 +14,19 @@ use tuplelog_protocol::key::TemplateKey;
 use tuplelog_protocol::tuple::{Pattern, Template, Tuple};
 use tuplelog_protocol::value::Value;
 use tuplelog_transport::RequestError;
+use tuplelog_transport::config_value::parse_duration;
 
 use crate::GlobalOptions;
 use crate::fields::{convert_to_json, format_contents, parse_pattern, parse_value};
 use crate::payloads::load_tuples;
 use crate::report::print_notice;
 use crate::signals::{StopSignals, get_exit_code};
-use crate::space_options::parse_duration;
 
 /// A wait is a series of calls with this timeout, so that Ctrl-C can end it between two of them
 /// and leave no waiter behind that would take a tuple.
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const UNAVAILABLE_DEADLINE: Duration = Duration::from_secs(20);
+const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const NO_MATCH_EXIT_CODE: u8 = 3;
 
 #[derive(Debug, clap::Subcommand)]
@@ -95,6 +96,30 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
 }
 
 impl SpaceName {
+    /// Waits for a producer to create the space, which `open_process` would do even for a misspelt
+    /// name.
+    async fn wait_until_created(
+        &self,
+        global: &GlobalOptions,
+        timeout: Duration,
+    ) -> anyhow::Result<()> {
+        let admin = Admin::connect(&global.get_cluster_path()?)?;
+        let (start_time, mut has_reported) = (Instant::now(), false);
+        loop {
+            match admin.find_space(&self.space).await {
+                Err(AdminError::NoSpace(name)) if start_time.elapsed() < timeout => {
+                    if !std::mem::replace(&mut has_reported, true) {
+                        print_notice!(
+                            "tuplelog: there is no space {name:?}; waiting until it is created"
+                        );
+                    }
+                    tokio::time::sleep(SPACE_POLL_INTERVAL).await;
+                }
+                result => return Ok(result.map(drop)?),
+            }
+        }
+    }
+
     async fn open_process(&self, global: &GlobalOptions) -> anyhow::Result<AsyncProcess> {
         let options = OpenOptions::new().cluster(global.get_cluster_path()?).space(&self.space);
         let name = format!("shell-{:016x}", fastrand::u64(..));
@@ -109,9 +134,13 @@ async fn match_tuple(
 ) -> anyhow::Result<ExitCode> {
     let template = Template(arguments.fields);
     template.validate()?;
-    let mut process = arguments.space.open_process(global).await?;
     let mut signals = StopSignals::install()?;
     let (start_time, timeout) = (Instant::now(), arguments.timeout.unwrap_or(Duration::MAX));
+    tokio::select! {
+        result = arguments.space.wait_until_created(global, timeout) => result?,
+        signal = signals.receive_signal() => return Ok(get_exit_code(signal)),
+    }
+    let mut process = arguments.space.open_process(global).await?;
     let exit_code = loop {
         let remaining = timeout.saturating_sub(start_time.elapsed()).min(CALL_TIMEOUT);
         let tuple = match (access, remaining.is_zero()) {

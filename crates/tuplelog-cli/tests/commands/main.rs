@@ -2,6 +2,7 @@
 
 mod activity;
 mod agent_runtime;
+mod arguments;
 mod backlog;
 mod deadlines;
 mod discovery;

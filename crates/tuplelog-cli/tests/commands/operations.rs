@@ -28,6 +28,7 @@ fn status_reports_a_lost_minority_and_a_lost_majority() {
 #[test]
 fn status_shows_a_blocked_take_and_interrupting_it_loses_no_tuple() {
     let cluster = TestCluster::start(0);
+    cluster.get_json("space create test");
     let take = Background::spawn(&mut cluster.build_command("tuple take lock int"));
 
     let status = wait_until("the take blocks", || {

@@ -67,7 +67,7 @@ pub struct ServerOptions {
     pub bulk_queue_size: ByteSize,
     /// The time in which the stored data is read once to find corruption; 0s disables that
     /// [default: 24h]
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = tuplelog_transport::config_value::parse_duration)]
     pub scrub_period: Option<Duration>,
     /// The number of cores to use. At the first start it also fixes the number of logs
     /// [default: all]

@@ -145,6 +145,9 @@ impl Service for ControlService {
                 state.list_processes(&filter, after).map(ControlResponse::Processes)
             }
             ControlRequest::ListJobs => Ok(ControlResponse::Jobs(state.list_jobs())),
+            ControlRequest::GetJobSpec { job } => {
+                state.get_job_spec(job).map(ControlResponse::JobSpec)
+            }
             ControlRequest::ListSpaces => Ok(ControlResponse::Spaces(state.list_spaces())),
             ControlRequest::GetStatus => self.build_status(state).map(ControlResponse::Status),
             request => unreachable!("{request:?} is never passed to `confirm`"),
@@ -233,6 +236,7 @@ impl ControlService {
             }
             Request::Describe { .. }
             | Request::ListJobs
+            | Request::GetJobSpec { .. }
             | Request::ListProcesses { .. }
             | Request::ListSpaces
             | Request::GetStatus => return leader.confirm(origin, request.into()),

@@ -9,7 +9,7 @@ use tuplelog_protocol::ids::{AgentId, JobId, ProcessId};
 use tuplelog_protocol::inspect::{
     JobSummary, ProcessFilter, ProcessState, ProcessSummary, ServerState,
 };
-use tuplelog_protocol::job::AssignmentList;
+use tuplelog_protocol::job::{AssignmentList, JobSpec};
 use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::space::Space;
 
@@ -59,6 +59,19 @@ impl ControlState {
     /// Returns every job.
     pub fn list_jobs(&self) -> Vec<JobSummary> {
         self.tables.jobs.records.keys().filter_map(|&id| self.summarize_job(id).ok()).collect()
+    }
+
+    /// Returns what job `id` was submitted with, and the current settings of its space.
+    pub fn get_job_spec(&self, id: JobId) -> Result<JobSpec, Refusal> {
+        let job = self.tables.jobs.get(id)?;
+        let space = &self.tables.spaces.get(job.space)?.space;
+        Ok(JobSpec {
+            space: space.name.clone(),
+            space_settings: space.settings.clone(),
+            groups: job.groups.to_vec(),
+            output_directory: job.output_directory.clone(),
+            max_failure_count: job.max_failure_count,
+        })
     }
 
     pub(super) fn summarize_job(&self, id: JobId) -> Result<JobSummary, Refusal> {

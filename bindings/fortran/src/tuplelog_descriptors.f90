@@ -1,0 +1,72 @@
+!> Refuses the bytes of a derived type that has an allocatable or pointer array.
+!>
+!> `transfer` copies the descriptor of such a component instead of its elements, and the result has
+!> no type left to check. So the bytes are searched for a descriptor in the layout of gfortran: a
+!> valid type word, an offset that agrees with the bounds, and an address that this process has mapped.
+module tuplelog_descriptors
+  use, intrinsic :: iso_c_binding
+  use, intrinsic :: iso_fortran_env, only: int8, int64
+  use tuplelog_errors
+  implicit none
+  private
+  public :: refuse_descriptors
+
+  !> The words are the address, the offset, the element length, the type word and the span.
+  integer(int64), parameter :: header_bytes = 40
+  !> The words are the stride, the lower bound and the upper bound.
+  integer(int64), parameter :: dimension_bytes = 24
+  !> The type word has 4 zero bytes, the rank, the type code, and 2 zero bytes.
+  integer(int64), parameter :: rank_offset = 28
+  integer, parameter :: max_rank = 15, max_type_code = 7
+
+  interface
+    integer(c_int) function c_getpagesize() bind(c, name="getpagesize")
+      import
+    end function
+
+    integer(c_int) function c_mincore(address, length, residency) bind(c, name="mincore")
+      import
+      integer(c_intptr_t), value :: address
+      integer(c_size_t), value :: length
+      integer(c_int8_t), intent(out) :: residency
+    end function
+  end interface
+
+contains
+
+  subroutine refuse_descriptors(bytes)
+    integer(int8), intent(in), contiguous :: bytes(:)
+    integer(int64) :: first, last
+    integer :: rank, type_code
+    ! A type may follow a 32-bit value in a concatenation, so it need not be aligned to 8 bytes.
+    do first = 1, size(bytes, kind=int64) - header_bytes, 4
+      if (bytes(first + rank_offset + 3) /= 0) cycle
+      rank = bytes(first + rank_offset)
+      type_code = bytes(first + rank_offset + 1)
+      if (rank < 1 .or. rank > max_rank .or. type_code < 1 .or. type_code > max_type_code) cycle
+      last = first + header_bytes + rank * dimension_bytes - 1
+      if (last > size(bytes, kind=int64)) cycle
+      if (any(bytes(first + rank_offset + [-4, -3, -2, -1, 2]) /= 0)) cycle
+      if (is_descriptor(transfer(bytes(first:last), [0_int64]))) call stop_with_error( &
+        "the bytes hold the address of an allocatable or pointer component, not its elements; " // &
+        "instead of a transfer of the type, pass a tuplelog_tuple with a field for each component")
+    end do
+  end subroutine
+
+  logical function is_descriptor(words)
+    integer(int64), intent(in) :: words(:)
+    integer(int64), parameter :: max_stride = 2_int64**32, max_bound = 2_int64**26
+    integer(int64) :: page
+    integer(c_int8_t) :: residency
+    is_descriptor = .false.
+    associate (address => words(1), offset => words(2), strides => words(6::3), &
+               lower_bounds => words(7::3))
+      ! These limits keep the sum within 64 bits.
+      if (any(strides == 0 .or. strides > max_stride .or. strides < -max_stride)) return
+      if (any(lower_bounds > max_bound .or. lower_bounds < -max_bound)) return
+      if (address <= 0 .or. offset /= -sum(strides * lower_bounds)) return
+      page = address - mod(address, int(c_getpagesize(), int64))
+    end associate
+    is_descriptor = c_mincore(page, 1_c_size_t, residency) == 0
+  end function
+end module

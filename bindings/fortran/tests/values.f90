@@ -1,0 +1,90 @@
+! Values that a careless conversion would change. It is built with -Ofast, and runs the case that its
+! argument names.
+program values
+  use, intrinsic :: iso_fortran_env, only: int8, int32, int64, real64
+  use tuplelog
+  implicit none
+  type :: model_state
+    integer :: step
+    real(real64), allocatable :: cells(:, :)
+  end type
+  type(model_state) :: state
+  type(tuplelog_process) :: process
+  type(tuplelog_tuple) :: tuple
+  character(32) :: case_name
+
+  ! The array is larger than a tuple in a space may be.
+  allocate (state%cells(0:2999, 3000), source=0.5_real64)
+  state%cells(2999, 2) = 7
+  state%step = 12
+  call get_command_argument(1, case_name)
+  call tuplelog_open(process)
+  select case (case_name)
+  case ("save")
+    call save_state()
+  case ("restore")
+    call restore_state()
+  case ("transfer-checkpoint")
+    call tuplelog_checkpoint(process, transfer(state, [0_int8]), wait=.true.)
+  case ("transfer-field")
+    call tuplelog_add(tuple, [transfer(state%step, [0_int8]), transfer(state, [0_int8])])
+  case ("subnormal")
+    call match_subnormal()
+  case ("mismatch")
+    call take_mismatched_array()
+  case default
+    error stop "unknown case"
+  end select
+
+contains
+
+  subroutine save_state()
+    integer :: i
+    call tuplelog_checkpoint(process, transfer([(0, i, -1, 1, i=1, 5000)], [0_int8]))
+    tuple = tuplelog_fields("ocean", 0.1_real64)
+    call tuplelog_add(tuple, state%cells)
+    do i = 4, 100
+      call tuplelog_add(tuple, i)
+    end do
+    call tuplelog_checkpoint(process, tuple, wait=.true.)
+  end subroutine
+
+  subroutine restore_state()
+    real(real64), allocatable :: cells(:, :)
+    real(real64) :: time
+    character(8) :: name
+    integer :: last_field
+    call tuplelog_restored_checkpoint(process, tuple)
+    call tuplelog_get(tuple, 1, name)
+    call tuplelog_get(tuple, 2, time)
+    call tuplelog_get(tuple, 3, cells)
+    call tuplelog_get(tuple, 100, last_field)
+    if (name /= "ocean" .or. time /= 0.1_real64 .or. last_field /= 100) error stop "a scalar differs"
+    if (any(shape(cells) /= 3000) .or. any(cells /= state%cells)) error stop "the array differs"
+  end subroutine
+
+  subroutine match_subnormal()
+    integer(int64), volatile :: bits
+    bits = 1
+    call tuplelog_put(process, tuplelog_fields("from fortran", transfer(bits, 0.0_real64)))
+    call tuplelog_try_read(process, tuplelog_fields(tuplelog_any_str, 0.0_real64), tuple)
+    if (tuplelog_field_count(tuple) > 0) error stop "0.0 matches a subnormal"
+    call tuplelog_try_read(process, tuplelog_fields("from rust", transfer(bits, 0.0_real64)), tuple)
+    if (tuplelog_field_count(tuple) == 0) error stop "a subnormal does not match itself"
+  end subroutine
+
+  subroutine take_mismatched_array()
+    integer(int32), allocatable :: integers(:)
+    real(real64), allocatable :: reals(:)
+    integer :: stat
+    call tuplelog_put(process, tuplelog_fields("result"), [2.5_real64])
+    call tuplelog_take(process, tuplelog_fields("result"), integers, stat=stat)
+    if (stat == tuplelog_status_ok) error stop "reals were taken as integers"
+    call tuplelog_finish(process, stat)
+    if (stat == tuplelog_status_ok) error stop "finish freed a tuple that the program never got"
+    call tuplelog_open(process)
+    call tuplelog_put(process, tuplelog_fields("result"), [2.5_real64])
+    call tuplelog_take(process, tuplelog_fields("result"), reals)
+    if (any(reals /= 2.5_real64)) error stop "the replayed array differs"
+  end subroutine
+end program

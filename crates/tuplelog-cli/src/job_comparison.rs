@@ -1,0 +1,96 @@
+//! Compares what `run` is asked for with the job or space that exists, so that no argument is
+//! silently ignored.
+
+use std::collections::BTreeSet;
+
+use anyhow::ensure;
+use tuplelog_protocol::job::{JobSpec, Launch, ProcessGroup};
+use tuplelog_protocol::space::Space;
+
+use crate::space_options::SpaceOptions;
+
+/// Returns how the workers of `stored` differ from those of `requested`, if they do. Of the
+/// environment only `named_variables` count: the others vary between logins and allocations.
+pub fn find_conflict(
+    stored: &JobSpec,
+    requested: &JobSpec,
+    named_variables: &BTreeSet<String>,
+) -> Option<String> {
+    let list_sizes = |spec: &JobSpec| -> BTreeSet<String> {
+        spec.groups.iter().map(|group| format!("{} x {}", group.count, group.name)).collect()
+    };
+    let (stored_sizes, requested_sizes) = (list_sizes(stored), list_sizes(requested));
+    if stored_sizes != requested_sizes {
+        return Some(format!("has the groups {stored_sizes:?}, not {requested_sizes:?}"));
+    }
+    pair_launches(stored, requested).find_map(|(stored, requested)| {
+        if stored.command != requested.command {
+            return Some(format!("runs {:?}, not {:?}", stored.command, requested.command));
+        }
+        if stored.working_directory != requested.working_directory {
+            let [stored, requested] = [stored, requested]
+                .map(|launch| launch.working_directory.as_deref().unwrap_or_default());
+            return Some(format!("has the working directory {stored:?}, not {requested:?}"));
+        }
+        // The values may be secrets, so they are not shown.
+        let name = list_changed_variables(stored, requested)
+            .find(|&name| named_variables.contains(name))?;
+        Some(format!("has another value of the variable {name:?}"))
+    })
+}
+
+/// Returns the settings that `stored` keeps although `requested` has other values.
+pub fn list_kept_job_settings(stored: &JobSpec, requested: &JobSpec) -> BTreeSet<String> {
+    let mut settings: BTreeSet<String> = pair_launches(stored, requested)
+        .flat_map(|(stored, requested)| list_changed_variables(stored, requested).cloned())
+        .collect();
+    if stored.max_failure_count != requested.max_failure_count {
+        settings.insert("max_failure_count".into());
+    }
+    if requested.output_directory.is_some() && stored.output_directory != requested.output_directory
+    {
+        settings.insert("output_directory".into());
+    }
+    settings
+}
+
+/// Fails if `space` lacks a key of `options`, since keys decide which match a take returns. Returns
+/// the other settings that `space` keeps although `options` has other values.
+pub fn check_space(space: &Space, options: &SpaceOptions) -> anyhow::Result<Vec<&'static str>> {
+    let settings = &space.settings;
+    for key in &options.keys {
+        ensure!(
+            settings.key_declarations.contains(key),
+            "space {:?} exists without the key {:?} for the tag {:?}, and keys are fixed when a \
+             space is created; choose another space, or omit the key",
+            space.name,
+            key.field_indexes,
+            key.tag,
+        );
+    }
+    let limits = options.limits.override_limits(settings.limits)?;
+    let threshold = u64::from(settings.chunk_threshold_bytes);
+    let comparisons = [
+        ("replay_budget", limits.replay_budget != settings.limits.replay_budget),
+        ("retention_limit", limits.retention_limit_bytes != settings.limits.retention_limit_bytes),
+        ("chunk_threshold", options.chunk_threshold.is_some_and(|size| size.0 != threshold)),
+    ];
+    Ok(comparisons.into_iter().filter_map(|(name, differs)| differs.then_some(name)).collect())
+}
+
+fn pair_launches<'a>(
+    stored: &'a JobSpec,
+    requested: &'a JobSpec,
+) -> impl Iterator<Item = (&'a Launch, &'a Launch)> {
+    requested.groups.iter().filter_map(|ProcessGroup { name, launch, .. }| {
+        Some((&stored.groups.iter().find(|group| group.name == *name)?.launch, launch))
+    })
+}
+
+fn list_changed_variables<'a>(
+    stored: &'a Launch,
+    requested: &'a Launch,
+) -> impl Iterator<Item = &'a String> {
+    let variables = requested.environment.iter();
+    variables.filter(|variable| !stored.environment.contains(variable)).map(|(name, _)| name)
+}
