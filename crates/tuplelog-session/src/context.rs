@@ -33,6 +33,8 @@ pub(crate) enum Purpose {
     Report,
     /// Withdraws the call that was outstanding when the session failed.
     Revoke,
+    /// Tests a shard on which a request is blocked.
+    HealthCheck,
 }
 
 /// A request of the step that is executing.
@@ -69,7 +71,16 @@ pub(crate) struct Context {
     pub router: Router,
     pub random: fastrand::Rng,
     pub events: VecDeque<Event>,
-    pending: FxHashMap<RequestId, (ShardId, Purpose)>,
+    pending: FxHashMap<RequestId, PendingRequest>,
+    /// When a shard last answered a part of a transfer, behind which other requests may be queued.
+    last_progress_at: Instant,
+}
+
+struct PendingRequest {
+    shard: ShardId,
+    purpose: Purpose,
+    /// `None` if a healthy shard may hold the request, until it has a tuple or admits an upload.
+    unanswered_since: Option<Instant>,
 }
 
 impl Context {
@@ -85,6 +96,7 @@ impl Context {
             random,
             events: VecDeque::new(),
             pending: FxHashMap::default(),
+            last_progress_at: now,
         }
     }
 
@@ -108,8 +120,16 @@ impl Context {
     }
 
     pub fn send(&mut self, shard: ShardId, request: Request, purpose: Purpose) {
+        let may_block = match &request {
+            Request::Call(call) => call.operation.may_block(),
+            _ => matches!(
+                purpose,
+                Purpose::Watch { .. } | Purpose::Checkpoint(CheckpointRequest::Admit)
+            ),
+        };
+        let unanswered_since = (!may_block).then_some(self.now);
         let id = self.router.send(self.now, shard, request);
-        self.pending.insert(id, (shard, purpose));
+        self.pending.insert(id, PendingRequest { shard, purpose, unanswered_since });
     }
 
     pub fn send_control(&mut self, request: ControlRequest, purpose: Purpose) {
@@ -124,12 +144,26 @@ impl Context {
     /// Sends a request that the receiving server forwards to the control shard.
     pub fn send_to_any_server(&mut self, request: ServerRequest, purpose: Purpose) {
         let id = self.router.send_to_any_server(self.now, request);
-        self.pending.insert(id, (ShardId::CONTROL, purpose));
+        self.pending.insert(
+            id,
+            PendingRequest { shard: ShardId::CONTROL, purpose, unanswered_since: Some(self.now) },
+        );
     }
 
     /// Forgets the selected requests. They may still take effect.
     pub fn cancel(&mut self, is_selected: impl Fn(&Purpose) -> bool) {
-        for (id, _) in self.pending.extract_if(|_, (_, purpose)| is_selected(purpose)) {
+        self.cancel_requests(|request| is_selected(&request.purpose));
+    }
+
+    /// Forgets the health checks of all but `shards`.
+    pub fn retain_health_checks(&mut self, shards: &BTreeSet<ShardId>) {
+        self.cancel_requests(|request| {
+            matches!(request.purpose, Purpose::HealthCheck) && !shards.contains(&request.shard)
+        });
+    }
+
+    fn cancel_requests(&mut self, is_selected: impl Fn(&PendingRequest) -> bool) {
+        for (id, _) in self.pending.extract_if(|_, request| is_selected(request)) {
             self.router.cancel(id);
         }
     }
@@ -138,10 +172,10 @@ impl Context {
     /// step. A shard that has answered has recorded an outcome, and runs no copy of the request.
     pub fn revoke_pending_step(&mut self) {
         let shards: BTreeSet<_> = (self.pending.values())
-            .filter(|(_, purpose)| {
+            .filter(|PendingRequest { purpose, .. }| {
                 matches!(purpose, Purpose::Step(StepRequest::Part | StepRequest::Attempt))
             })
-            .map(|(shard, _)| *shard)
+            .map(|request| request.shard)
             .collect();
         let revocation =
             Revocation { space: self.space, incarnations: vec![(self.process, self.incarnation)] };
@@ -151,22 +185,32 @@ impl Context {
     }
 
     pub fn has_pending(&self, is_selected: impl Fn(&Purpose) -> bool) -> bool {
-        self.pending.values().any(|(_, purpose)| is_selected(purpose))
+        self.pending.values().any(|request| is_selected(&request.purpose))
     }
 
     /// Iterates over the unanswered shard requests, each with the time since which its shard has
-    /// not been seen healthy.
-    pub fn list_stalls(&self) -> impl Iterator<Item = (&Purpose, Stall)> {
-        let pending = self.pending.iter();
-        pending.filter_map(|(id, (_, purpose))| Some((purpose, self.router.get_stall(*id)?)))
+    /// not been seen healthy and, unless it may block, the time since which its answer is due.
+    pub fn list_stalls(&self) -> impl Iterator<Item = (&Purpose, Stall, Option<Instant>)> {
+        self.pending.iter().filter_map(|(id, request)| {
+            let due_since = request.unanswered_since.map(|since| since.max(self.last_progress_at));
+            Some((&request.purpose, self.router.get_stall(*id)?, due_since))
+        })
     }
 
     /// Returns the next response. The router has retried the transient refusals, so any that
     /// remains is fatal (I1).
     pub fn poll_reply(&mut self) -> Result<Option<Reply>, Error> {
         let Some(completion) = self.router.poll_completion() else { return Ok(None) };
-        let (shard, purpose) =
+        let PendingRequest { shard, purpose, .. } =
             self.pending.remove(&completion.id).expect("a cancelled request does not complete");
+        if matches!(
+            purpose,
+            Purpose::Gather
+                | Purpose::Step(StepRequest::Chunk { .. } | StepRequest::Part)
+                | Purpose::Checkpoint(CheckpointRequest::Chunk { .. })
+        ) {
+            self.last_progress_at = self.now;
+        }
         match (completion.result, purpose) {
             (Ok(response), purpose) => Ok(Some(Reply { shard, purpose, response })),
             (Err(Refusal::NotFound(_)), Purpose::TrimCheck) => {

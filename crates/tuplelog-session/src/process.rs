@@ -119,7 +119,7 @@ impl Process {
                 };
                 self.executor.watches.handle_hint(context, slot, shard, idle_taker_count);
             }
-            Purpose::DeclineHint => {}
+            Purpose::DeclineHint | Purpose::HealthCheck => {}
             Purpose::Fetch(fetch) => {
                 self.executor.fetcher.handle_response(context, shard, fetch, response)?;
             }

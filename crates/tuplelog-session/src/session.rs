@@ -238,7 +238,7 @@ impl Endpoint for Session {
         }
         // The check comes first, because a fetch that has been sent again no longer looks stalled.
         let executor = self.process.as_ref().map(|process| &process.executor);
-        if let Err(error) = self.stall_monitor.handle_timeout(&self.context, executor) {
+        if let Err(error) = self.stall_monitor.handle_timeout(&mut self.context, executor) {
             self.fail(error);
         } else if let Some(process) = &mut self.process {
             process.handle_timeout(&mut self.context);

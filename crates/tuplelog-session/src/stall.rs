@@ -1,9 +1,16 @@
 //! Notices when a fault holds up the program, warns, and enforces the deadline.
+//!
+//! A route that names a leader does not show that the shard can commit. So a request that waits for
+//! no tuple is stalled for as long as it is unanswered, and under a deadline such a request also
+//! tests each shard on which another is blocked.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::ids::ShardId;
-use tuplelog_protocol::message::BusyCause;
+use tuplelog_protocol::inspect::Inspection;
+use tuplelog_protocol::message::{BusyCause, Request};
+use tuplelog_router::Stall;
 
 use crate::context::{Context, Purpose};
 use crate::error::Error;
@@ -15,6 +22,8 @@ const MIN_DEADLINE: Duration = Duration::from_secs(3);
 /// A check that is later than this shows that the process itself was paused, and so could not have
 /// heard from a healthy shard.
 const MAX_CHECK_LATENESS: Duration = Duration::from_secs(1);
+/// A blocked call on a hung leader can exceed its deadline by one interval between health checks.
+const HEALTH_CHECKS_PER_DEADLINE: u32 = 4;
 const WARNING_DELAY: Duration = Duration::from_secs(5);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -22,6 +31,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 enum StallCause {
     #[error("no leader with a majority is reachable")]
     NoLeader,
+    #[error("its leader does not answer")]
+    NoAnswer,
     #[error("{0}")]
     Busy(BusyCause),
     #[error("no reachable replica has a payload that the process needs")]
@@ -34,6 +45,8 @@ pub(crate) struct StallMonitor {
     /// When the last pause of the process ended. No stall counts from before it.
     resumed_at: Option<Instant>,
     warned_at: Option<Instant>,
+    /// `None` while no request is blocked.
+    health_check_at: Option<Instant>,
     warning: Option<String>,
 }
 
@@ -45,7 +58,7 @@ impl StallMonitor {
 
     /// Stops the checks at once, so that they do not wake a program that computes.
     pub fn stop_checking(&mut self) {
-        self.check_at = None;
+        (self.check_at, self.health_check_at) = (None, None);
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -58,7 +71,7 @@ impl StallMonitor {
 
     pub fn handle_timeout(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         executor: Option<&Executor>,
     ) -> Result<(), Error> {
         let now = context.now;
@@ -68,12 +81,16 @@ impl StallMonitor {
         if now - check_at > MAX_CHECK_LATENESS {
             self.resumed_at = Some(now);
         }
+        let deadline = context.options.deadline.map(|deadline| deadline.max(MIN_DEADLINE));
+        if let Some(deadline) = deadline {
+            self.check_blocked_shards(context, executor, deadline / HEALTH_CHECKS_PER_DEADLINE);
+        }
         let Some((since, shard, cause)) = find_longest_stall(context, executor) else {
             return Ok(());
         };
         self.start_checking(now);
         let duration = now - self.resumed_at.map_or(since, |resumed_at| resumed_at.max(since));
-        if context.options.deadline.is_some_and(|deadline| duration >= deadline.max(MIN_DEADLINE)) {
+        if deadline.is_some_and(|deadline| duration >= deadline) {
             return Err(Error::Unavailable { shard, duration, cause: cause.to_string() });
         }
         let may_warn = self.warned_at.is_none_or(|warned_at| now - warned_at >= WARNING_INTERVAL);
@@ -87,14 +104,37 @@ impl StallMonitor {
         }
         Ok(())
     }
+
+    fn check_blocked_shards(
+        &mut self,
+        context: &mut Context,
+        executor: Option<&Executor>,
+        interval: Duration,
+    ) {
+        let blocked =
+            list_awaited_requests(context, executor).filter(|(_, due_since)| due_since.is_none());
+        let shards: BTreeSet<_> = blocked.map(|(stall, _)| stall.shard).collect();
+        context.retain_health_checks(&shards);
+        if shards.is_empty() {
+            self.health_check_at = None;
+            return;
+        }
+        if self.health_check_at.take_if(|due_at| *due_at <= context.now).is_some() {
+            for shard in shards {
+                context.send(shard, Request::Inspect(Inspection::FeedCursor), Purpose::HealthCheck);
+            }
+        }
+        self.health_check_at = self.health_check_at.or(context.now.checked_add(interval));
+    }
 }
 
-/// Considers only the requests that the open, a call or a checkpoint depends on.
-fn find_longest_stall(
+/// Iterates over the requests that the open, a call or a checkpoint depends on, as
+/// [`Context::list_stalls`] does.
+fn list_awaited_requests(
     context: &Context,
     executor: Option<&Executor>,
-) -> Option<(Instant, ShardId, StallCause)> {
-    let stalls = context.list_stalls().filter_map(|(purpose, stall)| {
+) -> impl Iterator<Item = (Stall, Option<Instant>)> {
+    context.list_stalls().filter_map(move |(purpose, stall, due_since)| {
         let since = match purpose {
             Purpose::DeclineHint | Purpose::Lease | Purpose::Report => return None,
             Purpose::Watch { slot } => {
@@ -102,7 +142,22 @@ fn find_longest_stall(
             }
             _ => stall.since,
         };
-        Some((since, stall.shard, stall.cause.map_or(StallCause::NoLeader, StallCause::Busy)))
+        Some((Stall { since, ..stall }, due_since))
+    })
+}
+
+fn find_longest_stall(
+    context: &Context,
+    executor: Option<&Executor>,
+) -> Option<(Instant, ShardId, StallCause)> {
+    let stalls = list_awaited_requests(context, executor).map(|(stall, due_since)| {
+        let (since, cause) = match due_since.filter(|&due_since| due_since < stall.since) {
+            Some(due_since) if context.now - stall.since < MIN_DEADLINE => {
+                (due_since, StallCause::NoAnswer)
+            }
+            earlier => (earlier.unwrap_or(stall.since), StallCause::NoLeader),
+        };
+        (since, stall.shard, stall.cause.map_or(cause, StallCause::Busy))
     });
     let miss = executor.and_then(|executor| executor.fetcher.get_oldest_miss());
     let miss = miss.map(|(shard, since)| (since, shard, StallCause::MissingPayload));

@@ -1,7 +1,11 @@
 //! A disk that hangs in a write to a tuple log, while the rest of its server runs.
 
 use std::sync::mpsc;
+use std::time::Duration;
 use std::{fs, ptr, thread};
+
+use tuplelog::{ANY, Error, OpenOptions, template, tuple};
+use tuplelog_local::LocalOptions;
 
 use crate::backlog::*;
 use crate::support::{TestCluster, wait_until};
@@ -41,6 +45,27 @@ fn list_tuple_threads(cluster: &TestCluster, server: &str) -> Vec<(libc::pid_t, 
     threads.filter(|(_, name)| name.contains("tuple-")).collect()
 }
 
+/// Returns the names of the threads as they hang, and senders whose drop releases them.
+fn hang_tuple_writes(
+    cluster: &TestCluster,
+    server: &str,
+) -> (mpsc::Receiver<String>, Vec<mpsc::Sender<()>>) {
+    let (hang_sender, hung_threads) = mpsc::channel();
+    let start_tracer = |(tid, name)| {
+        let (hang_sender, (release_sender, release)) = (hang_sender.clone(), mpsc::channel::<()>());
+        thread::spawn(move || {
+            if stop_at_next_write(tid) && hang_sender.send(name).is_ok() {
+                let _ = release.recv();
+            }
+        });
+        release_sender
+    };
+    let threads = list_tuple_threads(cluster, server);
+    let release_senders: Vec<_> = threads.into_iter().map(start_tracer).collect();
+    assert!(!release_senders.is_empty());
+    (hung_threads, release_senders)
+}
+
 /// An idle engine with a fast disk writes its log itself, so it is usually the thread that hangs.
 #[test]
 fn calls_continue_while_a_tuple_log_write_hangs_and_its_server_catches_up_afterwards() {
@@ -56,19 +81,7 @@ fn calls_continue_while_a_tuple_log_write_hangs_and_its_server_catches_up_afterw
     put_batch();
     wait_for_status(&cluster, "the cluster is healthy", |status| status.healthy);
 
-    let (hang_sender, hung_threads) = mpsc::channel();
-    let start_tracer = |(tid, name)| {
-        let (hang_sender, (release_sender, release)) = (hang_sender.clone(), mpsc::channel::<()>());
-        thread::spawn(move || {
-            if stop_at_next_write(tid) && hang_sender.send(name).is_ok() {
-                let _ = release.recv();
-            }
-        });
-        release_sender
-    };
-    let threads = list_tuple_threads(&cluster, SERVERS[0]);
-    let release_senders: Vec<_> = threads.into_iter().map(start_tracer).collect();
-    assert!(!release_senders.is_empty());
+    let (hung_threads, release_senders) = hang_tuple_writes(&cluster, SERVERS[0]);
     let hung_thread = wait_until("a write hangs", || {
         put_batch();
         hung_threads.try_recv().ok()
@@ -81,4 +94,32 @@ fn calls_continue_while_a_tuple_log_write_hangs_and_its_server_catches_up_afterw
     assert_servers_intact(&cluster);
     cluster.0.kill_node(SERVERS[1]).unwrap();
     take_items(&cluster, item_count, |_| PAYLOAD_BYTES);
+}
+
+/// The server still answers queries for routes, and names itself as the leader.
+#[test]
+fn deadline_holds_while_the_only_replica_of_a_shard_hangs() {
+    let cluster = TestCluster::start_with(LocalOptions { server_count: 1, ..Default::default() });
+    let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("test");
+    let options = options.deadline(Duration::from_secs(5));
+    let [mut producer, mut taker, mut scatter_taker, _] =
+        ["producer", "taker", "scatter-taker", "reopened"]
+            .map(|name| options.clone().name(name).open().unwrap());
+    let (hung_threads, _release_senders) = hang_tuple_writes(&cluster, "server-0");
+    let puts =
+        thread::spawn(move || (0..).try_for_each(|key| producer.put(tuple!["item", key, 0])));
+    wait_until("a write hangs", || hung_threads.try_recv().ok());
+
+    let callers = [
+        ("the open", thread::spawn(move || options.name("reopened").open().map(drop))),
+        ("the put", puts),
+        ("the take", thread::spawn(move || taker.take(&template!["absent", ANY]).map(drop))),
+        ("the scatter", thread::spawn(move || scatter_taker.take(&template![ANY]).map(drop))),
+    ];
+
+    for (call, caller) in callers {
+        wait_until(&format!("{call} fails"), || caller.is_finished().then_some(()));
+        let result = caller.join().unwrap();
+        assert!(matches!(result, Err(Error::Unavailable { .. })), "{call}: {result:?}");
+    }
 }

@@ -7,8 +7,11 @@ use std::time::Duration;
 
 use serde_json::json;
 use tuplelog::{ANY, Error, OpenOptions, Process, Tuple, template, tuple};
+use tuplelog_admin::Admin;
 use tuplelog_local::{LocalOptions, Signal};
 use tuplelog_protocol::cluster::ClusterSettings;
+use tuplelog_protocol::control::JobChange;
+use tuplelog_protocol::job::JobState;
 
 use crate::support::{Background, TestCluster, wait_until};
 
@@ -72,6 +75,20 @@ fn cancelled_job_takes_no_tuple() {
 
     assert_put_is_not_taken(&mut producer);
     job.expect_exit(1);
+}
+
+#[test]
+fn cancellation_follows_a_concurrent_change_of_another_operator() {
+    let (cluster, _job, _) = start_blocked_job();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let admin = Admin::connect(&cluster.0.cluster_file()).unwrap();
+        let outdated_job = admin.list_jobs().await.unwrap().remove(0);
+        cluster.get_json("job suspend test --timeout 0");
+
+        let job = admin.change_job(&outdated_job, JobChange::Cancel).await.unwrap();
+
+        assert_eq!(job.state, JobState::Cancelled);
+    });
 }
 
 #[test]

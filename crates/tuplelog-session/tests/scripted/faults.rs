@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::ids::{Incarnation, JobId};
+use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_protocol::tuple::ANY;
 use tuplelog_protocol::{template, tuple};
@@ -82,6 +83,42 @@ fn deadline_applies_to_the_open() {
     script.is_reachable = false;
     script.advance_time(Duration::from_secs(6));
     assert!(matches!(script.take_failure(), Error::Unavailable { .. }));
+}
+
+#[test]
+fn deadline_applies_to_each_phase_of_an_open_whose_leader_does_not_answer() {
+    let options = create_options_with_deadline;
+    for mut script in [Script::new(options()), Script::start(options(), create_opened(2))] {
+        script.advance_time(Duration::from_secs(6));
+        assert!(script.take_failure().to_string().contains("its leader does not answer"));
+    }
+}
+
+#[test]
+fn deadline_applies_to_a_blocked_take_whose_leader_hangs() {
+    for template in [template!["lock", ANY], template![ANY, ANY]] {
+        let mut script = Script::open_with(create_options_with_deadline(), create_opened(1));
+        script.start_call(create_take(template, None));
+        script.advance_time(Duration::from_secs(60));
+        script.is_hung = true;
+        script.advance_time(Duration::from_secs(4));
+        assert_eq!(script.take_events(), []);
+        script.advance_time(Duration::from_secs(3));
+        assert!(matches!(script.take_failure(), Error::Unavailable { .. }));
+    }
+}
+
+#[test]
+fn slow_upload_that_makes_progress_outlasts_the_deadline() {
+    let mut script = Script::open_with(create_options_with_deadline(), create_opened(1));
+    script.start_call(Call::Put(vec![tuple!["block", vec![0_u8; 3 * CHUNK_BYTES]]]));
+    let chunks = script.take_requests();
+    assert!(chunks.len() > 1);
+    for chunk in chunks {
+        script.advance_time(Duration::from_secs(4));
+        script.reply(&chunk, Response::Done);
+    }
+    assert_eq!(script.take_events(), []);
 }
 
 #[test]

@@ -51,6 +51,8 @@ pub struct Script {
     pub pressure: Pressure,
     /// Whether the server answers queries for routes.
     pub is_reachable: bool,
+    /// Whether its leaders leave health checks unanswered.
+    pub is_hung: bool,
     pub lease_renewals: Vec<RequestId>,
     sent: Vec<Sent>,
     highest_request_number: u64,
@@ -115,6 +117,7 @@ impl Script {
             now,
             pressure: Pressure::Normal,
             is_reachable: true,
+            is_hung: false,
             lease_renewals: Vec::new(),
             sent: Vec::new(),
             highest_request_number: 0,
@@ -157,6 +160,11 @@ impl Script {
             match transmit.message.body.clone() {
                 ClientMessageBody::Server(ServerRequest::GetRoutes(_)) if self.is_reachable => {
                     self.deliver(id, Ok(Response::Routes(list_routes())));
+                }
+                ClientMessageBody::Shard(_, Request::Inspect(_))
+                    if self.is_reachable && !self.is_hung =>
+                {
+                    self.deliver(id, Ok(Response::Done));
                 }
                 _ if id.number <= self.highest_request_number => {}
                 ClientMessageBody::Forward(_) => unreachable!("one server has no relay"),
