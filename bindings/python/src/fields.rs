@@ -3,15 +3,18 @@
 //! Built-in types are handled here. `tuplelog/_fields.py` reduces everything else to them, so a
 //! program without arrays never imports NumPy.
 
+use std::sync::OnceLock;
+
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
-use pyo3::sync::PyOnceLock;
 use pyo3::types::{
     PyBool, PyByteArray, PyBytes, PyFloat, PyInt, PyList, PyMemoryView, PyString, PyTuple, PyType,
 };
 use tuplelog::{Array, Bytes, ElementType, FieldType, Order, Pattern, Template, Tuple, Value};
+
+use crate::blocking::share_memory;
 
 const DTYPE_NAMES: [(ElementType, &str); 12] = [
     (ElementType::Int8, "i1"),
@@ -30,9 +33,24 @@ const DTYPE_NAMES: [(ElementType, &str); 12] = [
 
 macro_rules! import_helper {
     ($py:expr, $name:literal) => {{
-        static HELPER: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
-        HELPER.import($py, "tuplelog._fields", $name)?
+        static HELPER: OnceLock<Py<PyAny>> = OnceLock::new();
+        import_cached($py, &HELPER, "tuplelog._fields", $name)?
     }};
+}
+
+/// Sets `cache` while it holds the GIL. A `PyOnceLock` releases the GIL during its initialization,
+/// and the child of a fork at that point would wait for it forever.
+fn import_cached<'a, 'py>(
+    py: Python<'py>,
+    cache: &'a OnceLock<Py<PyAny>>,
+    module: &str,
+    name: &str,
+) -> PyResult<&'a Bound<'py, PyAny>> {
+    if let Some(object) = cache.get() {
+        return Ok(object.bind(py));
+    }
+    let object = py.import(module)?.getattr(name)?.unbind();
+    Ok(cache.get_or_init(|| object).bind(py))
 }
 
 /// The memory of an array, which a call reads in place.
@@ -58,11 +76,10 @@ fn borrow_memory(object: &Bound<'_, PyAny>) -> PyResult<Bytes> {
     Ok(match buffer.as_slice_ptr().filter(|memory| !memory.is_empty()) {
         Some(memory) => {
             let address = memory.as_ptr().cast::<u8>() as usize;
-            Bytes::from_owner(ExportedMemory {
-                _view: view.unbind(),
-                address,
-                length: memory.len(),
-            })
+            share_memory(
+                object.py(),
+                ExportedMemory { _view: view.unbind(), address, length: memory.len() },
+            )
         }
         None => buffer.to_vec(object.py())?.into(),
     })
@@ -72,7 +89,7 @@ fn borrow_memory(object: &Bound<'_, PyAny>) -> PyResult<Bytes> {
 pub fn extract_checkpoint(data: &Bound<'_, PyAny>) -> PyResult<Bytes> {
     let limit = tuplelog::limits::MAX_CHECKPOINT_BYTES;
     let bytes = import_helper!(data.py(), "copy_checkpoint").call1((data, limit))?;
-    Ok(Bytes::from_owner(bytes.extract::<PyBackedBytes>()?))
+    Ok(share_memory(data.py(), bytes.extract::<PyBackedBytes>()?))
 }
 
 pub fn extract_value(object: &Bound<'_, PyAny>) -> PyResult<Value> {
@@ -103,7 +120,7 @@ fn extract_builtin(object: &Bound<'_, PyAny>) -> PyResult<Option<Value>> {
         let message = "int field does not fit in 64 signed bits; pass it as str or bytes";
         Value::Int(object.extract().map_err(|_| PyValueError::new_err(message))?)
     } else if let Ok(bytes) = object.cast::<PyBytes>() {
-        Value::Bytes(Bytes::from_owner(PyBackedBytes::from(bytes.clone())))
+        Value::Bytes(share_memory(object.py(), PyBackedBytes::from(bytes.clone())))
     } else if let Ok(number) = object.cast::<PyFloat>() {
         Value::Float(number.value())
     } else {
@@ -227,12 +244,19 @@ pub fn convert_value<'py>(py: Python<'py>, value: &Value) -> PyResult<Bound<'py,
 
 /// The one copy makes the elements aligned and writable, which they are not in the network buffer.
 fn convert_array<'py>(py: Python<'py>, array: &Array) -> PyResult<Bound<'py, PyAny>> {
-    static NDARRAY: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    static NDARRAY: OnceLock<Py<PyAny>> = OnceLock::new();
     let entry = DTYPE_NAMES.iter().find(|(element_type, _)| *element_type == array.element_type());
     let (_, dtype) = entry.expect("every element type has a dtype");
     let order = if array.order() == Order::ColumnMajor { "F" } else { "C" };
     let (shape, memory) = (PyTuple::new(py, array.shape())?, PyByteArray::new(py, array.data()));
-    NDARRAY.import(py, "numpy", "ndarray")?.call1((shape, *dtype, memory, 0, py.None(), order))
+    import_cached(py, &NDARRAY, "numpy", "ndarray")?.call1((
+        shape,
+        *dtype,
+        memory,
+        0,
+        py.None(),
+        order,
+    ))
 }
 
 pub fn convert_tuple<'py>(py: Python<'py>, tuple: &Tuple) -> PyResult<Bound<'py, PyTuple>> {

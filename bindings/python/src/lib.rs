@@ -14,6 +14,8 @@ use pyo3::prelude::*;
 #[pymodule(name = "_native")]
 fn initialize_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
     warnings::install_subscriber();
+    // PyO3 would create it at the first exception, in a `PyOnceLock` that a fork could interrupt.
+    module.py().get_type::<pyo3::panic::PanicException>();
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_class::<process::Process>()?;
     module.add_function(wrap_pyfunction!(process::open, module)?)

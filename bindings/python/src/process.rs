@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 use tuplelog::{OpenOptions, Template, Tuple};
 
-use crate::blocking::{check_interrupt, run_blocking};
+use crate::blocking::{check_interrupt, run_blocking, run_without_gil};
 use crate::errors::{convert_error, create_exception};
 use crate::fields::{
     convert_tuple, convert_value, extract_checkpoint, extract_each, extract_template,
@@ -153,6 +153,13 @@ impl Process {
     }
 }
 
+impl Drop for Process {
+    /// Closing may wait, and drops the arguments of a failed call, so it must release the GIL.
+    fn drop(&mut self) {
+        Python::try_attach(|py| drop(self.close(py)));
+    }
+}
+
 #[pymethods]
 impl Process {
     /// Add `tuple` to the space, and return once it is durable.
@@ -272,7 +279,7 @@ impl Process {
         let mut handle = self.lock_handle(py)?;
         if matches!(*handle, Handle::Open(_)) {
             let open_handle = std::mem::replace(&mut *handle, Handle::Closed);
-            py.detach(|| drop(open_handle));
+            run_without_gil(py, || drop(open_handle));
         }
         Ok(())
     }

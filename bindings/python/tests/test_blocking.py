@@ -2,6 +2,7 @@
 
 import logging
 import os
+import random
 import shutil
 import signal
 import threading
@@ -60,6 +61,18 @@ def test_ctrl_c_interrupts_a_call_and_loses_no_tuple(
         process.put(("late",))
     open_process("producer").put(("signal",))
     assert open_process("worker").take(("signal",)) == ("signal",)
+
+
+def test_take_of_an_interrupted_and_closed_handle_is_withdrawn(
+    process: Process, open_process: Opener
+) -> None:
+    producer = open_process("producer")
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    with pytest.raises(KeyboardInterrupt), process:
+        take_during(process, lambda: os.kill(os.getpid(), signal.SIGINT))
+    signal.signal(signal.SIGINT, previous_handler)
+    producer.put(("signal",))
+    assert producer.try_take(("signal",)) == ("signal",)
 
 
 def test_signal_handler_that_returns_leaves_the_call_waiting(
@@ -126,6 +139,36 @@ def test_child_of_a_fork_is_unaffected_by_the_waiting_threads_of_its_parent(
         assert os.waitpid(child_pid, 0)[1] == 0
     for parent in parents:
         parent.finish()
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_child_of_a_fork_inherits_no_lock_from_the_calls_of_other_threads(
+    open_process: Opener,
+) -> None:
+    def release_references(name: str) -> None:
+        with open_process(name) as handle:
+            while not is_stopped.is_set():
+                # The client drops the `bytes` without the GIL, after it has hashed them.
+                handle.checkpoint(bytes(random.randrange(1, 60_000)), wait=True)
+
+    is_stopped = threading.Event()
+    with ThreadPoolExecutor(8) as executor:
+        results = executor.map(release_references, [f"parent-{index}" for index in range(8)])
+        try:
+            for index in range(200):
+                if (child_pid := os.fork()) == 0:
+                    exit_code = 1
+                    try:
+                        signal.signal(signal.SIGALRM, signal.SIG_DFL)
+                        signal.alarm(30)
+                        open_process(f"child-{index}").put(("child", b"x"))
+                        exit_code = 0
+                    finally:
+                        os._exit(exit_code)
+                assert os.waitpid(child_pid, 0)[1] == 0, f"child {index}"
+        finally:
+            is_stopped.set()
+        list(results)
 
 
 def test_outage_blocks_with_a_warning_unless_there_is_a_deadline(

@@ -5,9 +5,8 @@
 //! checks the names and usages of the certificate, and that the peer has its private key.
 
 use std::collections::VecDeque;
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Mutex};
 
-use parking_lot::Mutex;
 use rustls::crypto::{WebPkiSupportedAlgorithms, ring};
 use rustls::pki_types::{AlgorithmIdentifier, InvalidSignature, SignatureVerificationAlgorithm};
 
@@ -50,11 +49,11 @@ impl SignatureVerificationAlgorithm for SignatureCache {
         signature: &[u8],
     ) -> Result<(), InvalidSignature> {
         let inputs = [public_key, message, signature];
-        if self.entries.try_lock().is_some_and(|entries| entries.iter().any(|own| *own == inputs)) {
+        if self.entries.try_lock().is_ok_and(|entries| entries.iter().any(|own| *own == inputs)) {
             return Ok(());
         }
         self.inner.verify_signature(public_key, message, signature)?;
-        let Some(mut entries) = self.entries.try_lock() else { return Ok(()) };
+        let Ok(mut entries) = self.entries.try_lock() else { return Ok(()) };
         if entries.len() == MAX_ENTRY_COUNT {
             entries.pop_front();
         }

@@ -39,8 +39,6 @@ struct State {
     runner: Option<Waker>,
 }
 
-/// These are not the types of `parking_lot`, which links waiting threads into a global table. The
-/// child of a `fork` would inherit entries that point into the stacks of threads that it lacks.
 #[derive(Default)]
 struct Shared {
     state: Mutex<State>,
@@ -56,6 +54,8 @@ pub(crate) struct BackgroundThread {
 
 impl BackgroundThread {
     pub fn spawn() -> io::Result<Self> {
+        // The first runtime initializes globals of tokio.
+        let _guard = crate::defer_fork();
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)

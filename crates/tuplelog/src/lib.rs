@@ -44,6 +44,8 @@ mod session_driver;
 
 pub use async_process::AsyncProcess;
 pub use bytes::Bytes;
+#[doc(hidden)]
+pub use fork::defer_fork;
 pub use options::OpenOptions;
 pub use process::Process;
 pub use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};

@@ -135,6 +135,8 @@ impl OpenOptions {
         let path =
             self.cluster.clone().or_else(|| env::var_os(environment::CLUSTER).map(Into::into));
         let path = path.ok_or_else(|| describe_missing("cluster file", environment::CLUSTER))?;
+        // The first cluster file initializes the globals of TLS.
+        let _guard = crate::defer_fork();
         let dialer = self.create_dialer(ClusterFile::load(path).map_err(convert_file_error)?)?;
         let _ = self.dialer.set(ProcessLocal::new(dialer.clone()));
         Ok(dialer)

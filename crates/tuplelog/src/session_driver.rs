@@ -1,13 +1,14 @@
 //! One session on its connections, polled by the caller during a call and by a task between calls.
 
+use std::fs::File;
 use std::future::poll_fn;
 use std::io::{self, Write};
-use std::sync::Arc;
+use std::os::fd::AsFd;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::{Mutex, MutexGuard};
 use tokio::task::JoinHandle;
 use tracing::subscriber::NoSubscriber;
 use tuplelog_protocol::ids::CheckpointId;
@@ -66,10 +67,18 @@ impl State {
     }
 }
 
+/// Ignores poisoning, because a handle is still dropped after a call has panicked.
+fn lock_state(state: &Mutex<State>) -> MutexGuard<'_, State> {
+    state.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 /// A program without a `tracing` subscriber must not hang in silence.
 fn report_warning(warning: &str) {
     if tracing::dispatcher::get_default(|dispatch| dispatch.is::<NoSubscriber>()) {
-        let _ = writeln!(io::stderr(), "tuplelog: {warning}");
+        // The lock of `io::stderr` may belong to a thread that a fork has left behind.
+        let stderr = io::stderr().as_fd().try_clone_to_owned().map(File::from);
+        let _ =
+            stderr.and_then(|mut file| file.write_all(format!("tuplelog: {warning}\n").as_bytes()));
     } else {
         tracing::warn!("{warning}");
     }
@@ -91,7 +100,7 @@ impl SessionDriver {
         }));
         let task_state = state.clone();
         let background_task = tokio::spawn(poll_fn(move |context| {
-            let mut state = task_state.lock();
+            let mut state = lock_state(&task_state);
             state.background_waker = Some(context.waker().clone());
             if !state.is_caller_polling {
                 state.poll(context);
@@ -102,7 +111,7 @@ impl SessionDriver {
     }
 
     pub fn lock(&self) -> MutexGuard<'_, State> {
-        self.state.lock()
+        lock_state(&self.state)
     }
 
     /// Calls `start`, and then does the I/O of the session in the calling task until `get_result`
@@ -143,7 +152,7 @@ impl SessionDriver {
         state.is_caller_polling = true;
         let state = self.state.clone();
         let withdrawal = poll_fn(move |context| {
-            let mut state = state.lock();
+            let mut state = lock_state(&state);
             state.poll(context);
             if state.session().is_withdrawing() { Poll::Pending } else { Poll::Ready(()) }
         });
@@ -173,7 +182,7 @@ struct CallerGuard<'a> {
 
 impl Drop for CallerGuard<'_> {
     fn drop(&mut self) {
-        let mut state = self.state.lock();
+        let mut state = lock_state(self.state);
         state.is_caller_polling = false;
         if !self.is_complete {
             // The call may still take effect, and the program would go on without its result (I1).

@@ -1,10 +1,8 @@
 //! Remembers which event sources woke the driver, so that it polls only those.
 
 use std::mem;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Wake, Waker};
-
-use parking_lot::Mutex;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Source {
@@ -26,20 +24,24 @@ struct State {
 pub(super) struct ReadyList(Arc<Mutex<State>>);
 
 impl ReadyList {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("nothing panics while it holds the state")
+    }
+
     pub fn create_waker(&self, source: Source) -> Waker {
         Arc::new(SourceWaker { list: self.clone(), source }).into()
     }
 
     /// Exchanges the ready sources for `empty`. No task is woken until one is registered again.
     pub fn take_sources(&self, empty: &mut Vec<Source>) {
-        let mut state = self.0.lock();
+        let mut state = self.lock_state();
         state.task = None;
         mem::swap(&mut state.sources, empty);
     }
 
     /// Wakes `task` as soon as a source is ready, which may be now.
     pub fn register_task(&self, task: &Waker) {
-        let mut state = self.0.lock();
+        let mut state = self.lock_state();
         if state.sources.is_empty() {
             state.task = Some(task.clone());
         } else {
@@ -56,7 +58,7 @@ struct SourceWaker {
 
 impl Wake for SourceWaker {
     fn wake(self: Arc<Self>) {
-        let mut state = self.list.0.lock();
+        let mut state = self.list.lock_state();
         state.sources.push(self.source);
         let task = state.task.take();
         drop(state);
