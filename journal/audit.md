@@ -103,7 +103,9 @@ The verdicts of a run at db06dce were lost, because the audit was edited while i
 checkpoints and 76 snapshots. The new build kept every store, restored 79 old checkpoints and replayed 5,265 old calls.
 All 26 verdicts on the 120,432 calls passed. So did an earlier run with db06dce.
 
-### Open: one stall of paused takers
+### One stall of paused takers
+
+[Children of a fork that hang](fork.md) continues this.
 
 In the run at 166cd2c, `probe_paused_takers` failed: for 30 s after SIGCONT none of the 64 takers got a job, and all 100
 jobs remained. No tuple was lost, and no client warned. The control log has the opens of the takers. Counting the tag in the
