@@ -14,10 +14,10 @@ use tuplelog_protocol::cluster::ClusterSettings;
 use tuplelog_protocol::message::Role;
 
 use crate::config_value::{self, deserialize_path, expand_home};
-use crate::credentials::{Authority, Credentials, ROLES, get_role_name};
+use crate::credential_files::{AUTHORITY_FILE, FileContents, generate_credential_files};
+use crate::credentials::{Credentials, ROLES, get_role_name};
 use crate::error::ClusterFileError;
 
-const AUTHORITY_FILE: &str = "authority.pem";
 const RENDEZVOUS_DIRECTORY: &str = "rendezvous";
 const BOOTSTRAP_TOKEN_FILE: &str = "bootstrap-token";
 const CLIENT_FILE: &str = "client.toml";
@@ -146,8 +146,7 @@ pub fn create_cluster_files(
     settings: ClusterSettings,
     seeds: &[String],
 ) -> Result<ClusterPaths, ClusterFileError> {
-    let authority = Authority::generate()?;
-    let mut files = vec![(directory.join(AUTHORITY_FILE), 0o644, authority.encode_certificate())];
+    let mut files = generate_credential_files(directory, None)?;
     for role in ROLES {
         let name = get_role_name(role);
         let path = directory.join(format!("{name}.toml"));
@@ -164,7 +163,6 @@ pub fn create_cluster_files(
             "# The {name} file of a tuplelog cluster. Paths are relative to this file.\n{}",
             toml::to_string(&document).expect("the document has only strings and integers")
         );
-        files.push((directory.join(document.credential), 0o600, authority.issue_credential(role)?));
         files.push((path, 0o644, text));
     }
     files.push((directory.join(BOOTSTRAP_TOKEN_FILE), 0o600, String::new()));
@@ -177,8 +175,7 @@ pub fn create_cluster_files(
     Ok(ClusterPaths::new(directory))
 }
 
-/// The files are synced because the credentials cannot be issued again.
-fn write_files(directory: &Path, files: &[(PathBuf, u32, String)]) -> io::Result<()> {
+fn write_files(directory: &Path, files: &[FileContents]) -> io::Result<()> {
     fs::create_dir_all(directory.join(RENDEZVOUS_DIRECTORY))?;
     for (path, mode, text) in files {
         let mut file = fs::File::options().write(true).create_new(true).mode(*mode).open(path)?;
@@ -237,7 +234,7 @@ impl ClusterFile {
         &self.path
     }
 
-    /// Identifies the cluster: every credential that its authority issued has the same id.
+    /// Identifies the cluster: all of its credentials have the same id, also after a renewal.
     pub fn cluster_id(&self) -> &str {
         &self.credentials.cluster_id
     }

@@ -19,10 +19,12 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tuplelog_protocol::ids::Digest;
 use tuplelog_protocol::message::Role;
 
+use crate::agent_verifier::AgentVerifier;
 use crate::error::ClusterFileError;
-use crate::signature_cache::get_caching_algorithms;
 
 pub(crate) const ROLES: [Role; 3] = [Role::Client, Role::Agent, Role::Server];
+/// Starts the line of a renewed authority file that has the id of its cluster.
+pub(crate) const CLUSTER_ID_PREFIX: &str = "Cluster id: ";
 
 /// Returns the name of `role` in file names and certificates.
 pub(crate) fn get_role_name(role: Role) -> &'static str {
@@ -91,22 +93,27 @@ fn create_parameters(subject: &str, names: Vec<String>) -> Result<CertificatePar
 pub(crate) struct Credentials {
     pub role: Role,
     /// A hash of the authority certificate. It labels rendezvous entries and authenticates nothing.
+    pub authority_id: String,
+    /// The `authority_id` of the first authority of the cluster.
     pub cluster_id: String,
+    /// For connections to servers.
     pub client_config: Arc<ClientConfig>,
+    /// For connections to agents.
+    pub agent_client_config: Arc<ClientConfig>,
     pub server_config: Arc<ServerConfig>,
 }
 
 impl Credentials {
     pub fn load(authority_path: &Path, credential_path: &Path) -> Result<Self, ClusterFileError> {
         let authority: CertificateDer = read_pem(authority_path)?;
-        let digest = u128::from_le_bytes(Digest::compute(&authority).0);
+        let authority_id = compute_authority_id(&authority);
         let mut roots = RootCertStore::empty();
         roots.add(authority).map_err(|cause| describe_error(authority_path, cause))?;
 
         let certificate: CertificateDer = read_pem(credential_path)?;
         let role = read_role(&certificate)
             .ok_or_else(|| describe_error(credential_path, "the certificate names no role"))?;
-        let (client_config, server_config) =
+        let (client_config, agent_client_config, server_config) =
             build_configs(Arc::new(roots), certificate, read_pem(credential_path)?)
                 .map_err(|cause| describe_error(credential_path, cause))?;
         if fs::metadata(credential_path).is_ok_and(|file| file.permissions().mode() & 0o004 != 0) {
@@ -114,10 +121,24 @@ impl Credentials {
         }
         Ok(Self {
             role,
-            cluster_id: format!("{digest:032x}"),
+            authority_id,
+            cluster_id: read_cluster_id(authority_path)?,
+            agent_client_config: Arc::new(agent_client_config),
             client_config: Arc::new(client_config),
             server_config: Arc::new(server_config),
         })
+    }
+}
+
+fn compute_authority_id(authority: &CertificateDer<'_>) -> String {
+    format!("{:032x}", u128::from_le_bytes(Digest::compute(authority).0))
+}
+
+/// Returns the id of the cluster that the authority file at `path` belongs to.
+pub(crate) fn read_cluster_id(path: &Path) -> Result<String, ClusterFileError> {
+    match read_text(path)?.lines().find_map(|line| line.strip_prefix(CLUSTER_ID_PREFIX)) {
+        Some(id) => Ok(id.trim().to_owned()),
+        None => Ok(compute_authority_id(&read_pem(path)?)),
     }
 }
 
@@ -126,11 +147,10 @@ fn build_configs(
     roots: Arc<RootCertStore>,
     certificate: CertificateDer<'static>,
     key: PrivateKeyDer<'static>,
-) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
+) -> Result<(ClientConfig, ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
     let provider = Arc::new(CryptoProvider {
         cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
         kx_groups: vec![ring::kx_group::X25519],
-        signature_verification_algorithms: get_caching_algorithms(),
         ..ring::default_provider()
     });
     let mut client = ClientConfig::builder_with_provider(provider.clone())
@@ -140,18 +160,23 @@ fn build_configs(
     // Every server has the same name, so a ticket would mostly be offered to the wrong one.
     client.resumption = Resumption::disabled();
     let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+    let mut agent_client = client.clone();
+    agent_client.dangerous().set_certificate_verifier(Arc::new(AgentVerifier(verifier.clone())));
     let mut server = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier)
         .with_single_cert(vec![certificate], key)?;
     server.send_tls13_tickets = 0;
-    Ok((client, server))
+    Ok((client, agent_client, server))
 }
 
 fn read_pem<T: PemObject>(path: &Path) -> Result<T, ClusterFileError> {
+    T::from_pem_slice(read_text(path)?.as_bytes()).map_err(|cause| describe_error(path, cause))
+}
+
+fn read_text(path: &Path) -> Result<String, ClusterFileError> {
     let text = fs::read_to_string(path).map_err(|cause| describe_error(path, cause))?;
-    T::from_pem_slice(text.trim_start_matches('\u{feff}').as_bytes())
-        .map_err(|cause| describe_error(path, cause))
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
 fn describe_error(path: &Path, cause: impl Display) -> ClusterFileError {

@@ -9,14 +9,14 @@ use futures_util::stream::FuturesUnordered;
 use rustls::client::UnbufferedClientConnection;
 use rustls::{AlertDescription, Error as TlsError};
 use tokio::time::{Instant, sleep, timeout};
-use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::ids::{AgentId, StoreId};
 use tuplelog_protocol::message::{Channel, Role};
 
 use crate::address_book::AddressBook;
 use crate::cluster_file::ClusterFile;
 use crate::connection::Connection;
 use crate::error::{ConnectError, ConnectionError};
-use crate::handshake::{self, Hello, HelloReply, Purpose};
+use crate::handshake::{self, Hello, HelloReply, NodeId, Purpose};
 use crate::tls::Tls;
 use crate::{credentials, rendezvous, socket};
 
@@ -84,12 +84,23 @@ impl Dialer {
             timeout(TCP_CONNECT_TIMEOUT, self.resolve_addresses()).await.unwrap_or(Ok(()))?;
         }
         let address = self.get_address(store).ok_or(ConnectError::UnknownAddress(store))?;
-        let result = self.exchange_hello(address, &Hello::Open { store, purpose }).await;
+        let result =
+            self.exchange_hello(address, &Hello::Open { node: store.into(), purpose }).await;
         match result {
             Ok(_) => self.book().set_address(store, address),
             Err(_) => self.book().mark_failed(store, address),
         }
         result.map(|(connection, _)| connection)
+    }
+
+    /// Makes one attempt, with timeouts, to connect to `agent` at `address` for peer checkpoints.
+    pub async fn connect_to_agent(
+        &self,
+        agent: AgentId,
+        address: SocketAddr,
+    ) -> Result<Connection, ConnectError> {
+        let hello = Hello::Open { node: agent.into(), purpose: Purpose::PeerCheckpoints };
+        Ok(self.exchange_hello(address, &hello).await?.0)
     }
 
     pub(crate) fn book(&self) -> &AddressBook {
@@ -140,7 +151,7 @@ impl Dialer {
         });
         let mut result = Ok(());
         for entry in entries {
-            if entry.cluster_id == self.cluster().credentials.cluster_id {
+            if entry.cluster_id == self.cluster().credentials.authority_id {
                 self.book().set_address(entry.store, entry.address);
             } else {
                 let cause = format!("the servers in {directory:?} have another cluster authority");
@@ -188,22 +199,29 @@ impl Dialer {
         hello: &Hello,
     ) -> Result<(Connection, Vec<(StoreId, SocketAddr)>), ConnectError> {
         let user_timeout = match hello {
-            Hello::Open { purpose: Purpose::Requests(Channel::Bulk), .. } => {
-                socket::BULK_USER_TIMEOUT
-            }
+            Hello::Open {
+                purpose: Purpose::Requests(Channel::Bulk) | Purpose::PeerCheckpoints,
+                ..
+            } => socket::BULK_USER_TIMEOUT,
             _ => socket::DIALER_USER_TIMEOUT,
         };
         let connect = socket::connect(address, self.0.source_ip, user_timeout);
         let socket = timeout(TCP_CONNECT_TIMEOUT, connect).await??;
-        let config = self.cluster().credentials.client_config.clone();
-        let name = credentials::get_certificate_name(Role::Server);
+        let credentials = &self.cluster().credentials;
+        let (config, role) = match hello {
+            Hello::Open { node: NodeId::Agent(_), .. } => {
+                (credentials.agent_client_config.clone(), Role::Agent)
+            }
+            _ => (credentials.client_config.clone(), Role::Server),
+        };
+        let name = credentials::get_certificate_name(role);
         let tls = UnbufferedClientConnection::new(config, name).map_err(ConnectionError::from)?;
         let mut connection = Connection::new(socket, Tls::Client(tls));
         handshake::queue_message(&mut connection, hello)?;
         let reply = timeout(HANDSHAKE_TIMEOUT, handshake::receive_message(&mut connection)).await?;
         match reply.map_err(|error| classify_tls_error(error, &connection))? {
             HelloReply::Accepted { addresses } => Ok((connection, addresses)),
-            HelloReply::OtherStore(store) => Err(ConnectError::OtherStore(store)),
+            HelloReply::OtherNode(node) => Err(node.describe_mismatch()),
             HelloReply::Forbidden(role) => Err(describe_forbidden(role)),
             HelloReply::OtherWireVersion => Err(ConnectionError::Closed.into()),
         }

@@ -4,7 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use tuplelog_protocol::codec::{DecodeError, WIRE_VERSION};
-use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::ids::{AgentId, StoreId};
 use tuplelog_protocol::limits::MAX_FRAME_BYTES;
 use tuplelog_protocol::message::Role;
 
@@ -56,7 +56,9 @@ pub enum ConnectError {
     UnknownAddress(StoreId),
     #[error("the address belongs to store {0}")]
     OtherStore(StoreId),
-    #[error("the address belongs to a server of another cluster")]
+    #[error("the address belongs to agent {0}")]
+    OtherAgent(AgentId),
+    #[error("the address belongs to a node of another cluster")]
     OtherCluster,
     #[error("the connection was not established within its timeout")]
     Timeout,

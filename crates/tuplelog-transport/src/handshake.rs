@@ -5,11 +5,42 @@ use std::net::SocketAddr;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::codec::{self, Payload, WIRE_VERSION};
-use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::ids::{AgentId, StoreId};
 use tuplelog_protocol::message::{Channel, Role};
 
 use crate::connection::Connection;
 use crate::error::{ConnectError, ConnectionError};
+
+/// A node that accepts connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeId {
+    /// A server.
+    Store(StoreId),
+    /// An agent.
+    Agent(AgentId),
+}
+
+impl NodeId {
+    /// Returns the error of a dialer that reached this node instead of the one that it requested.
+    pub(crate) fn describe_mismatch(self) -> ConnectError {
+        match self {
+            Self::Store(store) => ConnectError::OtherStore(store),
+            Self::Agent(agent) => ConnectError::OtherAgent(agent),
+        }
+    }
+}
+
+impl From<StoreId> for NodeId {
+    fn from(store: StoreId) -> Self {
+        Self::Store(store)
+    }
+}
+
+impl From<AgentId> for NodeId {
+    fn from(agent: AgentId) -> Self {
+        Self::Agent(agent)
+    }
+}
 
 /// What a connection carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,13 +54,15 @@ pub enum Purpose {
         /// Tells apart the connections between two servers. This crate does not interpret it.
         lane: u32,
     },
+    /// Checkpoints to or from an agent.
+    PeerCheckpoints,
 }
 
 /// The first frame of the dialer.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Hello {
-    /// Opens a connection, provided that the listener is `store`.
-    Open { store: StoreId, purpose: Purpose },
+    /// Opens a connection, provided that the listener is `node`.
+    Open { node: NodeId, purpose: Purpose },
     /// Asks for the address book of the listener. A server also announces its own address.
     Discover { announcement: Option<(StoreId, SocketAddr)> },
 }
@@ -38,9 +71,11 @@ impl Hello {
     pub fn is_allowed_for(&self, role: Role) -> bool {
         match self {
             Self::Open { purpose: Purpose::Requests(_), .. }
+            | Self::Open { node: NodeId::Agent(_), purpose: Purpose::PeerCheckpoints }
             | Self::Discover { announcement: None } => true,
             Self::Open { purpose: Purpose::Replication { .. }, .. }
             | Self::Discover { announcement: Some(_) } => role == Role::Server,
+            Self::Open { node: NodeId::Store(_), purpose: Purpose::PeerCheckpoints } => false,
         }
     }
 }
@@ -50,8 +85,8 @@ impl Hello {
 pub(crate) enum HelloReply {
     /// The connection is open, or the question answered. `addresses` is empty for `Open`.
     Accepted { addresses: Vec<(StoreId, SocketAddr)> },
-    /// The listener is this store, not the requested one.
-    OtherStore(StoreId),
+    /// The listener is this node, not the requested one.
+    OtherNode(NodeId),
     /// The role of the dialer does not allow its `Hello`.
     Forbidden(Role),
     /// The envelope of this reply has the version of the listener.

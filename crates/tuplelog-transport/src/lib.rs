@@ -10,11 +10,13 @@
 //! I/O and timers.
 
 mod address_book;
+mod agent_verifier;
 mod backoff;
 mod cluster_client;
 mod cluster_file;
 pub mod config_value;
 mod connection;
+mod credential_files;
 mod credentials;
 mod dialer;
 mod driver;
@@ -24,7 +26,6 @@ mod handshake;
 mod listener;
 mod publication;
 mod rendezvous;
-mod signature_cache;
 mod socket;
 mod tls;
 
@@ -32,9 +33,10 @@ pub use backoff::Backoff;
 pub use cluster_client::{ClusterClient, RequestError};
 pub use cluster_file::{ClusterFile, ClusterPaths, create_cluster_files};
 pub use connection::Connection;
+pub use credential_files::renew_credentials;
 pub use dialer::Dialer;
 pub use driver::Driver;
 pub use error::{ClusterFileError, ConnectError, ConnectionError};
-pub use handshake::Purpose;
+pub use handshake::{NodeId, Purpose};
 pub use listener::{Accepted, Incoming, Listener};
 pub use publication::Publication;

@@ -8,13 +8,12 @@ use std::time::Duration;
 use rustls::server::UnbufferedServerConnection;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::{Channel, Role};
 
 use crate::connection::Connection;
 use crate::dialer::{Dialer, describe_forbidden};
 use crate::error::{ConnectError, ConnectionError};
-use crate::handshake::{self, Hello, HelloReply, Purpose};
+use crate::handshake::{self, Hello, HelloReply, NodeId, Purpose};
 use crate::socket;
 use crate::tls::Tls;
 
@@ -24,26 +23,26 @@ const MAX_HANDSHAKE_COUNT: usize = 2048;
 /// The pause after a failed accept, which mostly means that no descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// The listening socket of a server.
+/// The listening socket of a server or an agent.
 #[derive(Debug)]
 pub struct Listener {
     socket: TcpListener,
     local_address: SocketAddr,
     dialer: Dialer,
-    store: StoreId,
+    node: NodeId,
     handshake_permits: Arc<Semaphore>,
 }
 
 impl Listener {
-    /// Listens on `address`, whose port may be 0, as `store`. The listener uses the credential of
+    /// Listens on `address`, whose port may be 0, as `node`. The listener uses the credential of
     /// `dialer` and shares its address book. Must be called within a tokio runtime.
-    pub fn bind(dialer: &Dialer, store: StoreId, address: SocketAddr) -> io::Result<Self> {
+    pub fn bind(dialer: &Dialer, node: impl Into<NodeId>, address: SocketAddr) -> io::Result<Self> {
         let socket = socket::listen(address)?;
         Ok(Self {
             local_address: socket.local_addr()?,
             socket,
             dialer: dialer.clone(),
-            store,
+            node: node.into(),
             handshake_permits: Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT)),
         })
     }
@@ -61,8 +60,8 @@ impl Listener {
             let result = self.socket.accept().await;
             match result.and_then(|(socket, address)| Ok((socket.into_std()?, address))) {
                 Ok((socket, peer_address)) => {
-                    let (dialer, store) = (self.dialer.clone(), self.store);
-                    return Incoming { socket, peer_address, dialer, store, _permit };
+                    let (dialer, node) = (self.dialer.clone(), self.node);
+                    return Incoming { socket, peer_address, dialer, node, _permit };
                 }
                 Err(cause) => {
                     tracing::warn!(%cause, "cannot accept a connection; check `ulimit -n`");
@@ -80,7 +79,7 @@ pub struct Incoming {
     socket: std::net::TcpStream,
     peer_address: SocketAddr,
     dialer: Dialer,
-    store: StoreId,
+    node: NodeId,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -107,7 +106,7 @@ impl Incoming {
         let tls = UnbufferedServerConnection::new(config).map_err(ConnectionError::from)?;
         let mut connection = Connection::new(TcpStream::from_std(self.socket)?, Tls::Server(tls));
         // Boxed so that the task that serves the connection does not keep room for the handshake.
-        let answer = Box::pin(answer_hello(&mut connection, &self.dialer, self.store));
+        let answer = Box::pin(answer_hello(&mut connection, &self.dialer, self.node));
         let peer = tokio::time::timeout(HANDSHAKE_TIMEOUT, answer).await??;
         if let Some((_, Purpose::Requests(Channel::Bulk))) = peer {
             socket::limit_upload_buffer(connection.socket())?;
@@ -119,14 +118,14 @@ impl Incoming {
 async fn answer_hello(
     connection: &mut Connection,
     dialer: &Dialer,
-    own_store: StoreId,
+    own_node: NodeId,
 ) -> Result<Option<(Role, Purpose)>, ConnectError> {
     let (reply, result) = match handshake::receive_message::<Hello>(connection).await {
         Ok(hello) => {
             let role = connection.read_peer_role().ok_or_else(|| {
                 ConnectError::Authentication("the certificate of the peer names no role".into())
             })?;
-            decide_reply(&hello, role, dialer, own_store)
+            decide_reply(&hello, role, dialer, own_node)
         }
         Err(error @ ConnectError::WireVersion { .. }) => (HelloReply::OtherWireVersion, Err(error)),
         Err(error) => return Err(error),
@@ -140,14 +139,14 @@ fn decide_reply(
     hello: &Hello,
     role: Role,
     dialer: &Dialer,
-    own_store: StoreId,
+    own_node: NodeId,
 ) -> (HelloReply, Result<Option<(Role, Purpose)>, ConnectError>) {
     match *hello {
         _ if !hello.is_allowed_for(role) => {
             (HelloReply::Forbidden(role), Err(describe_forbidden(role)))
         }
-        Hello::Open { store, .. } if store != own_store => {
-            (HelloReply::OtherStore(own_store), Err(ConnectError::OtherStore(own_store)))
+        Hello::Open { node, .. } if node != own_node => {
+            (HelloReply::OtherNode(own_node), Err(own_node.describe_mismatch()))
         }
         Hello::Open { purpose, .. } => {
             (HelloReply::Accepted { addresses: Vec::new() }, Ok(Some((role, purpose))))

@@ -34,7 +34,7 @@ impl Publication {
             let cause = format!("cannot publish {address}; give an address that others can reach");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, cause));
         }
-        let cluster_id = dialer.cluster().credentials.cluster_id.clone();
+        let cluster_id = dialer.cluster().credentials.authority_id.clone();
         let entry = Entry { store, cluster_id, address };
         if let Some(directory) = dialer.cluster().get_rendezvous_directory() {
             entry.write(&directory).map_err(|cause| {

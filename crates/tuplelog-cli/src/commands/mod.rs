@@ -4,6 +4,7 @@ mod agent;
 mod bench;
 mod check;
 mod completions;
+mod credentials;
 mod demo;
 mod init;
 mod job;
@@ -34,6 +35,9 @@ pub enum Command {
     Local(local::Arguments),
     /// Create the credentials and the cluster files of a cluster on many machines
     Init(init::Arguments),
+    /// Renew the credentials of a cluster
+    #[command(subcommand)]
+    Credentials(credentials::Arguments),
     /// Run a server, which holds replicas of the shards
     Server(server::Arguments),
     /// Run an agent, which starts and restarts the workers of one machine
@@ -78,6 +82,7 @@ impl Command {
             Self::Run(arguments) => run::execute(global, arguments),
             Self::Local(arguments) => local::execute(global, arguments),
             Self::Init(arguments) => init::execute(global, arguments),
+            Self::Credentials(arguments) => credentials::execute(global, arguments),
             Self::Server(arguments) => server::execute(global, arguments),
             Self::Agent(arguments) => agent::execute(global, arguments),
             Self::Status(arguments) => status::execute(global, arguments),

@@ -4,6 +4,7 @@ mod activity;
 mod agent_runtime;
 mod arguments;
 mod backlog;
+mod credentials;
 mod deadlines;
 mod discovery;
 mod disks;

@@ -118,6 +118,9 @@ impl NetworkThread {
             Err(cause) => return tracing::debug!(%address, %cause, "a handshake failed"),
         };
         let channel = match purpose {
+            Purpose::PeerCheckpoints => {
+                unreachable!("the listener of a store refuses this purpose")
+            }
             Purpose::Requests(channel) => channel,
             Purpose::Replication { from, lane } => {
                 let engine_index = self.mailboxes.layout.get_index(decode_lane(lane));

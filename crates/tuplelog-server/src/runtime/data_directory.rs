@@ -71,9 +71,11 @@ impl DataDirectory {
                 )));
             }
             Some(identity) if identity.cluster_id != cluster_id => {
-                return Err(refuse(
-                    "belongs to another cluster; use its cluster file, or another directory".into(),
-                ));
+                return Err(refuse(format!(
+                    "belongs to another cluster; use its cluster file or another directory, or, if \
+                     its PEM files were replaced, run `tuplelog credentials renew --cluster-id {}`",
+                    identity.cluster_id
+                )));
             }
             _ => {}
         }

@@ -1,6 +1,7 @@
 use std::fs;
 use std::net::IpAddr;
 
+use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::message::Role;
 use tuplelog_transport::{ClusterFile, ConnectError, Dialer, Listener, Publication, Purpose};
 
@@ -74,4 +75,28 @@ async fn connection_comes_from_the_source_address() {
         Dialer::new(ClusterFile::load(&cluster.paths.client_file).unwrap(), Some(source_ip));
     tokio::spawn(async move { dialer.connect(STORE, REQUESTS).await });
     assert_eq!(listener.accept().await.peer_address().ip(), source_ip);
+}
+
+#[tokio::test]
+async fn only_the_requested_agent_is_accepted_as_that_agent() {
+    let (cluster, other_cluster) = (Cluster::create(), Cluster::create());
+    let connect = async |listening_dialer: Dialer, agent| {
+        let address = "127.0.0.1:0".parse().unwrap();
+        let listener = Listener::bind(&listening_dialer, AgentId(agent), address).unwrap();
+        let dialer = cluster.create_dialer("client");
+        let accept = async { listener.accept().await.handshake().await };
+        tokio::join!(dialer.connect_to_agent(AgentId(1), listener.local_address()), accept)
+    };
+
+    let (dialed, accepted) = connect(cluster.create_dialer("agent"), 1).await;
+    dialed.unwrap();
+    let accepted = accepted.unwrap().unwrap();
+    assert_eq!((accepted.role, accepted.purpose), (Role::Client, Purpose::PeerCheckpoints));
+
+    let (dialed, _) = connect(cluster.create_dialer("agent"), 2).await;
+    assert!(matches!(dialed, Err(ConnectError::OtherAgent(AgentId(2)))), "{dialed:?}");
+    for (cluster, role) in [(&cluster, "client"), (&cluster, "server"), (&other_cluster, "agent")] {
+        let (dialed, _) = connect(cluster.create_dialer(role), 1).await;
+        assert!(matches!(dialed, Err(ConnectError::OtherCluster)), "{role}: {dialed:?}");
+    }
 }
