@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
 import threading
@@ -24,6 +25,14 @@ class Node(NamedTuple):
     pid: int
     ip: str
     data_directory: Path
+
+    def remove_rollback_markers(self) -> None:
+        """Removes the markers of this stopped server, as a reboot does."""
+        for directory in Path("/dev/shm").glob("tuplelog-markers-*"):
+            # The directory may belong to another user, or be removed meanwhile.
+            with contextlib.suppress(PermissionError, FileNotFoundError):
+                if (directory / "data-directory").readlink() == self.data_directory.resolve():
+                    shutil.rmtree(directory)
 
 
 def wait_until(condition: Callable[[], object], timeout_seconds: float) -> bool:

@@ -197,12 +197,13 @@ class FaultInjector:
         self._cluster.start()
 
     def restart_suspended_cluster(self) -> None:
-        """The end of a batch allocation. The machines of the next one have no witness files."""
+        """The end of a batch allocation. The machines of the next one have no rollback markers."""
         start_time = time.monotonic()
         workers, old_logs = self._find_workers(), set(self._history_directory.iterdir())
         self._cluster.run_checked("job", "suspend", SPACE, "--timeout", "2s")
         self._cluster.stop()
-        shutil.rmtree(self._cluster.directory / "witness")
+        for server in self._cluster.get_nodes("server"):
+            server.remove_rollback_markers()
         new_logs = set(self._history_directory.iterdir()) - old_logs
         self._mark_failed([*workers, *map(parse_pid, new_logs)], start_time)
         self._cluster.start()

@@ -71,7 +71,7 @@ PROMISES = [Promise(*row) for row in (
     ("chunks", "Only the chunks of live tuples remain after a job", checks.check_chunks),
     ("chunks", "An interrupted put leaves chunks only as documented", "probe_interrupted_put"),
     ("damage", "A corrupt file costs only the replicas that it hit", "probe_corrupt_logs"),
-    ("damage", "An old copy without its witness keeps its store id", "probe_old_copy"),
+    ("damage", "An old copy without its rollback marker keeps its store id", "probe_old_copy"),
     ("damage", "With one replica, a server stops and modifies nothing", "probe_single_replica"),
     ("quota", "It holds with 200 producers and during a catch-up", "probe_disk_quota"),
 )]

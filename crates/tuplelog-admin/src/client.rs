@@ -55,7 +55,7 @@ macro_rules! request_variant {
 #[derive(Clone, Debug)]
 pub struct Admin {
     pub(crate) client: ClusterClient,
-    dialer: Dialer,
+    pub(crate) dialer: Dialer,
     pub(crate) timeout: Duration,
 }
 

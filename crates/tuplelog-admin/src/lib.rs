@@ -3,6 +3,7 @@
 //! This crate depends on `tuplelog-protocol` and `tuplelog-transport`.
 
 mod client;
+pub mod loss;
 mod propagation;
 pub mod status;
 

@@ -8,6 +8,7 @@ mod cores;
 mod error;
 mod node;
 mod options;
+mod rollback_markers;
 mod startup;
 mod temporary;
 

@@ -126,8 +126,6 @@ impl LocalCluster {
             NodeRole::Server => command
                 .args(["--listen", &node.ip.to_string()])
                 .args(["--threads", &self.get_server_thread_count().to_string()])
-                .arg("--witness-dir")
-                .arg(self.directory.join("witness"))
                 .args(&self.options.server_arguments),
             NodeRole::Agent => command
                 .envs(self.options.agent_environment.iter().cloned())
@@ -205,7 +203,7 @@ fn lock_directory(directory: &Path) -> Result<File, LocalError> {
 
 fn create_files(directory: &Path, options: &LocalOptions) -> Result<(), LocalError> {
     create_cluster_files(directory, options.get_settings(), &[])?;
-    for name in ["data", "logs", "processes", "witness"] {
+    for name in ["data", "logs", "processes"] {
         fs::create_dir_all(directory.join(name)).map_err(LocalError::for_path(directory))?;
     }
     Ok(())

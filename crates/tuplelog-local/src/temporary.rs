@@ -13,6 +13,7 @@ use std::process::{Child, Command, Stdio};
 use crate::cluster::LocalCluster;
 use crate::error::LocalError;
 use crate::options::LocalOptions;
+use crate::rollback_markers::remove_rollback_markers_under;
 
 const DIRECTORY_PREFIX: &str = "tuplelog-temporary-";
 
@@ -23,7 +24,10 @@ pub(crate) struct Cleaner(Child);
 impl Cleaner {
     fn spawn(executable: &Path, directory: &Path) -> io::Result<Self> {
         let mut command = Command::new(executable);
-        command.args(["local", "clean-up", "--dir"]).arg(directory).process_group(0);
+        command
+            .args(["local", "clean-up", "--dir"])
+            .arg(directory.canonicalize()?)
+            .process_group(0);
         command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(Self)
     }
 }
@@ -72,7 +76,7 @@ impl Drop for LocalCluster {
 }
 
 /// The body of `tuplelog local clean-up`: waits for the end of standard input, then kills the
-/// temporary cluster in `directory` and removes the directory.
+/// temporary cluster in `directory` and removes the directory and the rollback markers.
 pub fn clean_up_after_owner(directory: &Path) -> Result<(), LocalError> {
     let name = directory.file_name().unwrap_or_default();
     if !name.to_string_lossy().starts_with(DIRECTORY_PREFIX) {
@@ -85,5 +89,6 @@ pub fn clean_up_after_owner(directory: &Path) -> Result<(), LocalError> {
         Err(LocalError::NoCluster(_)) => Ok(()),
         cluster => cluster.and_then(|cluster| cluster.kill_all()).map(drop),
     };
-    std::fs::remove_dir_all(directory).map_err(LocalError::for_path(directory)).and(kill_result)
+    let result = kill_result.and(remove_rollback_markers_under(directory));
+    std::fs::remove_dir_all(directory).map_err(LocalError::for_path(directory)).and(result)
 }

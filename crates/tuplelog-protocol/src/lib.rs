@@ -18,3 +18,4 @@ pub mod message;
 pub mod space;
 pub mod tuple;
 pub mod value;
+pub mod verification;

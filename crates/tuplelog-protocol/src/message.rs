@@ -17,6 +17,7 @@ use crate::ids::{
 };
 use crate::inspect::{Inspection, Report};
 use crate::key::TemplateKey;
+use crate::verification::{LossDeclaration, VerificationReport};
 
 /// What a credential allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +98,10 @@ pub enum ServerRequest {
     /// Renews a lease; the server forwards this to the control leader. The response is
     /// `LeaseRenewed`.
     RenewLease(LeaseHolder, Option<JobId>),
+    /// The response is `Verification`.
+    GetVerification,
+    /// Ends the wait of the unverified replicas of the server for a peer. The response is `Done`.
+    DeclareLoss(LossDeclaration),
 }
 
 /// A request to a shard. Only the leader answers, except for the two fetches.
@@ -269,6 +274,8 @@ pub enum Response {
     Routes(Vec<ShardRoute>),
     /// The server that was reported as unreachable is down for the control shard too.
     ServerDown(StoreId),
+    /// What the replicas of the server wait for.
+    Verification(Box<VerificationReport>),
     /// The renewal will be forwarded.
     LeaseRenewed {
         /// The revision of the job of the holder, if it is being suspended. The map of the server

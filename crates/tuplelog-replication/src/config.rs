@@ -41,10 +41,6 @@ pub struct HostConfig {
     pub replica_count: u32,
     /// After it opens, a replica waits this long for the peers that could prove its disk old.
     pub peer_check_timeout: Duration,
-    /// Whether a replica without a rollback marker treats a retired peer as lost. That unblocks a shard that
-    /// cannot prove that it has every acknowledged write, and may lose some, so only an operator
-    /// turns it on, for one start. See `journal/failed-replicas.md`.
-    pub ignores_retired_peers: bool,
 }
 
 impl Default for HostConfig {
@@ -59,7 +55,6 @@ impl Default for HostConfig {
             transfer_bytes_per_second: 128 << 20,
             replica_count: 3,
             peer_check_timeout: Duration::from_secs(1),
-            ignores_retired_peers: false,
         }
     }
 }

@@ -32,7 +32,7 @@ impl PeerMessage {
 
     /// Returns whether this is catch-up data, which must not delay other messages.
     pub fn is_bulk(&self) -> bool {
-        matches!(self.body, Body::Piece { .. } | Body::RepairResponse { .. })
+        matches!(self.body, Body::Piece { .. } | Body::RepairResponse { .. } | Body::LogTail { .. })
     }
 }
 
@@ -40,8 +40,13 @@ impl PeerMessage {
 pub(crate) enum Body {
     Raft(RaftMessage),
     /// Asks what the receiver knows of the disk of the sender. Nothing else precedes its response.
-    CheckRequest,
+    CheckRequest(CheckStage),
     CheckResponse(CheckResponse),
+    /// The terms and data of the entries after `previous`, from a replica that cannot lead.
+    LogTail {
+        previous: LogPosition,
+        entries: Vec<(u64, Payload)>,
+    },
     /// Repeated by a leader until its follower has installed the snapshot.
     Offer(Offer),
     /// The response to an offer, which keeps the transfer pinned.
@@ -58,6 +63,19 @@ pub(crate) enum Body {
     },
     RepairRequest(PayloadId),
     RepairResponse(PayloadId, Payload),
+}
+
+/// What the sender of a check request needs besides the response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum CheckStage {
+    /// Nothing: it has a rollback marker, or is admitted.
+    Trusted,
+    /// A leader commits a barrier entry for it.
+    Verifying,
+    /// Its disk is verified. The receiver stores the mark of its new boot.
+    Announcing,
+    /// Its log ends here, below its vote floor. A receiver that cannot lead sends its later entries.
+    CatchingUp(LogPosition),
 }
 
 /// The end of a log, ordered as Raft orders candidates.
@@ -83,6 +101,10 @@ pub(crate) struct CheckResponse {
     /// The end of the log of the responder. A retired replica gives an upper bound.
     pub position: LogPosition,
     pub view: ReplicaView,
+    /// An entry that the responder appended as the leader after `boot_id` asked, and has committed.
+    pub barrier: Option<LogPosition>,
+    /// Whether the responder could vote, and has no durable mark of `boot_id` yet.
+    pub needs_announcement: bool,
 }
 
 /// What the store that responds to a check has of the replica that was asked.

@@ -2,18 +2,30 @@
 
 use tuplelog_protocol::cluster::{Member, Pressure};
 use tuplelog_protocol::ids::ReplicaId;
+use tuplelog_storage::WriteTicket;
 
 use crate::config::count_ticks;
 use crate::marks::PeerMarks;
-use crate::message::CheckResponse;
+use crate::message::{CheckResponse, LogPosition};
 
 /// A peer that sent nothing for this long is silent.
 const SILENCE_TICKS: u64 = count_ticks(600);
 /// A peer that is in no member list is forgotten when it has sent nothing for this long.
 const FORGET_TICKS: u64 = count_ticks(10_000);
 
+/// What a replica has done for a boot of a peer that has no rollback marker.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct UnverifiedBoot {
+    pub boot_id: u64,
+    /// The empty entry that the replica appended as the leader.
+    pub barrier: Option<LogPosition>,
+    /// The write that stores a mark of the boot.
+    pub mark_ticket: Option<WriteTicket>,
+}
+
 pub(crate) struct Peer {
     pub member: Member,
+    pub unverified_boot: Option<UnverifiedBoot>,
     /// The response of the peer in this boot. Until then the replica exchanges nothing else with it,
     /// so the peer cannot overwrite its evidence with a mark that an old disk reported.
     pub check: Option<CheckResponse>,
@@ -51,6 +63,7 @@ impl Peers {
         let index = index.unwrap_or_else(|| {
             self.peers.push(Peer {
                 member,
+                unverified_boot: None,
                 check: None,
                 check_request_tick: None,
                 heard_tick: None,

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::cluster::{Pressure, ServerDescriptor};
 use tuplelog_protocol::ids::{FeedVersion, LogIndex, PayloadId, StoreId};
 use tuplelog_protocol::inspect::ShardStatistics;
 use tuplelog_protocol::message::{Refusal, Request, RequestId, Response};
@@ -116,6 +116,11 @@ pub trait Service: Send + Sized + 'static {
     /// Returns the counters of the shard, in constant time, or `None` for the control shard.
     fn get_statistics(_state: &Self::Machine) -> Option<ShardStatistics> {
         None
+    }
+
+    /// Returns the registered servers, which only the control shard has.
+    fn list_servers(_state: &Self::Machine) -> Vec<ServerDescriptor> {
+        Vec::new()
     }
 
     /// Returns the background work that the shard needs, or `None` for the control shard.

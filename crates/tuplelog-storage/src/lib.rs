@@ -17,6 +17,7 @@ mod files;
 mod format;
 pub mod fs;
 mod job;
+pub mod marker_directory;
 mod options;
 mod recovery;
 mod store;

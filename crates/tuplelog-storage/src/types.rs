@@ -141,6 +141,17 @@ pub struct RetiredReplica {
     pub lazy_record: Bytes,
 }
 
+/// The entries of a retired replica after its stored commit index. No other replica may have them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SalvagedTail {
+    /// The index before the first of `entries`.
+    pub base_index: LogIndex,
+    /// The term at `base_index`.
+    pub base_term: Term,
+    /// Consecutive entries, up to the end of the log.
+    pub entries: Vec<Entry>,
+}
+
 /// A replica after recovery. Its payload table is that of its snapshot, so the caller applies
 /// the entries after the snapshot again, with their retains and releases.
 #[derive(Clone, Debug, PartialEq, Eq)]

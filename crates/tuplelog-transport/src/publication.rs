@@ -17,6 +17,10 @@ const MAX_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
 /// while the seeds are down.
 const ANNOUNCEMENT_FANOUT: usize = 2;
 
+/// How often the rendezvous entry is compared with the address. An old copy of the same store, or a
+/// purge of a scratch file system, may have replaced or removed it.
+const REPAIR_INTERVAL: Duration = Duration::from_secs(1);
+
 /// The published address of a server. Dropping it withdraws the address.
 #[derive(Debug)]
 #[must_use = "dropping a publication withdraws the address"]
@@ -24,10 +28,11 @@ pub struct Publication {
     dialer: Dialer,
     entry: Entry,
     announcer: JoinHandle<()>,
+    repairer: JoinHandle<()>,
 }
 
 impl Publication {
-    /// Writes `address` to the rendezvous directory, and keeps announcing it to the seeds. Others
+    /// Keeps `address` in the rendezvous directory, and keeps announcing it to the seeds. Others
     /// connect to `address`, so it cannot be a wildcard. Must be called within a tokio runtime.
     pub fn publish(dialer: &Dialer, store: StoreId, address: SocketAddr) -> io::Result<Self> {
         if address.ip().is_unspecified() || address.port() == 0 {
@@ -37,23 +42,38 @@ impl Publication {
         let cluster_id = dialer.cluster().credentials.authority_id.clone();
         let entry = Entry { store, cluster_id, address };
         if let Some(directory) = dialer.cluster().get_rendezvous_directory() {
-            entry.write(&directory).map_err(|cause| {
-                io::Error::new(cause.kind(), format!("cannot write to {directory:?}: {cause}"))
-            })?;
+            std::fs::create_dir_all(&directory).and_then(|()| entry.write(&directory)).map_err(
+                |cause| {
+                    io::Error::new(cause.kind(), format!("cannot write to {directory:?}: {cause}"))
+                },
+            )?;
         }
         dialer.book().set_address(store, address);
         let announcer = tokio::spawn(announce_address(dialer.clone(), store, address));
-        Ok(Self { dialer: dialer.clone(), entry, announcer })
+        let repairer = tokio::spawn(repair_entry(dialer.clone(), entry.clone()));
+        Ok(Self { dialer: dialer.clone(), entry, announcer, repairer })
     }
 }
 
 impl Drop for Publication {
     fn drop(&mut self) {
         self.announcer.abort();
+        self.repairer.abort();
         if let Some(directory) = self.dialer.cluster().get_rendezvous_directory()
             && let Err(cause) = self.entry.remove(&directory)
         {
             tracing::debug!(?directory, %cause, "cannot withdraw the address");
+        }
+    }
+}
+
+async fn repair_entry(dialer: Dialer, entry: Entry) {
+    while let Some(directory) = dialer.cluster().get_rendezvous_directory() {
+        tokio::time::sleep(REPAIR_INTERVAL).await;
+        let entry = entry.clone();
+        if let Ok(Err(cause)) = tokio::task::spawn_blocking(move || entry.repair(&directory)).await
+        {
+            tracing::debug!(%cause, "cannot repair the rendezvous entry");
         }
     }
 }

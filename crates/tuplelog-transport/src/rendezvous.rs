@@ -20,12 +20,23 @@ pub(crate) struct Entry {
 impl Entry {
     /// Replaces the file of the store by a rename, so that no reader sees part of it.
     pub fn write(&self, directory: &Path) -> io::Result<()> {
-        fs::create_dir_all(directory)?;
         let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(0o644)))
             .tempfile_in(directory)?;
         file.write_all(format!("{} {}\n", self.cluster_id, self.address).as_bytes())?;
         file.persist(self.get_path(directory))?;
         Ok(())
+    }
+
+    /// Writes the file of the store again if it is missing or differs. The parent of `directory` is
+    /// not created: without it the cluster has been moved or deleted.
+    pub fn repair(&self, directory: &Path) -> io::Result<()> {
+        if Self::read(&self.get_path(directory)).as_ref() == Some(self) {
+            return Ok(());
+        }
+        match fs::create_dir(directory) {
+            Err(cause) if cause.kind() != io::ErrorKind::AlreadyExists => Err(cause),
+            _ => self.write(directory),
+        }
     }
 
     /// Removes the file of the store, unless a later execution of the server has replaced it.

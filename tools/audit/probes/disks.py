@@ -67,8 +67,7 @@ def probe_old_copy(space: Space) -> None:
     kill_processes([cluster.get_nodes("server")[0].pid])
     shutil.rmtree(server.data_directory)
     copy.rename(server.data_directory)
-    for path in cluster.directory.glob(f"witness/{store_ids[server.name]}-*"):
-        path.unlink()
+    server.remove_rollback_markers()
     cluster.start()
     verify_blocks(space, blocks)
     cluster.wait_until_healthy()

@@ -38,18 +38,6 @@ pub fn corrupt_files(directory: &Path, random: &mut fastrand::Rng) -> Result<Vec
     Ok(descriptions)
 }
 
-/// Removes the files in `rollback_marker_directory` that belong to `store`.
-pub fn remove_rollback_markers(rollback_marker_directory: &Path, store: &str) -> Result<()> {
-    let mut paths = list_files(rollback_marker_directory)?;
-    paths
-        .retain(|path| path.file_name().is_some_and(|name| name.to_string_lossy().contains(store)));
-    ensure!(
-        !paths.is_empty(),
-        "{rollback_marker_directory:?} has no rollback marker of store {store}"
-    );
-    Ok(paths.iter().try_for_each(fs::remove_file)?)
-}
-
 fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
     let mut files = Vec::new();
     for entry in fs::read_dir(directory)? {

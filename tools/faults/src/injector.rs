@@ -221,7 +221,7 @@ impl Injector<'_> {
             ExclusiveFault::RestoreQuorumDisk => self.restore_quorum_disk(status, effects)?,
             ExclusiveFault::RestoreOldCopyWithoutRollbackMarker => {
                 self.restore_old_copy(&server, effects)?;
-                disk::remove_rollback_markers(&self.cluster.directory().join("witness"), store)?;
+                self.cluster.remove_rollback_markers(&server.name)?;
                 server.name.clone()
             }
         };

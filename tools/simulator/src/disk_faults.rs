@@ -8,22 +8,39 @@ use std::time::Duration;
 use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::control::ServerChange;
 use tuplelog_protocol::ids::{ShardId, StoreId};
-use tuplelog_storage::FileSystem;
+use tuplelog_protocol::verification::{LossDeclaration, LossScope, VerificationReport};
 use tuplelog_storage::fs::MemoryFileSystem;
 
 use crate::Violation;
 use crate::disk::{DamageKind, Disk};
+use crate::environment::Environment;
 use crate::faults::FaultKind;
 use crate::server::Server;
 use crate::world::World;
 
 /// Longer than any delayed message, so that a status cannot predate the last loss of data.
 const SETTLING_TIME: Duration = Duration::from_secs(4);
-/// A disk that is rolled back with its rollback marker must hear from a peer within 1 s. This leaves time for
-/// a repeated request and its response.
-const MAX_EVIDENCE_DELAY: Duration = Duration::from_millis(500);
+/// The operator reacts to one in this many reports of a blocked log, which come every 100 ms.
+const REPORTS_PER_DECLARATION: u32 = 30;
 
-/// A copy of the logs of a store, and of their rollback markers.
+/// Returns what an operator who knows `environment.losses` declares about `report`. An old disk is
+/// never among the losses, so the cluster has to recover from that by itself.
+pub(crate) fn select_declarations(
+    environment: &mut Environment,
+    report: &VerificationReport,
+) -> Vec<LossDeclaration> {
+    let declarations: Vec<_> = (environment.losses.iter())
+        .map(|(&store, &scope)| LossDeclaration { store, scope, accepts_data_loss: true })
+        .filter(|loss| report.unverified_replicas.iter().any(|replica| loss.applies_to(replica)))
+        .collect();
+    if declarations.is_empty() || environment.random.u32(..REPORTS_PER_DECLARATION) > 0 {
+        return Vec::new();
+    }
+    environment.increment_count("loss declared to a blocked server");
+    declarations
+}
+
+/// A copy of everything on the disk of a store.
 pub(crate) struct Backup {
     pub store: StoreId,
     logs: Vec<MemoryFileSystem>,
@@ -53,35 +70,23 @@ impl World {
         if !self.is_data_loss_tolerable(kind) {
             return Ok(false);
         }
-        let is_rollback = kind == FaultKind::RestoreRollbackMarker;
-        if is_rollback {
-            self.heal_faults();
-            self.faults.paused_until.clear();
-        }
         self.faults.backups.insert(index, Backup::create(&self.servers[index].disk));
         self.isolate_server(lagging_peer);
         self.run_for(Duration::from_secs(2))?;
-        self.damage_disk(if is_rollback { kind } else { FaultKind::RestoreDisk }, index);
+        let is_machine = kind == FaultKind::RestoreMachine;
+        self.damage_disk(if is_machine { kind } else { FaultKind::RestoreDisk }, index);
         self.isolate_server(current_peer);
-        if is_rollback {
-            self.deliver_evidence_in_time(index)?;
-        } else {
-            self.servers[index].schedule_start(&mut self.environment, Duration::from_millis(100));
-            self.faults.network_heals_at = Some(self.environment.now + Duration::from_secs(4));
+        let is_outage = is_machine && self.environment.random.bool();
+        for (_, server) in
+            (0..).zip(&mut self.servers).filter(|(own, _)| is_outage || *own == index)
+        {
+            if is_machine {
+                server.cut_power(&mut self.environment);
+            }
+            server.schedule_start(&mut self.environment, Duration::from_millis(100));
         }
+        self.faults.network_heals_at = Some(self.environment.now + Duration::from_secs(4));
         Ok(true)
-    }
-
-    /// Starts server `index`, whose rollback marker vouches for an old disk, and keeps the assumption that a
-    /// peer which knows better answers within 1 s. Messages are lost and delayed again after that.
-    fn deliver_evidence_in_time(&mut self, index: usize) -> Result<(), Violation> {
-        self.servers[index].schedule_start(&mut self.environment, Duration::ZERO);
-        let delay = MAX_EVIDENCE_DELAY.mul_f64(self.environment.random.f64());
-        self.run_for(delay)?;
-        self.environment.cut_links.clear();
-        self.run_for(Duration::from_secs(1) - delay)?;
-        self.environment.is_faulty = true;
-        Ok(())
     }
 
     /// Damages a server that holds no replica, so that nothing may find the damage before it gets some.
@@ -140,22 +145,23 @@ impl World {
             server.kill(environment, false);
         }
         let disk = &mut server.disk;
+        if matches!(kind, FaultKind::WipeDisk | FaultKind::DestroyServer) {
+            environment.losses.insert(disk.store, LossScope::Store);
+        } else if kind == FaultKind::CorruptDisk {
+            environment.losses.entry(disk.store).or_insert(LossScope::DamagedReplicas);
+        }
         match kind {
             FaultKind::WipeDisk => *disk = Disk::format(environment, server.layout),
-            FaultKind::RestoreDisk => {
+            FaultKind::RestoreDisk | FaultKind::RestoreMachine => {
                 let is_moved = environment.random.bool();
                 for (log, backup) in disk.logs.iter().zip(self.faults.backups.remove(&index)?.logs)
                 {
                     log.clear_fault();
-                    log.sync_rollback_marker().expect("no fault is pending");
                     log.restore_files(&backup);
                     if is_moved {
                         log.remove_rollback_marker();
                     }
                 }
-            }
-            FaultKind::RestoreRollbackMarker => {
-                disk.logs = self.faults.backups.remove(&index)?.logs
             }
             FaultKind::MoveDisk => {
                 disk.logs.iter().for_each(MemoryFileSystem::remove_rollback_marker)
@@ -168,7 +174,7 @@ impl World {
             }
             _ => server.is_destroyed = true,
         }
-        if matches!(kind, FaultKind::RestoreDisk | FaultKind::RestoreRollbackMarker) {
+        if matches!(kind, FaultKind::RestoreDisk | FaultKind::RestoreMachine) {
             disk.is_old = true;
             (0..disk.logs.len())
                 .for_each(|log_index| disk.record_damage(log_index, DamageKind::OldCopy));

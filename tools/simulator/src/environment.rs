@@ -8,6 +8,7 @@ use fastrand::Rng;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::Channel;
+use tuplelog_protocol::verification::LossScope;
 use tuplelog_replication::{DiskCompletion, DiskJob};
 use tuplelog_router::{Endpoint, Transmit};
 
@@ -77,6 +78,8 @@ pub(crate) struct Environment {
     pub cut_links: BTreeSet<(Node, Node)>,
     /// Every store that ever ran, as in a rendezvous directory with stale entries.
     pub stores: BTreeMap<StoreId, usize>,
+    /// The data that faults have destroyed, which the operator may declare lost.
+    pub losses: BTreeMap<StoreId, LossScope>,
     pub counts: BTreeMap<&'static str, u64>,
     events: BTreeMap<(Instant, u64), (Node, Event)>,
     event_count: u64,
@@ -93,6 +96,7 @@ impl Environment {
             is_faulty: true,
             cut_links: BTreeSet::new(),
             stores: BTreeMap::new(),
+            losses: BTreeMap::new(),
             counts: BTreeMap::new(),
             events: BTreeMap::new(),
             event_count: 0,

@@ -53,7 +53,7 @@ define_fault_kinds! {
     WipeDisk: "disk wiped",
     RestoreDisk: "old disk restored",
     RestoreQuorumDisk: "old disk restored while the only other copy is cut off",
-    RestoreRollbackMarker: "old disk restored with its old rollback marker",
+    RestoreMachine: "machine rebooted from an old disk while the only other copy is cut off",
     MoveDisk: "rollback marker missing",
     CorruptDisk: "synced byte corrupted",
     DamageUnusedDisk: "disk without replicas damaged, and then offered some",
@@ -87,12 +87,12 @@ impl World {
             return Ok(());
         };
         let index = random.usize(..self.servers.len());
-        let is_applied =
-            if matches!(kind, FaultKind::RestoreQuorumDisk | FaultKind::RestoreRollbackMarker) {
-                self.restore_quorum_disk(kind, index)?
-            } else {
-                self.apply_fault(kind, index).is_some()
-            };
+        let is_applied = if matches!(kind, FaultKind::RestoreQuorumDisk | FaultKind::RestoreMachine)
+        {
+            self.restore_quorum_disk(kind, index)?
+        } else {
+            self.apply_fault(kind, index).is_some()
+        };
         if is_applied {
             tracing::debug!(?kind, server = index, "fault");
             self.environment.increment_count(kind.get_name());
@@ -202,7 +202,7 @@ impl World {
                 self.faults.backups.insert(index, Backup::create(&server.disk));
                 return None;
             }
-            FaultKind::RestoreQuorumDisk | FaultKind::RestoreRollbackMarker => {
+            FaultKind::RestoreQuorumDisk | FaultKind::RestoreMachine => {
                 unreachable!("these faults take time")
             }
             FaultKind::DamageUnusedDisk => self.damage_unused_disk()?,

@@ -8,8 +8,9 @@ use tuplelog_protocol::cluster::{Pressure, ServerDescriptor};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::{
-    Channel, ClientMessage, ClientMessageBody, RequestId, ServerMessage,
+    Channel, ClientMessage, ClientMessageBody, RequestId, ServerMessage, ServerRequest,
 };
+use tuplelog_protocol::verification::LossScope;
 use tuplelog_replication::{PeerMessage, RecoveryAction, StoreFailure};
 use tuplelog_router::{Endpoint, ForwardedReply, Forwarder};
 use tuplelog_server::coordinator::{Coordinator, CoordinatorEvent};
@@ -21,6 +22,7 @@ use tuplelog_service::{ConnectionId, Origin};
 use tuplelog_storage::fs::MemoryFileSystem;
 
 use crate::disk::{DamageKind, Disk};
+use crate::disk_faults::select_declarations;
 use crate::environment::{Address, EndpointEvent, Environment, Event, Node, ServerEvent};
 use crate::{Violation, ensure};
 
@@ -48,7 +50,7 @@ pub(crate) struct Server {
     index: usize,
     pub layout: EngineLayout,
     pub disk: Disk,
-    /// The store that holds the bootstrap token, until it has seen a map.
+    /// The store that holds the bootstrap token, until the control shard has another voter.
     founding_store: Option<StoreId>,
     /// Whether a fault may have made an I/O operation fail since the server started.
     pub expects_io_error: bool,
@@ -112,10 +114,11 @@ impl Server {
         }
     }
 
-    /// Kills the process and loses or tears its unsynced writes.
+    /// Kills the process, loses or tears its unsynced writes, and loses its rollback markers.
     pub fn cut_power(&mut self, environment: &mut Environment) {
         self.kill(environment, true);
         self.disk.logs.iter().for_each(MemoryFileSystem::crash);
+        self.disk.logs.iter().for_each(MemoryFileSystem::remove_rollback_marker);
     }
 
     /// Closes one client connection at both ends.
@@ -220,6 +223,7 @@ impl Server {
                     "server {index} retired a disk that is not old: {failure}"
                 );
                 environment.increment_count("store retired");
+                environment.losses.insert(self.disk.store, LossScope::Store);
                 self.disk = Disk::format(environment, self.layout);
             }
             RecoveryAction::DiscardRollbackMarkers => {
@@ -438,6 +442,10 @@ impl Server {
                 }
                 process.engines[engine_index].payload_bytes =
                     report.replicas.iter().map(|replica| replica.payload_bytes).sum();
+                for declaration in select_declarations(environment, &report.verification) {
+                    let request = ServerRequest::DeclareLoss(declaration);
+                    process.coordinator.handle_request(environment.now, request);
+                }
                 process.coordinator.handle_report(environment.now, report);
             }
             EngineOutput::Failed(failure) => self.handle_failure(environment, &failure)?,
@@ -466,8 +474,11 @@ impl Server {
             && let Some(event) = process.coordinator.poll_event()
         {
             match event {
+                CoordinatorEvent::Founded => self.founding_store = None,
+                CoordinatorEvent::LossDeclared(declaration) => {
+                    self.broadcast_input(environment, || EngineInput::Loss(declaration));
+                }
                 CoordinatorEvent::MapChanged(map) => {
-                    self.founding_store = None;
                     self.disk.record_map(&map);
                     self.broadcast_input(environment, || EngineInput::Map(map.clone()));
                 }

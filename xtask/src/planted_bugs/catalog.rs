@@ -112,13 +112,13 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
             replacement: "if current == Incarnation(0) {",
         }],
     },
-    // A disk that is rolled back with its rollback marker joins before a peer can show that it is old.
+    // After a reboot, a majority suffices as if the disk could vouch for itself.
     PlantedBug {
-        name: "no-wait-for-peers",
+        name: "trust-disk-after-reboot",
         substitutions: &[Substitution {
-            path: "crates/tuplelog-replication/src/replica/admission.rs",
-            original: "Trust::Trusted if is_verified || has_timed_out",
-            replacement: "Trust::Trusted if true",
+            path: "crates/tuplelog-storage/src/recovery/tail.rs",
+            original: "None if last_mark == LogMark::default() => Trust::Trusted,",
+            replacement: "None => Trust::Trusted,",
         }],
     },
 ];

@@ -10,6 +10,7 @@ use tuplelog_admin::status::{AgentRow, ServerRow, describe_agents, describe_serv
 use tuplelog_protocol::cluster::ServerDescriptor;
 use tuplelog_protocol::control::{ControlRequest, ServerChange};
 use tuplelog_protocol::inspect::ClusterStatus;
+use tuplelog_protocol::verification::LossScope;
 
 use crate::GlobalOptions;
 use crate::report::format_table;
@@ -31,7 +32,18 @@ pub enum Arguments {
     /// Let a drained or removed server hold replicas again
     Activate(ServerReference),
     /// Declare the data of a server permanently lost, so that its replicas are rebuilt at once
-    DeclareLost(ServerReference),
+    ///
+    /// This also ends the wait of rebooted or moved servers for it, and needs no control shard.
+    DeclareLost {
+        #[command(flatten)]
+        reference: ServerReference,
+        /// Declare only its damaged replicas lost. The server keeps running with the others
+        #[arg(long)]
+        damaged_replicas: bool,
+        /// Continue although the server may have the only copy of acknowledged writes
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
     /// Forget a server that has no replicas
     Remove(ServerReference),
 }
@@ -53,15 +65,20 @@ enum NodeRow {
 #[tokio::main(flavor = "current_thread")]
 pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<ExitCode> {
     let admin = Admin::connect(&global.get_cluster_path()?)?;
-    let cluster = admin.get_cluster_status().await?;
     let (reference, change) = match &arguments {
-        Arguments::List => return list_nodes(global, &cluster),
+        Arguments::List => return list_nodes(global, &admin.get_cluster_status().await?),
         Arguments::Drain { reference, .. } => (reference, ServerChange::Drain),
         Arguments::Activate(reference) => (reference, ServerChange::Activate),
-        Arguments::DeclareLost(reference) => (reference, ServerChange::DeclareLost),
+        Arguments::DeclareLost { reference, damaged_replicas, accept_data_loss } => {
+            let scope =
+                if *damaged_replicas { LossScope::DamagedReplicas } else { LossScope::Store };
+            admin.declare_loss(&reference.server, scope, *accept_data_loss).await?;
+            global.print_rows(&describe_servers(&admin.get_cluster_status().await?))?;
+            return Ok(ExitCode::SUCCESS);
+        }
         Arguments::Remove(reference) => (reference, ServerChange::Remove),
     };
-    let store = reference.find_server(&cluster)?.store;
+    let store = reference.find_server(&admin.get_cluster_status().await?)?.store;
     admin.request_control(ControlRequest::ChangeServer { store, change }).await?;
     loop {
         let servers = describe_servers(&admin.get_cluster_status().await?);

@@ -11,11 +11,12 @@ use tuplelog_local::{LocalCluster, LocalOptions, Node};
 use crate::support::{Background, EXECUTABLE, TestCluster, build_command, expect_exit, wait_until};
 
 /// A cluster that is not temporary, and is killed when the test ends.
-struct MovedCluster(TestCluster);
+pub struct MovedCluster(pub TestCluster);
 
 impl Drop for MovedCluster {
     fn drop(&mut self) {
         let _ = self.0.0.kill_all();
+        self.0.0.nodes().iter().for_each(|node| drop(self.0.0.remove_rollback_markers(&node.name)));
     }
 }
 
@@ -24,7 +25,6 @@ impl Drop for MovedCluster {
 /// the rendezvous directory.
 fn move_cluster(cluster: &LocalCluster, directory: &Path) -> MovedCluster {
     fs::rename(cluster.directory(), directory).unwrap();
-    fs::remove_dir_all(directory.join("witness")).unwrap();
     fs::remove_dir_all(directory.join("data/agent-0")).unwrap();
     let change_address = |node: &Node| {
         let ip = Ipv4Addr::from_bits(node.ip.to_bits() | 0x8000);
@@ -114,9 +114,12 @@ fn cluster_is_found_through_seeds_alone_even_when_one_is_down() {
         let copy_path = parent.join(name).join("bootstrap-token");
         fs::copy(parent.join("files/bootstrap-token"), copy_path).unwrap();
     }
+    let markers = tempfile::tempdir_in("/dev/shm").unwrap();
     let start_server = |name: &str, address: &str| {
         let arguments = format!(
-            "server --name {name} --listen {address} --data-dir data --witness-dir witness --threads 1"
+            "server --name {name} --listen {address} --data-dir data --threads 1 \
+             --rollback-marker-dir {}",
+            markers.path().display()
         );
         Background::spawn(&mut build_machine_command(parent, name, "server", &arguments))
     };

@@ -7,6 +7,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use tuplelog_storage::fs::RealFileSystem;
+use tuplelog_storage::marker_directory::{MEMORY_PARENT, list_marker_directories};
 use tuplelog_storage::{LogStore, Options};
 
 use crate::backlog::*;
@@ -15,11 +16,11 @@ use crate::support::{TestCluster, expect_exit, wait_until};
 const ITEM_COUNT: i64 = 400;
 
 /// Every tenth item is stored on the chunk shards.
-fn get_item_length(id: i64) -> usize {
+pub fn get_item_length(id: i64) -> usize {
     if id % 10 == 0 { 200_000 } else { 2000 }
 }
 
-fn put_items(cluster: &TestCluster, ids: std::ops::Range<i64>) {
+pub fn put_items(cluster: &TestCluster, ids: std::ops::Range<i64>) {
     let mut producer = open_process(cluster, &format!("producer-{}", ids.start));
     ids.for_each(|id| producer.put(create_item(id, get_item_length(id))).unwrap());
     producer.finish().unwrap();
@@ -29,11 +30,17 @@ fn run_command(command: &mut Command) {
     expect_exit(command.output().unwrap(), 0);
 }
 
-fn get_data_directory(cluster: &TestCluster, name: &str) -> PathBuf {
+pub fn get_data_directory(cluster: &TestCluster, name: &str) -> PathBuf {
     cluster.0.get_node(name).unwrap().data_dir.clone()
 }
 
-fn copy_directory(source: &Path, destination: &Path) {
+/// Returns the directory with the rollback markers of `data_directory`.
+pub fn find_markers(data_directory: &Path) -> Option<PathBuf> {
+    let mut directories = list_marker_directories(Path::new(MEMORY_PARENT)).unwrap().into_iter();
+    directories.find_map(|(path, data_path)| (data_path == data_directory).then_some(path))
+}
+
+pub fn copy_directory(source: &Path, destination: &Path) {
     run_command(Command::new("cp").arg("-aT").args([source, destination]));
 }
 
@@ -67,8 +74,8 @@ enum Loss {
 }
 
 /// Damages the disk of each server in turn, so that at the end every copy has been rebuilt. `damage`
-/// gets the data directory and a copy of it from before the last puts. The rollback markers of that time are
-/// beside the copy, with the extension `witness`.
+/// gets the data directory and a copy of it from before the last puts.
+/// The rollback markers of that time are beside the copy, with the extension `markers`.
 fn damage_each_server(loss: Loss, damage: impl Fn(&Path, &Path, i64)) {
     let mut cluster = start_cluster("");
     put_items(&cluster, 0..100);
@@ -88,7 +95,7 @@ fn damage_each_server(loss: Loss, damage: impl Fn(&Path, &Path, i64)) {
         let old_store = find_store(&cluster);
         cluster.0.kill_node(name).unwrap();
         copy_directory(&directory, &copy);
-        copy_directory(&copy.with_file_name("witness"), &copy.with_extension("witness"));
+        copy_directory(&find_markers(&directory).unwrap(), &copy.with_extension("markers"));
         cluster.0.start_stopped_nodes().unwrap();
         put_items(&cluster, start..start + 100);
         assert_eq!(find_store(&cluster), old_store);
@@ -131,13 +138,7 @@ fn server_with_an_old_disk_and_its_old_rollback_marker_rebuilds_the_outdated_rep
     damage_each_server(Loss::Replicas, |directory, copy, _| {
         fs::remove_dir_all(directory).unwrap();
         fs::rename(copy, directory).unwrap();
-        for (rollback_marker, _) in list_files(&copy.with_extension("witness")) {
-            let name = rollback_marker.file_name().unwrap().to_str().unwrap();
-            let (store, _engine) = name.split_once('-').unwrap();
-            if directory.join(format!("store-{store}")).exists() {
-                fs::copy(&rollback_marker, copy.with_file_name("witness").join(name)).unwrap();
-            }
-        }
+        copy_directory(&copy.with_extension("markers"), &find_markers(directory).unwrap());
     });
 }
 
@@ -154,7 +155,8 @@ fn open_log_copy(directory: &Path) -> Option<()> {
     for (path, _) in list_files(directory) {
         fs::copy(&path, copy.path().join(path.file_name()?)).ok()?;
     }
-    let file_system = RealFileSystem::open(copy.path(), &copy.path().join("witness")).unwrap();
+    let file_system =
+        RealFileSystem::open(copy.path(), &copy.path().join("rollback-marker")).unwrap();
     LogStore::open(&file_system, Options::default(), 1).ok().map(drop)
 }
 

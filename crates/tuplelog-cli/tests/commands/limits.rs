@@ -289,11 +289,12 @@ fn default_memory_limit_is_half_of_the_limit_of_an_enclosing_cgroup() {
     std::fs::write(root.join("mountinfo"), mount).unwrap();
     std::fs::write(root.join("cgroup"), "0::/job/step\n").unwrap();
     let script = "mount --bind mountinfo /proc/$$/mountinfo && mount --bind cgroup /proc/$$/cgroup \
-        && exec \"$0\" server --cluster ../server.toml --data-dir data --witness-dir witness \
-        --listen 127.0.0.1 --threads 1 > log 2>&1";
+        && exec \"$0\" server --cluster ../server.toml --data-dir data \
+        --rollback-marker-dir \"$1\" --listen 127.0.0.1 --threads 1 > log 2>&1";
     let mut command = std::process::Command::new("unshare");
     command.args(["--map-root-user", "--mount", "sh", "-c", script, EXECUTABLE]).current_dir(&root);
-    let _server = Background::spawn(&mut command);
+    let markers = tempfile::tempdir_in("/dev/shm").unwrap();
+    let _server = Background::spawn(command.arg(markers.path()));
     let log = wait_until("the server serves", || {
         std::fs::read_to_string(root.join("log")).ok().filter(|log| log.contains("serving"))
     });

@@ -16,6 +16,7 @@ mod limits;
 mod local_cluster;
 mod membership;
 mod metrics;
+mod old_copies;
 mod operations;
 mod output;
 mod supervision;

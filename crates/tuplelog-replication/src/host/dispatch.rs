@@ -14,8 +14,8 @@ use crate::event::Event;
 use crate::job::{Completion, Computed, ReplicaFault};
 use crate::marks::PeerMarks;
 use crate::membership::Membership;
-use crate::message::{Body, CheckResponse, LogPosition, PeerMessage, ReplicaView};
-use crate::replica::{Replica, is_removal_of_retired_replica};
+use crate::message::{Body, CheckResponse, CheckStage, LogPosition, PeerMessage, ReplicaView};
+use crate::replica::{Replica, build_salvaged_tail, get_tail_end, is_removal_of_retired_replica};
 
 impl<M: StateMachine, T> ReplicaHost<M, T> {
     /// Calls `function` on the running replica of `shard`, if any, and stops it on a fault.
@@ -88,21 +88,29 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
 
     /// A store without a replica of the shard answers too, so that its peers need not wait for it. A
     /// retired replica still gives the evidence that it has, and a bound on what it has acknowledged.
-    pub(super) fn answer_check_request(&mut self, from: Member, message: &PeerMessage) {
+    pub(super) fn answer_check_request(
+        &mut self,
+        from: Member,
+        message: &PeerMessage,
+        stage: CheckStage,
+    ) {
         let (boot_id, store) = (message.mark.boot_id, &self.context.resources.store);
         let retired =
             store.get_retired_replica(message.shard).filter(|own| own.replica == message.to);
+        let tail = retired.as_ref().and_then(|_| store.get_salvaged_tail(message.shard));
         let mut response = match (self.replicas.get(&message.shard), &retired) {
-            (Some(replica), _) => replica.build_check_response(from, boot_id),
+            (Some(replica), _) => replica.build_check_response(store, from, boot_id),
             (None, Some(RetiredReplica { term, last_index, lazy_record, .. })) => CheckResponse {
                 boot_id,
                 evidence: PeerMarks::decode(lazy_record).unwrap_or_default().get_highest_mark(from),
                 term: term.0,
-                position: last_index.map_or(LogPosition::UNKNOWN, |index| LogPosition {
-                    term: term.0,
-                    index: index.0,
-                }),
+                position: match (tail, last_index) {
+                    (Some(tail), _) => get_tail_end(tail),
+                    (None, Some(index)) => LogPosition { term: term.0, index: index.0 },
+                    (None, None) => LogPosition::UNKNOWN,
+                },
                 view: ReplicaView::Retired,
+                ..Default::default()
             },
             // The replica may have been in the lost end of the log.
             (None, None) if store.has_lost_tail() => CheckResponse {
@@ -117,6 +125,11 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             response.view = ReplicaView::Deleted;
         }
         let address = Address { shard: message.shard, replica: message.to };
+        if let CheckStage::CatchingUp(previous) = stage
+            && let Some(body) = tail.and_then(|tail| build_salvaged_tail(tail, previous))
+        {
+            self.context.resources.send_message(address, from, body);
+        }
         self.context.resources.send_message(address, from, Body::CheckResponse(response));
     }
 

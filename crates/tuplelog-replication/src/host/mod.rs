@@ -12,6 +12,7 @@ use std::time::Instant;
 use rustc_hash::FxHashMap;
 use tuplelog_protocol::cluster::{Member, ShardPlacement};
 use tuplelog_protocol::ids::{PayloadId, ShardId, StoreId};
+use tuplelog_protocol::verification::LossDeclaration;
 use tuplelog_state::StateMachine;
 use tuplelog_storage::{CorruptionPolicy, DataLoss, FileSystem, LogStore, ReadId, Trust};
 
@@ -138,14 +139,22 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         store.release_retired_files();
     }
 
+    /// Stops the replicas that are unverified now from waiting for the data in `declaration`.
+    pub fn declare_loss(&mut self, declaration: LossDeclaration) {
+        self.update_all_replicas(|replica, context| {
+            replica.declare_loss(context, declaration);
+            Ok(())
+        });
+    }
+
     /// Handles a message that the store `from` sent.
     pub fn handle_peer_message(&mut self, from: StoreId, message: PeerMessage) {
         let from = Member { replica: message.from, store: from };
         if from.replica == message.to || from.replica.0 == raft::INVALID_ID {
             return;
         }
-        if matches!(message.body, Body::CheckRequest) {
-            self.answer_check_request(from, &message);
+        if let Body::CheckRequest(stage) = message.body {
+            self.answer_check_request(from, &message, stage);
         }
         self.update_replica(message.shard, |replica, context| {
             match replica.get_id() == message.to {

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use tuplelog_protocol::cluster::{Pressure, ReplicaStatus, ShardRoute};
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardId};
+use tuplelog_protocol::verification::UnverifiedReplica;
 use tuplelog_state::StateMachine;
 use tuplelog_storage::DiskUsage;
 
@@ -19,6 +20,17 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
     /// that still waits for a snapshot or for the check of its disk.
     pub fn get_state(&self, shard: ShardId) -> Option<&M> {
         self.get_replica(shard)?.get_state()
+    }
+
+    /// Returns the applied state of `shard` even if its disk may be an old copy. It is only a hint.
+    pub fn get_unverified_state(&self, shard: ShardId) -> Option<&M> {
+        self.get_replica(shard).map(Replica::get_unverified_state)
+    }
+
+    /// Lists the replicas that wait for their peers because the log has no rollback marker.
+    pub fn list_unverified_replicas(&self) -> Vec<UnverifiedReplica> {
+        let replicas = self.replicas.keys().filter_map(|shard| self.get_replica(*shard));
+        replicas.filter_map(|replica| replica.describe_verification(&self.context)).collect()
     }
 
     /// Returns the index of the last entry in the state of `shard`.

@@ -1,23 +1,21 @@
 //! Keeps a replica out of Raft until its peers have had the chance to prove its disk old.
 
 use tuplelog_protocol::cluster::{Member, ShardPlacement};
+use tuplelog_protocol::ids::StoreId;
 use tuplelog_state::StateMachine;
 use tuplelog_storage::Trust;
 
 use super::Replica;
-use crate::config::count_ticks;
 use crate::context::{Context, Resources};
 use crate::membership::Membership;
-use crate::message::{CheckResponse, LogPosition, ReplicaView};
-
-const WARNING_INTERVAL_TICKS: u64 = count_ticks(30_000);
+use crate::message::{CheckResponse, CheckStage, LogPosition, ReplicaView};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Admission {
     /// The replica takes no part in Raft.
     Checking,
     /// No rollback marker vouches for the disk, so the replica may have forgotten entries that it
-    /// acknowledged. It votes only for a log that is as up to date as those of all its peers.
+    /// acknowledged. It votes only for a log that reaches its vote floor.
     Restricted,
     Admitted,
 }
@@ -32,7 +30,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     }
 
     /// Returns the newest membership that the replica or a responding peer has applied.
-    fn find_newest_membership(&self) -> &Membership {
+    pub(super) fn find_newest_membership(&self) -> &Membership {
         let reported = self.iter_peer_views().filter_map(|view| match view {
             ReplicaView::Applied { index, membership, .. } => Some((*index, membership)),
             _ => None,
@@ -63,106 +61,106 @@ impl<M: StateMachine, T> Replica<M, T> {
         members
     }
 
+    pub(super) fn get_response(&self, member: &Member) -> Option<&CheckResponse> {
+        self.peers.get_peer(member.replica)?.check.as_ref()
+    }
+
+    fn is_lost(&self, context: &Context<M, T>, store: StoreId) -> bool {
+        context.lost_stores.contains(&store) || self.declared_lost_stores.contains(&store)
+    }
+
     /// Returns the required peers whose response is missing or leaves something in doubt.
     ///
-    /// A rollback marker rules out that this replica has forgotten anything. Without one, it may have formed
-    /// a quorum with a retired peer, which therefore has to bound the terms and entries of that quorum.
-    fn list_awaited_peers(&self, context: &Context<M, T>) -> Vec<Member> {
+    /// A rollback marker rules out that this replica has forgotten anything. Without one, it may
+    /// have formed a quorum with a retired peer, which therefore has to bound the terms and entries
+    /// of that quorum.
+    pub(super) fn list_awaited_peers(&self, context: &Context<M, T>) -> Vec<Member> {
         let is_trusted = context.resources.trust == Trust::Trusted;
         let is_membership_known = is_trusted || self.get_current_placement().is_some();
         let has_responded = |member: &Member| {
-            let check = self.peers.get_peer(member.replica).and_then(|peer| peer.check.as_ref());
-            check.is_some_and(|check| match check.view {
+            self.get_response(member).is_some_and(|check| match check.view {
                 ReplicaView::Absent | ReplicaView::Applied { .. } => true,
                 ReplicaView::Deleted | ReplicaView::Applying => is_membership_known,
-                ReplicaView::Retired => {
-                    is_trusted
-                        || check.position != LogPosition::UNKNOWN
-                        || context.resources.config.ignores_retired_peers
-                }
+                ReplicaView::Retired => is_trusted || check.position != LogPosition::UNKNOWN,
             })
         };
         let mut members = self.list_required_peers();
-        members.retain(|member| {
-            !context.lost_stores.contains(&member.store) && !has_responded(member)
-        });
+        members.retain(|member| !self.is_lost(context, member.store) && !has_responded(member));
         members
     }
 
-    /// Returns the responses of the peers whose data the operator has not given up.
-    fn iter_binding_responses(
+    /// Returns the peers that have yet to store a mark of this boot, or none once a majority of the
+    /// voters has.
+    ///
+    /// If the data directory was copied here, its source still has a valid rollback marker. Each
+    /// majority that the source could join must have a member that proves it old.
+    pub(super) fn list_uninformed_peers(&self, context: &Context<M, T>) -> Vec<Member> {
+        let is_informed = |member: &Member| {
+            self.get_response(member).is_some_and(|check| !check.needs_announcement)
+        };
+        let voters = &self.find_newest_membership().voters;
+        if voters.iter().filter(|voter| is_informed(voter)).count() > voters.len() / 2 {
+            return Vec::new();
+        }
+        let mut members = self.list_required_peers();
+        members.retain(|member| !self.is_lost(context, member.store) && !is_informed(member));
+        members
+    }
+
+    /// Returns the responses of the peers whose data the operator has not declared lost.
+    pub(super) fn iter_binding_responses(
         &self,
         context: &Context<M, T>,
     ) -> impl Iterator<Item = (Member, &CheckResponse)> {
         let responses =
             self.peers.iter().filter_map(|peer| Some((peer.member, peer.check.as_ref()?)));
-        responses.filter(|(member, check)| {
-            let is_ignored = context.resources.config.ignores_retired_peers
-                && matches!(check.view, ReplicaView::Retired);
-            !is_ignored && !context.lost_stores.contains(&member.store)
-        })
+        responses.filter(|(member, _)| !self.is_lost(context, member.store))
+    }
+
+    /// Returns whether the responses bound every vote and entry that the disk may have forgotten.
+    fn is_verified(&self, context: &Context<M, T>) -> bool {
+        // The membership in a snapshot may lack voters that the log adds: the founder has none.
+        let knows_peers = self.applied_index >= self.node.raft.raft_log.committed
+            && (self.applied_index > 0 || self.placement.is_some());
+        if self.list_required_peers().is_empty() {
+            // No peer can tell a former sole voter that the group has moved on without it, so a
+            // placement has to confirm it, unless shards have no redundancy anyway.
+            let is_confirmed =
+                self.placement.is_some() || context.resources.config.replica_count == 1;
+            return knows_peers && is_confirmed;
+        }
+        (knows_peers && self.list_awaited_peers(context).is_empty())
+            || self.leader_barrier.is_some()
+            || self.is_proven_non_voter()
+    }
+
+    pub(super) fn get_check_stage(&self, context: &Context<M, T>) -> CheckStage {
+        match self.admission {
+            _ if context.resources.trust == Trust::Trusted => CheckStage::Trusted,
+            Admission::Admitted => CheckStage::Trusted,
+            Admission::Checking if self.is_verified(context) => CheckStage::Announcing,
+            Admission::Checking => CheckStage::Verifying,
+            Admission::Restricted => CheckStage::CatchingUp(self.get_last_position()),
+        }
     }
 
     pub(super) fn finish_checking(&mut self, context: &Context<M, T>) {
         if self.admission != Admission::Checking {
             return;
         }
-        // The membership in a snapshot may lack voters that the log adds: the founder has none.
-        let knows_peers = self.applied_index >= self.node.raft.raft_log.committed
-            && (self.applied_index > 0 || self.placement.is_some());
-        let has_heard_all = knows_peers && self.list_awaited_peers(context).is_empty();
-        let Resources { config, tick, trust, .. } = &context.resources;
+        let Resources { tick, trust, .. } = &context.resources;
         let has_timed_out = *tick >= self.check_deadline_tick;
-        // No peer can tell a former sole voter that the group has moved on without it. That is
-        // acceptable only where shards have no redundancy anyway.
-        let is_sole_member = self.list_required_peers().is_empty();
-        let is_verified = match is_sole_member {
-            true => has_heard_all && config.replica_count == 1,
-            false => has_heard_all || self.is_proven_non_voter(),
-        };
+        let is_verified = self.is_verified(context);
         match trust {
             Trust::Trusted if is_verified || has_timed_out => self.admission = Admission::Admitted,
-            Trust::RollbackMarkerMissing if is_verified && (has_timed_out || !is_sole_member) => {
+            Trust::RollbackMarkerMissing
+                if is_verified
+                    && self.list_uninformed_peers(context).is_empty()
+                    && (has_timed_out || !self.list_required_peers().is_empty()) =>
+            {
                 self.restrict_voting()
             }
             Trust::Trusted | Trust::RollbackMarkerMissing => {}
-        }
-    }
-
-    /// Returns the retired peers that may have acknowledged more than any other replica has.
-    fn list_blocking_retired_peers(&self, context: &Context<M, T>) -> Vec<Member> {
-        let (retired, running): (Vec<_>, Vec<_>) = (self.iter_binding_responses(context))
-            .partition(|(_, check)| matches!(check.view, ReplicaView::Retired));
-        let own_position = self.get_position(self.node.raft.raft_log.last_index());
-        let position = running.iter().map(|(_, check)| check.position).fold(own_position, Ord::max);
-        let blocking = retired.into_iter().filter(|(_, check)| check.position > position);
-        blocking.map(|(member, _)| member).collect()
-    }
-
-    pub(super) fn warn_of_blocked_admission(&self, context: &Context<M, T>) {
-        let tick = context.resources.tick;
-        if self.is_admitted()
-            || tick <= self.check_deadline_tick
-            || !tick.is_multiple_of(WARNING_INTERVAL_TICKS)
-        {
-            return;
-        }
-        let list_stores = |peers: Vec<Member>| -> Vec<_> {
-            peers.iter().map(|member| member.store.to_string()).collect()
-        };
-        let retired_peers = self.list_blocking_retired_peers(context);
-        if !retired_peers.is_empty() {
-            tracing::warn!(
-                shard = %self.address.shard,
-                stores = ?list_stores(retired_peers),
-                "the data directory has no rollback marker, and the damaged replicas on these stores may have acknowledged writes that no other replica has; if no data directory is an old copy, or to accept that loss, restart the servers once with --ignore-retired-replicas"
-            );
-        } else if self.admission == Admission::Checking {
-            tracing::warn!(
-                shard = %self.address.shard,
-                stores = ?list_stores(self.list_awaited_peers(context)),
-                "the data directory has no rollback marker, so the replica waits for its peers or a cluster map; start the other servers, or declare them lost"
-            );
         }
     }
 
@@ -200,9 +198,13 @@ impl<M: StateMachine, T> Replica<M, T> {
     }
 
     /// Returns the log position below which a candidate gets no vote from a restricted replica.
+    ///
+    /// `leader_barrier` follows every entry that the replica can have helped to commit. It also
+    /// cancels a forgotten vote in a higher term: that candidate lacks the barrier, so the majority
+    /// that has the barrier refuses it.
     pub(super) fn get_vote_floor(&self, context: &Context<M, T>) -> LogPosition {
         let positions = self.iter_binding_responses(context).map(|(_, check)| check.position);
-        positions.max().unwrap_or_default()
+        self.leader_barrier.or(positions.max()).unwrap_or_default()
     }
 
     /// Once its own durable log reaches the floor, the ordinary voting rule is as strict.

@@ -54,6 +54,10 @@ impl<M: StateMachine, T> Replica<M, T> {
         result: Result<Vec<Entry>, ReadError>,
     ) -> Result<(), ReplicaFault> {
         self.update_leadership(context);
+        if let Some((_, peer, previous)) = self.tail_read.take_if(|(own, ..)| *own == read) {
+            self.send_log_tail(&mut context.resources, peer, previous, &result.unwrap_or_default());
+            return Ok(());
+        }
         if self.apply_read.take_if(|apply_read| *apply_read == read).is_none() {
             self.handle_follower_entries_read(read, result);
             return Ok(());

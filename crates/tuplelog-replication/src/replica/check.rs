@@ -1,14 +1,17 @@
 //! The exchange in which a replica asks its peers what they know of its disk and of the membership.
 
+use bytes::Bytes;
+use raft::StateRole;
 use tuplelog_protocol::cluster::Member;
 use tuplelog_state::StateMachine;
-use tuplelog_storage::Trust;
+use tuplelog_storage::{LogMark, LogStore};
 
 use super::Replica;
 use crate::config::count_ticks;
 use crate::context::{Context, Resources};
 use crate::job::ReplicaFault;
-use crate::message::{Body, CheckResponse, ReplicaView};
+use crate::message::{Body, CheckResponse, CheckStage, LogPosition, ReplicaView};
+use crate::peers::UnverifiedBoot;
 use crate::raft_message::MAX_COUNTER;
 
 const CHECK_INTERVAL_TICKS: u64 = count_ticks(100);
@@ -31,8 +34,8 @@ impl<M: StateMachine, T> Replica<M, T> {
     /// Registers every listed peer, and asks those that have not responded.
     pub(super) fn check_peers(&mut self, context: &mut Context<M, T>) {
         let tick = context.resources.tick;
-        let is_unverified =
-            !self.is_admitted() && context.resources.trust == Trust::RollbackMarkerMissing;
+        let stage = self.get_check_stage(context);
+        let is_unverified = stage != CheckStage::Trusted;
         let reported = if is_unverified { self.list_required_peers() } else { Vec::new() };
         let placed = (self.placement.iter())
             .flat_map(|placement| placement.members.iter().chain(&placement.retiring).copied());
@@ -48,15 +51,66 @@ impl<M: StateMachine, T> Replica<M, T> {
             // The responses can improve: a peer may apply more, or lose the end of its log.
             if is_due && (peer.check.is_none() || is_unverified) {
                 peer.check_request_tick = Some(tick);
-                context.resources.send_message(self.address, peer.member, Body::CheckRequest);
+                context.resources.send_message(
+                    self.address,
+                    peer.member,
+                    Body::CheckRequest(stage),
+                );
             }
         }
         self.finish_checking(context);
     }
 
+    fn get_unverified_boot(&self, member: Member, boot_id: u64) -> UnverifiedBoot {
+        let boot = self.peers.get_peer(member.replica).and_then(|peer| peer.unverified_boot);
+        (boot.filter(|boot| boot.boot_id == boot_id))
+            .unwrap_or(UnverifiedBoot { boot_id, ..Default::default() })
+    }
+
+    /// Does what `from`, whose log is at `mark`, needs in `stage`. Later responses have the result.
+    pub(super) fn handle_check_request(
+        &mut self,
+        resources: &mut Resources,
+        from: Member,
+        mark: LogMark,
+        stage: CheckStage,
+    ) {
+        let mut boot = self.get_unverified_boot(from, mark.boot_id);
+        let (term, role) = (self.node.raft.term, self.node.raft.state);
+        match stage {
+            CheckStage::Verifying
+                if role == StateRole::Leader && boot.barrier.is_none_or(|own| own.term != term) =>
+            {
+                let index = self.append_entries([Bytes::new()]);
+                boot.barrier = Some(LogPosition { term, index });
+            }
+            CheckStage::Announcing if boot.mark_ticket.is_none() => {
+                self.peers.marks.record_mark(from, mark);
+                self.save_marks(resources);
+                boot.mark_ticket = Some(resources.store.flush_lazy_record(self.address.shard));
+            }
+            CheckStage::CatchingUp(previous) => {
+                return self.read_log_tail(resources, from, previous);
+            }
+            _ => return,
+        }
+        if let Some(peer) = self.peers.register_peer(from, resources.tick) {
+            peer.unverified_boot = Some(boot);
+        }
+    }
+
     /// Returns what the replica knows, for the boot `boot_id` of `requester`.
-    pub fn build_check_response(&self, requester: Member, boot_id: u64) -> CheckResponse {
+    pub fn build_check_response(
+        &self,
+        store: &LogStore,
+        requester: Member,
+        boot_id: u64,
+    ) -> CheckResponse {
         let log = &self.node.raft.raft_log;
+        let boot = self.get_unverified_boot(requester, boot_id);
+        let is_committed = |barrier: &LogPosition| {
+            barrier.term == self.node.raft.term && barrier.index <= log.committed
+        };
         let view = match self.applied_index < log.committed {
             true => ReplicaView::Applying,
             false => ReplicaView::Applied {
@@ -74,6 +128,9 @@ impl<M: StateMachine, T> Replica<M, T> {
             term: self.node.raft.term,
             position: self.get_position(log.last_index()),
             view,
+            barrier: boot.barrier.filter(is_committed),
+            needs_announcement: !self.is_stopped
+                && boot.mark_ticket.is_none_or(|ticket| ticket > store.get_durable_ticket()),
         }
     }
 
@@ -91,6 +148,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             && response.term < MAX_COUNTER
             && let Some(peer) = self.peers.register_peer(from, *tick)
         {
+            self.leader_barrier = self.leader_barrier.or(response.barrier);
             peer.check = Some(match peer.check.take() {
                 Some(earlier) => merge_responses(earlier, response),
                 None => response,
@@ -100,8 +158,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         Ok(())
     }
 
-    /// Lets the marks of the peers reach the disk with the next write. After a power loss of the
-    /// whole cluster they may be newer than the rollback markers, which are flushed once a second.
+    /// Lets the marks of the peers reach the disk with the next write.
     pub(super) fn save_marks(&self, resources: &mut Resources) {
         resources.store.set_lazy_record(self.address.shard, self.peers.marks.encode());
     }

@@ -21,6 +21,9 @@ impl<M: StateMachine, T> Replica<M, T> {
         message: PeerMessage,
     ) -> Result<(), ReplicaFault> {
         let tick = context.resources.tick;
+        if let Body::CheckRequest(stage) = message.body {
+            self.handle_check_request(&mut context.resources, from, message.mark, stage);
+        }
         let Some(peer) = self.peers.register_peer(from, tick) else { return Ok(()) };
         if let Body::CheckResponse(response) = message.body {
             return self.handle_check_response(context, from, response);
@@ -29,16 +32,17 @@ impl<M: StateMachine, T> Replica<M, T> {
             self.check_peers(context);
             return Ok(());
         }
-        if matches!(message.body, Body::CheckRequest) {
+        if matches!(message.body, Body::CheckRequest(_)) {
             return Ok(());
         }
         (peer.heard_tick, peer.pressure) = (Some(tick), message.pressure);
-        peer.is_trusted = message.is_trusted;
+        (peer.is_trusted, peer.unverified_boot) = (message.is_trusted, None);
         self.peers.marks.record_mark(from, message.mark);
         let resources = &mut context.resources;
         match message.body {
             Body::Raft(message) => self.handle_raft_message(context, from, message)?,
-            Body::CheckRequest | Body::CheckResponse(_) => {}
+            Body::CheckRequest(_) | Body::CheckResponse(_) => {}
+            Body::LogTail { previous, entries } => self.append_log_tail(previous, entries),
             Body::Offer(offer) => self.handle_offer(resources, from, offer),
             Body::OfferAccepted { index } => self.handle_piece_request(tick, from, index, None),
             Body::PieceRequest { index, request } => {

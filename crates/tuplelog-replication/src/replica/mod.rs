@@ -7,6 +7,8 @@ mod check;
 mod elect;
 mod inbound;
 mod lead;
+mod log_tail;
+mod loss;
 mod open;
 mod persist;
 mod reconcile;
@@ -20,11 +22,12 @@ use raft::eraftpb::Message;
 use tuplelog_protocol::cluster::{
     LeadershipStatus, Member, Pressure, ReplicaStatus, ShardPlacement, ShardRoute,
 };
-use tuplelog_protocol::ids::{LogIndex, PayloadId, PlacementVersion, ReplicaId, Term};
+use tuplelog_protocol::ids::{LogIndex, PayloadId, PlacementVersion, ReplicaId, StoreId, Term};
 use tuplelog_state::StateMachine;
 use tuplelog_storage::{Entry, ReadId, Trust, WriteTicket};
 
 use self::admission::Admission;
+pub(crate) use self::log_tail::{build_salvaged_tail, get_tail_end};
 pub(crate) use self::open::{SavedReplica, is_removal_of_retired_replica};
 use self::persist::Writes;
 use crate::context::{Address, Context};
@@ -68,6 +71,12 @@ pub(crate) struct Replica<M, T> {
     creation_version: PlacementVersion,
     peers: Peers,
     admission: Admission,
+    /// An entry that a leader has committed without this replica since this boot began.
+    leader_barrier: Option<LogPosition>,
+    /// The stores that an operator declared lost while this replica waited for them.
+    declared_lost_stores: Vec<StoreId>,
+    /// The read of the entries that follow the log of a peer, which ends at that position.
+    tail_read: Option<(ReadId, Member, LogPosition)>,
     /// With a rollback marker, the replica waits for its peers only until this tick.
     check_deadline_tick: u64,
     /// The term and the commit index at the last two saves of the marks of the peers.
@@ -156,6 +165,10 @@ impl<M: StateMachine, T> Replica<M, T> {
         is_serving.then_some(&self.state)
     }
 
+    pub fn get_unverified_state(&self) -> &M {
+        &self.state
+    }
+
     pub fn get_applied_index(&self) -> LogIndex {
         LogIndex(self.applied_index)
     }
@@ -222,6 +235,10 @@ impl<M: StateMachine, T> Replica<M, T> {
 
     fn get_position(&self, index: u64) -> LogPosition {
         LogPosition { term: self.node.raft.raft_log.term(index).unwrap_or(0), index }
+    }
+
+    fn get_last_position(&self) -> LogPosition {
+        self.get_position(self.node.raft.raft_log.last_index())
     }
 
     fn get_snapshot_header(&self) -> SnapshotHeader {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use tuplelog_protocol::verification::{LossDeclaration, LossScope};
 use tuplelog_storage::FileSystem;
 use tuplelog_storage::fs::MemoryFileSystem;
 
@@ -59,6 +60,7 @@ fn replica_that_is_created_after_a_corruption_survives_its_discovery() {
     move_shard_to_node_3_and_lose_node_1(&mut simulation);
     assert_eq!(list_files(&simulation.nodes[3].disk, ".log").last(), segments.last());
     simulation.cut_power(3);
+    simulation.controller.lost_stores = simulation.list_stores(&[1]);
     simulation.start_node(3);
     simulation.verify_convergence();
     assert!(simulation.nodes[3].failure.is_none() && simulation.nodes[3].failed_shards.is_empty());
@@ -78,21 +80,16 @@ fn corrupt_snapshots(simulation: &Simulation, node: usize, shard: usize) {
 
 #[test]
 fn corrupt_snapshots_of_different_shards_on_every_node_lose_nothing() {
-    for (is_moved, is_idle) in [(false, false), (true, true), (true, false)] {
-        let mut simulation = Simulation::new(1, 3, &[&[0, 1, 2], &[1, 2, 0], &[2, 0, 1]]);
+    for (seed, is_rebooted) in (1..8).map(|seed| (seed, true)).chain([(1, false)]) {
+        let mut simulation = Simulation::new(seed, 3, &[&[0, 1, 2], &[1, 2, 0], &[2, 0, 1]]);
         simulation.run_for(3_000);
-        if is_idle {
-            simulation.load_percent = 0;
-            simulation.run_for(100);
-        }
         for node in 0..3 {
-            simulation.cut_power(node);
-            corrupt_snapshots(&simulation, node, node);
-            if is_moved {
-                simulation.nodes[node].disk.remove_rollback_marker();
-            }
             // An entry that only a retired leader has looks like one that an old disk has forgotten.
-            simulation.nodes[node].config.ignores_retired_peers = is_moved && !is_idle;
+            match is_rebooted {
+                true => simulation.cut_power(node),
+                false => simulation.kill_node(node),
+            }
+            corrupt_snapshots(&simulation, node, node);
             simulation.start_node(node);
         }
         simulation.verify_convergence();
@@ -206,18 +203,35 @@ fn old_disk_blocks_while_no_log_reaches_the_last_index_of_a_retired_replica() {
     let mut simulation = Simulation::new(1, 3, &[&[0, 1, 2]]);
     let copied_length = restore_old_disk_of_last_quorum(&mut simulation);
     corrupt_snapshots(&simulation, 0, 0);
+    // Only the start that retires a replica salvages the end of its log.
+    simulation.start_node(0);
+    simulation.kill_node(0);
     verify_shard_blocks_across_restarts(&mut simulation);
 
     simulation.histories[0].truncate(copied_length);
-    restart_ignoring_retired_peers(&mut simulation);
+    restart_and_declare_damaged_replicas_lost(&mut simulation);
     simulation.verify_convergence();
 }
 
-fn restart_ignoring_retired_peers(simulation: &mut Simulation) {
-    for node in 0..3 {
-        simulation.nodes[node].config.ignores_retired_peers = true;
-        simulation.start_node(node);
+/// Declares the damaged replicas of node 0 lost, which takes effect only with `accepts_data_loss`.
+fn restart_and_declare_damaged_replicas_lost(simulation: &mut Simulation) {
+    (0..3).for_each(|node| simulation.start_node(node));
+    let (store, scope) = (simulation.nodes[0].store, LossScope::DamagedReplicas);
+    for accepts_data_loss in [false, true] {
+        simulation.run_for(3_000);
+        assert_eq!(simulation.find_leader(0), None);
+        let declaration = LossDeclaration { store, scope, accepts_data_loss };
+        (0..3).for_each(|node| simulation.get_host(node).declare_loss(declaration));
     }
+}
+
+#[test]
+fn replica_with_a_corrupt_snapshot_supplies_the_entries_that_an_old_disk_has_forgotten() {
+    let mut simulation = Simulation::new(1, 3, &[&[0, 1, 2]]);
+    restore_old_disk_of_last_quorum(&mut simulation);
+    corrupt_snapshots(&simulation, 0, 0);
+    (0..3).for_each(|node| simulation.start_node(node));
+    simulation.verify_convergence();
 }
 
 #[test]
@@ -237,7 +251,7 @@ fn moved_cluster_with_a_lost_log_tail_needs_no_cluster_map_to_be_unblocked() {
         (0..3).for_each(|node| simulation.cut_power(node));
     }
 
-    restart_ignoring_retired_peers(&mut simulation);
+    restart_and_declare_damaged_replicas_lost(&mut simulation);
     simulation.run_until(5_000, |this| this.find_leader(0).is_some());
     simulation.delivers_maps = true;
     simulation.verify_convergence();

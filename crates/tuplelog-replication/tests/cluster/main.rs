@@ -6,5 +6,6 @@ mod machine;
 mod network;
 mod panics;
 mod random;
+mod reboots;
 mod scenarios;
 mod simulation;

@@ -149,6 +149,7 @@ impl Simulation {
     pub fn cut_power(&mut self, index: usize) {
         self.kill_node(index);
         self.nodes[index].disk.crash();
+        self.nodes[index].disk.remove_rollback_marker();
     }
 
     /// Restarts a node whose store has failed, as a server does.

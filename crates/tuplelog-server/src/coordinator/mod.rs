@@ -13,12 +13,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::{
-    ClusterMap, ClusterSettings, HeartbeatReply, LeaseHolder, Pressure, ServerDescriptor,
-    ServerHeartbeat, ShardRoute,
+    ClusterMap, ClusterSettings, HeartbeatReply, LeaseHolder, Pressure, ReplicaStatus,
+    ServerDescriptor, ServerHeartbeat, ShardRoute,
 };
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{ShardId, ShardKind, StoreId};
 use tuplelog_protocol::message::{Channel, RequestId, Response, ServerMessage, ServerRequest};
+use tuplelog_protocol::verification::{LossDeclaration, VerificationReport};
 use tuplelog_router::{Completion, Endpoint, Router, Transmit};
 use tuplelog_service::Backlog;
 
@@ -42,6 +43,11 @@ const MAX_RENEWAL_COUNT: usize = 1 << 17;
 pub enum CoordinatorEvent {
     /// Give this map to every engine.
     MapChanged(Arc<ClusterMap>),
+    /// Give this declaration to every engine.
+    LossDeclared(LossDeclaration),
+    /// Remove any claim to the bootstrap token. Until now it confirms to a founder without a
+    /// rollback marker that it is still the sole voter of the control shard.
+    Founded,
     /// Send `ServerMessage::LeadersChanged` with these routes to every connected client.
     LeadersChanged(Vec<ShardRoute>),
 }
@@ -56,6 +62,7 @@ pub struct Coordinator {
     reports: BTreeMap<EngineId, EngineReport>,
     directory: RouteDirectory,
     renewals: BTreeSet<LeaseHolder>,
+    is_founded: bool,
     pending_heartbeat: Option<RequestId>,
     last_heartbeat_at: Option<Instant>,
     fast_heartbeats_until: Instant,
@@ -81,6 +88,7 @@ impl Coordinator {
             map: Arc::default(),
             reports: BTreeMap::new(),
             renewals: BTreeSet::new(),
+            is_founded: false,
             pending_heartbeat: None,
             last_heartbeat_at: None,
             fast_heartbeats_until: now + FAST_HEARTBEAT_DURATION,
@@ -99,6 +107,18 @@ impl Coordinator {
             }
             ServerRequest::ReportOutage(_) => Response::Done,
             ServerRequest::Echo(payload) => Response::Payloads(vec![Some(payload)]),
+            ServerRequest::GetVerification => {
+                let mut merged = VerificationReport::default();
+                for report in self.reports.values().map(|report| report.verification.clone()) {
+                    merged.unverified_replicas.extend(report.unverified_replicas);
+                    merged.known_servers.extend(report.known_servers);
+                }
+                Response::Verification(Box::new(merged))
+            }
+            ServerRequest::DeclareLoss(declaration) => {
+                self.events.push_back(CoordinatorEvent::LossDeclared(declaration));
+                Response::Done
+            }
             ServerRequest::RenewLease(holder, job) => {
                 if self.renewals.len() < MAX_RENEWAL_COUNT {
                     self.renewals.insert(holder);
@@ -122,6 +142,15 @@ impl Coordinator {
             self.directory.replace_local_routes(&previous_replicas, &report.replicas);
         if !announcements.is_empty() {
             self.events.push_back(CoordinatorEvent::LeadersChanged(announcements));
+        }
+        let is_founded = |ReplicaStatus { route, .. }: &ReplicaStatus| {
+            route.shard == ShardId::CONTROL
+                && !self.map.placements.is_empty()
+                && (route.replicas.len() > 1 || self.settings.replica_count == 1)
+        };
+        if !self.is_founded && report.replicas.iter().any(is_founded) {
+            self.is_founded = true;
+            self.events.push_back(CoordinatorEvent::Founded);
         }
         self.reports.insert(report.engine, report);
     }

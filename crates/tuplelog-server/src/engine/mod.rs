@@ -14,6 +14,7 @@ use tuplelog_protocol::cluster::{ClusterMap, Member, Pressure, ReplicaStatus, Sh
 use tuplelog_protocol::ids::{PlacementVersion, ReplicaId, ShardId, ShardKind, StoreId};
 use tuplelog_protocol::inspect::ShardStatistics;
 use tuplelog_protocol::message::{Request, ServerMessage};
+use tuplelog_protocol::verification::{LossDeclaration, VerificationReport};
 use tuplelog_replication::{DiskCompletion, DiskJob};
 use tuplelog_replication::{HostConfig, PeerMessage, StoreFailure};
 use tuplelog_service::chunk::ChunkService;
@@ -39,6 +40,8 @@ pub enum EngineInput {
     Disk(DiskCompletion),
     /// A newer cluster map.
     Map(Arc<ClusterMap>),
+    /// An operator declared the data of a peer lost.
+    Loss(LossDeclaration),
     /// The bytes of the disk quota that the other engines leave to this one.
     Quota(u64),
 }
@@ -66,6 +69,8 @@ pub struct EngineReport {
     pub replicas: Vec<ReplicaStatus>,
     /// The replicas that do not run and should be replaced.
     pub failed_replicas: Vec<(ShardId, ReplicaId)>,
+    /// What its replicas wait for if the log has no rollback marker.
+    pub verification: VerificationReport,
     /// The background work of the tuple or chunk shards that it leads.
     pub backlogs: Vec<(ShardId, Backlog)>,
     /// The counters of the same shards.

@@ -9,6 +9,7 @@ use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::ids::{PayloadId, ShardId};
 use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
+use tuplelog_protocol::verification::VerificationReport;
 use tuplelog_replication::{Event, ReplicaHost, StoreFailure};
 use tuplelog_service::{Origin, Service};
 use tuplelog_state::StateMachine;
@@ -219,6 +220,11 @@ impl<S: Service> ShardEngine<S> {
             engine: self.id,
             replicas,
             failed_replicas: host.list_failed_replicas(),
+            verification: VerificationReport {
+                unverified_replicas: host.list_unverified_replicas(),
+                known_servers: (host.get_unverified_state(ShardId::CONTROL))
+                    .map_or_else(Vec::new, S::list_servers),
+            },
             backlogs: self.services.keys().filter_map(get_backlog).collect(),
             statistics: self.services.keys().filter_map(get_statistics).collect(),
             disk_used_bytes: usage.used_bytes,
@@ -247,6 +253,7 @@ impl<S: Service> Engine for ShardEngine<S> {
             }
             EngineInput::Disk(completion) => self.replicas.host.handle_disk_completion(completion),
             EngineInput::Map(map) => self.handle_map(&map),
+            EngineInput::Loss(declaration) => self.replicas.host.declare_loss(declaration),
             EngineInput::Quota(quota_bytes) => {
                 self.replicas.host.set_quota_bytes(Some(quota_bytes))
             }

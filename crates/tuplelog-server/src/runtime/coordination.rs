@@ -126,7 +126,19 @@ impl Coordination<'_> {
         }
         while let Some(event) = driver.endpoint_mut().poll_event() {
             match event {
-                CoordinatorEvent::MapChanged(map) => self.distribute_map(&map),
+                // Only a control shard with a majority sends a map.
+                CoordinatorEvent::MapChanged(map) => match self.directory.commit_store() {
+                    Ok(()) => self.distribute_map(&map),
+                    Err(error) => self.mailboxes.stop(Err(error)),
+                },
+                CoordinatorEvent::LossDeclared(declaration) => {
+                    self.broadcast_input(|| EngineInput::Loss(declaration))
+                }
+                CoordinatorEvent::Founded => {
+                    // Only the founder has a claim to remove.
+                    let claim_path = self.get_claim_path();
+                    tokio::task::spawn_blocking(move || std::fs::remove_file(claim_path));
+                }
                 CoordinatorEvent::LeadersChanged(routes) => {
                     for index in 0..self.mailboxes.count_network_threads() {
                         self.mailboxes
@@ -149,16 +161,16 @@ impl Coordination<'_> {
         }
     }
 
-    fn distribute_map(&self, map: &Arc<ClusterMap>) {
+    fn broadcast_input(&self, create_input: impl Fn() -> EngineInput) {
         for index in 0..self.mailboxes.engines.len() {
-            self.mailboxes
-                .send_to_engine(index, EngineMessage::Input(EngineInput::Map(Arc::clone(map))));
+            self.mailboxes.send_to_engine(index, EngineMessage::Input(create_input()));
         }
-        let (claim_path, delete_stores) =
-            (self.get_claim_path(), self.directory.prepare_deletion_of_replaced_stores(map));
+    }
+
+    fn distribute_map(&self, map: &Arc<ClusterMap>) {
+        self.broadcast_input(|| EngineInput::Map(Arc::clone(map)));
+        let delete_stores = self.directory.prepare_deletion_of_replaced_stores(map);
         tokio::task::spawn_blocking(move || {
-            // A map shows that the control shard exists. Only the founder has a claim to remove.
-            let _ = std::fs::remove_file(claim_path);
             if let Err(cause) = delete_stores() {
                 tracing::warn!(%cause, "cannot delete a retired store");
             }
@@ -179,6 +191,7 @@ impl Coordination<'_> {
             token_path
                 .parent()
                 .map_or(Ok(()), |directory| std::fs::File::open(directory)?.sync_all())?;
+            self.directory.commit_store().map_err(io::Error::other)?;
             tracing::info!("founding the cluster");
             let map = EngineInput::Map(create_bootstrap_map(self.directory.store()));
             self.mailboxes.send_to_engine(

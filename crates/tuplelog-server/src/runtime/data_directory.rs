@@ -11,11 +11,16 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_storage::fs::RealFileSystem;
+use tuplelog_storage::marker_directory::{
+    MEMORY_PARENT, PERSISTENT_PARENT, is_on_memory_file_system, open_marker_directory,
+    remove_marker_directories,
+};
 use tuplelog_transport::ClusterFile;
 
 use super::ServerError;
@@ -42,21 +47,14 @@ pub(super) struct DataDirectory {
     identity: Identity,
     /// Whether `store.json` names the store. It is written after every log exists, so that a log
     /// that is missing later is known to be lost.
-    is_committed: bool,
+    is_committed: AtomicBool,
     _lock: File,
 }
 
 impl DataDirectory {
     pub fn open(cluster: &ClusterFile, config: &ServerConfig) -> Result<Self, ServerError> {
         let path = create_private_directory(&config.data_directory)?;
-        let rollback_marker_directory =
-            create_private_directory(&config.rollback_marker_directory)?;
         let refuse = |problem: String| ServerError::DataDirectory { path: path.clone(), problem };
-        if rollback_marker_directory.starts_with(&path) {
-            return Err(refuse(
-                "contains the rollback marker directory; choose another --witness-dir".into(),
-            ));
-        }
         let lock = File::create(path.join("lock")).map_err(describe_io("lock", &path))?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => refuse("is in use by another server".into()),
@@ -79,7 +77,8 @@ impl DataDirectory {
             }
             _ => {}
         }
-        let is_committed = stored_identity.is_some();
+        let rollback_marker_directory = open_rollback_markers(config, &path)?;
+        let is_committed = stored_identity.is_some().into();
         let identity = stored_identity.unwrap_or(Identity {
             format_version: FORMAT_VERSION,
             cluster_id,
@@ -100,7 +99,7 @@ impl DataDirectory {
     /// Opens the directory of one log, and creates it if the store is new.
     pub fn open_log(&self, engine: EngineId) -> Result<RealFileSystem, ServerError> {
         let log_path = self.get_store_path().join(engine.to_string());
-        if !self.is_committed {
+        if !self.is_committed.load(Ordering::Relaxed) {
             create_private_directory(&log_path)?;
         } else if fs::read_dir(&log_path).map_or_else(
             |cause| cause.kind() == io::ErrorKind::NotFound,
@@ -114,26 +113,38 @@ impl DataDirectory {
             .map_err(describe_io("open", &log_path))
     }
 
-    /// Makes the identity of a new store durable. The server must not use it before.
-    pub fn commit_store(&mut self) -> Result<(), ServerError> {
-        if !self.is_committed {
+    pub fn rollback_marker_directory(&self) -> &Path {
+        &self.rollback_marker_directory
+    }
+
+    /// Returns whether the directory has the files of another store than the current one.
+    pub fn has_other_store(&self) -> Result<bool, ServerError> {
+        let entries = fs::read_dir(&self.path).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        let entries = entries.map_err(describe_io("list", &self.path))?;
+        let mut stores = entries.iter().filter_map(|entry| parse_store_id(&entry.path()));
+        Ok(stores.any(|store| store != self.store()))
+    }
+
+    /// Makes the identity of a new store durable. The store must not get a replica before.
+    pub fn commit_store(&self) -> Result<(), ServerError> {
+        if !self.is_committed.load(Ordering::Relaxed) {
             self.write_identity().map_err(describe_io("write to", &self.path))?;
-            self.is_committed = true;
+            self.is_committed.store(true, Ordering::Relaxed);
         }
         Ok(())
     }
 
-    /// Removes the rollback markers of the store durably, because they vouch for an old copy.
+    /// Removes the rollback markers of the store, because they vouch for an old copy.
     pub fn discard_rollback_markers(&self) -> Result<(), ServerError> {
         remove_rollback_markers(&self.rollback_marker_directory, self.store())
-            .and_then(|()| File::open(&self.rollback_marker_directory)?.sync_all())
             .map_err(describe_io("remove rollback markers from", &self.rollback_marker_directory))
     }
 
-    /// Abandons the store for a new and empty one. The old files are kept.
+    /// Switches to a new and empty store. Until [`Self::commit_store`], the next start opens the old
+    /// store again.
     pub fn retire_store(&mut self) {
         self.identity.store = generate_store_id();
-        self.is_committed = false;
+        self.is_committed = false.into();
     }
 
     /// Returns a blocking function that deletes the retired stores that `map` no longer lists, because
@@ -167,6 +178,42 @@ impl DataDirectory {
     }
 }
 
+/// Returns the directory for the rollback markers of `data_path`.
+fn open_rollback_markers(config: &ServerConfig, data_path: &Path) -> Result<PathBuf, ServerError> {
+    let is_replicated = config.settings.replica_count > 1;
+    let default_parent = Path::new(if is_replicated { MEMORY_PARENT } else { PERSISTENT_PARENT });
+    let is_usable = |parent: &Path| {
+        let is_in_memory =
+            is_on_memory_file_system(parent).map_err(describe_io("inspect", parent))?;
+        Ok::<_, ServerError>((is_in_memory || !is_replicated) && !parent.starts_with(data_path))
+    };
+    let requested_parent = config.rollback_marker_directory.as_deref();
+    let parent = match requested_parent.map(create_private_directory).transpose()? {
+        Some(parent) if is_usable(&parent)? => parent,
+        _ if !is_usable(default_parent)? => {
+            let problem = format!(
+                "could be restored together with {default_parent:?}; give --rollback-marker-dir \
+                 a directory outside it on a tmpfs"
+            );
+            return Err(ServerError::DataDirectory { path: data_path.to_owned(), problem });
+        }
+        Some(parent) => {
+            tracing::warn!(
+                "--rollback-marker-dir {parent:?} is on a disk or in the data directory, so it \
+                 could be restored with the data; using {default_parent:?} instead"
+            );
+            default_parent.to_owned()
+        }
+        None => default_parent.to_owned(),
+    };
+    // While a data directory is being restored, it is missing but its parent is not.
+    let is_deleted =
+        |path: &Path| path.parent().is_some_and(|parent| matches!(parent.try_exists(), Ok(false)));
+    remove_marker_directories(&parent, is_deleted)
+        .and_then(|()| open_marker_directory(&parent, data_path))
+        .map_err(describe_io("keep rollback markers in", &parent))
+}
+
 /// Returns `None` if the file is missing or damaged. Either way the server becomes a new store.
 fn read_identity(directory: &Path) -> Result<Option<Identity>, ServerError> {
     let path = directory.join(IDENTITY_FILE_NAME);
@@ -180,7 +227,7 @@ fn read_identity(directory: &Path) -> Result<Option<Identity>, ServerError> {
     }
 }
 
-/// Other servers may share `rollback_marker_directory`, so only the stores in `data_path` lose their rollback markers.
+/// Deletes the stores in `data_path` other than `kept_stores`, with their rollback markers.
 fn delete_other_stores(
     data_path: &Path,
     rollback_marker_directory: &Path,

@@ -28,6 +28,7 @@ use tuplelog_protocol::ids::ShardKind;
 use tuplelog_protocol::message::Role;
 use tuplelog_protocol::tuple::ArgumentError;
 use tuplelog_replication::{RecoveryAction, StoreFailure};
+use tuplelog_storage::OpenError;
 use tuplelog_storage::fs::{BulkQueue, LogTraffic, RealFileSystem};
 use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer};
 
@@ -78,15 +79,25 @@ impl ServerError {
 
 /// Runs a server until it receives SIGTERM or SIGINT.
 ///
-/// If its data directory is incomplete or older than its rollback marker, the server takes a new store id
-/// and rejoins empty. The old files stay until the cluster has rebuilt their replicas.
+/// If its data directory is incomplete or older than its rollback marker, the server offers the
+/// cluster a new and empty store. It keeps its identity until a control shard with a majority has
+/// answered, and its old files until the cluster has rebuilt their replicas.
 pub fn run_server(cluster_file: &Path, options: ServerOptions) -> Result<(), ServerError> {
     let cluster = ClusterFile::load_for_role(cluster_file, Role::Server)?;
     let config = ServerConfig::resolve(&cluster, options)?;
     let mut directory = DataDirectory::open(&cluster, &config)?;
     loop {
-        let Err(error) = run_store(&cluster, &config, &mut directory) else { return Ok(()) };
+        let Err(error) = run_store(&cluster, &config, &directory) else { return Ok(()) };
         let store = directory.store();
+        if let ServerError::Store { cause: StoreFailure::Open(OpenError::Stale { .. }), .. } = error
+        {
+            tracing::warn!(
+                "{:?} is an old copy; if the whole cluster was restored on purpose, stop each \
+                 server, delete its rollback markers (here {:?}) and start it again",
+                config.data_directory,
+                directory.rollback_marker_directory()
+            );
+        }
         match error.get_recovery_action() {
             // With one replica there is nothing to rebuild from, so an operator must decide.
             _ if config.settings.replica_count == 1 => return Err(error),
@@ -96,7 +107,7 @@ pub fn run_server(cluster_file: &Path, options: ServerOptions) -> Result<(), Ser
                 directory.discard_rollback_markers()?;
             }
             RecoveryAction::RetireStore => {
-                tracing::error!(%store, "{error}; retiring this store");
+                tracing::error!(%store, "{error}; retiring this store once a majority of the cluster serves");
                 directory.retire_store();
             }
         }
@@ -107,10 +118,12 @@ pub fn run_server(cluster_file: &Path, options: ServerOptions) -> Result<(), Ser
 fn run_store(
     cluster: &ClusterFile,
     config: &ServerConfig,
-    directory: &mut DataDirectory,
+    directory: &DataDirectory,
 ) -> Result<(), ServerError> {
     let engines = open_engines(config, directory)?;
-    directory.commit_store()?;
+    if !directory.has_other_store()? {
+        directory.commit_store()?;
+    }
     let (store, layout) = (directory.store(), directory.layout());
     let dialer = Dialer::new(cluster.clone(), Some(config.listen_address.ip()));
     let (mailboxes, inboxes) = Mailboxes::new(layout, config.network_thread_count);

@@ -42,14 +42,10 @@ pub struct ServerOptions {
     /// Serve Prometheus metrics at http://IP:PORT/metrics, without authentication [default: off]
     #[arg(long, value_name = "IP:PORT")]
     pub metrics_listen: Option<SocketAddr>,
-    /// A directory on this machine, outside the data directory, for the files that reveal a
-    /// restored copy of it [default: /var/tmp/tuplelog-UID]
-    #[arg(long = "witness-dir", value_name = "DIR")]
+    /// A directory on a memory file system, for the files that show that the data directory has
+    /// not been restored from a copy since this machine booted [default: /dev/shm]
+    #[arg(long = "rollback-marker-dir", alias = "witness-dir", value_name = "DIR")]
     pub rollback_marker_directory: Option<PathBuf>,
-    /// Start the shards that block because this data directory has no rollback marker and another replica
-    /// is damaged. If this directory is an old copy, acknowledged writes can be lost
-    #[arg(long = "ignore-retired-replicas")]
-    pub ignores_retired_replicas: bool,
     /// The most disk space for tuples and chunks, such as 750GB [default: the free space]
     #[arg(long, value_name = "SIZE")]
     pub disk_quota: Option<ByteSize>,
@@ -84,7 +80,7 @@ fn parse_address(text: &str) -> Result<SocketAddr, AddrParseError> {
 pub(super) struct ServerConfig {
     pub settings: ClusterSettings,
     pub data_directory: PathBuf,
-    pub rollback_marker_directory: PathBuf,
+    pub rollback_marker_directory: Option<PathBuf>,
     pub name: String,
     pub rack: String,
     pub listen_address: SocketAddr,
@@ -95,7 +91,6 @@ pub(super) struct ServerConfig {
     pub disk_quota: Option<ByteSize>,
     pub bulk_queue_size: ByteSize,
     pub memory_limit: ByteSize,
-    ignores_retired_replicas: bool,
     cache_size: Option<ByteSize>,
     scrub_period: Option<Duration>,
 }
@@ -112,12 +107,10 @@ impl ServerConfig {
             return Err(ArgumentError::Other(message).into());
         }
         let thread_count = options.thread_count.unwrap_or_else(count_cores);
-        let user_id = rustix::process::getuid().as_raw();
         Ok(Self {
             settings: cluster.settings().expect("a server file has settings").clone(),
             data_directory: options.data_directory,
-            rollback_marker_directory: (options.rollback_marker_directory)
-                .unwrap_or_else(|| format!("/var/tmp/tuplelog-{user_id}").into()),
+            rollback_marker_directory: options.rollback_marker_directory,
             listen_address: options.listen.map_or_else(|| resolve_host_name(&host_name), Ok)?,
             metrics_address: options.metrics_listen,
             name,
@@ -131,7 +124,6 @@ impl ServerConfig {
             disk_quota: options.disk_quota,
             bulk_queue_size: options.bulk_queue_size,
             memory_limit: options.memory_limit.unwrap_or_else(|| ByteSize(get_memory_bytes() / 2)),
-            ignores_retired_replicas: options.ignores_retired_replicas,
             cache_size: options.cache_size,
             scrub_period: options.scrub_period,
         })
@@ -144,11 +136,8 @@ impl ServerConfig {
 
     /// Returns the share of the limits that one engine of `kind` gets.
     pub fn create_host_config(&self, layout: EngineLayout, kind: ShardKind) -> HostConfig {
-        let mut host = HostConfig {
-            replica_count: self.settings.replica_count,
-            ignores_retired_peers: self.ignores_retired_replicas,
-            ..HostConfig::default()
-        };
+        let mut host =
+            HostConfig { replica_count: self.settings.replica_count, ..HostConfig::default() };
         if kind == ShardKind::Control {
             return host;
         }

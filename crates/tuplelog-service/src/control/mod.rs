@@ -18,7 +18,7 @@ mod validation;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::cluster::{HeartbeatReply, LeaseHolder, ServerHeartbeat};
+use tuplelog_protocol::cluster::{HeartbeatReply, LeaseHolder, ServerDescriptor, ServerHeartbeat};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{JobId, LogIndex, MapVersion};
 use tuplelog_protocol::inspect::ClusterStatus;
@@ -59,6 +59,10 @@ pub struct ControlService {
 
 impl Service for ControlService {
     type Machine = ControlState;
+
+    fn list_servers(state: &ControlState) -> Vec<ServerDescriptor> {
+        state.cluster().servers().values().map(|server| server.descriptor.clone()).collect()
+    }
 
     fn new(now: Instant, _seed: u64) -> Self {
         Self {

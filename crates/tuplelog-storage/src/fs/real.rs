@@ -215,7 +215,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let (log_path, link_path) = (root.path().join("log"), root.path().join("link"));
         let mut file_system =
-            RealFileSystem::open(&log_path, &root.path().join("witness")).unwrap();
+            RealFileSystem::open(&log_path, &root.path().join("rollback-marker")).unwrap();
         file_system.set_bulk_queue(Arc::new(BulkQueue::new(0)), LogTraffic::Bulk);
         let length = 3 * DISCARD_STEP_BYTES + 1;
         let files = ["linked", "unlinked"].map(|name| {

@@ -23,7 +23,7 @@ use crate::table::PayloadTable;
 use crate::types::Snapshot;
 
 pub(crate) struct Recovery<'a> {
-    file_system: &'a dyn FileSystem,
+    pub file_system: &'a dyn FileSystem,
     pub files: FileSet,
     /// The first invalid frame that was skipped in each segment.
     pub damaged_segments: BTreeMap<FileId, Corruption>,

@@ -62,6 +62,14 @@ impl LogStore {
         replica.last_ticket
     }
 
+    /// Writes the lazy record of `shard` now, instead of with its next entry.
+    pub fn flush_lazy_record(&mut self, shard: ShardId) -> WriteTicket {
+        let replica = self.get_replica_mut(shard);
+        replica.has_unwritten_lazy_record = false;
+        let change = Change::LazyRecord(shard, replica.state.lazy_record.clone());
+        self.write_change(&change)
+    }
+
     /// Returns the latest hard state.
     pub fn get_hard_state(&self, shard: ShardId) -> HardState {
         self.get_replica(shard).state.hard_state
@@ -167,7 +175,10 @@ impl LogStore {
     }
 }
 
-fn read_records(file_system: &dyn FileSystem, records: &[Extent]) -> Result<Vec<Entry>, ReadError> {
+pub(super) fn read_records(
+    file_system: &dyn FileSystem,
+    records: &[Extent],
+) -> Result<Vec<Entry>, ReadError> {
     let decode = |result: Result<Bytes, ReadError>| match Record::decode(&mut result?) {
         Some((Record::Entry(_, entry), _)) => Ok(entry),
         _ => Err(ReadError::Corrupt),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tuplelog_protocol::ids::ShardId;
 
-use super::retirement::{LOST_TAIL_MARKER, build_retired_state};
+use super::retirement::{LOST_TAIL_MARKER, build_retired_state, salvage_tail};
 use super::{Commit, LogStore, Reclaim, RecoveryScrub, Replica, Retirement, Scrub, Space};
 use crate::cache::Cache;
 use crate::disk::{get_free_bytes, remove_files, sync_directory, sync_rollback_marker};
@@ -15,7 +15,7 @@ use crate::format::record::{Manifest, ReplicaManifest, ReplicaState};
 use crate::fs::FileSystem;
 use crate::options::{CorruptionPolicy, Options};
 use crate::recovery::{LogTail, Recovery};
-use crate::types::{DataLoss, Recovered, RecoveredReplica, Snapshot};
+use crate::types::{DataLoss, Recovered, RecoveredReplica, SalvagedTail, Snapshot};
 use crate::writer::{FrameQueue, FrameWriter};
 
 impl LogStore {
@@ -29,7 +29,7 @@ impl LogStore {
         let mut rng = fastrand::Rng::with_seed(seed);
         let mut recovery = Recovery::new(file_system)?;
         let (mut tail, mut rollback_marker) = recovery.read_tail()?;
-        let LoadedReplicas { replicas, recovered, retired } =
+        let LoadedReplicas { replicas, recovered, retired, salvaged_tails } =
             load_replicas(&mut recovery, &mut tail, options.corruption_policy)?;
 
         // Every check has passed; only from here on is anything written.
@@ -58,7 +58,7 @@ impl LogStore {
             options,
             replicas,
             tombstones,
-            retirement: Retirement::default(),
+            retirement: Retirement { salvaged_tails, ..Retirement::default() },
             transfers: BTreeMap::new(),
             files,
             cache: Cache::default(),
@@ -91,6 +91,7 @@ struct LoadedReplicas {
     replicas: BTreeMap<ShardId, Replica>,
     recovered: Vec<RecoveredReplica>,
     retired: Vec<(ShardId, ReplicaState)>,
+    salvaged_tails: BTreeMap<ShardId, SalvagedTail>,
 }
 
 /// Takes the replicas out of the manifest of `tail`, and reads those that are not retired.
@@ -124,7 +125,9 @@ fn load_replicas(
     }
     for (shard, log) in recovery.read_entry_logs(&tail.manifest)? {
         let manifest = &tail.manifest.replicas[&shard];
-        match OpenError::separate_corruption(load_replica(recovery, manifest.state.clone(), log))? {
+        let keep_tail = |tail| drop(loaded.salvaged_tails.insert(shard, tail));
+        let result = load_replica(recovery, manifest.state.clone(), log, keep_tail);
+        match OpenError::separate_corruption(result)? {
             Ok((replica, snapshot)) => {
                 loaded.recovered.push(replica.describe(shard, snapshot));
                 loaded.replicas.insert(shard, replica);
@@ -139,16 +142,23 @@ fn load_replicas(
     Ok(loaded)
 }
 
+/// Passes the end of `log` to `keep_tail` if only the snapshot cannot be loaded.
 fn load_replica(
     recovery: &Recovery<'_>,
     mut state: ReplicaState,
     log: Result<EntryLog, Corruption>,
+    keep_tail: impl FnOnce(SalvagedTail),
 ) -> Result<(Replica, Option<Snapshot>), OpenError> {
     let log = log?;
     state.hard_state.commit =
         state.hard_state.commit.clamp(state.get_snapshot_index(), log.get_last_index());
-    let loaded = state.snapshot.map(|file| recovery.read_snapshot(file)).transpose()?;
-    let (snapshot, table) = loaded.unzip();
+    let loaded = state.snapshot.map(|file| recovery.read_snapshot(file)).transpose();
+    if loaded.is_err()
+        && let Some(tail) = salvage_tail(recovery.file_system, &log, state.hard_state.commit)
+    {
+        keep_tail(tail);
+    }
+    let (snapshot, table) = loaded?.unzip();
     Ok((Replica::new(state, log, table.unwrap_or_default()), snapshot))
 }
 

@@ -8,10 +8,13 @@ use std::collections::BTreeMap;
 use tuplelog_protocol::ids::{LogIndex, ReplicaId, ShardId, ShardKind};
 
 use super::LogStore;
+use super::entries::read_records;
+use crate::entry_log::EntryLog;
 use crate::files::FileState;
 use crate::format::record::{ReplicaManifest, ReplicaState};
 use crate::format::{FileId, FileKind};
-use crate::types::{DataLoss, RetiredReplica, WriteTicket};
+use crate::fs::FileSystem;
+use crate::types::{DataLoss, RetiredReplica, SalvagedTail, WriteTicket};
 
 const UNKNOWN_LAST_INDEX: LogIndex = LogIndex(u64::MAX);
 /// A tombstone for this shard, which no cluster has, carries a lost tail across restarts.
@@ -22,6 +25,8 @@ pub(super) struct Retirement {
     pub states: BTreeMap<ShardId, ReplicaState>,
     /// The files that existed when damage was last found. A damaged replica cannot list its own.
     pub pinned_files: Vec<FileId>,
+    /// The tails of the replicas that this open retired although their entries are intact.
+    pub salvaged_tails: BTreeMap<ShardId, SalvagedTail>,
 }
 
 impl Retirement {
@@ -46,11 +51,32 @@ pub(super) fn build_retired_state(
     state
 }
 
+/// Reads the entries of `log` after `commit_index`, or returns `None` if one is unreadable.
+pub(super) fn salvage_tail(
+    file_system: &dyn FileSystem,
+    log: &EntryLog,
+    commit_index: LogIndex,
+) -> Option<SalvagedTail> {
+    let slots = (commit_index.0 + 1..).map_while(|index| log.get_slot(LogIndex(index)));
+    let records: Vec<_> = slots.map(|slot| slot.record).collect();
+    Some(SalvagedTail {
+        base_index: commit_index,
+        base_term: log.get_term(commit_index)?,
+        entries: read_records(file_system, &records).ok()?,
+    })
+}
+
 impl LogStore {
+    /// Returns the end of the log of the retired replica of `shard`, if this open could read it.
+    pub fn get_salvaged_tail(&self, shard: ShardId) -> Option<&SalvagedTail> {
+        self.retirement.salvaged_tails.get(&shard)
+    }
+
     /// Retires the replica of `shard` for good. From now on the store has no replica of `shard`,
     /// but cannot create one before [`Self::remove_replica`].
     pub fn retire_replica(&mut self, shard: ShardId, loss: DataLoss) -> WriteTicket {
         self.abort_import(shard);
+        self.retirement.salvaged_tails.remove(&shard);
         let state = self.get_replica(shard).state.clone();
         let state = build_retired_state(state, self.get_last_index(shard), loss);
         self.replicas.remove(&shard);
@@ -90,6 +116,8 @@ impl LogStore {
     /// Frees the files of retired replicas if all have been removed. After a lost tail, the caller
     /// first creates and retires the replicas that the log should have had.
     pub fn release_retired_files(&mut self) {
+        let Retirement { states, salvaged_tails, .. } = &mut self.retirement;
+        salvaged_tails.retain(|shard, _| states.contains_key(shard));
         if self.retirement.states.is_empty() {
             self.retirement.pinned_files.clear();
         }

@@ -134,7 +134,7 @@ fn tombstone_below_the_current_replica_keeps_it() {
 fn real_file_system_recovers_payloads_and_detects_an_empty_disk() {
     let root = tempfile::tempdir().unwrap();
     let (directory, rollback_marker) =
-        (root.path().join("data/log"), root.path().join("witness/log"));
+        (root.path().join("data/log"), root.path().join("rollback-markers/log"));
     let open_file_system = || RealFileSystem::open(&directory, &rollback_marker).unwrap();
     let mut driver = Driver::create_with(open_file_system(), Options::tiny());
     for _ in 0..200 {

@@ -233,6 +233,9 @@ impl Cluster {
             ClientMessageBody::Server(ServerRequest::ReportOutage(_) | ServerRequest::Echo(_)) => {
                 Response::Done
             }
+            ClientMessageBody::Server(
+                ServerRequest::GetVerification | ServerRequest::DeclareLoss(_),
+            ) => unreachable!("only an operator sends this"),
             ClientMessageBody::Server(ServerRequest::RenewLease(..)) => {
                 Response::LeaseRenewed { suspension_revision: None }
             }

@@ -116,7 +116,7 @@ impl TestStore {
         let now = Instant::now();
         let open = |id: EngineId| {
             let log_path = path.join(format!("store-{STORE}/{id}"));
-            let rollback_marker_path = path.join(format!("witnesses/{STORE}-{id}"));
+            let rollback_marker_path = path.join(format!("rollback-markers/{STORE}-{id}"));
             let file_system = RealFileSystem::open(&log_path, &rollback_marker_path).unwrap();
             let mut host = HostConfig::tiny();
             host.storage.snapshot_log_bytes = snapshot_log_bytes;
@@ -316,7 +316,7 @@ fn data_directory_of_format_1_is_readable() {
 #[ignore = "writes the directory of a new format, once, before its release"]
 fn write_data_directory() {
     let path = get_fixture_path();
-    assert!(!path.join("witnesses").exists(), "{path:?} is already written");
+    assert!(!path.join("rollback-markers").exists(), "{path:?} is already written");
     let mut store = TestStore::open_directory(&path, u64::MAX);
     store.bootstrap_cluster();
     store.write_run(RUNS[0]);

@@ -1,0 +1,188 @@
+//! Declares the data of a server lost, with or without the control shard.
+//!
+//! The control shard may itself wait for the lost server. So each running server is told directly,
+//! and the control shard records the loss once it serves.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use tuplelog_protocol::cluster::Member;
+use tuplelog_protocol::codec;
+use tuplelog_protocol::control::{ControlRequest, ServerChange};
+use tuplelog_protocol::ids::{ShardId, StoreId};
+use tuplelog_protocol::inspect::{ClusterStatus, ServerState};
+use tuplelog_protocol::message::{
+    Channel, ClientMessage, ClientMessageBody, RequestId, Response, ServerMessage, ServerRequest,
+};
+use tuplelog_protocol::verification::{LossDeclaration, LossScope, VerificationReport};
+use tuplelog_transport::{Purpose, RequestError};
+
+use crate::{Admin, AdminError};
+
+/// A server that does not answer within this time is asked again in the next attempt.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// A refusal is final after this long. Servers that have just started are still checking each other.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Why a loss was not declared.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum LossError {
+    #[error(transparent)]
+    Admin(#[from] AdminError),
+    #[error(
+        "there is no server {0:?}; see `tuplelog node list`, or the store ids in the server logs"
+    )]
+    NoServer(String),
+    #[error("several stores are named {name:?}; pass one of the ids {ids}")]
+    AmbiguousName { name: String, ids: String },
+    #[error(
+        "store {store} is running, and shard {shard} waits for it; repair its network or disk, \
+         pass --damaged-replicas if its replica is damaged, or stop it first"
+    )]
+    Running { store: StoreId, shard: ShardId },
+    #[error(
+        "store {store} may have the only current copy of shard {shard}; start every server whose \
+         data still exists, or pass --accept-data-loss to continue without the writes that only \
+         this store has"
+    )]
+    OnlyCurrentCopy { store: StoreId, shard: ShardId },
+    #[error("shard {shard} still waits for store {store}; see the server logs")]
+    StillAwaited { store: StoreId, shard: ShardId },
+}
+
+type Reports = BTreeMap<StoreId, VerificationReport>;
+
+impl Admin {
+    /// Declares `scope` of the server with the name or store id `reference` lost. Unless
+    /// `accepts_data_loss`, it fails if the remaining replicas are known not to substitute for it.
+    pub async fn declare_loss(
+        &self,
+        reference: &str,
+        scope: LossScope,
+        accepts_data_loss: bool,
+    ) -> Result<(), LossError> {
+        let (admin, started_at) = (self.with_timeout(ATTEMPT_TIMEOUT), Instant::now());
+        loop {
+            let result = admin.try_declare_loss(reference, scope, accepts_data_loss).await;
+            let timeout = match result {
+                Ok(()) | Err(LossError::Admin(AdminError::Request(_))) => return result,
+                Err(LossError::Admin(_) | LossError::StillAwaited { .. }) => self.timeout,
+                Err(_) => REFUSAL_TIMEOUT,
+            };
+            if started_at.elapsed() >= timeout {
+                return result;
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn try_declare_loss(
+        &self,
+        reference: &str,
+        scope: LossScope,
+        accepts_data_loss: bool,
+    ) -> Result<(), LossError> {
+        let reports = self.collect_verification_reports().await?;
+        let store = find_store(&reports, reference)?;
+        let declaration = LossDeclaration { store, scope, accepts_data_loss };
+        let is_running = reports.contains_key(&store);
+        let unverified = reports.values().flat_map(|report| &report.unverified_replicas);
+        let affected: Vec<_> = unverified.filter(|own| declaration.applies_to(own)).collect();
+        if let Some(shard) = affected.first().map(|replica| replica.shard) {
+            if is_running && scope == LossScope::Store {
+                return Err(LossError::Running { store, shard });
+            }
+            if let Some(replica) = affected.iter().find(|own| declaration.is_refused_by(own)) {
+                return Err(LossError::OnlyCurrentCopy { store, shard: replica.shard });
+            }
+            self.request_each_server(ServerRequest::DeclareLoss(declaration)).await?;
+            return Err(LossError::StillAwaited { store, shard });
+        }
+        if scope == LossScope::Store {
+            let cluster = self.get_cluster_status().await?;
+            let shard = find_shard_without_majority(&cluster, store);
+            if let Some(shard) = shard.filter(|_| !is_running && !accepts_data_loss) {
+                return Err(LossError::OnlyCurrentCopy { store, shard });
+            }
+            let change = ServerChange::DeclareLost;
+            self.request_control(ControlRequest::ChangeServer { store, change }).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns what the replicas of each running server wait for. Fails if no server answers.
+    pub async fn collect_verification_reports(&self) -> Result<Reports, AdminError> {
+        let responses = self.request_each_server(ServerRequest::GetVerification).await?;
+        let reports = responses.into_iter().filter_map(|(store, response)| match response {
+            Response::Verification(report) => Some((store, *report)),
+            _ => None,
+        });
+        (Some(reports.collect::<Reports>()).filter(|reports| !reports.is_empty()))
+            .ok_or_else(|| AdminError::NoServer(self.dialer.cluster().path().into()))
+    }
+
+    /// Returns the responses of the servers that answer `request` within the timeout.
+    async fn request_each_server(
+        &self,
+        request: ServerRequest,
+    ) -> Result<Vec<(StoreId, Response)>, AdminError> {
+        let id = RequestId { handle: 0, number: 0 };
+        let message = ClientMessage { id, body: ClientMessageBody::Server(request) };
+        let request_server = async |store| {
+            let purpose = Purpose::Requests(Channel::Interactive);
+            let mut connection = self.dialer.connect(store, purpose).await.ok()?;
+            connection.queue(&message).ok()?;
+            connection.flush().await.ok()?;
+            loop {
+                let frame = connection.receive().await.ok()?;
+                if let ServerMessage::Reply { result, .. } = codec::decode(&frame).ok()? {
+                    return Some((store, result.ok()?));
+                }
+            }
+        };
+        let stores = self.dialer.discover_stores().await;
+        let stores = stores.map_err(|cause| RequestError::Connect(cause.into()))?.into_iter();
+        let requests =
+            stores.map(|store| tokio::time::timeout(self.timeout, request_server(store)));
+        Ok(join_all(requests).await.into_iter().flatten().flatten().collect())
+    }
+}
+
+/// A replaced disk shares its name with its running successor, so a stopped store is preferred.
+fn find_store(reports: &Reports, reference: &str) -> Result<StoreId, LossError> {
+    let servers = reports.values().flat_map(|report| &report.known_servers);
+    let unverified = reports.values().flat_map(|report| &report.unverified_replicas);
+    let mut stores: BTreeSet<_> = (servers.clone().map(|server| server.store))
+        .chain(unverified.flat_map(|replica| replica.awaited_stores.iter().copied()))
+        .filter(|store| store.to_string() == reference)
+        .chain(servers.filter(|server| server.name == reference).map(|server| server.store))
+        .collect();
+    if stores.iter().any(|store| !reports.contains_key(store)) {
+        stores.retain(|store| !reports.contains_key(store));
+    }
+    match Vec::from_iter(stores)[..] {
+        [store] => Ok(store),
+        [] => Err(LossError::NoServer(reference.into())),
+        ref stores => {
+            let ids: Vec<_> = stores.iter().map(StoreId::to_string).collect();
+            Err(LossError::AmbiguousName { name: reference.into(), ids: ids.join(", ") })
+        }
+    }
+}
+
+/// Returns a shard that would have no majority to be rebuilt from if `store` were lost.
+fn find_shard_without_majority(cluster: &ClusterStatus, store: StoreId) -> Option<ShardId> {
+    let lost_servers =
+        cluster.servers.iter().filter(|own| own.state == ServerState::Lost && !own.is_up);
+    let lost_stores: Vec<_> = lost_servers.map(|own| own.descriptor.store).chain([store]).collect();
+    let mut placements = cluster.shards.iter().map(|shard| &shard.placement);
+    let placement = placements.find(|placement| {
+        let is_remaining = |member: &&Member| !lost_stores.contains(&member.store);
+        placement.members.iter().any(|member| member.store == store)
+            && placement.members.iter().filter(is_remaining).count() <= placement.members.len() / 2
+    });
+    placement.map(|placement| placement.shard)
+}

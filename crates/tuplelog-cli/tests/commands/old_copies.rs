@@ -1,0 +1,222 @@
+//! Restored, copied and moved data directories.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use tuplelog::{ANY, template};
+use tuplelog_local::{LocalCluster, LocalOptions};
+
+use crate::backlog::*;
+use crate::discovery::MovedCluster;
+use crate::disks::{copy_directory, find_markers, get_data_directory, get_item_length, put_items};
+use crate::support::{Background, EXECUTABLE, TestCluster, build_command, wait_until};
+
+const ITEM_COUNT: i64 = 100;
+
+fn start_with_items(server_arguments: &str) -> TestCluster {
+    let server_arguments = server_arguments.split_whitespace().map(String::from).collect();
+    let cluster = TestCluster::start_with(LocalOptions { server_arguments, ..Default::default() });
+    put_items(&cluster, 0..ITEM_COUNT);
+    cluster
+}
+
+fn wait_for_log(cluster: &TestCluster, name: &str, text: &str) {
+    wait_until(&format!("{name} logs {text:?}"), || {
+        fs::read_to_string(cluster.0.get_log_path(name)).unwrap().contains(text).then_some(())
+    });
+}
+
+fn wait_until_healthy(cluster: &TestCluster) {
+    wait_for_status(cluster, "the cluster is healthy", |status| status.healthy);
+}
+
+fn back_up_server(cluster: &TestCluster, name: &str) {
+    cluster.0.kill_node(name).unwrap();
+    copy_directory(&get_data_directory(cluster, name), &cluster.0.directory().join(name));
+}
+
+fn restore_directory(backup: &Path, directory: &Path) {
+    fs::remove_dir_all(directory).unwrap();
+    copy_directory(backup, directory);
+}
+
+fn restore_server(cluster: &TestCluster, name: &str) {
+    restore_directory(&cluster.0.directory().join(name), &get_data_directory(cluster, name));
+}
+
+/// Pauses the servers first, so that none reacts to the end of another.
+fn cut_power(cluster: &TestCluster) {
+    SERVERS.iter().for_each(|name| cluster.0.pause_node(name).unwrap());
+    cluster.0.kill_all().unwrap();
+    SERVERS.iter().for_each(|name| cluster.0.remove_rollback_markers(name).unwrap());
+}
+
+fn spawn_servers(cluster: &mut TestCluster, names: &[&str]) {
+    names.iter().for_each(|name| cluster.0.spawn_node(name).unwrap());
+}
+
+fn read_identities(cluster: &TestCluster) -> [Vec<u8>; 3] {
+    SERVERS.map(|name| fs::read(get_data_directory(cluster, name).join("store.json")).unwrap())
+}
+
+#[test]
+fn machine_restored_with_its_whole_disk_blocks_until_the_current_server_is_up() {
+    let [disk, disk_backup] =
+        [(); 2].map(|()| tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    let mut cluster = start_with_items(&format!("--witness-dir {}", disk.path().display()));
+    cluster.0.kill_node("server-2").unwrap();
+    // Every shard has a leader without server-2 once this has found no match.
+    assert_eq!(open_process(&cluster, "probe").try_take(&template![ANY]).unwrap(), None);
+    back_up_server(&cluster, "server-0");
+    copy_directory(disk.path(), disk_backup.path());
+    // Within one boot a majority suffices.
+    spawn_servers(&mut cluster, &["server-0"]);
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+
+    cut_power(&cluster);
+    restore_server(&cluster, "server-0");
+    restore_directory(disk_backup.path(), disk.path());
+    spawn_servers(&mut cluster, &["server-0", "server-2"]);
+    wait_for_log(&cluster, "server-0", "start its server");
+    assert!(!cluster.0.get_status(Duration::from_secs(1)).unwrap().serving);
+    let (_, error) = cluster.expect_exit("node declare-lost server-1", 1);
+    assert!(error.contains("may have the only current copy"), "{error}");
+
+    spawn_servers(&mut cluster, &["server-1"]);
+    let taken = open_process(&cluster, "second").try_take(&template!["item", ANY, ANY]).unwrap();
+    assert_eq!(taken, None);
+    wait_until_healthy(&cluster);
+}
+
+#[test]
+fn moved_cluster_serves_once_its_missing_server_is_declared_lost() {
+    let mut cluster = start_with_items("");
+    // A leader that is still moving would leave a follower one term behind.
+    cluster.0.kill_node("server-1").unwrap();
+    put_items(&cluster, ITEM_COUNT..2 * ITEM_COUNT);
+    wait_for_status(&cluster, "every shard has a leader", |status| status.serving);
+    cut_power(&cluster);
+    spawn_servers(&mut cluster, &["server-0", "server-2"]);
+
+    cluster.expect_exit("node declare-lost server-1", 0);
+
+    take_items(&cluster, 2 * ITEM_COUNT, get_item_length);
+}
+
+#[test]
+fn rebooted_cluster_with_a_lost_log_tail_serves_once_the_damaged_replicas_are_declared_lost() {
+    let mut cluster = start_with_items("");
+    cut_power(&cluster);
+    for (path, _) in list_files(&get_data_directory(&cluster, "server-0")) {
+        if path.extension().is_some_and(|extension| extension == "log") {
+            // Each frame starts at a multiple of 4 KiB, with a header of 64 bytes.
+            let mut content = fs::read(&path).unwrap();
+            content.iter_mut().skip(70).step_by(4096).for_each(|byte| *byte ^= 1);
+            fs::write(path, content).unwrap();
+        }
+    }
+    spawn_servers(&mut cluster, &SERVERS);
+    wait_for_log(&cluster, "server-1", "--damaged-replicas");
+    let (_, error) = cluster.expect_exit("node declare-lost server-0 --damaged-replicas", 1);
+    assert!(error.contains("--accept-data-loss"), "{error}");
+
+    cluster.expect_exit("node declare-lost server-0 --damaged-replicas --accept-data-loss", 0);
+
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+    wait_until_healthy(&cluster);
+}
+
+#[test]
+fn original_serves_after_a_copy_of_the_cluster_has_run_on_the_same_machine() {
+    let mut original = start_with_items("");
+    original.0.stop().unwrap();
+    let (identities, directory) = (read_identities(&original), tempfile::tempdir().unwrap());
+    copy_directory(original.0.directory(), directory.path());
+    let options = LocalOptions::load(directory.path()).unwrap().unwrap();
+    let copy = LocalCluster::start(Path::new(EXECUTABLE), directory.path(), &options).unwrap();
+    take_items(&MovedCluster(TestCluster(copy)).0, ITEM_COUNT, get_item_length);
+
+    original.0.start_stopped_nodes().unwrap();
+
+    take_items(&original, ITEM_COUNT, get_item_length);
+    assert_eq!(read_identities(&original), identities);
+    assert_servers_intact(&original);
+}
+
+#[test]
+fn cluster_restored_in_place_keeps_its_identities_and_serves_once_the_markers_are_deleted() {
+    let mut cluster = start_with_items("");
+    cluster.0.kill_all().unwrap();
+    let identities = read_identities(&cluster);
+    SERVERS.iter().for_each(|name| back_up_server(&cluster, name));
+    cluster.0.start_stopped_nodes().unwrap();
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+    cluster.0.kill_all().unwrap();
+    SERVERS.iter().for_each(|name| restore_server(&cluster, name));
+
+    spawn_servers(&mut cluster, &SERVERS);
+    SERVERS.iter().for_each(|name| wait_for_log(&cluster, name, "delete its rollback markers"));
+    assert!(!cluster.0.get_status(Duration::from_secs(3)).unwrap().serving);
+    assert_eq!(read_identities(&cluster), identities);
+
+    cut_power(&cluster);
+    cluster.0.start_stopped_nodes().unwrap();
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+}
+
+#[test]
+fn moved_server_repairs_the_rendezvous_entry_that_its_old_copy_removed() {
+    let mut cluster = start_with_items("");
+    back_up_server(&cluster, "server-0");
+    cluster.0.start_stopped_nodes().unwrap();
+    let directory = cluster.0.directory();
+    let read_entries = || {
+        let files = list_files(&directory.join("rendezvous")).into_iter();
+        let mut entries: Vec<_> = files.flat_map(|(path, _)| fs::read_to_string(path)).collect();
+        entries.sort_unstable();
+        entries
+    };
+    let (entries, markers) = (read_entries(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let mut command = build_command(
+        "server --cluster server.toml --data-dir server-0 --name server-0 --rack rack-0 \
+         --listen 127.0.0.1 --threads 1 --rollback-marker-dir",
+    );
+    let old_copy = Background::spawn(command.arg(markers.path()).current_dir(directory));
+    wait_until("the old copy has published its address", || {
+        (read_entries() != entries).then_some(())
+    });
+    old_copy.send_signal(rustix::process::Signal::TERM);
+    old_copy.expect_exit(0);
+
+    wait_until("the entry is repaired", || (read_entries() == entries).then_some(()));
+    fs::remove_dir_all(directory.join("rendezvous")).unwrap();
+    wait_until("the directory is repaired", || (read_entries() == entries).then_some(()));
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+}
+
+#[test]
+fn unreplicated_server_refuses_an_old_copy_by_a_marker_that_survives_a_reboot() {
+    let mut cluster =
+        TestCluster::start_with(LocalOptions { server_count: 1, ..Default::default() });
+    back_up_server(&cluster, "server-0");
+    cluster.0.start_stopped_nodes().unwrap();
+    cluster.0.kill_all().unwrap();
+    restore_server(&cluster, "server-0");
+    assert_eq!(find_markers(&get_data_directory(&cluster, "server-0")), None);
+
+    let error = cluster.0.start_stopped_nodes().unwrap_err().to_string();
+
+    assert!(error.contains("delete its rollback markers"), "{error}");
+    cluster.0.remove_rollback_markers("server-0").unwrap();
+    cluster.0.start_stopped_nodes().unwrap();
+}
+
+#[test]
+fn temporary_cluster_leaves_no_rollback_markers() {
+    let cluster = TestCluster::start(0);
+    let directories = SERVERS.map(|name| get_data_directory(&cluster, name));
+    assert!(directories.iter().all(|directory| find_markers(directory).is_some()));
+    drop(cluster);
+    assert!(directories.iter().all(|directory| find_markers(directory).is_none()));
+}

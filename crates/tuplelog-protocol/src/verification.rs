@@ -1,0 +1,68 @@
+//! Replicas that wait for their peers to verify their disks, and how an operator ends that wait.
+//!
+//! Each server answers for itself, because the control shard may be among the blocked shards.
+
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::ServerDescriptor;
+use crate::ids::{ShardId, StoreId};
+
+/// A replica without a rollback marker that cannot vote freely yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnverifiedReplica {
+    /// The shard.
+    pub shard: ShardId,
+    /// The stores whose response or log entries the replica waits for.
+    pub awaited_stores: Vec<StoreId>,
+    /// The `awaited_stores` whose replica of the shard is retired.
+    pub damaged_stores: Vec<StoreId>,
+    /// The `awaited_stores` for which the responses of the other peers cannot substitute.
+    pub indispensable_stores: Vec<StoreId>,
+}
+
+/// What one server, or one of its logs, waits for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VerificationReport {
+    /// The replicas that wait.
+    pub unverified_replicas: Vec<UnverifiedReplica>,
+    /// The servers in the local replica of the control shard, which may be outdated.
+    pub known_servers: Vec<ServerDescriptor>,
+}
+
+/// The replicas of a store that a [`LossDeclaration`] covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LossScope {
+    /// Every replica.
+    Store,
+    /// The replicas that are retired now.
+    DamagedReplicas,
+}
+
+/// An operator's statement that data will not return. It affects only the replicas that are
+/// unverified when it arrives, and is not stored, so it cannot weaken a later start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossDeclaration {
+    /// The store that held the data.
+    pub store: StoreId,
+    /// Which of its replicas are lost.
+    pub scope: LossScope,
+    /// Whether it also applies where `store` is one of the `indispensable_stores`.
+    pub accepts_data_loss: bool,
+}
+
+impl LossDeclaration {
+    /// Returns whether `replica` waits for data that this declares lost.
+    pub fn applies_to(&self, replica: &UnverifiedReplica) -> bool {
+        match self.scope {
+            LossScope::Store => replica.awaited_stores.contains(&self.store),
+            LossScope::DamagedReplicas => replica.damaged_stores.contains(&self.store),
+        }
+    }
+
+    /// Returns whether `replica` keeps waiting because `accepts_data_loss` is false.
+    pub fn is_refused_by(&self, replica: &UnverifiedReplica) -> bool {
+        self.applies_to(replica)
+            && !self.accepts_data_loss
+            && replica.indispensable_stores.contains(&self.store)
+    }
+}

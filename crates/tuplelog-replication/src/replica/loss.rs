@@ -1,0 +1,89 @@
+//! Tells an operator what an unverified replica waits for, and applies a declared loss.
+
+use tuplelog_protocol::cluster::Member;
+use tuplelog_protocol::verification::{LossDeclaration, UnverifiedReplica};
+use tuplelog_state::StateMachine;
+
+use super::Replica;
+use crate::config::count_ticks;
+use crate::context::Context;
+use crate::message::{CheckStage, ReplicaView};
+
+const FIRST_WARNING_TICKS: u64 = count_ticks(4_000);
+const WARNING_INTERVAL_TICKS: u64 = count_ticks(30_000);
+
+impl<M: StateMachine, T> Replica<M, T> {
+    /// Returns what the replica waits for, or `None` if it is admitted or has a rollback marker.
+    pub fn describe_verification(&self, context: &Context<M, T>) -> Option<UnverifiedReplica> {
+        let awaited = match self.get_check_stage(context) {
+            CheckStage::Trusted => return None,
+            CheckStage::Verifying => self.list_awaited_peers(context),
+            CheckStage::Announcing => self.list_uninformed_peers(context),
+            CheckStage::CatchingUp(position) => (self.iter_binding_responses(context))
+                .filter_map(|(member, check)| (check.position > position).then_some(member))
+                .collect(),
+        };
+        let select_stores = |is_selected: &dyn Fn(&Member) -> bool| {
+            awaited.iter().filter(|peer| is_selected(peer)).map(|peer| peer.store).collect()
+        };
+        Some(UnverifiedReplica {
+            shard: self.address.shard,
+            awaited_stores: select_stores(&|_| true),
+            damaged_stores: select_stores(&|peer| self.is_retired(peer)),
+            indispensable_stores: select_stores(&|peer| self.is_indispensable(context, peer)),
+        })
+    }
+
+    fn is_retired(&self, peer: &Member) -> bool {
+        self.get_response(peer).is_some_and(|check| matches!(check.view, ReplicaView::Retired))
+    }
+
+    /// Returns whether `peer` has reported a longer log than any other running replica, or fewer
+    /// than a majority of the voters remain that took part in the last known term.
+    fn is_indispensable(&self, context: &Context<M, T>, peer: &Member) -> bool {
+        let remaining: Vec<_> = (self.iter_binding_responses(context))
+            .filter(|(member, _)| member != peer && !self.is_retired(member))
+            .map(|(member, check)| (member.replica, check.position))
+            .chain([(self.address.replica, self.get_last_position())])
+            .collect();
+        let longest = remaining.iter().map(|(_, position)| *position).max().unwrap_or_default();
+        let has_last_term = |voter: &&Member| {
+            remaining.iter().any(|(id, end)| *id == voter.replica && end.term == longest.term)
+        };
+        let voters = &self.find_newest_membership().voters;
+        self.get_response(peer).is_some_and(|check| check.position > longest)
+            || (voters.contains(peer)
+                && voters.iter().filter(has_last_term).count() <= voters.len() / 2)
+    }
+
+    pub fn declare_loss(&mut self, context: &Context<M, T>, declaration: LossDeclaration) {
+        if let Some(own) = self.describe_verification(context)
+            && declaration.applies_to(&own)
+            && !declaration.is_refused_by(&own)
+        {
+            let (shard, store) = (self.address.shard, declaration.store);
+            tracing::warn!(%shard, %store, "no longer waiting for a replica that is declared lost");
+            self.declared_lost_stores.push(store);
+        }
+    }
+
+    pub(super) fn warn_of_blocked_admission(&self, context: &Context<M, T>) {
+        let waited_ticks = context.resources.tick.saturating_sub(self.check_deadline_tick);
+        if waited_ticks % WARNING_INTERVAL_TICKS != FIRST_WARNING_TICKS {
+            return;
+        }
+        let Some(own) = self.describe_verification(context) else { return };
+        let remedy = match (own.damaged_stores.first(), own.awaited_stores.first()) {
+            (Some(store), _) => format!(
+                "the damaged replica on store {store} may have acknowledged writes that no other \
+                 replica has; see `tuplelog node declare-lost {store} --damaged-replicas`"
+            ),
+            (None, Some(store)) => format!(
+                "the replica waits for store {store}; start its server or, if its data is \
+                 permanently lost, run `tuplelog node declare-lost {store}`"
+            ),
+            (None, None) => "the replica waits for a cluster map; start the other servers".into(),
+        };
+        tracing::warn!(shard = %own.shard, "the log has no rollback marker, and {remedy}");
+    }
+}
