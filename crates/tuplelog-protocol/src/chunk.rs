@@ -1,10 +1,11 @@
 //! Large values and checkpoints, which are stored as chunks.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::call::{CallHeader, CheckpointMark};
-use crate::codec::{self, Payload};
+use crate::codec::Payload;
 use crate::ids::{CallHash, CheckpointId, Digest, OutboxPosition, ProcessId, Sequence, ShardId};
 use crate::limits::CHUNK_BYTES;
 
@@ -53,12 +54,31 @@ impl ChunkedValue {
     /// shards.
     pub fn chunks(&self) -> impl ExactSizeIterator<Item = (ShardId, ChunkId)> + use<> {
         let Self { process, owner, length, shard_count } = *self;
-        let first_shard = xxh3_64(&codec::encode(&(process, owner))) >> 32;
+        let first_shard = hash_owner(process, owner) >> 32;
         (0..length.div_ceil(CHUNK_BYTES as u64) as u32).map(move |part| {
             let shard_number = (first_shard + u64::from(part)) % u64::from(shard_count);
             (ShardId::chunk(shard_number as u32), ChunkId { process, owner, part })
         })
     }
+}
+
+/// Hashes the process, the kind of `owner` and its numbers, each in LEB128, and then its digest.
+/// Stored chunks are found by this hash, so it can never change.
+fn hash_owner(process: ProcessId, owner: ChunkOwner) -> u64 {
+    let (numbers, digest): (_, &[u8]) = match &owner {
+        ChunkOwner::Put { sequence, index, digest } => ([process.0, 0, sequence.0, u64::from(*index)], &digest.0),
+        ChunkOwner::Checkpoint(id) => ([process.0, 1, id.incarnation.0, id.counter], &[]),
+    };
+    let mut input = SmallVec::<[u8; 64]>::new();
+    for mut number in numbers {
+        while number >= 0x80 {
+            input.push(number as u8 | 0x80);
+            number >>= 7;
+        }
+        input.push(number as u8);
+    }
+    input.extend_from_slice(digest);
+    xxh3_64(&input)
 }
 
 /// Stores one chunk. The response is `Done`.

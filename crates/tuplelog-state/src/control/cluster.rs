@@ -14,14 +14,14 @@ use super::{ClusterCommand, PlacementChange};
 /// The servers and the placements.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Cluster {
-    settings: Option<ClusterSettings>,
-    is_initialized: bool,
-    servers: BTreeMap<StoreId, Server>,
+    pub(super) settings: Option<ClusterSettings>,
+    pub(super) is_initialized: bool,
+    pub(super) servers: BTreeMap<StoreId, Server>,
     /// A removed server may still be running, and its heartbeats must not add it again.
-    removed_servers: BTreeMap<StoreId, ServerDescriptor>,
-    placements: BTreeMap<ShardId, PlacementRecord>,
-    last_replica: ReplicaId,
-    map_version: MapVersion,
+    pub(super) removed_servers: BTreeMap<StoreId, ServerDescriptor>,
+    pub(super) placements: BTreeMap<ShardId, PlacementRecord>,
+    pub(super) last_replica: ReplicaId,
+    pub(super) map_version: MapVersion,
 }
 
 /// A registered server.

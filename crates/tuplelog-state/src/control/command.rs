@@ -15,12 +15,15 @@ use tuplelog_protocol::job::{AgentDescriptor, ExitReport, JobSpec};
 use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
 
+use super::Format1Command;
+
 /// One logged change. A variant without a description is the `ControlRequest` of the same name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 #[allow(missing_docs, reason = "the requests describe the variants and their fields")]
 pub enum ControlCommand {
     /// Only in logs of release 0.1.
-    UnguardedOpen(Open),
+    Format1(Format1Command),
     ReportRecovery {
         process: ProcessId,
         incarnation: Incarnation,
@@ -39,8 +42,6 @@ pub enum ControlCommand {
         process: ProcessId,
         incarnation: Incarnation,
     },
-    /// Only in logs of release 0.1, where exit code 0 finished any process.
-    ReportFinishingExit(ExitReport),
     SubmitJob {
         token: u64,
         spec: JobSpec,
@@ -49,11 +50,6 @@ pub enum ControlCommand {
         job: JobId,
         revision: u64,
         change: JobChange,
-    },
-    /// Only in logs of release 0.1.
-    UnguardedCreateSpace {
-        name: String,
-        settings: SpaceSettings,
     },
     SetSpaceLimits {
         space: SpaceId,

@@ -17,11 +17,11 @@ pub(super) type Failure = (ExitCause, String);
 /// one reports its frontier, so the newest failure is counted provisionally.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct FailureCounter {
-    frontier: Sequence,
+    pub(super) frontier: Sequence,
     /// The weight of the failures that are known, or presumed, to be at `frontier`.
-    settled_weight: u64,
+    pub(super) settled_weight: u64,
     /// The weight of the newest failure, if it may have been past `frontier`.
-    provisional_weight: u64,
+    pub(super) provisional_weight: u64,
     pub last_failure: Option<Box<Failure>>,
 }
 

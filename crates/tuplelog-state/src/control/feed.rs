@@ -19,19 +19,19 @@ pub(super) const RECENT_END_COUNT: usize = 4 * MAX_PAGE_LENGTH;
 /// both only grow.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Feed {
-    version: FeedVersion,
-    changes: BTreeMap<FeedVersion, Change>,
-    checkpoint_versions: BTreeMap<ProcessId, FeedVersion>,
+    pub(super) version: FeedVersion,
+    pub(super) changes: BTreeMap<FeedVersion, Change>,
+    pub(super) checkpoint_versions: BTreeMap<ProcessId, FeedVersion>,
     /// The versions of the finishes and deletions in `changes`, oldest first.
-    end_versions: VecDeque<FeedVersion>,
+    pub(super) end_versions: VecDeque<FeedVersion>,
     /// The newest finish or deletion that was dropped from `changes`.
-    compacted_version: FeedVersion,
-    finished: RangeSet<u64>,
-    deleted_spaces: Vec<SpaceId>,
+    pub(super) compacted_version: FeedVersion,
+    pub(super) finished: RangeSet<u64>,
+    pub(super) deleted_spaces: Vec<SpaceId>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-enum Change {
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Change {
     Checkpoint(ProcessId, CheckpointMark),
     Finished(Range<u64>),
     /// A space, and its processes that had not finished. They are one change so that no page

@@ -25,8 +25,8 @@ pub(super) struct FinishedProcess {
 /// This table grows throughout a run, so it is kept in dense pages that snapshots share.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct FinishedTable {
-    pages: BTreeMap<u64, Arc<Vec<FinishedProcess>>>,
-    length: usize,
+    pub(super) pages: BTreeMap<u64, Arc<Vec<FinishedProcess>>>,
+    pub(super) length: usize,
 }
 
 impl FinishedTable {

@@ -20,10 +20,10 @@ const IMPLICIT_MAX_FAILURE_COUNT: u32 = 5;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Jobs {
-    last_id: JobId,
+    pub(super) last_id: JobId,
     pub records: BTreeMap<JobId, Job>,
     /// Outlives the jobs, so that a delayed submission cannot bring back a deleted one.
-    ids_by_token: BTreeMap<u64, JobId>,
+    pub(super) ids_by_token: BTreeMap<u64, JobId>,
     pub suspensions: BTreeMap<JobId, Suspension>,
 }
 
@@ -49,11 +49,11 @@ pub(super) struct Job {
 pub(super) struct Suspension {
     pub timeout: Duration,
     /// The processes that have not committed a checkpoint since the suspension began.
-    awaited: BTreeSet<ProcessId>,
+    pub(super) awaited: BTreeSet<ProcessId>,
 }
 
 /// How to start a process, as a reference to a group of its job.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum LaunchSource {
     Group {
         group_index: usize,

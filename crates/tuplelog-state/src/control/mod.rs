@@ -10,6 +10,7 @@ mod command;
 mod failures;
 mod feed;
 mod finished;
+mod format1;
 mod jobs;
 mod processes;
 mod reports;
@@ -36,13 +37,14 @@ pub use self::command::{
 };
 use self::feed::Feed;
 use self::finished::FinishedTable;
+pub use self::format1::Format1Command;
 use self::jobs::Jobs;
 pub use self::processes::Process;
 use self::spaces::Spaces;
 use crate::versioned::{VersionedSnapshot, decode_snapshot};
 use crate::{PayloadChange, StateMachine, StateSnapshot};
 
-const SNAPSHOT_VERSION: u8 = 1;
+const SNAPSHOT_VERSION: u8 = 2;
 
 /// The state of the control shard.
 #[derive(Debug, Default)]
@@ -50,6 +52,9 @@ pub struct ControlState {
     tables: Tables,
     /// Every process of each space by name. It is derived from `tables`.
     process_ids: BTreeMap<SpaceId, BTreeMap<Arc<str>, ProcessId>>,
+    /// Whether the current command is of format 1, and so must not have any effect that was added
+    /// since. See [`format1`].
+    is_applying_format_1: bool,
 }
 
 /// What a snapshot holds.
@@ -91,17 +96,11 @@ impl ControlState {
         use ControlCommand as Command;
         let response = match command {
             Command::Open(open, guard) => self.open_guarded_process(open, guard)?,
-            Command::UnguardedOpen(open) => self.open_process(open)?,
-            Command::ReportExit(report) => ControlResponse::Restart(self.report_exit(report)),
-            Command::ReportFinishingExit(report) => {
-                let is_current = |row: &Process| row.agent.is_some() && row.epoch == report.epoch;
-                if report.cause == tuplelog_protocol::job::ExitCause::Code(0)
-                    && self.get_process(report.process).is_some_and(is_current)
-                {
-                    self.finish_process(report.process);
-                }
-                ControlResponse::Restart(self.report_exit(report))
+            Command::Format1(command) => {
+                self.apply_format_1(command);
+                return Ok(Response::Done);
             }
+            Command::ReportExit(report) => ControlResponse::Restart(self.report_exit(report)),
             Command::SubmitJob { token, spec } => {
                 let job = self.submit_job(token, spec)?;
                 self.schedule_and_summarize(job)?
@@ -115,8 +114,7 @@ impl ControlState {
             {
                 ControlResponse::SpacesChanged(self.tables.spaces.get_version())
             }
-            Command::CreateSpace { name, settings, .. }
-            | Command::UnguardedCreateSpace { name, settings } => {
+            Command::CreateSpace { name, settings, .. } => {
                 let space = self.get_or_create_space(name, settings)?;
                 ControlResponse::Spaces(vec![self.tables.spaces.get(space)?.space.clone()])
             }
@@ -181,14 +179,17 @@ impl StateMachine for ControlState {
     }
 
     fn restore_snapshot(snapshot: &Bytes) -> Result<Self, DecodeError> {
-        let tables: Tables = decode_snapshot(snapshot, SNAPSHOT_VERSION)?;
+        let tables: Tables = match snapshot.first() {
+            Some(1) => format1::decode_tables(snapshot)?,
+            _ => decode_snapshot(snapshot, SNAPSHOT_VERSION)?,
+        };
         let unfinished = tables.processes.iter().map(|(id, row)| (*id, row.space, &row.name));
         let finished = tables.finished.iter().map(|row| (row.id, row.space, &row.name));
         let mut process_ids = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (id, space, name) in unfinished.chain(finished) {
             process_ids.entry(space).or_default().insert(Arc::clone(name), id);
         }
-        Ok(Self { tables, process_ids })
+        Ok(Self { tables, process_ids, ..Self::default() })
     }
 
     fn estimate_memory_bytes(&self) -> u64 {

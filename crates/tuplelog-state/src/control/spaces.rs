@@ -13,9 +13,9 @@ use super::ControlState;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Spaces {
-    last_id: SpaceId,
-    records: BTreeMap<SpaceId, SpaceRecord>,
-    ids: BTreeMap<String, SpaceId>,
+    pub(super) last_id: SpaceId,
+    pub(super) records: BTreeMap<SpaceId, SpaceRecord>,
+    pub(super) ids: BTreeMap<String, SpaceId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,7 +1,6 @@
 //! Assigns processes to agents, and ends assignments.
 
-use tuplelog_protocol::codec;
-use tuplelog_protocol::ids::ProcessId;
+use tuplelog_protocol::ids::{AgentId, ProcessId};
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::{Assignment, ExitCause, ExitReport};
 
@@ -10,17 +9,19 @@ use super::jobs::LaunchSource;
 use super::{ControlState, LeaseExpiry};
 
 impl ControlState {
-    /// Gives free slots to waiting processes. It runs after every command.
-    pub(super) fn assign_pending_processes(&mut self) {
-        while let Some((id, agent)) = self.tables.agents.find_match() {
-            self.unassign_process(id);
-            let process = self.tables.processes.get_mut(&id).expect("a waiting process exists");
-            process.agent = Some(agent);
-            process.epoch = process.epoch.next();
-            process.state = ProcessState::Starting;
-            let assignment_bytes = codec::measure_encoded_length(&self.build_assignment(id));
-            self.tables.agents.add_process(agent, id, assignment_bytes);
-        }
+    /// Gives a waiting process to `agent`, under a new epoch.
+    pub(super) fn assign_process(
+        &mut self,
+        id: ProcessId,
+        agent: AgentId,
+        assignment_bytes: usize,
+    ) {
+        self.unassign_process(id);
+        let process = self.tables.processes.get_mut(&id).expect("a waiting process exists");
+        process.agent = Some(agent);
+        process.epoch = process.epoch.next();
+        process.state = ProcessState::Starting;
+        self.tables.agents.add_process(agent, id, assignment_bytes);
     }
 
     /// Takes a process from its agent or out of the queue.
@@ -125,6 +126,12 @@ impl ControlState {
     /// Returns the assignment of a process, if it has an agent.
     pub(super) fn build_assignment(&self, id: ProcessId) -> Option<Assignment> {
         let process = self.get_process(id).filter(|process| process.agent.is_some())?;
+        Some(Assignment { epoch: process.epoch, ..self.build_next_assignment(id)? })
+    }
+
+    /// Returns the next assignment of a process that agents can start.
+    pub fn build_next_assignment(&self, id: ProcessId) -> Option<Assignment> {
+        let process = self.get_process(id)?;
         let (job_id, source) = (process.job?, process.launch.as_ref()?);
         let job = self.tables.jobs.get(job_id).ok()?;
         let group = source.get_group_index().and_then(|index| job.groups.get(index));
@@ -135,7 +142,7 @@ impl ControlState {
         let (rank, size) = self.get_group_position(id)?;
         Some(Assignment {
             process: id,
-            epoch: process.epoch,
+            epoch: process.epoch.next(),
             incarnation: process.incarnation,
             job: job_id,
             space: self.tables.spaces.get(process.space).ok()?.space.name.clone(),

@@ -1,0 +1,59 @@
+//! Replays the logs in `testdata/format-1`, which release 0.1 generated, applied and took snapshots of.
+//!
+//! If a test fails, a change has altered the encoding or the effect of stored data. Never write the
+//! files again; see "Formats" in `docs/storage.md`.
+
+use bytes::Bytes;
+use tuplelog_protocol::codec::{self, Payload};
+use tuplelog_state::StateMachine;
+use tuplelog_state::chunk::ChunkState;
+use tuplelog_state::control::ControlState;
+use tuplelog_state::tuple::TupleState;
+
+/// Encoded commands, and the snapshot after them.
+type Segment = (Payload, Payload);
+
+fn encode_snapshot(state: &impl StateMachine) -> Vec<u8> {
+    let mut snapshot = Vec::new();
+    state.capture_snapshot().write_to(&mut snapshot).unwrap();
+    snapshot
+}
+
+fn replay_logs<M: StateMachine>(fixture: &'static [u8]) {
+    let logs: Vec<Vec<Segment>> = codec::decode(&Bytes::from_static(fixture)).unwrap();
+    for (log_index, segments) in logs.into_iter().enumerate() {
+        let mut state = M::default();
+        for (index, (Payload(entry), Payload(snapshot))) in segments.into_iter().enumerate() {
+            let position = format!("log {log_index}, segment {index}");
+            let commands: Vec<M::Command> = codec::decode(&entry).expect(&position);
+            assert!(codec::encode(&commands) == entry, "{position}: a command has a new encoding");
+            for command in commands {
+                state.apply(command, &mut Vec::new());
+            }
+            let restored = encode_snapshot(&M::restore_snapshot(&snapshot).expect(&position));
+            assert!(
+                restored == snapshot || restored[0] > snapshot[0],
+                "{position}: the snapshot has a new encoding, but no new version"
+            );
+            assert!(
+                encode_snapshot(&state) == restored,
+                "{position}: a replica that applies the log differs from one that restores the snapshot"
+            );
+        }
+    }
+}
+
+#[test]
+fn control_logs_of_format_1_apply_as_released() {
+    replay_logs::<ControlState>(include_bytes!("../testdata/format-1/control.bin"));
+}
+
+#[test]
+fn tuple_logs_of_format_1_apply_as_released() {
+    replay_logs::<TupleState>(include_bytes!("../testdata/format-1/tuple.bin"));
+}
+
+#[test]
+fn chunk_logs_of_format_1_apply_as_released() {
+    replay_logs::<ChunkState>(include_bytes!("../testdata/format-1/chunk.bin"));
+}
