@@ -12,9 +12,6 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::limits::MAX_STRUCTURE_BYTES;
 
-/// The version of the wire format. Both ends of a connection must have the same one.
-pub const WIRE_VERSION: u32 = 3;
-
 /// From this length on, [`encode_sharing_payloads`] does not copy a payload.
 const MIN_SHARED_PAYLOAD_BYTES: usize = 128 << 10;
 

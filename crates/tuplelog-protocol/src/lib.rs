@@ -3,19 +3,11 @@
 //!
 //! This crate does no I/O and depends on no other tuplelog crate.
 
-pub mod call;
-pub mod chunk;
-pub mod cluster;
 pub mod codec;
-pub mod control;
-pub mod health;
-pub mod ids;
-pub mod inspect;
-pub mod job;
-pub mod key;
 pub mod limits;
-pub mod message;
-pub mod space;
-pub mod tuple;
-pub mod value;
-pub mod verification;
+mod stored;
+pub mod version;
+mod wire;
+
+pub use self::stored::{ids, key, space, tuple, value};
+pub use self::wire::*;

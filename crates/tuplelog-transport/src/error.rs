@@ -3,10 +3,11 @@
 use std::io;
 use std::path::PathBuf;
 
-use tuplelog_protocol::codec::{DecodeError, WIRE_VERSION};
+use tuplelog_protocol::codec::DecodeError;
 use tuplelog_protocol::ids::{AgentId, StoreId};
 use tuplelog_protocol::limits::MAX_FRAME_BYTES;
 use tuplelog_protocol::message::Role;
+use tuplelog_protocol::version::WIRE_VERSION;
 
 /// A cluster file, or a file that it names, cannot be created or used.
 #[derive(Debug, thiserror::Error)]

@@ -4,9 +4,10 @@ use std::net::SocketAddr;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tuplelog_protocol::codec::{self, Payload, WIRE_VERSION};
+use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::ids::{AgentId, StoreId};
 use tuplelog_protocol::message::{Channel, Role};
+use tuplelog_protocol::version::WIRE_VERSION;
 
 use crate::connection::Connection;
 use crate::error::{ConnectError, ConnectionError};

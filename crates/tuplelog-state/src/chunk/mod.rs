@@ -10,12 +10,12 @@ use tuplelog_protocol::control::FeedUpdate;
 use tuplelog_protocol::ids::{CheckpointId, PayloadId, ProcessId, Sequence, SpaceId};
 use tuplelog_protocol::inspect::ShardStatistics;
 use tuplelog_protocol::message::Refusal;
+use tuplelog_protocol::version::CHUNK_FORMAT_VERSION;
 
 use crate::session::SessionTable;
 use crate::versioned::{VersionedSnapshot, decode_snapshot};
 use crate::{PayloadChange, StateMachine, StateSnapshot};
 
-const SNAPSHOT_VERSION: u8 = 1;
 /// The most chunks that one command visits in search of those of deleted spaces.
 const SWEEP_BUDGET: usize = 8192;
 /// The approximate memory of a session.
@@ -256,11 +256,11 @@ impl StateMachine for ChunkState {
     }
 
     fn capture_snapshot(&self) -> Box<dyn StateSnapshot> {
-        Box::new(VersionedSnapshot { version: SNAPSHOT_VERSION, contents: self.clone() })
+        Box::new(VersionedSnapshot { version: CHUNK_FORMAT_VERSION, contents: self.clone() })
     }
 
     fn restore_snapshot(snapshot: &Bytes) -> Result<Self, DecodeError> {
-        decode_snapshot(snapshot, SNAPSHOT_VERSION)
+        decode_snapshot(snapshot, CHUNK_FORMAT_VERSION)
     }
 
     fn estimate_memory_bytes(&self) -> u64 {

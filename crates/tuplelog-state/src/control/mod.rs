@@ -28,6 +28,7 @@ use tuplelog_protocol::codec::DecodeError;
 use tuplelog_protocol::control::{ControlResponse, FeedUpdate};
 use tuplelog_protocol::ids::{FeedVersion, JobId, ProcessId, SpaceId};
 use tuplelog_protocol::message::{Refusal, Response};
+use tuplelog_protocol::version::CONTROL_FORMAT_VERSION;
 
 pub use self::agents::Agent;
 use self::agents::Agents;
@@ -43,8 +44,6 @@ pub use self::processes::Process;
 use self::spaces::Spaces;
 use crate::versioned::{VersionedSnapshot, decode_snapshot};
 use crate::{PayloadChange, StateMachine, StateSnapshot};
-
-const SNAPSHOT_VERSION: u8 = 2;
 
 /// The state of the control shard.
 #[derive(Debug, Default)]
@@ -175,13 +174,16 @@ impl StateMachine for ControlState {
     }
 
     fn capture_snapshot(&self) -> Box<dyn StateSnapshot> {
-        Box::new(VersionedSnapshot { version: SNAPSHOT_VERSION, contents: self.tables.clone() })
+        Box::new(VersionedSnapshot {
+            version: CONTROL_FORMAT_VERSION,
+            contents: self.tables.clone(),
+        })
     }
 
     fn restore_snapshot(snapshot: &Bytes) -> Result<Self, DecodeError> {
         let tables: Tables = match snapshot.first() {
             Some(1) => format1::decode_tables(snapshot)?,
-            _ => decode_snapshot(snapshot, SNAPSHOT_VERSION)?,
+            _ => decode_snapshot(snapshot, CONTROL_FORMAT_VERSION)?,
         };
         let unfinished = tables.processes.iter().map(|(id, row)| (*id, row.space, &row.name));
         let finished = tables.finished.iter().map(|row| (row.id, row.space, &row.name));

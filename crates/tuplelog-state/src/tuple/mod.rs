@@ -25,6 +25,7 @@ use tuplelog_protocol::control::FeedUpdate;
 use tuplelog_protocol::ids::{AttemptNumber, OutboxPosition, ProcessId, SpaceId};
 use tuplelog_protocol::key::TemplateKey;
 use tuplelog_protocol::message::Refusal;
+use tuplelog_protocol::version::TUPLE_FORMAT_VERSION;
 
 use self::cleanup::Garbage;
 use self::determinants::{DeterminantLog, DeterminantTotals};
@@ -36,7 +37,6 @@ use crate::session::{Session, SessionTable};
 use crate::versioned::{VersionedSnapshot, decode_snapshot};
 use crate::{PayloadChange, StateMachine, StateSnapshot};
 
-const SNAPSHOT_VERSION: u8 = 1;
 /// The approximate memory of a session with a short determinant log.
 const SESSION_BYTES: u64 = 768;
 /// The approximate memory of a waiter and its queue.
@@ -179,11 +179,11 @@ impl StateMachine for TupleState {
             garbage: self.garbage.clone(),
             ..*self
         };
-        Box::new(VersionedSnapshot { version: SNAPSHOT_VERSION, contents })
+        Box::new(VersionedSnapshot { version: TUPLE_FORMAT_VERSION, contents })
     }
 
     fn restore_snapshot(snapshot: &Bytes) -> Result<Self, DecodeError> {
-        let mut state: Self = decode_snapshot(snapshot, SNAPSHOT_VERSION)?;
+        let mut state: Self = decode_snapshot(snapshot, TUPLE_FORMAT_VERSION)?;
         state.indexes.rebuild(&state.store);
         state.waiters.rebuild();
         Ok(state)

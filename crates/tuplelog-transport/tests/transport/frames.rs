@@ -5,8 +5,9 @@ use std::sync::Arc;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
-use tuplelog_protocol::codec::{self, Payload, WIRE_VERSION};
+use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::limits::{CHUNK_BYTES, MAX_FRAME_BYTES};
+use tuplelog_protocol::version::WIRE_VERSION;
 use tuplelog_transport::{ConnectError, Connection, ConnectionError};
 
 use crate::support::{Cluster, REQUESTS, STORE, await_bounded, connect_pair};

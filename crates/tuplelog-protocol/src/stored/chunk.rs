@@ -4,10 +4,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::call::{CallHeader, CheckpointMark};
 use crate::codec::Payload;
-use crate::ids::{CallHash, CheckpointId, Digest, OutboxPosition, ProcessId, Sequence, ShardId};
+use crate::ids::{CallHash, CheckpointId, Digest, ProcessId, Sequence, ShardId};
 use crate::limits::CHUNK_BYTES;
+use crate::stored::call::{CallHeader, CheckpointMark};
 
 /// What a chunk is a part of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -66,7 +66,9 @@ impl ChunkedValue {
 /// Stored chunks are found by this hash, so it can never change.
 fn hash_owner(process: ProcessId, owner: ChunkOwner) -> u64 {
     let (numbers, digest): (_, &[u8]) = match &owner {
-        ChunkOwner::Put { sequence, index, digest } => ([process.0, 0, sequence.0, u64::from(*index)], &digest.0),
+        ChunkOwner::Put { sequence, index, digest } => {
+            ([process.0, 0, sequence.0, u64::from(*index)], &digest.0)
+        }
         ChunkOwner::Checkpoint(id) => ([process.0, 1, id.incarnation.0, id.counter], &[]),
     };
     let mut input = SmallVec::<[u8; 64]>::new();
@@ -91,15 +93,6 @@ pub struct StoreChunk {
     pub chunk: ChunkId,
     /// At most `CHUNK_BYTES` bytes.
     pub payload: Payload,
-}
-
-/// The oldest part of the outbox of a tuple shard: chunks of tuples that the shard has freed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReleaseBatch {
-    /// The freed values.
-    pub values: Vec<ChunkedValue>,
-    /// Acknowledging this position removes `values` from the outbox.
-    pub end: OutboxPosition,
 }
 
 /// The record of a checkpoint on the control shard.

@@ -1,32 +1,9 @@
-//! Jobs, and the messages between agents and the control shard.
-
-use std::fmt;
-use std::str::FromStr;
+//! Jobs, agents and exits, as the control shard stores them.
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{AgentId, AssignmentEpoch, Incarnation, JobId, ProcessId};
+use crate::ids::{AgentId, AssignmentEpoch, ProcessId};
 use crate::space::SpaceSettings;
-
-/// The names of the environment variables that an agent gives to a worker.
-pub mod environment {
-    /// The path of the cluster file.
-    pub const CLUSTER: &str = "TUPLELOG_CLUSTER";
-    /// The name of the space.
-    pub const SPACE: &str = "TUPLELOG_SPACE";
-    /// The name of the process.
-    pub const PROCESS: &str = "TUPLELOG_PROCESS";
-    /// The index of the process in its group.
-    pub const RANK: &str = "TUPLELOG_RANK";
-    /// The number of processes in the group.
-    pub const SIZE: &str = "TUPLELOG_SIZE";
-    /// The [`AssignmentId`](super::AssignmentId), which the client passes to `open`.
-    pub const ASSIGNMENT: &str = "TUPLELOG_ASSIGNMENT";
-    /// The local IP address to connect from.
-    pub const SOURCE_IP: &str = "TUPLELOG_SOURCE_IP";
-    /// If set, `open` replays the recorded log without fencing the process or changing anything.
-    pub const READ_ONLY_REPLAY: &str = "TUPLELOG_READ_ONLY_REPLAY";
-}
 
 /// How to start a worker. No shell is involved.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,78 +75,6 @@ pub struct AgentDescriptor {
     pub spare_slot_count: u32,
 }
 
-/// A process that an agent must keep running.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Assignment {
-    /// The process.
-    pub process: ProcessId,
-    /// `open` refuses any other epoch, so a stale agent cannot take the process back.
-    pub epoch: AssignmentEpoch,
-    /// The incarnation of the process when the list was read.
-    pub incarnation: Incarnation,
-    /// The job of the process.
-    pub job: JobId,
-    /// The name of the space.
-    pub space: String,
-    /// The name of the process.
-    pub name: String,
-    /// The index of the process in its group.
-    pub rank: u32,
-    /// The number of processes in the group.
-    pub size: u32,
-    /// How to start the process.
-    pub launch: Launch,
-    /// See [`JobSpec::output_directory`].
-    pub output_directory: Option<String>,
-}
-
-impl Assignment {
-    /// Returns what the worker presents in `open`.
-    pub fn get_id(&self) -> AssignmentId {
-        AssignmentId { process: self.process, epoch: self.epoch }
-    }
-}
-
-/// Identifies an assignment, also among spaces that have had the same name. As text it is
-/// `PROCESS:EPOCH`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct AssignmentId {
-    /// The process.
-    pub process: ProcessId,
-    /// The epoch, which each process counts by itself.
-    pub epoch: AssignmentEpoch,
-}
-
-impl fmt::Display for AssignmentId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}:{}", self.process, self.epoch)
-    }
-}
-
-impl FromStr for AssignmentId {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let numbers = text.split_once(':').map(|(left, right)| (left.parse(), right.parse()));
-        match numbers {
-            Some((Ok(process), Ok(epoch))) => {
-                Ok(Self { process: ProcessId(process), epoch: AssignmentEpoch(epoch) })
-            }
-            _ => Err("expected PROCESS:EPOCH, as an agent of the same release sets it"),
-        }
-    }
-}
-
-/// Everything that is assigned to one agent. A process stays assigned after `finish` until its exit
-/// is reported. The agent kills any worker that is not in the list.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AssignmentList {
-    /// Increases when an assignment begins or ends. The agent ignores an older list.
-    pub version: u64,
-    /// The assignments.
-    pub assignments: Vec<Assignment>,
-}
-
 /// How a worker ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ExitCause {
@@ -212,4 +117,21 @@ pub struct ExitReport {
     pub cause: ExitCause,
     /// The last 4 KiB of its output, at most.
     pub output_tail: String,
+}
+
+/// The state of a logical process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProcessState {
+    /// It has no agent, because no slot is free or its job is stopped.
+    Pending,
+    /// It is assigned, and has not been opened under that assignment.
+    Starting,
+    /// It is open, and has not reached its frontier call.
+    Recovering,
+    /// It is open and live.
+    Running,
+    /// It failed too often at one sequence number.
+    Failed,
+    /// It has finished.
+    Finished,
 }

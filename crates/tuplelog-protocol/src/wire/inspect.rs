@@ -14,6 +14,8 @@ use crate::ids::{
 };
 use crate::job::{AgentDescriptor, ExitCause, JobState};
 use crate::key::{TemplateKey, TupleKey};
+pub use crate::stored::cluster::ServerState;
+pub use crate::stored::job::ProcessState;
 
 /// What the control leader knows of servers, agents and shards.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,17 +34,6 @@ pub struct ClusterStatus {
     pub shards: Vec<ShardSummary>,
     /// The newest version of the control feed.
     pub feed_version: FeedVersion,
-}
-
-/// Whether a server may hold replicas.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ServerState {
-    /// It holds its share.
-    Active,
-    /// Its replicas move to other servers.
-    Draining,
-    /// Its replicas are rebuilt on other servers.
-    Lost,
 }
 
 /// One server.
@@ -118,23 +109,6 @@ pub enum ProcessFilter {
     Space(String),
     /// The processes of a job.
     Job(JobId),
-}
-
-/// The state of a logical process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ProcessState {
-    /// It has no agent, because no slot is free or its job is stopped.
-    Pending,
-    /// It is assigned, and has not been opened under that assignment.
-    Starting,
-    /// It is open, and has not reached its frontier call.
-    Recovering,
-    /// It is open and live.
-    Running,
-    /// It failed too often at one sequence number.
-    Failed,
-    /// It has finished.
-    Finished,
 }
 
 /// One logical process.

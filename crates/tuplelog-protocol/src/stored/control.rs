@@ -1,0 +1,104 @@
+//! The parts of control requests that are logged.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{AssignmentEpoch, FeedVersion, Incarnation, ProcessId, Sequence, SpaceId};
+use crate::space::SpaceSettings;
+use crate::stored::call::CheckpointMark;
+
+/// A point in the history of the spaces. The name of a deleted space can be used again, so a request
+/// that names a space also says when its sender last looked. The default precedes every space.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpaceTableVersion {
+    /// The highest id of any space, deleted or not.
+    pub last_space: SpaceId,
+    /// The number of deleted spaces.
+    pub deletion_count: u64,
+}
+
+/// Keeps an [`Open`] that outlives its space from acting on the same names again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OpenGuard {
+    /// The names must still denote this process, which an assignment gave.
+    Process(ProcessId),
+    /// No space of that name may have been deleted since this version.
+    Spaces(SpaceTableVersion),
+}
+
+/// A compare-and-swap of the incarnation of a process. It creates the space and the process if
+/// needed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Open {
+    /// The name of the space.
+    pub space: String,
+    /// The settings of the space, if it is created.
+    pub space_settings: SpaceSettings,
+    /// The name of the process.
+    pub name: String,
+    /// The incarnation to replace; 0 for a process that was never opened.
+    pub expected_incarnation: Incarnation,
+    /// Random. If it opened the current incarnation, the request is a retry.
+    pub token: u64,
+    /// The assignment of a worker that an agent started.
+    pub assignment: Option<AssignmentEpoch>,
+}
+
+/// How far an incarnation has recovered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecoveryProgress {
+    /// The determinants are gathered.
+    Replaying {
+        /// The last call of the earlier incarnations.
+        frontier: Sequence,
+        /// The bytes of the tuples that the determinants name.
+        replay_bytes: u64,
+    },
+    /// The replay has reached the frontier call.
+    Live,
+}
+
+/// What an operator does to a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JobChange {
+    /// Makes checkpoints due, waits for them for at most `timeout`, and stops the processes.
+    Suspend {
+        /// How long to wait for the checkpoints.
+        timeout: Duration,
+    },
+    /// Starts the unfinished processes of a suspended or failed job.
+    Resume,
+    /// Stops and finishes the processes.
+    Cancel,
+}
+
+/// What an operator does to a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ServerChange {
+    /// Moves its replicas to other servers.
+    Drain,
+    /// Lets a drained server hold replicas again.
+    Activate,
+    /// Says that its data is gone for good, so that its replicas are rebuilt at once.
+    DeclareLost,
+    /// Forgets a server that has no replicas.
+    Remove,
+}
+
+/// The changes of the control feed in the versions after `from`, up to and including `to`. A shard
+/// applies it only if `from <= cursor < to`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedUpdate {
+    /// The version that the update follows.
+    pub from: FeedVersion,
+    /// The version that the update reaches.
+    pub to: FeedVersion,
+    /// Newly committed checkpoints.
+    pub checkpoints: Vec<(ProcessId, CheckpointMark)>,
+    /// Half-open ranges of the ids of newly finished processes, those of `deleted_spaces` included.
+    pub finished: Vec<Range<u64>>,
+    /// Newly deleted spaces.
+    pub deleted_spaces: Vec<SpaceId>,
+}

@@ -1,0 +1,16 @@
+//! The types that log entries and snapshots contain, and the hashes by which stored data is found.
+//!
+//! Postcard stores no names, so a new field or a reordered variant makes existing data unreadable. An
+//! enum may gain variants at its end. For any other change, see "Formats" in `docs/storage.md`.
+//! Messages may contain these types, but none of them contains a type of `wire`.
+
+pub mod call;
+pub mod chunk;
+pub mod cluster;
+pub mod control;
+pub mod ids;
+pub mod job;
+pub mod key;
+pub mod space;
+pub mod tuple;
+pub mod value;

@@ -1,0 +1,13 @@
+//! The types that exist only in messages. All nodes of a cluster run one release, so these may change
+//! with any [`WIRE_VERSION`](crate::version::WIRE_VERSION). Each module also exports the stored types
+//! of its subject.
+
+pub mod call;
+pub mod chunk;
+pub mod cluster;
+pub mod control;
+pub mod health;
+pub mod inspect;
+pub mod job;
+pub mod message;
+pub mod verification;
