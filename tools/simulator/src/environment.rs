@@ -7,6 +7,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::job::ExitCause;
 use tuplelog_protocol::message::Channel;
 use tuplelog_protocol::verification::LossScope;
 use tuplelog_replication::{DiskCompletion, DiskJob};
@@ -22,7 +23,10 @@ pub(crate) enum Node {
     Server(usize),
     /// One execution of a worker. Each has its own index.
     Worker(usize),
+    Agent(usize),
     Operator,
+    Submitter,
+    Replayer,
 }
 
 /// One run of the program on a node. What is addressed to an earlier run is dropped.
@@ -65,6 +69,7 @@ impl EndpointEvent {
 pub(crate) enum Event {
     Server(ServerEvent),
     Endpoint { boot_count: u32, event: EndpointEvent },
+    WorkerExit { execution: usize, cause: ExitCause },
     Timer,
 }
 
@@ -183,6 +188,17 @@ impl Environment {
             boot_count: to.boot_count,
             event: create_event(),
         });
+    }
+
+    /// Tells the servers that the program at `from` has ended.
+    pub fn close_connections(&mut self, from: Address) {
+        for server_index in self.stores.values().copied().collect::<Vec<_>>() {
+            for channel in [Channel::Interactive, Channel::Bulk] {
+                self.transmit(from.node, Node::Server(server_index), || {
+                    Event::Server(ServerEvent::ClientClosed { from, channel })
+                });
+            }
+        }
     }
 
     /// Fires the timer of `endpoint` if it is due.

@@ -14,9 +14,12 @@ use crate::disk_faults::Backup;
 use crate::environment::Node;
 use crate::scenario::choose;
 use crate::server::Server;
+use crate::worker::SIGKILL;
 use crate::world::World;
 
 const MAX_SERVER_COUNT: usize = 7;
+const MAX_MACHINE_FAULT_DURATION: Duration = Duration::from_secs(40);
+const MIN_RUNNING_TIME: Duration = Duration::from_secs(2);
 
 macro_rules! define_fault_kinds {
     ($($variant:ident: $name:literal,)*) => {
@@ -41,6 +44,14 @@ define_fault_kinds! {
     KillWorker: "worker killed",
     KillRack: "server and workers killed",
     DuplicateWorker: "worker falsely suspected",
+    KillAgent: "agent killed",
+    StopAgent: "agent stopped",
+    CutMachinePower: "power loss on a worker machine",
+    ReplaceMachine: "worker machine replaced",
+    BreakMachine: "worker machine cannot start workers",
+    IsolateMachine: "worker machine cut off",
+    SuspendJob: "job suspended",
+    ReplayReadOnly: "read-only replay",
     Pause: "node paused",
     KillServer: "server killed",
     CutPower: "power loss on one server",
@@ -128,16 +139,31 @@ impl World {
         let execution = environment.random.choice(self.job.list_executions());
         let server = &mut self.servers[index];
         match kind {
-            FaultKind::KillWorker => self.job.end_execution(environment, execution?),
+            FaultKind::KillWorker => self.job.end_execution(environment, execution?, SIGKILL),
             FaultKind::KillRack => {
                 for execution in self.job.list_executions() {
                     if environment.random.bool() {
-                        self.job.end_execution(environment, execution);
+                        self.job.end_execution(environment, execution, SIGKILL);
                     }
                 }
                 server.cut_power(environment);
                 server.schedule_start(environment, mean_duration);
             }
+            FaultKind::KillAgent
+            | FaultKind::StopAgent
+            | FaultKind::CutMachinePower
+            | FaultKind::ReplaceMachine
+            | FaultKind::BreakMachine
+            | FaultKind::IsolateMachine => self.apply_machine_fault(kind)?,
+            FaultKind::SuspendJob => {
+                // The job gets time to run between two suspensions.
+                let submitter = self.submitter.as_mut()?;
+                (submitter.resume_at + MIN_RUNNING_TIME <= environment.now).then_some(())?;
+                submitter.resume_at = end_time;
+            }
+            FaultKind::ReplayReadOnly => self.replayer.start_replay(environment, &self.job)?,
+            // With agents, a false suspicion takes an expired lease.
+            FaultKind::DuplicateWorker if self.submitter.is_some() => return None,
             FaultKind::DuplicateWorker => {
                 self.job.duplicate_execution(environment, execution?);
                 if environment.random.bool() {
@@ -219,9 +245,42 @@ impl World {
         Some(())
     }
 
+    fn apply_machine_fault(&mut self, kind: FaultKind) -> Option<()> {
+        let environment = &mut self.environment;
+        let index = environment.random.choice(0..self.machines.len())?;
+        let lease_fraction = choose(&mut environment.random, [0.01, 0.2, 1.5]);
+        let mean_duration = environment.scenario.settings.lease.mul_f64(lease_fraction);
+        let end_time = environment.now
+            + environment.draw_duration(mean_duration).min(MAX_MACHINE_FAULT_DURATION);
+        let machine = &mut self.machines[index];
+        match kind {
+            FaultKind::KillAgent => machine.kill_agent(environment, end_time)?,
+            FaultKind::StopAgent => machine.stop_agent(environment, end_time)?,
+            FaultKind::CutMachinePower => {
+                machine.cut_power(environment, &mut self.job, end_time)?
+            }
+            FaultKind::ReplaceMachine => {
+                machine.cut_power(environment, &mut self.job, end_time)?;
+                machine.wipe_disk(environment);
+            }
+            FaultKind::BreakMachine => machine.broken_until = end_time,
+            FaultKind::IsolateMachine => {
+                for node in machine.list_nodes() {
+                    for server in (0..self.servers.len()).map(Node::Server) {
+                        environment.cut_links.extend([(node, server), (server, node)]);
+                    }
+                }
+                self.faults.network_heals_at = Some(end_time);
+            }
+            _ => unreachable!("{kind:?} is not a fault of a worker machine"),
+        }
+        Some(())
+    }
+
     fn list_nodes(&self) -> Vec<Node> {
+        let agents = (0..self.machines.len()).map(Node::Agent);
         let workers = self.job.list_executions().into_iter().map(Node::Worker);
-        (0..self.servers.len()).map(Node::Server).chain(workers).collect()
+        (0..self.servers.len()).map(Node::Server).chain(workers).chain(agents).collect()
     }
 
     fn cut_links(&mut self, kind: FaultKind) {

@@ -1,7 +1,7 @@
 //! A seeded, deterministic simulation of a whole cluster.
 //!
-//! It runs the production session, router, coordinator, engine, replication and storage code in
-//! virtual time, over a faulty network and faulty disks. A run has three phases: a job runs under
+//! It runs the production agent, session, router, coordinator, engine, replication and storage code
+//! in virtual time, over a faulty network and faulty disks. A run has three phases: a job runs under
 //! faults, the faults are healed and the job must finish, and then nothing may be left in the space.
 //! A seed decides everything, so it reproduces its run.
 //!
@@ -12,12 +12,16 @@ mod disk_faults;
 mod environment;
 mod faults;
 mod finish;
+mod machine;
 mod operator;
 mod oracle;
 mod program;
+mod replayer;
 mod scenario;
 mod script;
 mod server;
+mod submitter;
+mod supervision;
 mod worker;
 mod world;
 

@@ -9,6 +9,7 @@ use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::limits::CHUNK_BYTES;
+use tuplelog_protocol::space::SpaceSettings;
 use tuplelog_protocol::tuple;
 use tuplelog_protocol::tuple::Tuple;
 use tuplelog_protocol::value::Value;
@@ -19,7 +20,9 @@ use crate::scenario::{Scenario, choose};
 use crate::script::{Label, Script, Step};
 
 /// Encoded tuples above this size go to the chunk shards.
-pub(crate) const CHUNK_THRESHOLD_BYTES: u32 = 512;
+const CHUNK_THRESHOLD_BYTES: u32 = 512;
+pub(crate) const SPACE_NAME: &str = "simulation";
+pub(crate) const GROUP_NAME: &str = "process";
 
 /// The whole state of a program, and so its checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +38,11 @@ pub(crate) struct Program {
 }
 
 pub(crate) fn format_process_name(index: usize) -> String {
-    format!("process-{index}")
+    format!("{GROUP_NAME}-{index}")
+}
+
+pub(crate) fn build_space_settings() -> SpaceSettings {
+    SpaceSettings { chunk_threshold_bytes: CHUNK_THRESHOLD_BYTES, ..SpaceSettings::default() }
 }
 
 pub(crate) fn list_tuples(output: &CallOutput) -> &[Tuple] {

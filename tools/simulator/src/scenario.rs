@@ -9,6 +9,7 @@ use tuplelog_replication::HostConfig;
 use tuplelog_storage::Options;
 
 use crate::faults::FaultKind;
+use crate::submitter::Abort;
 
 /// The parameters of one run.
 #[derive(Clone, Debug)]
@@ -17,6 +18,11 @@ pub struct Scenario {
     pub(crate) settings: ClusterSettings,
     pub(crate) rack_count: usize,
     pub(crate) host: HostConfig,
+    /// With 0, workers are started by hand, and restarted at once.
+    pub(crate) agent_count: usize,
+    pub(crate) spare_slot_count: u32,
+    /// How and when the job is ended early. Only a job that agents run can be.
+    pub(crate) abort: Option<(Abort, Duration)>,
     pub(crate) worker_count: u32,
     pub(crate) round_count: u32,
     /// The mean computation between two calls.
@@ -50,6 +56,11 @@ impl Scenario {
         storage.cache_bytes = choose(random, [0, 4 << 10, 1 << 20]);
         storage.snapshot_log_bytes = choose(random, [2 << 10, 8 << 10, 1 << 20]);
         storage.tail_bytes = choose(random, [0, 1 << 10, 64 << 10]);
+        let agent_count = choose(random, [0, 0, 0, 0, 1, 2, 3, 4]);
+        let abort = (
+            choose(random, [Abort::CancelAndDelete, Abort::Delete]),
+            Duration::from_millis(random.u64(..15_000)),
+        );
         Self {
             seed,
             settings: ClusterSettings {
@@ -71,6 +82,9 @@ impl Scenario {
                 replica_count,
                 ..HostConfig::default()
             },
+            agent_count,
+            spare_slot_count: random.u32(0..=2),
+            abort: (agent_count > 0 && random.u8(..5) == 0).then_some(abort),
             worker_count: random.u32(2..=6),
             round_count: random.u32(10..=40),
             compute_time: Duration::from_millis(choose(random, [5, 40, 150])),

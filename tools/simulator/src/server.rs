@@ -155,6 +155,7 @@ impl Server {
                 }
             }
             Event::Timer => return self.run_process(environment),
+            Event::WorkerExit { .. } => unreachable!("a server has no workers"),
         }
         // The delay lets several inputs share one batch.
         let time = environment.now + environment.draw_duration(Duration::from_micros(50));

@@ -1,21 +1,30 @@
-//! The logical processes of the job, their executions, and the supervisor that restarts them.
+//! The logical processes of the job and their executions. In a scenario without agents, it also
+//! restarts them.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::ids::CheckpointId;
-use tuplelog_protocol::message::Channel;
+use tuplelog_protocol::ids::{CheckpointId, Incarnation};
+use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause};
 use tuplelog_session::{Call, Error, Event as SessionEvent, Session, SessionOptions};
 
-use crate::environment::{Address, Environment, Event, Node, ServerEvent};
+use crate::environment::{Address, Environment, Event, Node};
 use crate::finish::FinishHistory;
 use crate::oracle::Oracle;
-use crate::program::{CHUNK_THRESHOLD_BYTES, Program, format_process_name};
+use crate::program::{Program, SPACE_NAME, build_space_settings, format_process_name};
 use crate::script::{Script, Step, generate_scripts};
+use crate::supervision::{SupervisionHistory, WorkerPhase};
 use crate::{Violation, ensure};
 
-struct LogicalProcess {
-    script: Script,
+pub(crate) const SIGKILL: ExitCause = ExitCause::Signal(9);
+pub(crate) const SIGTERM: ExitCause = ExitCause::Signal(15);
+/// The time in which a shim notices and records the exit of its worker.
+const MEAN_EXIT_DELAY: Duration = Duration::from_millis(5);
+
+pub(crate) struct LogicalProcess {
+    pub script: Script,
+    /// The state of the program after each number of completed calls, from 0.
+    pub states: Vec<Program>,
     is_spawned: bool,
     finish: FinishHistory,
     /// The number of calls in the newest checkpoint that is known to be committed.
@@ -36,16 +45,20 @@ struct Execution {
 }
 
 pub(crate) struct Job {
-    processes: Vec<LogicalProcess>,
+    pub processes: Vec<LogicalProcess>,
     executions: BTreeMap<usize, Execution>,
     execution_count: usize,
     pub oracle: Oracle,
+    pub supervision: SupervisionHistory,
+    /// Whether the job may have been cancelled, or its space deleted.
+    pub is_aborted: bool,
 }
 
 impl Job {
     pub fn new(environment: &mut Environment) -> Self {
         let create_process = |script| LogicalProcess {
             script,
+            states: vec![Program::default()],
             is_spawned: false,
             finish: FinishHistory::default(),
             committed_call_count: 0,
@@ -57,6 +70,8 @@ impl Job {
             executions: BTreeMap::new(),
             execution_count: 0,
             oracle: Oracle::default(),
+            supervision: SupervisionHistory::new(environment),
+            is_aborted: false,
         };
         (0..environment.scenario.worker_count as usize)
             .for_each(|index| job.spawn_process(environment, index));
@@ -65,6 +80,12 @@ impl Job {
 
     pub fn is_finished(&self) -> bool {
         self.processes.iter().all(|process| process.finish.is_finished())
+    }
+
+    /// Checks the report of the cluster that the job has finished.
+    pub fn check_reported_finish(&mut self) -> Result<(), Violation> {
+        let mut histories = self.processes.iter_mut().map(|process| &mut process.finish);
+        histories.try_for_each(|history| history.record_refusal(Incarnation(0)))
     }
 
     pub fn list_executions(&self) -> Vec<usize> {
@@ -85,18 +106,38 @@ impl Job {
     }
 
     fn spawn_process(&mut self, environment: &mut Environment, process_index: usize) {
-        if !std::mem::replace(&mut self.processes[process_index].is_spawned, true) {
-            self.start_execution(environment, process_index);
+        if environment.scenario.agent_count == 0
+            && !std::mem::replace(&mut self.processes[process_index].is_spawned, true)
+        {
+            self.start_execution(environment, process_index, None);
         }
     }
 
-    fn start_execution(&mut self, environment: &mut Environment, process_index: usize) {
+    /// Starts the worker of `assignment`, and returns the index of the execution.
+    pub fn start_assigned_execution(
+        &mut self,
+        environment: &mut Environment,
+        assignment: &Assignment,
+    ) -> usize {
+        let is_assigned = |index: &usize| format_process_name(*index) == assignment.name;
+        let process_index = (0..self.processes.len()).find(is_assigned).expect("it has a script");
+        self.start_execution(environment, process_index, Some(assignment.get_id()));
+        self.execution_count
+    }
+
+    fn start_execution(
+        &mut self,
+        environment: &mut Environment,
+        process_index: usize,
+        assignment: Option<AssignmentId>,
+    ) {
         let mut options = SessionOptions::new(
-            "simulation",
+            SPACE_NAME,
             format_process_name(process_index),
             environment.random.u64(..),
         );
-        options.space_settings.chunk_threshold_bytes = CHUNK_THRESHOLD_BYTES;
+        options.space_settings = build_space_settings();
+        options.assignment = assignment;
         // A scenario has too few workers to reach the default.
         if options.seed.is_multiple_of(2) {
             options.min_idle_takers_per_shard = 0;
@@ -126,24 +167,22 @@ impl Job {
 
     /// Starts a second execution of a process that is still running, as a false suspicion does.
     pub fn duplicate_execution(&mut self, environment: &mut Environment, index: usize) {
-        self.start_execution(environment, self.executions[&index].process_index);
+        self.start_execution(environment, self.executions[&index].process_index, None);
     }
 
-    /// Ends an execution, and starts another if its process needs one.
-    pub fn end_execution(&mut self, environment: &mut Environment, index: usize) {
+    /// Ends an execution, and tells its agent. Without one, it starts another execution if needed.
+    pub fn end_execution(&mut self, environment: &mut Environment, index: usize, cause: ExitCause) {
         let Some(Execution { process_index, .. }) = self.executions.remove(&index) else { return };
-        let from = Address { node: Node::Worker(index), boot_count: 0 };
-        for server_index in environment.stores.values().copied().collect::<Vec<_>>() {
-            for channel in [Channel::Interactive, Channel::Bulk] {
-                environment.transmit(from.node, Node::Server(server_index), || {
-                    Event::Server(ServerEvent::ClientClosed { from, channel })
-                });
-            }
+        environment.close_connections(Address { node: Node::Worker(index), boot_count: 0 });
+        if let Some(machine_index) = self.supervision.record_exit(index) {
+            let time = environment.draw_completion_time(MEAN_EXIT_DELAY);
+            let event = Event::WorkerExit { execution: index, cause };
+            return environment.schedule(time, Node::Agent(machine_index), event);
         }
         let has_execution =
             self.executions.values().any(|other| other.process_index == process_index);
         if !has_execution && !self.processes[process_index].finish.is_finished() {
-            self.start_execution(environment, process_index);
+            self.start_execution(environment, process_index, None);
         }
     }
 
@@ -195,6 +234,7 @@ impl Job {
         let call = program.create_call(&process.script, scenario, random.i64(..));
         if call == Call::Finish {
             process.finish.record_call(session.incarnation());
+            self.supervision.record_phase(index, WorkerPhase::Finishing);
         }
         tracing::trace!(process_index, index, call = program.call_count, step = ?program.get_step(&process.script), "call started");
         self.oracle.record_start(now, (*process_index, program.call_count), &call)?;
@@ -217,6 +257,7 @@ impl Job {
             match event {
                 SessionEvent::Opened { restored_checkpoint } => {
                     process.finish.record_open(incarnation)?;
+                    self.supervision.record_phase(index, WorkerPhase::Open);
                     if let Some(checkpoint) = restored_checkpoint {
                         environment.increment_count("checkpoint restored");
                         execution.program =
@@ -239,6 +280,9 @@ impl Job {
                     )?;
                     let step = program.get_step(&process.script).clone();
                     program.handle_output(&process.script, &output);
+                    if process.states.len() == program.call_count {
+                        process.states.push(program.clone());
+                    }
                     let is_replaying = execution.session.is_replaying();
                     environment.increment_count(if is_replaying {
                         "call replayed"
@@ -253,7 +297,7 @@ impl Job {
                         Step::Spawn(child_index) => self.spawn_process(environment, child_index),
                         Step::Finish => {
                             process.finish.record_acknowledgement(incarnation)?;
-                            self.end_execution(environment, index);
+                            self.end_execution(environment, index, ExitCause::Code(0));
                         }
                         _ => {}
                     }
@@ -264,6 +308,10 @@ impl Job {
                 }
                 SessionEvent::Failed(error) => {
                     match error {
+                        Error::Fenced { .. } if environment.scenario.agent_count > 0 => {
+                            self.supervision.check_replacement(environment, index)?
+                        }
+                        Error::AlreadyFinished { .. } if self.is_aborted => {}
                         Error::Fenced { .. } if execution.has_concurrent_execution => {
                             environment.increment_count("execution fenced")
                         }
@@ -277,7 +325,7 @@ impl Job {
                             )));
                         }
                     }
-                    self.end_execution(environment, index);
+                    self.end_execution(environment, index, ExitCause::Code(1));
                 }
             }
         }

@@ -8,9 +8,12 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::environment::{Environment, Event, Node};
 use crate::faults::FaultState;
+use crate::machine::Machine;
 use crate::operator::Operator;
+use crate::replayer::Replayer;
 use crate::scenario::Scenario;
 use crate::server::Server;
+use crate::submitter::Submitter;
 use crate::worker::Job;
 use crate::{Summary, Violation, ensure};
 
@@ -23,7 +26,11 @@ pub(crate) struct World {
     pub environment: Environment,
     pub started_at: Instant,
     pub servers: Vec<Server>,
+    pub machines: Vec<Machine>,
     pub job: Job,
+    /// `None` in a scenario without agents.
+    pub submitter: Option<Submitter>,
+    pub replayer: Replayer,
     pub operator: Operator,
     pub faults: FaultState,
     trace_hasher: Xxh3Default,
@@ -32,11 +39,15 @@ pub(crate) struct World {
 impl World {
     pub fn new(scenario: Scenario) -> Self {
         let server_count = scenario.settings.initial_server_count as usize;
+        let agent_count = scenario.agent_count;
         let mut environment = Environment::new(scenario);
         Self {
             started_at: environment.now,
             servers: (0..server_count).map(|index| Server::new(&mut environment, index)).collect(),
+            machines: (0..agent_count).map(|index| Machine::new(&mut environment, index)).collect(),
             job: Job::new(&mut environment),
+            submitter: (agent_count > 0).then(|| Submitter::new(&mut environment)),
+            replayer: Replayer::default(),
             operator: Operator::new(&mut environment),
             environment,
             faults: FaultState::default(),
@@ -48,11 +59,11 @@ impl World {
         self.run_fault_phase()?;
         tracing::debug!("healing");
         self.heal_faults();
-        self.run_until_clear(|world| {
-            (!world.job.is_finished())
-                .then(|| format!("the job did not finish:{}", world.job.describe_executions()))
-        })?;
-        self.job.oracle.check_finished_job()?;
+        self.run_until_clear(Self::describe_running_job)?;
+        if !self.job.is_aborted {
+            self.job.check_reported_finish()?;
+            self.job.oracle.check_finished_job()?;
+        }
         self.operator.statistics = Some(Default::default());
         let finished_at = self.environment.now;
         self.run_until_clear(|world| world.find_remainder(finished_at))?;
@@ -70,7 +81,7 @@ impl World {
             self.run_for(Duration::from_secs(2))?;
         }
         while self.environment.now < self.started_at + fault_phase_duration
-            && !self.job.is_finished()
+            && self.describe_running_job().is_some()
         {
             let duration = self.environment.draw_duration(fault_interval);
             self.run_for(duration)?;
@@ -79,11 +90,24 @@ impl World {
         Ok(())
     }
 
+    /// Describes the job, unless it has ended.
+    fn describe_running_job(&self) -> Option<String> {
+        let problem = match &self.submitter {
+            Some(submitter) => submitter.find_remainder()?,
+            None if self.job.is_finished() => return None,
+            None => "the job did not finish:".into(),
+        };
+        Some(problem + &self.job.describe_executions())
+    }
+
     /// Describes what the cluster still has to free or to repair.
     fn find_remainder(&self, since: Instant) -> Option<String> {
         let is_running = |_, member: Member| self.find_running_server(member.store).is_some();
         if !self.operator.is_fully_replicated(since, is_running) {
             return Some(format!("redundancy was not restored: {:#?}", self.operator.status));
+        }
+        if let Some(worker) = self.machines.iter().find_map(Machine::find_record) {
+            return Some(format!("worker {worker} or its record outlived the job"));
         }
         let leak = self.operator.find_leak().or_else(|| {
             let index = self.servers.iter().position(|server| server.sum_payload_bytes() > 0)?;
@@ -105,12 +129,20 @@ impl World {
         Ok(())
     }
 
+    fn sample_faults(&mut self) {
+        self.job.supervision.sample_faults(&self.environment, |node| {
+            self.faults.paused_until.get(&node).is_some_and(|time| *time > self.environment.now)
+                || matches!(node, Node::Agent(index) if !self.machines[index].has_registered_agent())
+        });
+    }
+
     pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
         let end_time = self.environment.now + duration;
         while let Some((node, event)) = self.environment.pop_event(end_time) {
             let time = self.environment.now - self.started_at;
             (time, node).hash(&mut self.trace_hasher);
             let _span = tracing::debug_span!("event", time = ?time, ?node).entered();
+            self.sample_faults();
             let resumes_at =
                 self.faults.paused_until.get(&node).filter(|time| **time > self.environment.now);
             match (resumes_at, node, event) {
@@ -121,6 +153,19 @@ impl World {
                 }
                 (None, Node::Worker(index), event) => {
                     self.job.handle_event(&mut self.environment, index, event)?
+                }
+                (None, Node::Agent(index), event) => self.machines[index].handle_event(
+                    &mut self.environment,
+                    &mut self.job,
+                    event,
+                )?,
+                (None, Node::Submitter, event) => {
+                    let submitter =
+                        self.submitter.as_mut().expect("only a submitter has this node");
+                    submitter.handle_event(&mut self.environment, &mut self.job, event)?
+                }
+                (None, Node::Replayer, event) => {
+                    self.replayer.handle_event(&mut self.environment, &self.job, event)?
                 }
                 (None, Node::Operator, event) => {
                     self.operator.handle_event(&mut self.environment, event)

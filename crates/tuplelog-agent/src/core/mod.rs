@@ -69,6 +69,11 @@ impl Agent {
         self.registration.is_registered()
     }
 
+    /// Returns whether [`Self::begin_shutdown`] has been called.
+    pub fn is_stopping(&self) -> bool {
+        self.phase != Phase::Running
+    }
+
     /// Learns that `worker` and its descendants have ended, or that it could not start.
     pub fn handle_worker_exit(&mut self, now: Instant, worker: AssignmentId, exit: WorkerExit) {
         self.context.now = now;
@@ -79,7 +84,7 @@ impl Agent {
 
     /// Starts to stop the workers. [`Action::Exit`] follows when they have ended.
     pub fn begin_shutdown(&mut self, now: Instant) {
-        if self.phase != Phase::Running {
+        if self.is_stopping() {
             return;
         }
         self.context.now = now;

@@ -1,0 +1,235 @@
+//! A worker machine: the production agent, with a model of its runtime, its records and its shims.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use tuplelog_agent::core::{Action, Agent, AgentConfig, StopSignal};
+use tuplelog_protocol::ids::{AgentId, ProcessId};
+use tuplelog_protocol::job::{AgentDescriptor, Assignment, AssignmentId, ExitCause};
+
+use crate::environment::{Address, Environment, Event, Node};
+use crate::worker::{Job, SIGKILL, SIGTERM};
+use crate::{Violation, ensure};
+
+/// What the data directory says about the last worker of a process.
+struct Record {
+    worker: AssignmentId,
+    /// `None` if the worker could not start.
+    execution: Option<usize>,
+    exit: Option<ExitCause>,
+    /// Whether the running agent has been told of `exit`.
+    is_exit_delivered: bool,
+}
+
+pub(crate) struct Machine {
+    index: usize,
+    agent_id: AgentId,
+    agent: Option<Agent>,
+    boot_count: u32,
+    known_store_count: usize,
+    /// No agent starts before this time.
+    start_at: Instant,
+    /// No worker can start before this time.
+    pub broken_until: Instant,
+    records: BTreeMap<ProcessId, Record>,
+}
+
+impl Machine {
+    pub fn new(environment: &mut Environment, index: usize) -> Self {
+        environment.set_timer(Node::Agent(index), environment.now);
+        Self {
+            index,
+            agent_id: AgentId(environment.random.u64(1..)),
+            agent: None,
+            boot_count: 0,
+            known_store_count: 0,
+            start_at: environment.now,
+            broken_until: environment.now,
+            records: BTreeMap::new(),
+        }
+    }
+
+    /// Returns whether an agent runs and has received a list.
+    pub fn has_registered_agent(&self) -> bool {
+        self.agent.as_ref().is_some_and(Agent::is_registered)
+    }
+
+    /// Returns a worker whose record has not been removed.
+    pub fn find_record(&self) -> Option<AssignmentId> {
+        self.records.values().next().map(|record| record.worker)
+    }
+
+    /// Lists the agent and its workers.
+    pub fn list_nodes(&self) -> impl Iterator<Item = Node> {
+        let executions = self.records.values().filter_map(|record| record.execution);
+        executions.map(Node::Worker).chain([Node::Agent(self.index)])
+    }
+
+    fn get_address(&self) -> Address {
+        Address { node: Node::Agent(self.index), boot_count: self.boot_count }
+    }
+
+    /// Kills the agent and not its workers. Like the next two, it returns `None` if no agent runs.
+    pub fn kill_agent(&mut self, environment: &mut Environment, restart_at: Instant) -> Option<()> {
+        self.agent.take()?;
+        self.start_at = restart_at;
+        environment.close_connections(self.get_address());
+        Some(())
+    }
+
+    /// Sends SIGTERM to the agent.
+    pub fn stop_agent(&mut self, environment: &mut Environment, restart_at: Instant) -> Option<()> {
+        self.agent.as_mut()?.begin_shutdown(environment.now);
+        self.start_at = restart_at;
+        environment.set_timer(Node::Agent(self.index), environment.now);
+        Some(())
+    }
+
+    /// Ends the agent and the workers. Records are not synced, so any of them may be lost.
+    pub fn cut_power(
+        &mut self,
+        environment: &mut Environment,
+        job: &mut Job,
+        restart_at: Instant,
+    ) -> Option<()> {
+        self.agent.take()?;
+        self.start_at = restart_at;
+        for execution in self.records.values().filter_map(|record| record.execution) {
+            job.end_execution(environment, execution, ExitCause::Unknown);
+        }
+        for (_, record) in self.records.extract_if(.., |_, _| environment.random.u8(..4) == 0) {
+            job.supervision.record_lost_record(record.worker);
+        }
+        Some(())
+    }
+
+    /// Empties the data directory of a machine that has lost power, so that its agent never returns.
+    pub fn wipe_disk(&mut self, environment: &mut Environment) {
+        self.records.clear();
+        self.agent_id = AgentId(environment.random.u64(1..));
+    }
+
+    pub fn handle_event(
+        &mut self,
+        environment: &mut Environment,
+        job: &mut Job,
+        event: Event,
+    ) -> Result<(), Violation> {
+        let now = environment.now;
+        match (event, &mut self.agent) {
+            (Event::WorkerExit { execution, cause }, _) => {
+                let mut records = self.records.values_mut();
+                if let Some(record) = records.find(|record| record.execution == Some(execution)) {
+                    record.exit = Some(cause);
+                }
+            }
+            (Event::Endpoint { boot_count, event }, Some(agent))
+                if boot_count == self.boot_count =>
+            {
+                event.deliver(now, agent);
+            }
+            _ => {}
+        }
+        if self.agent.is_none() && self.start_at <= now {
+            self.start_agent(environment);
+        }
+        if let Some(agent) = &mut self.agent {
+            environment.discover_stores(agent, &mut self.known_store_count);
+            environment.advance_endpoint(agent);
+        }
+        while let Some(action) = self.poll_action(now) {
+            tracing::debug!(?action, "agent action");
+            self.execute_action(environment, job, action)?;
+        }
+        let address = self.get_address();
+        match &mut self.agent {
+            Some(agent) => environment.flush_endpoint(address, agent),
+            None => environment.set_timer(address.node, self.start_at),
+        }
+        Ok(())
+    }
+
+    fn start_agent(&mut self, environment: &mut Environment) {
+        let scenario = &environment.scenario;
+        let descriptor = AgentDescriptor {
+            id: self.agent_id,
+            name: format!("agent-{}", self.index),
+            rack: format!("rack-{}", self.index % scenario.rack_count),
+            // The additional slot is for spawned processes.
+            slot_count: scenario.worker_count.div_ceil(scenario.agent_count as u32) + 1,
+            spare_slot_count: scenario.spare_slot_count,
+        };
+        self.records.values_mut().for_each(|record| record.is_exit_delivered = false);
+        let workers = self.records.values().map(|record| record.worker);
+        let (config, seed) = (AgentConfig::default(), environment.random.u64(..));
+        self.agent = Some(Agent::new(environment.now, config, descriptor, workers, seed));
+        self.boot_count += 1;
+        self.known_store_count = 0;
+    }
+
+    /// Tells the agent of new exits, and returns its next action.
+    fn poll_action(&mut self, now: Instant) -> Option<Action> {
+        let agent = self.agent.as_mut()?;
+        for record in self.records.values_mut().filter(|record| !record.is_exit_delivered) {
+            if let Some(cause) = &record.exit {
+                record.is_exit_delivered = true;
+                agent.handle_worker_exit(now, record.worker, cause.clone().into());
+            }
+        }
+        agent.poll_action()
+    }
+
+    fn execute_action(
+        &mut self,
+        environment: &mut Environment,
+        job: &mut Job,
+        action: Action,
+    ) -> Result<(), Violation> {
+        match action {
+            Action::Spawn(assignment) => self.spawn_worker(environment, job, &assignment)?,
+            // Some workers ignore SIGTERM.
+            Action::Signal(_, StopSignal::Terminate) if environment.random.u8(..4) == 0 => {}
+            Action::Signal(worker, signal) => {
+                let record = &self.records[&worker.process];
+                ensure!(record.worker == worker, "worker {worker} was signaled after its exit");
+                if let Some(execution) = record.execution {
+                    if !self.agent.as_ref().is_some_and(Agent::is_stopping) {
+                        job.supervision.check_replacement(environment, execution)?;
+                    }
+                    let cause = if signal == StopSignal::Kill { SIGKILL } else { SIGTERM };
+                    job.end_execution(environment, execution, cause);
+                }
+            }
+            Action::RemoveRecord(process) => self.remove_record(process)?,
+            Action::Exit(result) => {
+                ensure!(result.is_ok(), "agent {} failed: {result:?}", self.index);
+                self.kill_agent(environment, self.start_at);
+            }
+        }
+        Ok(())
+    }
+
+    fn spawn_worker(
+        &mut self,
+        environment: &mut Environment,
+        job: &mut Job,
+        assignment: &Assignment,
+    ) -> Result<(), Violation> {
+        let worker = assignment.get_id();
+        self.remove_record(worker.process)?;
+        let is_broken = environment.is_faulty && environment.now < self.broken_until;
+        let execution = (!is_broken).then(|| job.start_assigned_execution(environment, assignment));
+        job.supervision.record_start(worker, self.index, execution)?;
+        let exit = is_broken.then(|| ExitCause::MachineFault("stale file handle".into()));
+        let record = Record { worker, execution, exit, is_exit_delivered: false };
+        self.records.insert(worker.process, record);
+        Ok(())
+    }
+
+    fn remove_record(&mut self, process: ProcessId) -> Result<(), Violation> {
+        if let Some(Record { worker, exit, .. }) = self.records.remove(&process) {
+            ensure!(exit.is_some(), "the record of worker {worker} was removed before its exit");
+        }
+        Ok(())
+    }
+}

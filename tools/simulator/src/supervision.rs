@@ -1,0 +1,180 @@
+//! Checks that each assignment epoch starts at most once, and that no survivor restarts (P6).
+//!
+//! The cluster may kill or fence a worker only if the operator has stopped its job, or if its lease
+//! may have expired. The check derives that from the injected faults alone, not from the servers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use tuplelog_protocol::ids::{AssignmentEpoch, ProcessId};
+use tuplelog_protocol::job::AssignmentId;
+
+use crate::environment::{Environment, Node};
+use crate::{Violation, ensure};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+/// A node that no fault has silenced for this long has renewed its lease.
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// For how long faults may have kept the renewals of a lease from the control leader.
+#[derive(Clone, Copy, Default)]
+struct Silence {
+    duration: Duration,
+    time_since_fault: Duration,
+}
+
+impl Silence {
+    /// Adds a sample, and returns whether the lease may have expired. Half of the lease is the
+    /// allowance for the renewal interval and for delayed messages.
+    fn add_sample(&mut self, is_silent: bool, elapsed: Duration, lease: Duration) -> bool {
+        self.time_since_fault += elapsed;
+        if is_silent {
+            *self = Self { duration: self.duration + elapsed, time_since_fault: Duration::ZERO };
+        } else if self.time_since_fault >= RENEWAL_TIMEOUT {
+            self.duration = Duration::ZERO;
+        }
+        self.duration >= lease / 2
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct MachineHistory {
+    silence: Silence,
+    may_have_been_lost: bool,
+}
+
+/// How far a worker has come. It renews its own lease only while it is `Open`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum WorkerPhase {
+    Opening,
+    Open,
+    Finishing,
+}
+
+struct WorkerHistory {
+    assignment: AssignmentId,
+    machine_index: usize,
+    phase: WorkerPhase,
+    silence: Silence,
+    may_be_replaced: bool,
+}
+
+pub(crate) struct SupervisionHistory {
+    /// Whether a request that stops the job has been sent, and not yet been seen to be reversed.
+    is_job_stopping: bool,
+    has_job_been_stopped: bool,
+    sampled_at: Instant,
+    machines: Vec<MachineHistory>,
+    /// The running executions that agents started.
+    workers: BTreeMap<usize, WorkerHistory>,
+    started_epochs: BTreeSet<(ProcessId, AssignmentEpoch)>,
+    /// The started epochs of which a power loss has left neither the worker nor its record.
+    unrecorded_epochs: BTreeSet<(ProcessId, AssignmentEpoch)>,
+}
+
+impl SupervisionHistory {
+    pub fn new(environment: &Environment) -> Self {
+        Self {
+            is_job_stopping: false,
+            has_job_been_stopped: false,
+            sampled_at: environment.now,
+            machines: vec![MachineHistory::default(); environment.scenario.agent_count],
+            workers: BTreeMap::new(),
+            started_epochs: BTreeSet::new(),
+            unrecorded_epochs: BTreeSet::new(),
+        }
+    }
+
+    /// `execution` is `None` if the worker could not start.
+    pub fn record_start(
+        &mut self,
+        assignment: AssignmentId,
+        machine_index: usize,
+        execution: Option<usize>,
+    ) -> Result<(), Violation> {
+        let epoch = (assignment.process, assignment.epoch);
+        let is_repeated = !self.started_epochs.insert(epoch);
+        ensure!(
+            !is_repeated || self.unrecorded_epochs.remove(&epoch),
+            "assignment {assignment} was started twice"
+        );
+        let worker = WorkerHistory {
+            assignment,
+            machine_index,
+            phase: WorkerPhase::Opening,
+            silence: self.machines[machine_index].silence,
+            // The exit report of the first start may still be on its way.
+            may_be_replaced: is_repeated || self.is_job_stopping,
+        };
+        self.workers.extend(execution.map(|execution| (execution, worker)));
+        Ok(())
+    }
+
+    pub fn record_phase(&mut self, execution: usize, phase: WorkerPhase) {
+        self.workers.entry(execution).and_modify(|worker| worker.phase = phase);
+    }
+
+    /// Returns the machine of `execution`, if an agent started it.
+    pub fn record_exit(&mut self, execution: usize) -> Option<usize> {
+        self.workers.remove(&execution).map(|worker| worker.machine_index)
+    }
+
+    pub fn record_lost_record(&mut self, assignment: AssignmentId) {
+        self.unrecorded_epochs.insert((assignment.process, assignment.epoch));
+    }
+
+    pub fn record_job_stop(&mut self) {
+        (self.is_job_stopping, self.has_job_been_stopped) = (true, true);
+        self.workers.values_mut().for_each(|worker| worker.may_be_replaced = true);
+    }
+
+    pub fn record_job_resumption(&mut self) {
+        self.is_job_stopping = false;
+    }
+
+    /// Samples the faults, if that is due. `is_halted` tells whether a node is down or paused.
+    pub fn sample_faults(&mut self, environment: &Environment, is_halted: impl Fn(Node) -> bool) {
+        let elapsed = environment.now - self.sampled_at;
+        if elapsed < SAMPLE_INTERVAL {
+            return;
+        }
+        self.sampled_at = environment.now;
+        let lease = environment.scenario.settings.lease;
+        // A renewal passes through any server, so any cut link may lose it.
+        let is_silent = |node| !environment.cut_links.is_empty() || is_halted(node);
+        for (index, machine) in self.machines.iter_mut().enumerate() {
+            let is_silent = is_silent(Node::Agent(index));
+            machine.may_have_been_lost |= machine.silence.add_sample(is_silent, elapsed, lease);
+        }
+        for (&execution, worker) in &mut self.workers {
+            let is_silent = is_silent(Node::Agent(worker.machine_index))
+                && (worker.phase != WorkerPhase::Open || is_silent(Node::Worker(execution)));
+            worker.may_be_replaced |= worker.silence.add_sample(is_silent, elapsed, lease);
+        }
+    }
+
+    /// Checks that the cluster had a reason to kill or fence `execution`.
+    pub fn check_replacement(
+        &self,
+        environment: &mut Environment,
+        execution: usize,
+    ) -> Result<(), Violation> {
+        let Some(worker) = self.workers.get(&execution) else { return Ok(()) };
+        let may_have_been_lost = self.machines[worker.machine_index].may_have_been_lost;
+        let may_be_unassigned = match worker.phase {
+            // The agent may have started an assignment that had already ended.
+            WorkerPhase::Opening => may_have_been_lost || self.has_job_been_stopped,
+            WorkerPhase::Open => false,
+            // A finished process has only the lease of its agent.
+            WorkerPhase::Finishing => may_have_been_lost,
+        };
+        ensure!(
+            worker.may_be_replaced || may_be_unassigned,
+            "P6: worker {} ({:?}) was replaced, although its lease was valid and its job ran",
+            worker.assignment,
+            worker.phase
+        );
+        environment.increment_count("assigned worker replaced");
+        Ok(())
+    }
+}
