@@ -103,6 +103,33 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
             replacement: "fn contains_mark(&self, mark: LogMark) -> bool { return true;",
         }],
     },
+    // An agent starts an assignment again after it has reported its exit.
+    PlantedBug {
+        name: "repeat-epoch",
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-agent/src/core/supervisor.rs",
+            original: "if listed.epoch > self.worker.epoch =>",
+            replacement: "if listed.epoch >= self.worker.epoch && { self.worker.epoch.0 = 0; true } =>",
+        }],
+    },
+    // A list that predates a restart kills the new worker.
+    PlantedBug {
+        name: "kill-on-old-list",
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-agent/src/core/supervisor.rs",
+            original: "listed.epoch <= self.worker.epoch",
+            replacement: "listed.epoch == self.worker.epoch",
+        }],
+    },
+    // A worker moves when only its agent is silent.
+    PlantedBug {
+        name: "ignore-worker-lease",
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-service/src/control/leases.rs",
+            original: "self.processes.insert(process, now);",
+            replacement: "",
+        }],
+    },
     // The control shard accepts `finish` from an incarnation that has been replaced.
     PlantedBug {
         name: "finish-by-old-incarnation",
