@@ -10,7 +10,8 @@ use crate::cluster::LocalCluster;
 use crate::error::LocalError;
 
 impl LocalCluster {
-    /// Removes the rollback markers of the stopped server `name`, as a move to another machine does.
+    /// Removes the rollback markers of the stopped server `name`, as a move to another machine
+    /// does.
     pub fn remove_rollback_markers(&self, name: &str) -> Result<(), LocalError> {
         remove_rollback_markers_under(&self.get_node(name)?.data_dir)
     }

@@ -36,8 +36,8 @@ pub struct HostConfig {
     /// The rate at which the host sends snapshot transfers, to all peers together.
     pub transfer_bytes_per_second: u64,
     /// The number of replicas that the cluster gives each shard. Unless it is 1, a sole voter
-    /// without a rollback marker is taken for an old copy, and waits for a cluster map. It also sets
-    /// `storage.corruption_policy`: a damaged replica is retired only if it has other copies.
+    /// without a rollback marker is taken for an old copy, and waits for a cluster map. It also
+    /// sets `storage.corruption_policy`: a damaged replica is retired only if it has other copies.
     pub replica_count: u32,
     /// After it opens, a replica waits this long for the peers that could prove its disk old.
     pub peer_check_timeout: Duration,

@@ -46,6 +46,7 @@ pub(crate) enum Body {
     LogTail {
         previous: LogPosition,
         entries: Vec<(u64, Payload)>,
+        commit_index: u64,
     },
     /// Repeated by a leader until its follower has installed the snapshot.
     Offer(Offer),

@@ -103,8 +103,8 @@ pub struct LogMark {
 pub enum Trust {
     /// The rollback marker is not ahead of the log, or both are new.
     Trusted,
-    /// No rollback marker covers the previous boot, so only peers can tell whether the log is old. Every
-    /// open reports this until [`LogStore::confirm_trust`](crate::LogStore::confirm_trust).
+    /// No rollback marker covers the previous boot, so only peers can tell whether the log is old.
+    /// Every open reports this until [`LogStore::confirm_trust`](crate::LogStore::confirm_trust).
     RollbackMarkerMissing,
 }
 
@@ -124,6 +124,8 @@ pub enum DataLoss {
     Content,
     /// Any number of its last writes, so it may have had a later term and a longer log.
     Tail,
+    /// The log is an old copy, so only its committed entries are known to have been needed.
+    Rollback,
 }
 
 /// A replica that has lost data, and waits for its removal.
@@ -133,9 +135,10 @@ pub struct RetiredReplica {
     pub replica: ReplicaId,
     /// The metadata that it was created with.
     pub metadata: Bytes,
-    /// Its last known term.
+    /// Its last known term; after [`DataLoss::Rollback`], the term at `last_index`.
     pub term: Term,
-    /// The index of its last entry, or `None` after [`DataLoss::Tail`].
+    /// The index of its last entry, its commit index after [`DataLoss::Rollback`], or `None` after
+    /// [`DataLoss::Tail`].
     pub last_index: Option<LogIndex>,
     /// Its last known lazy record.
     pub lazy_record: Bytes,

@@ -21,8 +21,8 @@ impl Drop for MovedCluster {
 }
 
 /// Moves the killed `cluster` to `directory`, gives every node another address, and starts it. As on
-/// other hosts, the rollback marker files and the data of the agent are gone. The old addresses are still in
-/// the rendezvous directory.
+/// other hosts, the rollback marker files and the data of the agent are gone. The old addresses are
+/// still in the rendezvous directory.
 fn move_cluster(cluster: &LocalCluster, directory: &Path) -> MovedCluster {
     fs::rename(cluster.directory(), directory).unwrap();
     fs::remove_dir_all(directory.join("data/agent-0")).unwrap();

@@ -67,9 +67,9 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             }
             ReplicaFault::Stale { .. } | ReplicaFault::Corrupt => {
                 tracing::error!(%shard, %fault, "retiring a replica");
-                // An old copy keeps reporting the end of its log, as it did before it was found
-                // old. What it has forgotten is on the other members of each quorum.
-                self.retire_replica(shard, DataLoss::Content);
+                let is_corrupt = matches!(fault, ReplicaFault::Corrupt);
+                let loss = if is_corrupt { DataLoss::Content } else { DataLoss::Rollback };
+                self.retire_replica(shard, loss);
             }
             _ => self.stop_replica(shard, &fault),
         }

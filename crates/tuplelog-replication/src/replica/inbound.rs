@@ -42,7 +42,9 @@ impl<M: StateMachine, T> Replica<M, T> {
         match message.body {
             Body::Raft(message) => self.handle_raft_message(context, from, message)?,
             Body::CheckRequest(_) | Body::CheckResponse(_) => {}
-            Body::LogTail { previous, entries } => self.append_log_tail(previous, entries),
+            Body::LogTail { previous, entries, commit_index } => {
+                self.append_log_tail(previous, entries, commit_index)
+            }
             Body::Offer(offer) => self.handle_offer(resources, from, offer),
             Body::OfferAccepted { index } => self.handle_piece_request(tick, from, index, None),
             Body::PieceRequest { index, request } => {

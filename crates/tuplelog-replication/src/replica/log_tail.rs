@@ -4,7 +4,7 @@
 //! cannot tell whether they acknowledged those entries, so they elect no leader that lacks them.
 //!
 //! A tail only extends a log from a matching last entry, and is acknowledged to no leader. The log
-//! remains a prefix of the log of the leader of its last term, which is all that elections rely on.
+//! remains a prefix of the log of the leader of its last term, as elections require.
 
 use raft::StateRole;
 use tuplelog_protocol::cluster::Member;
@@ -33,18 +33,18 @@ pub(crate) fn get_tail_end(tail: &SalvagedTail) -> LogPosition {
 /// Returns the next entries of `tail` for a log that ends at `previous`, if it has any.
 pub(crate) fn build_salvaged_tail(tail: &SalvagedTail, previous: LogPosition) -> Option<Body> {
     let offset = iter_positions(tail).position(|position| position == previous)?;
-    build_log_tail(previous, &tail.entries[offset..])
+    build_log_tail(previous, &tail.entries[offset..], tail.base_index.0)
 }
 
 /// Takes `entries` until they have reached `APPEND_MESSAGE_BYTES`.
-fn build_log_tail(previous: LogPosition, entries: &[Entry]) -> Option<Body> {
+fn build_log_tail(previous: LogPosition, entries: &[Entry], commit_index: u64) -> Option<Body> {
     let entries = entries.iter().scan(0, |total_bytes, entry| {
         let has_room = *total_bytes < APPEND_MESSAGE_BYTES;
         *total_bytes += entry.data.len() as u64;
         has_room.then(|| (entry.term.0, Payload(entry.data.clone())))
     });
     let entries: Vec<_> = entries.collect();
-    (!entries.is_empty()).then_some(Body::LogTail { previous, entries })
+    (!entries.is_empty()).then_some(Body::LogTail { previous, entries, commit_index })
 }
 
 impl<M: StateMachine, T> Replica<M, T> {
@@ -79,7 +79,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         let positions =
             entries.iter().map(|entry| LogPosition { term: entry.term.0, index: entry.index.0 });
         if positions.chain([previous]).all(|position| self.contains_position(position))
-            && let Some(body) = build_log_tail(previous, entries)
+            && let Some(body) = build_log_tail(previous, entries, self.node.raft.raft_log.committed)
         {
             resources.send_message(self.address, peer, body);
         }
@@ -89,7 +89,14 @@ impl<M: StateMachine, T> Replica<M, T> {
         position.term > 0 && self.get_position(position.index) == position
     }
 
-    pub(super) fn append_log_tail(&mut self, previous: LogPosition, entries: Vec<(u64, Payload)>) {
+    /// `commit_index` must advance with the entries. A replica that had two membership changes
+    /// after its commit index could be elected by voters that no longer overlap the current ones.
+    pub(super) fn append_log_tail(
+        &mut self,
+        previous: LogPosition,
+        entries: Vec<(u64, Payload)>,
+        commit_index: u64,
+    ) {
         let raft = &self.node.raft;
         let terms = entries.iter().map(|(term, _)| *term);
         if self.admission == Admission::Restricted
@@ -100,7 +107,9 @@ impl<M: StateMachine, T> Replica<M, T> {
         {
             let entries = (entries.into_iter().zip(previous.index + 1..))
                 .map(|((term, data), index)| build_entry(index, term, data.0));
-            self.node.raft.raft_log.append(&entries.collect::<Vec<_>>());
+            let log = &mut self.node.raft.raft_log;
+            let last_index = log.append(&entries.collect::<Vec<_>>());
+            log.commit_to(commit_index.min(last_index));
         }
     }
 }

@@ -194,8 +194,8 @@ impl<M: StateMachine, T> Replica<M, T> {
     }
 
     pub fn get_status(&self, context: &Context<M, T>) -> ReplicaStatus {
-        // A voter without a rollback marker would wait for every peer after a restart, so it does not yet
-        // let the shard survive the loss of one.
+        // A voter without a rollback marker would wait for every peer after a restart, so it does
+        // not yet let the shard survive the loss of one.
         let is_trusted = |voter: &Member| match self.peers.get_peer(voter.replica) {
             Some(peer) => peer.is_trusted,
             None => context.resources.store.get_durable_trust() == Trust::Trusted,

@@ -150,7 +150,8 @@ fn damage_to_an_unreplicated_shard_stops_its_server_and_modifies_nothing() {
 }
 
 /// Nodes 0 and 1 commit entries of which node 2 knows nothing, and every node stops. Node 1 gets a
-/// copy of its disk from before those entries, without a rollback marker. Returns the length of its history.
+/// copy of its disk from before those entries, without a rollback marker. Returns the length of its
+/// history.
 fn restore_old_disk_of_last_quorum(simulation: &mut Simulation) -> usize {
     simulation.run_for(3_000);
     simulation.kill_node(2);

@@ -95,3 +95,42 @@ fn source_of_a_moved_data_directory_forms_no_majority_although_its_marker_is_val
     simulation.start_node(0);
     simulation.verify_convergence();
 }
+
+#[test]
+fn two_old_disks_do_not_verify_each_other() {
+    let mut simulation = start_shard(3, &[0, 1, 2]);
+    let copies = [0, 1].map(|node| simulation.nodes[node].disk.deep_copy());
+    simulation.run_for(2_000);
+    (0..3).for_each(|node| simulation.cut_power(node));
+    for (node, copy) in copies.iter().enumerate() {
+        simulation.nodes[node].disk.restore_files(copy);
+        simulation.start_node(node);
+    }
+    verify_shard_blocks(&mut simulation);
+    // Whether the shard then serves or blocks, no replica may apply or confirm another history.
+    simulation.start_node(2);
+    simulation.run_for(5_000);
+    assert!(simulation.nodes[0].failed_shards.contains(&0));
+    assert!(simulation.nodes[2].failed_shards.is_empty());
+}
+
+#[test]
+fn log_tail_of_a_removed_voter_commits_the_membership_changes_in_it() {
+    let mut simulation = start_shard(4, &[0, 1, 2]);
+    simulation.load_percent = 0;
+    simulation.run_for(1_000);
+    simulation.cut_power(2);
+    simulation.move_shard(0, &[0, 2, 3]);
+    let is_voter = |this: &Simulation, observer: usize, node: usize| {
+        let statuses = this.nodes[observer].host.as_ref().unwrap().get_replica_statuses();
+        statuses[0].route.replicas.contains(&this.nodes[node].store)
+    };
+    simulation.run_until(10_000, |this| !is_voter(this, 0, 1));
+    simulation.delivers_maps = false;
+    [0, 3].into_iter().for_each(|node| simulation.cut_power(node));
+    (0..4).for_each(|node| simulation.start_node(node));
+    simulation.run_until(5_000, |this| is_voter(this, 2, 3));
+    assert_eq!(simulation.find_leader(0), None, "node 2 learned the membership from a leader");
+    simulation.delivers_maps = true;
+    simulation.verify_convergence();
+}

@@ -15,7 +15,8 @@ pub(crate) struct RollbackMarker {
     /// Counts the writes. It selects the slot, and orders the two slots.
     pub generation: u64,
     pub mark: LogMark,
-    /// The latest boot that used this rollback marker. It is durable before that boot writes to the log.
+    /// The latest boot that used this rollback marker. It is durable before that boot writes to the
+    /// log.
     pub boot_id: u64,
     pub trust: Trust,
 }

@@ -38,7 +38,7 @@ impl Retirement {
 }
 
 /// Returns the state to keep of a replica whose log appears to end at `last_index`. Its commit index
-/// becomes an upper bound on what the replica has acknowledged.
+/// becomes the index that another replica has to reach in order to substitute for it.
 pub(super) fn build_retired_state(
     mut state: ReplicaState,
     last_index: LogIndex,
@@ -47,6 +47,7 @@ pub(super) fn build_retired_state(
     state.hard_state.commit = match loss {
         DataLoss::Content => last_index,
         DataLoss::Tail => UNKNOWN_LAST_INDEX,
+        DataLoss::Rollback => state.hard_state.commit,
     };
     state
 }
@@ -77,7 +78,12 @@ impl LogStore {
     pub fn retire_replica(&mut self, shard: ShardId, loss: DataLoss) -> WriteTicket {
         self.abort_import(shard);
         self.retirement.salvaged_tails.remove(&shard);
-        let state = self.get_replica(shard).state.clone();
+        let mut state = self.get_replica(shard).state.clone();
+        if loss == DataLoss::Rollback {
+            // No entry may exist in its current term.
+            state.hard_state.term =
+                self.get_term(shard, state.hard_state.commit).unwrap_or_default();
+        }
         let state = build_retired_state(state, self.get_last_index(shard), loss);
         self.replicas.remove(&shard);
         self.add_retired_replica(shard, state);
