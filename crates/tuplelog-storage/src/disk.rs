@@ -7,7 +7,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 
 use crate::error::{IoError, Operation, ReadError};
 use crate::format::{Extent, FileId, compute_checksum};
-use crate::fs::{BLOCK_BYTES, File, FileSystem};
+use crate::fs::{BLOCK_BYTES, File, FileSystem, ignore_not_found};
 use crate::table::PayloadSlot;
 
 /// Reading through a gap of this size is cheaper than a second request.
@@ -158,10 +158,8 @@ pub(crate) fn write_file(
 /// Removes `files` durably. A file that does not exist is not an error.
 pub(crate) fn remove_files(file_system: &dyn FileSystem, files: &[FileId]) -> Result<(), IoError> {
     for file in files {
-        match file_system.remove_file(&file.to_string()) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            result => result.map_err(Operation::Remove.on(file))?,
-        }
+        ignore_not_found(file_system.remove_file(&file.to_string()))
+            .map_err(Operation::Remove.on(file))?;
     }
     sync_directory(file_system)
 }

@@ -39,6 +39,8 @@ pub(crate) enum Operation {
     Sync,
     #[error("remove")]
     Remove,
+    #[error("take over")]
+    Acquire,
 }
 
 impl Operation {

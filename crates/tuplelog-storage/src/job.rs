@@ -1,6 +1,9 @@
 //! The blocking I/O that a store hands to other threads.
 
+use std::sync::Arc;
+
 use crate::fs::FileSystem;
+use crate::ownership::Ownership;
 use crate::store::LogStore;
 
 /// The threads that should run a job, so that slow work never delays a commit.
@@ -38,6 +41,23 @@ impl DiskJob {
             DiskCompletion(Box::new(|store| finish(store, result)))
         });
         Self { queue, work }
+    }
+
+    /// Makes the job use the files of `ownership`, and stop the store if that is lost by its end.
+    pub(crate) fn bind_to_owner(self, ownership: Arc<Ownership>) -> Self {
+        let Self { queue, work } = self;
+        let work = move |file_system: &dyn FileSystem| {
+            let completion = work(&ownership.create_view(file_system));
+            match queue {
+                // It has checked before raising the rollback marker.
+                JobQueue::Writer => Ok(completion),
+                JobQueue::Read | JobQueue::Background => ownership.check().map(|()| completion),
+            }
+        };
+        Self::new(queue, work, |store, result| match result {
+            Ok(completion) => store.handle_completion(completion),
+            Err(error) => store.stop_on_error(error),
+        })
     }
 
     /// Returns the queue of this job.

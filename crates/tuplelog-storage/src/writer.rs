@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::Arc;
 
 use crate::disk::{AlignedBuffer, sync_directory};
 use crate::error::{IoError, Operation};
@@ -10,6 +11,7 @@ use crate::format::record::Record;
 use crate::format::rollback_marker::RollbackMarker;
 use crate::format::{ENVELOPE_BYTES, FileId, Location};
 use crate::fs::{BLOCK_BYTES, File, FileSystem};
+use crate::ownership::Ownership;
 use crate::types::{LogMark, Trust, WriteTicket};
 
 /// Bounds the write buffer, and the wait of the first ticket in a frame.
@@ -148,6 +150,7 @@ impl FrameQueue {
 
 /// The resources for writing frames. They move into each job and back, so only one is in flight.
 pub(crate) struct FrameWriter {
+    ownership: Arc<Ownership>,
     salt: u64,
     rollback_marker: RollbackMarker,
     head: Option<Box<dyn File>>,
@@ -155,8 +158,12 @@ pub(crate) struct FrameWriter {
 }
 
 impl FrameWriter {
-    pub(crate) fn new(salt: u64, rollback_marker: RollbackMarker) -> Self {
-        Self { salt, rollback_marker, head: None, buffer: AlignedBuffer::default() }
+    pub(crate) fn new(
+        ownership: Arc<Ownership>,
+        salt: u64,
+        rollback_marker: RollbackMarker,
+    ) -> Self {
+        Self { ownership, salt, rollback_marker, head: None, buffer: AlignedBuffer::default() }
     }
 
     /// Writes and syncs `frame`, then raises the rollback marker to `mark`. May be repeated after an error.
@@ -167,6 +174,20 @@ impl FrameWriter {
         mark: LogMark,
         trust: Trust,
     ) -> Result<(), IoError> {
+        let result = self.append_frame(file_system, frame, mark);
+        // Only a check after the sync proves that every successor recovers the frame.
+        self.ownership.check().and(result)?;
+        self.rollback_marker = RollbackMarker { mark, trust, ..self.rollback_marker };
+        self.rollback_marker.write(file_system);
+        Ok(())
+    }
+
+    fn append_frame(
+        &mut self,
+        file_system: &dyn FileSystem,
+        frame: &mut Frame,
+        mark: LogMark,
+    ) -> Result<(), IoError> {
         let Location { file, offset } = frame.location;
         if offset == 0 {
             self.head = Some(open_segment(file_system, file, &mut frame.source)?);
@@ -176,10 +197,7 @@ impl FrameWriter {
         let id = FrameId { salt: self.salt, location: frame.location, mark };
         encode_frame(id, &frame.records, blocks);
         head.write_at(offset.into(), blocks).map_err(Operation::Write.on(file))?;
-        head.sync().map_err(Operation::Sync.on(file))?;
-        self.rollback_marker = RollbackMarker { mark, trust, ..self.rollback_marker };
-        self.rollback_marker.write(file_system);
-        Ok(())
+        head.sync().map_err(Operation::Sync.on(file))
     }
 }
 

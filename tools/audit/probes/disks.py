@@ -78,7 +78,8 @@ def probe_old_copy(space: Space) -> None:
 
 
 def compute_file_digests(directory: Path) -> dict[Path, str]:
-    paths = (path for path in directory.rglob("*") if path.is_file())
+    """Omits the fence files, which every start creates and which hold no data."""
+    paths = (path for path in directory.rglob("*") if path.is_file() and path.suffix != ".fence")
     return {path: hashlib.sha1(path.read_bytes()).hexdigest() for path in paths}
 
 

@@ -9,6 +9,7 @@ mod deadlines;
 mod discovery;
 mod disks;
 mod exits;
+mod fencing;
 mod hung_disk;
 mod job_files;
 mod jobs;

@@ -142,11 +142,15 @@ fn damage_to_an_unreplicated_shard_stops_its_server_and_modifies_nothing() {
     simulation.run_for(3_000);
     simulation.kill_node(0);
     corrupt_snapshots(&simulation, 0, 0);
-    let files = simulation.nodes[0].disk.list_files().unwrap();
+    let list_log_files = |disk: &MemoryFileSystem| {
+        let files = disk.list_files().unwrap().into_iter();
+        files.filter(|(name, _)| !name.ends_with(".fence")).collect::<Vec<_>>()
+    };
+    let files = list_log_files(&simulation.nodes[0].disk);
     simulation.nodes[0].config.replica_count = 1;
     simulation.start_node(0);
     assert!(simulation.nodes[0].failure.is_some());
-    assert_eq!(simulation.nodes[0].disk.list_files().unwrap(), files);
+    assert_eq!(list_log_files(&simulation.nodes[0].disk), files);
 }
 
 /// Nodes 0 and 1 commit entries of which node 2 knows nothing, and every node stops. Node 1 gets a

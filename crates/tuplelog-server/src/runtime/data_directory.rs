@@ -1,33 +1,37 @@
 //! The data directory of a server.
 //!
 //! ```text
-//! lock                   held while a server runs
+//! lock                   held while a server runs, so that a second one does not supersede it
+//! EPOCH.fence            empty while the server that created it owns the directory
 //! store.json             the identity of the current store
 //! store-ID/ENGINE/       one log; other ids are retired stores that the cluster still lists
 //! ```
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::ids::StoreId;
-use tuplelog_storage::fs::RealFileSystem;
+use tuplelog_storage::fs::{FenceDirectory, RealFileSystem};
 use tuplelog_storage::marker_directory::{
     MEMORY_PARENT, PERSISTENT_PARENT, is_on_memory_file_system, open_marker_directory,
     remove_marker_directories,
 };
+use tuplelog_storage::{Fence, is_log_file_name};
 use tuplelog_transport::ClusterFile;
 
 use super::ServerError;
 use super::options::ServerConfig;
 use crate::engine::{EngineId, EngineLayout};
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 has epochs in the names of log files, which a reader of version 1 would overlook.
+const FORMAT_VERSION: u32 = 2;
 const IDENTITY_FILE_NAME: &str = "store.json";
 const STORE_DIRECTORY_PREFIX: &str = "store-";
 
@@ -39,7 +43,7 @@ struct Identity {
     layout: EngineLayout,
 }
 
-/// A locked data directory.
+/// A data directory that this server has taken over.
 #[derive(Debug)]
 pub(super) struct DataDirectory {
     path: PathBuf,
@@ -48,6 +52,7 @@ pub(super) struct DataDirectory {
     /// Whether `store.json` names the store. It is written after every log exists, so that a log
     /// that is missing later is known to be lost.
     is_committed: AtomicBool,
+    fence: Arc<Fence>,
     _lock: File,
 }
 
@@ -61,23 +66,15 @@ impl DataDirectory {
             TryLockError::Error(cause) => describe_io("lock", &path)(cause),
         })?;
         let cluster_id = cluster.cluster_id().to_owned();
-        let stored_identity = read_identity(&path)?;
-        match &stored_identity {
-            Some(Identity { format_version, .. }) if *format_version != FORMAT_VERSION => {
-                return Err(refuse(format!(
-                    "has format version {format_version}; this release reads version {FORMAT_VERSION}"
-                )));
-            }
-            Some(identity) if identity.cluster_id != cluster_id => {
-                return Err(refuse(format!(
-                    "belongs to another cluster; use its cluster file or another directory, or, if \
-                     its PEM files were replaced, run `tuplelog credentials renew --cluster-id {}`",
-                    identity.cluster_id
-                )));
-            }
-            _ => {}
-        }
+        // A server with the wrong cluster file must not supersede the owner.
+        read_compatible_identity(&path, &cluster_id)?;
         let rollback_marker_directory = open_rollback_markers(config, &path)?;
+        let fence =
+            Arc::new(Fence::acquire(&path.as_path()).map_err(describe_io("take over", &path))?);
+        fence
+            .cancel_replacements(&path.join(IDENTITY_FILE_NAME))
+            .map_err(describe_io("take over", &path))?;
+        let stored_identity = read_compatible_identity(&path, &cluster_id)?;
         let is_committed = stored_identity.is_some().into();
         let identity = stored_identity.unwrap_or(Identity {
             format_version: FORMAT_VERSION,
@@ -85,7 +82,19 @@ impl DataDirectory {
             store: generate_store_id(),
             layout: config.initial_layout,
         });
-        Ok(Self { path, rollback_marker_directory, identity, is_committed, _lock: lock })
+        let mut directory =
+            Self { path, rollback_marker_directory, identity, is_committed, fence, _lock: lock };
+        if std::mem::replace(&mut directory.identity.format_version, FORMAT_VERSION)
+            < FORMAT_VERSION
+        {
+            directory.write_identity().map_err(describe_io("write to", &directory.path))?;
+        }
+        Ok(directory)
+    }
+
+    /// Fails if another server has taken over the directory.
+    pub fn check_ownership(&self) -> Result<(), ServerError> {
+        self.fence.check().map_err(describe_io("use the data directory", &self.path))
     }
 
     pub fn store(&self) -> StoreId {
@@ -101,16 +110,17 @@ impl DataDirectory {
         let log_path = self.get_store_path().join(engine.to_string());
         if !self.is_committed.load(Ordering::Relaxed) {
             create_private_directory(&log_path)?;
-        } else if fs::read_dir(&log_path).map_or_else(
+        } else if log_path.as_path().list_names().map_or_else(
             |cause| cause.kind() == io::ErrorKind::NotFound,
-            |mut files| files.next().is_none(),
+            |names| !names.iter().any(|name| is_log_file_name(name)),
         ) {
             return Err(ServerError::Damaged(format!("log {log_path:?} is missing")));
         }
-        let rollback_marker_path =
-            self.rollback_marker_directory.join(format!("{}-{engine}", self.store()));
-        RealFileSystem::open(&log_path, &rollback_marker_path)
-            .map_err(describe_io("open", &log_path))
+        let mut file_system =
+            RealFileSystem::open(&log_path, &self.get_rollback_marker_path(engine))
+                .map_err(describe_io("open", &log_path))?;
+        file_system.set_parent_fence(Arc::clone(&self.fence));
+        Ok(file_system)
     }
 
     pub fn rollback_marker_directory(&self) -> &Path {
@@ -128,16 +138,21 @@ impl DataDirectory {
     /// Makes the identity of a new store durable. The store must not get a replica before.
     pub fn commit_store(&self) -> Result<(), ServerError> {
         if !self.is_committed.load(Ordering::Relaxed) {
-            self.write_identity().map_err(describe_io("write to", &self.path))?;
+            File::open(self.get_store_path())
+                .and_then(|store_directory| store_directory.sync_all())
+                .and_then(|()| self.write_identity())
+                .map_err(describe_io("write to", &self.path))?;
             self.is_committed.store(true, Ordering::Relaxed);
         }
         Ok(())
     }
 
-    /// Removes the rollback markers of the store, because they vouch for an old copy.
+    /// Empties the rollback markers of the store, because they vouch for an old copy.
     pub fn discard_rollback_markers(&self) -> Result<(), ServerError> {
-        remove_rollback_markers(&self.rollback_marker_directory, self.store())
-            .map_err(describe_io("remove rollback markers from", &self.rollback_marker_directory))
+        self.layout().engines().try_for_each(|engine| {
+            let path = self.get_rollback_marker_path(engine);
+            self.fence.replace_file(&path, &[]).map(drop).map_err(describe_io("replace", &path))
+        })
     }
 
     /// Switches to a new and empty store. Until [`Self::commit_store`], the next start opens the old
@@ -161,19 +176,21 @@ impl DataDirectory {
             members.map(|member| member.store).chain([self.store()]).collect();
         let (data_path, rollback_marker_directory) =
             (self.path.clone(), self.rollback_marker_directory.clone());
-        move || delete_other_stores(&data_path, &rollback_marker_directory, &kept_stores)
+        let fence = Arc::clone(&self.fence);
+        move || delete_other_stores(&fence, &data_path, &rollback_marker_directory, &kept_stores)
     }
 
     fn get_store_path(&self) -> PathBuf {
         self.path.join(format!("{STORE_DIRECTORY_PREFIX}{}", self.store()))
     }
 
+    fn get_rollback_marker_path(&self, engine: EngineId) -> PathBuf {
+        self.rollback_marker_directory.join(format!("{}-{engine}", self.store()))
+    }
+
     fn write_identity(&self) -> io::Result<()> {
-        File::open(self.get_store_path())?.sync_all()?;
-        let mut file = tempfile::NamedTempFile::new_in(&self.path)?;
-        file.write_all(&serde_json::to_vec_pretty(&self.identity)?)?;
-        file.as_file().sync_all()?;
-        file.persist(self.path.join(IDENTITY_FILE_NAME))?;
+        let content = serde_json::to_vec_pretty(&self.identity)?;
+        self.fence.replace_file(&self.path.join(IDENTITY_FILE_NAME), &content)?;
         self.path.ancestors().take(2).try_for_each(|directory| File::open(directory)?.sync_all())
     }
 }
@@ -214,6 +231,27 @@ fn open_rollback_markers(config: &ServerConfig, data_path: &Path) -> Result<Path
         .map_err(describe_io("keep rollback markers in", &parent))
 }
 
+/// Like [`read_identity`], but refuses the directory of another cluster or of a later release.
+fn read_compatible_identity(
+    path: &Path,
+    cluster_id: &str,
+) -> Result<Option<Identity>, ServerError> {
+    let refuse = |problem| ServerError::DataDirectory { path: path.to_owned(), problem };
+    match read_identity(path)? {
+        Some(Identity { format_version, .. }) if format_version > FORMAT_VERSION => {
+            Err(refuse(format!(
+                "has format version {format_version}; this release reads up to version {FORMAT_VERSION}"
+            )))
+        }
+        Some(identity) if identity.cluster_id != cluster_id => Err(refuse(format!(
+            "belongs to another cluster; use its cluster file or another directory, or, if \
+                     its PEM files were replaced, run `tuplelog credentials renew --cluster-id {}`",
+            identity.cluster_id
+        ))),
+        identity => Ok(identity),
+    }
+}
+
 /// Returns `None` if the file is missing or damaged. Either way the server becomes a new store.
 fn read_identity(directory: &Path) -> Result<Option<Identity>, ServerError> {
     let path = directory.join(IDENTITY_FILE_NAME);
@@ -229,12 +267,15 @@ fn read_identity(directory: &Path) -> Result<Option<Identity>, ServerError> {
 
 /// Deletes the stores in `data_path` other than `kept_stores`, with their rollback markers.
 fn delete_other_stores(
+    fence: &Fence,
     data_path: &Path,
     rollback_marker_directory: &Path,
     kept_stores: &BTreeSet<StoreId>,
 ) -> io::Result<()> {
-    for entry in fs::read_dir(data_path)? {
-        let store_path = entry?.path();
+    let names = data_path.list_names()?;
+    // The listing has no store that a successor has created.
+    fence.check()?;
+    for store_path in names.iter().map(|name| data_path.join(name)) {
         let Some(store) = parse_store_id(&store_path).filter(|store| !kept_stores.contains(store))
         else {
             continue;
@@ -292,8 +333,12 @@ mod tests {
         for store in stores {
             fs::write(get_rollback_marker_path(store), "").unwrap();
         }
-        delete_other_stores(data.path(), rollback_markers.path(), &BTreeSet::from([current]))
-            .unwrap();
+        let [superseded, owner] = [(); 2].map(|()| Fence::acquire(&data.path()).unwrap());
+        let delete_all_but = |fence, kept_store| {
+            delete_other_stores(fence, data.path(), rollback_markers.path(), &[kept_store].into())
+        };
+        delete_all_but(&superseded, retired).unwrap_err();
+        delete_all_but(&owner, current).unwrap();
         assert_eq!(stores.map(|store| get_store_path(store).exists()), [true, false, false]);
         assert_eq!(
             stores.map(|store| get_rollback_marker_path(store).exists()),
@@ -305,7 +350,7 @@ mod tests {
     fn identity_of_format_1_is_readable() {
         let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("testdata/format-1");
         let identity = read_identity(&directory).unwrap().expect("the identity is valid");
-        assert_eq!((identity.format_version, identity.store), (FORMAT_VERSION, StoreId(1)));
+        assert_eq!((identity.format_version, identity.store), (1, StoreId(1)));
         assert_eq!(identity.layout.engines().count(), 3);
     }
 }

@@ -88,6 +88,8 @@ pub fn run_server(cluster_file: &Path, options: ServerOptions) -> Result<(), Ser
     let mut directory = DataDirectory::open(&cluster, &config)?;
     loop {
         let Err(error) = run_store(&cluster, &config, &directory) else { return Ok(()) };
+        // A superseded server must not take the changes of its successor for damage.
+        directory.check_ownership()?;
         let store = directory.store();
         if let ServerError::Store { cause: StoreFailure::Open(OpenError::Stale { .. }), .. } = error
         {

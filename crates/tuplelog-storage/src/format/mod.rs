@@ -1,6 +1,7 @@
 //! The on-disk formats, which `docs/storage.md` specifies. Integers are little-endian.
 
 pub(crate) mod frame;
+pub(crate) mod names;
 pub(crate) mod pack;
 pub(crate) mod record;
 pub(crate) mod rollback_marker;

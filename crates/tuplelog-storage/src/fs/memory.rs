@@ -6,7 +6,10 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 
-use super::{BLOCK_BYTES, File, FileSystem, ROLLBACK_MARKER_BYTES};
+use super::{
+    BLOCK_BYTES, FenceDirectory, FenceFile, File, FileSystem, ROLLBACK_MARKER_BYTES, paused,
+};
+use crate::fence::Fence;
 
 /// The unit in which a write is torn.
 const SECTOR_BYTES: usize = 512;
@@ -34,6 +37,10 @@ struct Machine {
     disk: Disk,
     rollback_marker: [u8; ROLLBACK_MARKER_BYTES],
     synced_rollback_marker: [u8; ROLLBACK_MARKER_BYTES],
+    /// Counts the replacements of the rollback marker.
+    marker_inode: InodeNumber,
+    /// The epoch of the owner that replaced it last.
+    marker_epoch: u64,
     capacity_bytes: u64,
     operation_count: u64,
     /// The fault, and the value of `operation_count` from which it applies.
@@ -55,6 +62,7 @@ struct Disk {
 struct Inode {
     content: Vec<u8>,
     synced_length: usize,
+    is_revoked_fence: bool,
     /// The synced content of each sector that was written since, by offset.
     synced_sectors: BTreeMap<usize, [u8; SECTOR_BYTES]>,
 }
@@ -98,6 +106,14 @@ impl Disk {
         self.names.values().map(|number| self.inodes[number].content.len() as u64).sum()
     }
 
+    /// Creates the file `name`, or truncates it.
+    fn create_inode(&mut self, name: &str) -> InodeNumber {
+        self.next_inode += 1;
+        let number = *self.names.entry(name.to_owned()).or_insert(self.next_inode);
+        self.inodes.insert(number, Inode::default());
+        number
+    }
+
     fn get_inode(&mut self, number: InodeNumber) -> io::Result<&mut Inode> {
         Ok(self.inodes.get_mut(&number).ok_or(io::ErrorKind::NotFound)?)
     }
@@ -131,6 +147,8 @@ impl MemoryFileSystem {
             disk: Disk::default(),
             rollback_marker: [0; ROLLBACK_MARKER_BYTES],
             synced_rollback_marker: [0; ROLLBACK_MARKER_BYTES],
+            marker_inode: 0,
+            marker_epoch: 0,
             capacity_bytes: 1 << 40,
             operation_count: 0,
             fault: None,
@@ -218,7 +236,12 @@ impl MemoryFileSystem {
         machine.synced_rollback_marker = [0; ROLLBACK_MARKER_BYTES];
     }
 
+    pub(super) fn get_marker_inode(&self) -> InodeNumber {
+        self.0.lock().marker_inode
+    }
+
     fn begin_operation(&self) -> io::Result<MutexGuard<'_, Machine>> {
+        paused::wait_for_permit()?;
         let mut machine = self.0.lock();
         machine.operation_count += 1;
         if machine.is_halted() || machine.take_due_fault(Fault::Error) {
@@ -231,6 +254,31 @@ impl MemoryFileSystem {
     }
 }
 
+impl FenceDirectory for MemoryFileSystem {
+    fn list_names(&self) -> io::Result<Vec<String>> {
+        Ok(self.begin_operation()?.disk.names.keys().cloned().collect())
+    }
+
+    fn create_fence(&self, name: &str) -> io::Result<Box<dyn FenceFile>> {
+        let disk = &mut self.begin_operation()?.disk;
+        if disk.names.contains_key(name) {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        Ok(Box::new(MemoryFile { file_system: self.clone(), number: disk.create_inode(name) }))
+    }
+
+    fn revoke_fence(&self, name: &str) -> io::Result<()> {
+        let disk = &mut self.begin_operation()?.disk;
+        let number = *disk.names.get(name).ok_or(io::ErrorKind::NotFound)?;
+        disk.get_inode(number)?.is_revoked_fence = true;
+        Ok(())
+    }
+
+    fn remove_fence(&self, name: &str) -> io::Result<()> {
+        self.remove_file(name)
+    }
+}
+
 impl FileSystem for MemoryFileSystem {
     fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
         let disk = &self.begin_operation()?.disk;
@@ -240,9 +288,7 @@ impl FileSystem for MemoryFileSystem {
 
     fn create_file(&self, name: &str) -> io::Result<Box<dyn File>> {
         let disk = &mut self.begin_operation()?.disk;
-        disk.next_inode += 1;
-        let number = *disk.names.entry(name.to_owned()).or_insert(disk.next_inode);
-        disk.inodes.insert(number, Inode::default());
+        let number = disk.create_inode(name);
         Ok(Box::new(MemoryFile { file_system: self.clone(), number }))
     }
 
@@ -274,13 +320,31 @@ impl FileSystem for MemoryFileSystem {
         Ok(machine.capacity_bytes.saturating_sub(machine.disk.get_used_bytes()))
     }
 
+    fn as_fence_directory(&self) -> &dyn FenceDirectory {
+        self
+    }
+
+    fn detach_rollback_marker(&self, fence: &Fence) -> io::Result<()> {
+        let replaced_inode = self.get_marker_inode();
+        fence.check()?;
+        let mut machine = self.begin_operation()?;
+        // A successor that has detached the marker since the check has cancelled this replacement.
+        if machine.marker_inode != replaced_inode && machine.marker_epoch > fence.epoch() {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        (machine.marker_inode, machine.marker_epoch) = (machine.marker_inode + 1, fence.epoch());
+        paused::map_marker(machine.marker_inode);
+        Ok(())
+    }
+
     fn read_rollback_marker(&self) -> [u8; ROLLBACK_MARKER_BYTES] {
         self.0.lock().rollback_marker
     }
 
     fn write_rollback_marker(&self, offset: usize, bytes: &[u8]) {
+        let Ok(()) = paused::wait_for_permit() else { return };
         let mut machine = self.0.lock();
-        if !machine.is_halted() {
+        if !machine.is_halted() && paused::is_marker_mapped(machine.marker_inode) {
             machine.rollback_marker[offset..offset + bytes.len()].copy_from_slice(bytes);
         }
     }
@@ -300,6 +364,13 @@ struct MemoryFile {
 fn assert_aligned(offset: u64, buffer: &[u8]) {
     let bits = offset as usize | buffer.len() | buffer.as_ptr().addr();
     assert!(bits.is_multiple_of(BLOCK_BYTES), "unaligned I/O of {} at {offset}", buffer.len());
+}
+
+impl FenceFile for MemoryFile {
+    fn is_revoked(&self) -> io::Result<bool> {
+        let machine = self.file_system.begin_operation()?;
+        Ok(machine.disk.inodes.get(&self.number).is_none_or(|inode| inode.is_revoked_fence))
+    }
 }
 
 impl File for MemoryFile {

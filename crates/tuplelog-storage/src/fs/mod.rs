@@ -2,13 +2,18 @@
 
 mod bulk;
 mod memory;
+mod paused;
 mod real;
+mod real_fence;
 
 use std::io;
 
 pub use bulk::BulkQueue;
 pub use memory::{Fault, MemoryFileSystem};
+pub use paused::PausedTask;
 pub use real::{LogTraffic, RealFileSystem};
+
+use crate::fence::Fence;
 
 /// The alignment of every file offset, transfer length and buffer address, as direct I/O requires.
 pub const BLOCK_BYTES: usize = 4096;
@@ -34,6 +39,10 @@ pub trait FileSystem: Send + Sync {
     fn sync_directory(&self) -> io::Result<()>;
     /// Returns the free space.
     fn get_free_bytes(&self) -> io::Result<u64>;
+    /// Returns the operations on the fence files of the directory.
+    fn as_fence_directory(&self) -> &dyn FenceDirectory;
+    /// Replaces the rollback marker by a copy that no owner before `fence` can write.
+    fn detach_rollback_marker(&self, fence: &Fence) -> io::Result<()>;
     /// Returns the rollback marker. A missing one reads as zeros.
     fn read_rollback_marker(&self) -> [u8; ROLLBACK_MARKER_BYTES];
     /// Overwrites a part of the rollback marker. This survives a crash of the process, but not of the
@@ -41,6 +50,33 @@ pub trait FileSystem: Send + Sync {
     fn write_rollback_marker(&self, offset: usize, bytes: &[u8]);
     /// Makes the rollback marker durable.
     fn sync_rollback_marker(&self) -> io::Result<()>;
+}
+
+/// A directory that a [`Fence`] can own.
+pub trait FenceDirectory {
+    /// Returns the name of each file.
+    fn list_names(&self) -> io::Result<Vec<String>>;
+    /// Creates an empty file. Fails with `AlreadyExists` if `name` exists.
+    fn create_fence(&self, name: &str) -> io::Result<Box<dyn FenceFile>>;
+    /// Makes a fence file nonempty, even on a full disk.
+    fn revoke_fence(&self, name: &str) -> io::Result<()>;
+    /// Removes a revoked fence file.
+    fn remove_fence(&self, name: &str) -> io::Result<()>;
+}
+
+/// An open fence file.
+pub trait FenceFile: Send + Sync {
+    /// Returns whether a process on any machine has revoked it. No cache may answer this.
+    fn is_revoked(&self) -> io::Result<bool>;
+}
+
+pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if is_not_found(&error) { Ok(()) } else { Err(error) })
+}
+
+/// NFS reports a stale handle for a cached name that another machine has removed.
+fn is_not_found(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::StaleNetworkFileHandle)
 }
 
 /// An open file. Offsets, lengths and buffer addresses are multiples of [`BLOCK_BYTES`].

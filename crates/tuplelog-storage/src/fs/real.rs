@@ -2,32 +2,36 @@
 
 use std::fs;
 use std::io;
-use std::os::fd::OwnedFd;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use memmap2::{MmapMut, MmapOptions};
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, Mode, OFlags};
+use rustix::fs::{AtFlags, FallocateFlags, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 
 use super::bulk::{BulkQueue, QueuedFile, TimedFile};
-use super::{File, FileSystem, ROLLBACK_MARKER_BYTES};
+use super::{FenceDirectory, FenceFile, File, FileSystem, ROLLBACK_MARKER_BYTES, is_not_found};
+use crate::fence::Fence;
 
 /// The blocks of a removed file are freed this many bytes at a time.
 const DISCARD_STEP_BYTES: u64 = 4 << 20;
 /// The length of a write that occupies a device for about as long as one such step.
 const DISCARD_STEP_CHARGE_BYTES: usize = 1 << 20;
+const MARKER_IS_DETACHED: &str = "a log detaches its rollback marker when it opens";
 
-/// A directory on disk and a memory-mapped rollback marker. The caller must hold a lock that excludes
-/// other processes from both.
+/// A directory on disk and a memory-mapped rollback marker.
 pub struct RealFileSystem {
     directory_path: PathBuf,
     directory: fs::File,
-    rollback_marker_file: fs::File,
-    rollback_marker: Mutex<MmapMut>,
+    rollback_marker_path: PathBuf,
+    /// `None` until [`FileSystem::detach_rollback_marker`], as is `rollback_marker`.
+    rollback_marker_file: Mutex<Option<fs::File>>,
+    rollback_marker: Mutex<Option<MmapMut>>,
     bulk_queue: Option<(Arc<BulkQueue>, LogTraffic)>,
+    parent_fence: Option<Arc<Fence>>,
 }
 
 /// What the frames of a log are to a [`BulkQueue`].
@@ -40,26 +44,22 @@ pub enum LogTraffic {
 }
 
 impl RealFileSystem {
-    /// Opens the log directory and the rollback marker, and creates them and their parents if needed.
+    /// Opens the log directory. Creates it and the directory of the rollback marker if needed.
     ///
     /// `rollback_marker_path` must be outside the data directory, and specific to the store id and the log.
     pub fn open(directory_path: &Path, rollback_marker_path: &Path) -> io::Result<Self> {
         let directory_path = std::path::absolute(directory_path)?;
         let rollback_marker_path = std::path::absolute(rollback_marker_path)?;
-        let rollback_marker_file =
-            open_rollback_marker(&rollback_marker_path).map_err(add_path(&rollback_marker_path))?;
-        // SAFETY: the file is at least `ROLLBACK_MARKER_BYTES` long, and the lock of the caller keeps
-        // other processes from changing it.
-        let rollback_marker = unsafe {
-            MmapOptions::new().len(ROLLBACK_MARKER_BYTES).map_mut(&rollback_marker_file)
-        }?;
+        open_parent_directory(&rollback_marker_path).map_err(add_path(&rollback_marker_path))?;
         let directory = open_directory(&directory_path).map_err(add_path(&directory_path))?;
         Ok(Self {
             directory_path,
             directory,
-            rollback_marker_file,
-            rollback_marker: Mutex::new(rollback_marker),
+            rollback_marker_path,
+            rollback_marker_file: Mutex::default(),
+            rollback_marker: Mutex::default(),
             bulk_queue: None,
+            parent_fence: None,
         })
     }
 
@@ -69,18 +69,9 @@ impl RealFileSystem {
         self.bulk_queue = Some((queue, traffic));
     }
 
-    fn open_descriptor(&self, name: &str, flags: OFlags) -> Result<OwnedFd, Errno> {
-        let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
-        rustix::fs::openat(&self.directory, name, flags, Mode::from(0o600))
-    }
-
-    fn open_direct(&self, name: &str, flags: OFlags) -> io::Result<fs::File> {
-        let descriptor = match self.open_descriptor(name, flags | OFlags::DIRECT) {
-            // The file system has no direct I/O.
-            Err(Errno::INVAL) => self.open_descriptor(name, flags),
-            result => result,
-        }?;
-        Ok(descriptor.into())
+    /// Lets the log be opened only while the process holds `fence`, that of its data directory.
+    pub fn set_parent_fence(&mut self, fence: Arc<Fence>) {
+        self.parent_fence = Some(fence);
     }
 
     /// Shortens `file` in steps if it has no name left. A file system that is mounted with
@@ -94,6 +85,23 @@ impl RealFileSystem {
             queue.run_request(DISCARD_STEP_CHARGE_BYTES, || file.set_len(step * DISCARD_STEP_BYTES))
         })
     }
+}
+
+fn open_descriptor(directory: impl AsFd, path: &Path, flags: OFlags) -> Result<OwnedFd, Errno> {
+    rustix::fs::openat(directory, path, flags | OFlags::RDWR | OFlags::CLOEXEC, Mode::from(0o600))
+}
+
+pub(super) fn open_direct(
+    directory: impl AsFd,
+    path: &Path,
+    flags: OFlags,
+) -> io::Result<fs::File> {
+    let descriptor = match open_descriptor(&directory, path, flags | OFlags::DIRECT) {
+        // The file system has no direct I/O.
+        Err(Errno::INVAL) => open_descriptor(&directory, path, flags),
+        result => result,
+    }?;
+    Ok(descriptor.into())
 }
 
 fn add_path(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
@@ -110,29 +118,47 @@ fn open_directory(path: &Path) -> io::Result<fs::File> {
     fs::File::open(path)
 }
 
-fn open_rollback_marker(path: &Path) -> io::Result<fs::File> {
-    let parent = open_directory(path.parent().unwrap_or(path))?;
-    let mut options = fs::File::options();
-    let file = options.read(true).write(true).create(true).mode(0o600).open(path)?;
-    if file.metadata()?.len() < ROLLBACK_MARKER_BYTES as u64 {
-        // A write allocates the block, so a store through the mapping cannot run out of space.
-        file.write_all_at(&[0; ROLLBACK_MARKER_BYTES], 0)?;
-        parent.sync_all()?;
+fn open_parent_directory(path: &Path) -> io::Result<fs::File> {
+    open_directory(path.parent().unwrap_or(path))
+}
+
+impl FenceDirectory for RealFileSystem {
+    fn list_names(&self) -> io::Result<Vec<String>> {
+        self.directory_path.as_path().list_names()
     }
-    Ok(file)
+
+    fn create_fence(&self, name: &str) -> io::Result<Box<dyn FenceFile>> {
+        // If this passes, the epoch in `name` was chosen before a successor in the data directory
+        // opened the log, so it cannot supersede that successor.
+        self.parent_fence.as_deref().map_or(Ok(()), Fence::check)?;
+        self.directory_path.as_path().create_fence(name)
+    }
+
+    fn revoke_fence(&self, name: &str) -> io::Result<()> {
+        self.directory_path.as_path().revoke_fence(name)
+    }
+
+    fn remove_fence(&self, name: &str) -> io::Result<()> {
+        self.directory_path.as_path().remove_fence(name)
+    }
 }
 
 impl FileSystem for RealFileSystem {
     fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
-        let describe = |entry: io::Result<fs::DirEntry>| {
-            let entry = entry?;
-            Ok((entry.file_name().to_string_lossy().into_owned(), entry.metadata()?.len()))
+        let describe = |name: String| {
+            // A cached length may predate the last writes of an owner on another machine.
+            let flags = AtFlags::STATX_FORCE_SYNC;
+            let length =
+                rustix::fs::statx(&self.directory, &name, flags, StatxFlags::SIZE)?.stx_size;
+            Ok((name, length))
         };
-        fs::read_dir(&self.directory_path)?.map(describe).collect()
+        // A superseded owner may be removing files.
+        let files = self.list_names()?.into_iter().map(describe);
+        files.filter(|file| !file.as_ref().is_err_and(is_not_found)).collect()
     }
 
     fn create_file(&self, name: &str) -> io::Result<Box<dyn File>> {
-        let file = self.open_direct(name, OFlags::CREATE | OFlags::TRUNC)?;
+        let file = open_direct(&self.directory, name.as_ref(), OFlags::CREATE | OFlags::TRUNC)?;
         Ok(match self.bulk_queue.clone() {
             Some((queue, _)) => Box::new(QueuedFile { file, queue }),
             None => Box::new(file),
@@ -140,7 +166,7 @@ impl FileSystem for RealFileSystem {
     }
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn File>> {
-        let file = self.open_direct(name, OFlags::empty())?;
+        let file = open_direct(&self.directory, name.as_ref(), OFlags::empty())?;
         Ok(match self.bulk_queue.clone() {
             Some((queue, LogTraffic::Bulk)) => Box::new(QueuedFile { file, queue }),
             Some((queue, LogTraffic::Interactive)) => {
@@ -155,8 +181,8 @@ impl FileSystem for RealFileSystem {
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        let file = self.open_descriptor(name, OFlags::empty())?;
-        rustix::fs::unlinkat(&self.directory, name, rustix::fs::AtFlags::empty())?;
+        let file = open_descriptor(&self.directory, name.as_ref(), OFlags::empty())?;
+        rustix::fs::unlinkat(&self.directory, name, AtFlags::empty())?;
         self.free_blocks_in_steps(&file.into())
     }
 
@@ -169,20 +195,50 @@ impl FileSystem for RealFileSystem {
         Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
     }
 
+    fn as_fence_directory(&self) -> &dyn FenceDirectory {
+        self
+    }
+
+    fn detach_rollback_marker(&self, fence: &Fence) -> io::Result<()> {
+        let path = &self.rollback_marker_path;
+        let file = copy_rollback_marker(path, fence).map_err(add_path(path))?;
+        // SAFETY: the file is `ROLLBACK_MARKER_BYTES` long. No other server changes it: each writes
+        // only the copy that it has created.
+        let mapping = unsafe { MmapOptions::new().len(ROLLBACK_MARKER_BYTES).map_mut(&file) }?;
+        *self.rollback_marker.lock() = Some(mapping);
+        *self.rollback_marker_file.lock() = Some(file);
+        Ok(())
+    }
+
     fn read_rollback_marker(&self) -> [u8; ROLLBACK_MARKER_BYTES] {
-        self.rollback_marker.lock()[..]
+        self.rollback_marker.lock().as_ref().expect(MARKER_IS_DETACHED)[..]
             .try_into()
             .expect("the mapping has the length of a rollback marker")
     }
 
     fn write_rollback_marker(&self, offset: usize, bytes: &[u8]) {
-        self.rollback_marker.lock()[offset..offset + bytes.len()].copy_from_slice(bytes);
+        let mut mapping = self.rollback_marker.lock();
+        mapping.as_mut().expect(MARKER_IS_DETACHED)[offset..][..bytes.len()].copy_from_slice(bytes);
     }
 
     fn sync_rollback_marker(&self) -> io::Result<()> {
         // This covers the mapped page too, and does not hold the lock that the log writer takes.
-        self.rollback_marker_file.sync_data()
+        self.rollback_marker_file.lock().as_ref().expect(MARKER_IS_DETACHED).sync_data()
     }
+}
+
+/// Replaces the rollback marker at `path` by a new file with the same content, or with zeros.
+fn copy_rollback_marker(path: &Path, fence: &Fence) -> io::Result<fs::File> {
+    fence.cancel_replacements(path)?;
+    let mut content = match fs::read(path) {
+        Err(error) if is_not_found(&error) => Vec::new(),
+        result => result?,
+    };
+    // The write allocates the block, so a store through the mapping cannot run out of space.
+    content.resize(ROLLBACK_MARKER_BYTES, 0);
+    let file = fence.replace_file(path, &content)?;
+    open_parent_directory(path)?.sync_all()?;
+    Ok(file)
 }
 
 impl File for fs::File {

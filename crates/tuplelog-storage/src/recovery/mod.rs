@@ -25,12 +25,17 @@ use crate::types::Snapshot;
 pub(crate) struct Recovery<'a> {
     pub file_system: &'a dyn FileSystem,
     pub files: FileSet,
+    /// A frame at this location was written by a superseded owner, and is no part of the log.
+    sealed_end: Option<Location>,
     /// The first invalid frame that was skipped in each segment.
     pub damaged_segments: BTreeMap<FileId, Corruption>,
 }
 
 impl<'a> Recovery<'a> {
-    pub(crate) fn new(file_system: &'a dyn FileSystem) -> Result<Self, OpenError> {
+    pub(crate) fn new(
+        file_system: &'a dyn FileSystem,
+        sealed_end: Option<Location>,
+    ) -> Result<Self, OpenError> {
         let mut files = FileSet::default();
         let listing = file_system.list_files().map_err(Operation::Read.on("the log directory"))?;
         for (name, length) in listing {
@@ -38,7 +43,7 @@ impl<'a> Recovery<'a> {
                 files.insert(file, length);
             }
         }
-        Ok(Self { file_system, files, damaged_segments: BTreeMap::new() })
+        Ok(Self { file_system, files, sealed_end, damaged_segments: BTreeMap::new() })
     }
 
     /// Reads a snapshot, and checks that the files hold every payload of its table.

@@ -92,6 +92,8 @@ impl Recovery<'_> {
         rollback_markered: Option<LogMark>,
     ) -> Result<LogTail, OpenError> {
         let length = self.require_length(segment, 0)?;
+        let sealed_end = self.sealed_end.filter(|end| end.file == segment);
+        let length = sealed_end.map_or(length, |end| length.min(end.offset.into()));
         let mut reader = self.open_segment(segment, length - length % BLOCK_BYTES as u64)?;
         let mut tail = LogTail::default();
         tail.replay_frames(&mut reader)?;

@@ -133,7 +133,7 @@ impl LogStore {
         file_system: &dyn FileSystem,
     ) -> Result<(), IoError> {
         self.start_segment();
-        let job = self.poll_write_job().expect("the manifest is queued");
+        let job = self.poll_job().expect("the manifest is queued");
         self.handle_completion(job.run(file_system));
         match self.events.pop_back_if(|event| matches!(event, Event::Durable(_) | Event::Failed(_)))
         {

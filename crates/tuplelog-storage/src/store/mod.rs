@@ -17,6 +17,7 @@ mod space;
 mod transfer;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::ids::{ReplicaId, ShardId};
@@ -36,6 +37,7 @@ use crate::format::FileId;
 use crate::fs::FileSystem;
 use crate::job::{DiskCompletion, DiskJob, JobQueue};
 use crate::options::Options;
+use crate::ownership::Ownership;
 use crate::types::{Event, TransferId};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -45,6 +47,7 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// A method that takes a shard panics if the store has no replica of it, unless it says otherwise.
 pub struct LogStore {
     options: Options,
+    ownership: Arc<Ownership>,
     replicas: BTreeMap<ShardId, Replica>,
     tombstones: BTreeMap<ShardId, ReplicaId>,
     retirement: Retirement,
@@ -74,10 +77,11 @@ impl LogStore {
         if self.has_failed {
             return None;
         }
-        self.poll_write_job().or_else(|| {
+        let job = self.poll_write_job().or_else(|| {
             self.reclaim_if_due();
             self.jobs.pop_front()
-        })
+        })?;
+        Some(job.bind_to_owner(Arc::clone(&self.ownership)))
     }
 
     /// Takes the result of a job.
@@ -148,7 +152,7 @@ impl LogStore {
         None
     }
 
-    fn stop_on_error(&mut self, error: IoError) {
+    pub(crate) fn stop_on_error(&mut self, error: IoError) {
         self.has_failed = true;
         self.events.push_back(Event::Failed(error));
     }

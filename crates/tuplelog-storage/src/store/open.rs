@@ -1,19 +1,21 @@
 //! Opening a log: recovery, the check of the rollback marker, and the start of a boot epoch.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use tuplelog_protocol::ids::ShardId;
 
 use super::retirement::{LOST_TAIL_MARKER, build_retired_state, salvage_tail};
 use super::{Commit, LogStore, Reclaim, RecoveryScrub, Replica, Retirement, Scrub, Space};
 use crate::cache::Cache;
-use crate::disk::{get_free_bytes, remove_files, sync_directory, sync_rollback_marker};
+use crate::disk::{get_free_bytes, sync_directory, sync_rollback_marker};
 use crate::entry_log::EntryLog;
 use crate::error::{Corruption, IoError, OpenError, Operation};
 use crate::files::FileSet;
 use crate::format::record::{Manifest, ReplicaManifest, ReplicaState};
 use crate::fs::FileSystem;
 use crate::options::{CorruptionPolicy, Options};
+use crate::ownership::Ownership;
 use crate::recovery::{LogTail, Recovery};
 use crate::types::{DataLoss, Recovered, RecoveredReplica, SalvagedTail, Snapshot};
 use crate::writer::{FrameQueue, FrameWriter};
@@ -27,21 +29,30 @@ impl LogStore {
         seed: u64,
     ) -> Result<(Self, Recovered), OpenError> {
         let mut rng = fastrand::Rng::with_seed(seed);
-        let mut recovery = Recovery::new(file_system)?;
-        let (mut tail, mut rollback_marker) = recovery.read_tail()?;
-        let LoadedReplicas { replicas, recovered, retired, salvaged_tails } =
-            load_replicas(&mut recovery, &mut tail, options.corruption_policy)?;
+        let mut ownership = Ownership::acquire(file_system)?;
+        let view = ownership.create_view(file_system);
+        let mut recovery = Recovery::new(&view, ownership.get_sealed_end())?;
+        let result = recovery.read_tail().and_then(|(mut tail, rollback_marker)| {
+            let loaded = load_replicas(&mut recovery, &mut tail, options.corruption_policy)?;
+            Ok((tail, rollback_marker, loaded))
+        });
+        // The changes of a successor must not be reported as damage.
+        ownership.check()?;
+        let (tail, mut rollback_marker, loaded) = result?;
+        let LoadedReplicas { replicas, recovered, retired, salvaged_tails } = loaded;
 
-        // Every check has passed; only from here on is anything written.
-        let mut files = recovery.files;
-        sync_tail(file_system, &tail, &mut files)?;
+        // Every check has passed; only from here on is the log modified.
+        let Recovery { mut files, damaged_segments, .. } = recovery;
+        seal_tail(file_system, &mut ownership, &tail, &mut files)
+            .or_else(|error| ownership.check().and(Err(error)))?;
+        let ownership = Arc::new(ownership);
         rollback_marker.boot_id = rng.u64(1..);
         rollback_marker.write(file_system);
         sync_rollback_marker(file_system)?;
 
         let LogTail { manifest: Manifest { boots, tombstones, .. }, last_frame, .. } = tail;
         let (salt, end) = last_frame.unwrap_or_else(|| (rng.u64(..), Default::default()));
-        let writer = FrameWriter::new(salt, rollback_marker);
+        let writer = FrameWriter::new(Arc::clone(&ownership), salt, rollback_marker);
         let mut store = Self {
             commit: Commit::new(
                 FrameQueue::new(end),
@@ -56,6 +67,7 @@ impl LogStore {
             space: Space::default(),
             reclaim: Reclaim::default(),
             options,
+            ownership,
             replicas,
             tombstones,
             retirement: Retirement { salvaged_tails, ..Retirement::default() },
@@ -78,7 +90,7 @@ impl LogStore {
         store.reclaim.resume();
         store.reclaim_if_due();
         store.write_first_frame(file_system)?;
-        for (segment, corruption) in recovery.damaged_segments {
+        for (segment, corruption) in damaged_segments {
             tracing::warn!(%corruption, "skipped a frame; replacing its segment");
             store.replace_recovery_file(segment);
         }
@@ -162,20 +174,26 @@ fn load_replica(
     Ok((Replica::new(state, log, table.unwrap_or_default()), snapshot))
 }
 
-/// Makes what was recovered durable: after a crash of the process alone, it may not be.
-fn sync_tail(
+/// Makes what was recovered final. After a crash of the process alone it may not be durable, and a
+/// superseded owner may still append a frame.
+fn seal_tail(
     file_system: &dyn FileSystem,
+    ownership: &mut Ownership,
     tail: &LogTail,
     files: &mut FileSet,
 ) -> Result<(), IoError> {
-    if let Some((_, end)) = tail.last_frame {
-        let segment = file_system.open_file(&end.file.to_string());
+    let end = tail.last_frame.map(|(_, end)| end);
+    if let Some(end) = end {
+        let segment = ownership.create_view(file_system).open_file(&end.file.to_string());
         segment.and_then(|segment| segment.sync()).map_err(Operation::Sync.on(end.file))?;
     }
-    // A damaged segment stays: without it, the next open would take the log for an old copy.
-    let Some(torn_segment) = tail.torn_segment.filter(|_| tail.corruption.is_none()) else {
+    // A damaged segment stays: without it, the next open would take the log for an old copy. Such
+    // a log needs no seal, because it retires every replica.
+    if tail.corruption.is_some() {
         return sync_directory(file_system);
-    };
-    files.remove(torn_segment);
-    remove_files(file_system, &[torn_segment])
+    }
+    if let Some(torn_segment) = tail.torn_segment {
+        files.remove(torn_segment);
+    }
+    ownership.seal_log(file_system, end.unwrap_or_default())
 }

@@ -140,6 +140,7 @@ impl LogStore {
     pub(super) fn is_worth_recycling(&self, file: FileId, length: u64) -> bool {
         let lengths = self.get_next_segment_bytes() / 2..=2 * self.get_segment_bytes();
         matches!(file.kind(), FileKind::Segment | FileKind::Spare)
+            && !self.ownership.is_inherited(file)
             && lengths.contains(&length)
             && length.is_multiple_of(BLOCK_BYTES as u64)
             && self.get_pressure() < Pressure::Exhausted

@@ -3,6 +3,7 @@
 mod corruption;
 mod crashes;
 mod driver;
+mod fencing;
 mod model;
 mod operations;
 mod retirement;

@@ -26,7 +26,11 @@ fn old_or_empty_disk_is_stale_on_every_open_and_is_not_modified() {
         for seed in 0..2 {
             assert!(matches!(open_log(&driver.file_system, seed), Err(OpenError::Stale { .. })));
         }
-        assert_eq!(driver.file_system.list_files().unwrap(), old_disk.list_files().unwrap());
+        let [files, expected_files] = [&driver.file_system, &old_disk].map(|file_system| {
+            let files = file_system.list_files().unwrap().into_iter();
+            files.filter(|(name, _)| !name.ends_with(".fence")).collect::<Vec<_>>()
+        });
+        assert_eq!(files, expected_files);
     }
 }
 

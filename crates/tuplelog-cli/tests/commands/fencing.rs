@@ -1,0 +1,58 @@
+//! Servers that lose the lock of their data directory, as on NFS after a long pause.
+
+use std::fs;
+use std::ops::Range;
+use std::process::Stdio;
+
+use rustix::process::Signal;
+use tuplelog::Process;
+
+use crate::backlog::*;
+use crate::support::{Background, TestCluster, build_command, wait_until};
+
+const PAYLOAD_BYTES: usize = 2000;
+
+fn put_items(producer: &mut Process, ids: Range<i64>) {
+    let items: Vec<_> = ids.map(|id| create_item(id, PAYLOAD_BYTES)).collect();
+    items.chunks(10).for_each(|batch| producer.put_many(batch.to_vec()).unwrap());
+}
+
+/// Starts a server with the arguments of the paused server `name`, after removing its lock file.
+fn spawn_successor(cluster: &TestCluster, name: &str) -> Background {
+    let node = cluster.0.get_node(name).unwrap();
+    fs::remove_file(node.data_dir.join("lock")).unwrap();
+    let command_line = fs::read_to_string(format!("/proc/{}/cmdline", node.pid)).unwrap();
+    let arguments = command_line.split_terminator('\0').skip(1);
+    Background::spawn(build_command("").args(arguments).stderr(Stdio::null()))
+}
+
+#[test]
+fn superseded_servers_exit_and_every_acknowledged_tuple_survives() {
+    let mut cluster = start_cluster("");
+    let mut old_producer = open_process(&cluster, "old-producer");
+    put_items(&mut old_producer, 0..100);
+    SERVERS.iter().for_each(|name| cluster.0.pause_node(name).unwrap());
+    let successors = SERVERS.map(|name| spawn_successor(&cluster, name));
+    let mut new_producer = open_process(&cluster, "new-producer");
+    put_items(&mut new_producer, 100..1100);
+    new_producer.finish().unwrap();
+
+    // The superseded servers are a majority, and this producer is still connected to them.
+    SERVERS.iter().for_each(|name| cluster.0.resume_node(name).unwrap());
+    put_items(&mut old_producer, 1100..2100);
+    old_producer.finish().unwrap();
+    for name in SERVERS {
+        wait_until("the superseded server exits", || {
+            (!cluster.0.is_node_running(name).unwrap()).then_some(())
+        });
+        let log = fs::read_to_string(cluster.0.get_log_path(name)).unwrap();
+        assert!(log.contains("another server has taken over the directory"), "{log}");
+    }
+
+    for successor in successors {
+        successor.send_signal(Signal::TERM);
+        successor.expect_exit(0);
+    }
+    cluster.0.start_stopped_nodes().unwrap();
+    take_items(&cluster, 2100, |_| PAYLOAD_BYTES);
+}
