@@ -1,11 +1,12 @@
 //! The tuplelog server.
 //!
-//! [`engine`] and [`coordinator`] hold its logic and do no I/O, so the simulator runs them as they
-//! are. [`run_server`] runs them on threads, sockets and disks.
+//! [`engine`], [`coordinator`] and [`dispatch`] hold its logic and do no I/O, so the simulator runs
+//! them as they are. [`run_server`] runs them on threads, sockets and disks.
 //!
 //! This crate depends on the service, replication, router and transport crates.
 
 pub mod coordinator;
+pub mod dispatch;
 pub mod engine;
 mod runtime;
 

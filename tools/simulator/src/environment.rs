@@ -8,7 +8,7 @@ use fastrand::Rng;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::job::ExitCause;
-use tuplelog_protocol::message::Channel;
+use tuplelog_protocol::message::{Channel, Role};
 use tuplelog_protocol::verification::LossScope;
 use tuplelog_replication::{DiskCompletion, DiskJob};
 use tuplelog_router::{Endpoint, Transmit};
@@ -27,6 +27,17 @@ pub(crate) enum Node {
     Operator,
     Submitter,
     Replayer,
+}
+
+impl Node {
+    /// Returns the role in the credential of the node.
+    pub fn get_role(self) -> Role {
+        match self {
+            Self::Server(_) => Role::Server,
+            Self::Agent(_) => Role::Agent,
+            Self::Worker(_) | Self::Operator | Self::Submitter | Self::Replayer => Role::Client,
+        }
+    }
 }
 
 /// One run of the program on a node. What is addressed to an earlier run is dropped.

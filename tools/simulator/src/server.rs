@@ -4,16 +4,18 @@ use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tuplelog_protocol::cluster::{Pressure, ServerDescriptor};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::StoreId;
-use tuplelog_protocol::message::{
-    Channel, ClientMessage, ClientMessageBody, RequestId, ServerMessage, ServerRequest,
-};
+use tuplelog_protocol::message::{Channel, ServerMessage, ServerRequest};
 use tuplelog_protocol::verification::LossScope;
 use tuplelog_replication::{PeerMessage, RecoveryAction, StoreFailure};
 use tuplelog_router::{Endpoint, ForwardedReply, Forwarder};
-use tuplelog_server::coordinator::{Coordinator, CoordinatorEvent};
+use tuplelog_server::coordinator::Coordinator;
+use tuplelog_server::dispatch::{
+    Delivery, Destination, Dispatcher, dispatch_frame, raise_pressure,
+};
 use tuplelog_server::engine::{
     Engine, EngineConfig, EngineInput, EngineLayout, EngineOutput, create_bootstrap_map,
     open_engine,
@@ -38,8 +40,10 @@ struct EngineSlot {
 struct Process {
     engines: Vec<EngineSlot>,
     coordinator: Coordinator,
+    dispatcher: Dispatcher,
+    pressure: Pressure,
     /// It shares the address of the coordinator, and each ignores the replies to the other.
-    forwarder: Forwarder<(Address, RequestId)>,
+    forwarder: Forwarder<Origin>,
     known_store_count: usize,
     connection_ids: BTreeMap<(Address, Channel), ConnectionId>,
     /// Indexed by connection id; `None` once closed.
@@ -127,7 +131,7 @@ impl Server {
             self.process.iter().flat_map(|process| process.connection_ids.keys().copied());
         if let Some((client, channel)) = environment.random.choice(connections.collect::<Vec<_>>())
         {
-            self.close_connection(environment, client, channel);
+            self.close_connection(client, channel);
             let store = self.disk.store;
             environment.transmit_to_endpoint(Node::Server(self.index), client, || {
                 EndpointEvent::Disconnect(store, channel)
@@ -200,6 +204,8 @@ impl Server {
         self.process = Some(Process {
             engines,
             coordinator,
+            dispatcher: Dispatcher::new(layout, None),
+            pressure: Pressure::Normal,
             forwarder: Forwarder::new(now, u64::from(self.boot_count) << 32),
             known_store_count: 0,
             connection_ids: BTreeMap::new(),
@@ -254,20 +260,13 @@ impl Server {
         let is_current = |boot_count| own_store.is_some() && boot_count == self.boot_count;
         match event {
             ServerEvent::Request { from, store, channel, frame } if Some(store) == own_store => {
-                self.handle_request(
-                    environment,
-                    from,
-                    channel,
-                    codec::decode(&frame).expect("clients send valid frames"),
-                );
+                self.handle_request(environment, from, channel, &frame);
             }
             ServerEvent::Request { from, store, channel, .. } if !self.is_destroyed => {
                 environment
                     .transmit_to_endpoint(node, from, || EndpointEvent::Disconnect(store, channel));
             }
-            ServerEvent::ClientClosed { from, channel } => {
-                self.close_connection(environment, from, channel)
-            }
+            ServerEvent::ClientClosed { from, channel } => self.close_connection(from, channel),
             ServerEvent::Peer { from, to, frame } if Some(to) == own_store => {
                 let message: PeerMessage = codec::decode(&frame).expect("peers send valid frames");
                 self.deliver_input(
@@ -309,42 +308,37 @@ impl Server {
         environment: &mut Environment,
         from: Address,
         channel: Channel,
-        message: ClientMessage,
+        frame: &Bytes,
     ) {
         let Some(process) = &mut self.process else { return };
         let connection = *process.connection_ids.entry((from, channel)).or_insert_with(|| {
             process.connections.push(Some((from, channel)));
             ConnectionId(process.connections.len() as u64 - 1)
         });
-        match message.body {
-            ClientMessageBody::Shard(shard, request) => {
-                let input = EngineInput::Request(
-                    Origin { connection, request: message.id },
-                    shard,
-                    request,
-                );
-                process.engines[self.layout.get_index(shard)].requests.push_back(input);
-            }
-            ClientMessageBody::Forward(call) => {
+        let role = from.node.get_role();
+        match dispatch_frame(self.layout, connection, role, frame).expect("frames are valid") {
+            Destination::Engine(index, input) => process.engines[index].requests.push_back(input),
+            Destination::Fetch(index, input) => self.deliver_input(environment, index, input),
+            Destination::Forwarder(origin, call) => {
                 environment.increment_count("forwarded call");
-                process.forwarder.forward_call(environment.now, call, (from, message.id));
+                process.forwarder.forward_call(environment.now, call, origin);
             }
-            ClientMessageBody::Server(request) => {
-                let result = Ok(process.coordinator.handle_request(environment.now, request));
-                self.send_message(
-                    environment,
-                    from,
-                    &ServerMessage::Reply { id: message.id, pressure: Pressure::Normal, result },
-                );
+            Destination::Coordinator(origin, request) => {
+                let Process { dispatcher, coordinator, .. } = process;
+                dispatcher.handle_request(environment.now, coordinator, origin, request);
             }
+            Destination::Refused(reply) => panic!("{from:?} sent a forbidden request: {reply:?}"),
         }
     }
 
-    fn close_connection(&mut self, environment: &Environment, client: Address, channel: Channel) {
+    fn close_connection(&mut self, client: Address, channel: Channel) {
         let Some(process) = &mut self.process else { return };
         if let Some(connection) = process.connection_ids.remove(&(client, channel)) {
             process.connections[connection.0 as usize] = None;
-            self.broadcast_input(environment, || EngineInput::Disconnected(connection));
+            // As in the runtime, it follows the requests of the connection.
+            for slot in &mut process.engines {
+                slot.requests.push_back(EngineInput::Disconnected(connection));
+            }
         }
     }
 
@@ -370,8 +364,16 @@ impl Server {
             .for_each(|index| self.deliver_input(environment, index, create_input()));
     }
 
-    fn send_message(&self, environment: &mut Environment, to: Address, message: &ServerMessage) {
-        let frame = codec::encode(message);
+    fn send_message(
+        &self,
+        environment: &mut Environment,
+        connection: ConnectionId,
+        mut message: ServerMessage,
+    ) {
+        let Some(process) = &self.process else { return };
+        let Some((to, _)) = process.connections[connection.0 as usize] else { return };
+        raise_pressure(&mut message, process.pressure);
+        let frame = codec::encode(&message);
         environment.transmit_to_endpoint(Node::Server(self.index), to, || {
             EndpointEvent::Message(self.disk.store, frame.clone())
         });
@@ -411,13 +413,8 @@ impl Server {
         let (Address { node, boot_count }, from) = (self.get_address(), self.disk.store);
         let Some(process) = &mut self.process else { return Ok(()) };
         match output {
-            EngineOutput::Reply(connection, mut message) => {
-                if let ServerMessage::Reply { pressure, .. } = &mut message {
-                    *pressure = process.coordinator.get_pressure().max(*pressure);
-                }
-                if let Some((client, _)) = process.connections[connection.0 as usize] {
-                    self.send_message(environment, client, &message);
-                }
+            EngineOutput::Reply(connection, message) => {
+                self.send_message(environment, connection, message)
             }
             EngineOutput::Peer(to, message) => {
                 if message.is_bulk() {
@@ -460,8 +457,14 @@ impl Server {
         environment.advance_endpoint(&mut process.forwarder);
         environment.flush_endpoint(address, &mut process.forwarder);
         let replies: Vec<_> = std::iter::from_fn(|| process.forwarder.poll_reply()).collect();
-        for ForwardedReply { token: (client, id), pressure, result } in replies {
-            self.send_message(environment, client, &ServerMessage::Reply { id, pressure, result });
+        for ForwardedReply { token: Origin { connection, request: id }, pressure, result } in
+            replies
+        {
+            self.send_message(
+                environment,
+                connection,
+                ServerMessage::Reply { id, pressure, result },
+            );
         }
     }
 
@@ -472,25 +475,22 @@ impl Server {
         environment.advance_endpoint(&mut process.coordinator);
         environment.flush_endpoint(address, &mut process.coordinator);
         while let Some(process) = &mut self.process
-            && let Some(event) = process.coordinator.poll_event()
+            && let Some(delivery) = process.dispatcher.poll_delivery(&mut process.coordinator)
         {
-            match event {
-                CoordinatorEvent::Founded => self.founding_store = None,
-                CoordinatorEvent::LossDeclared(declaration) => {
-                    self.broadcast_input(environment, || EngineInput::Loss(declaration));
+            match delivery {
+                Delivery::Engine(index, input) => self.deliver_input(environment, index, input),
+                Delivery::Reply(connection, reply) => {
+                    self.send_message(environment, connection, reply)
                 }
-                CoordinatorEvent::MapChanged(map) => {
-                    self.disk.record_map(&map);
-                    self.broadcast_input(environment, || EngineInput::Map(map.clone()));
+                Delivery::Announcement(channel, message) => {
+                    let connections = process.connection_ids.clone().into_iter();
+                    for (_, connection) in connections.filter(|((_, other), _)| *other == channel) {
+                        self.send_message(environment, connection, message.clone());
+                    }
                 }
-                CoordinatorEvent::LeadersChanged(routes) => {
-                    let clients: Vec<_> =
-                        process.connection_ids.keys().map(|(client, _)| *client).collect();
-                    let message = ServerMessage::LeadersChanged(routes);
-                    clients
-                        .into_iter()
-                        .for_each(|client| self.send_message(environment, client, &message));
-                }
+                Delivery::Pressure(pressure) => process.pressure = pressure,
+                Delivery::Map(map) => self.disk.record_map(&map),
+                Delivery::Founded => self.founding_store = None,
             }
         }
     }

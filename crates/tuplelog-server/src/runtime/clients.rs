@@ -15,18 +15,16 @@ use prometheus_client::metrics::gauge::Gauge;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{Notify, SemaphorePermit};
-use tuplelog_protocol::cluster::{Pressure, ShardRoute};
-use tuplelog_protocol::codec;
-use tuplelog_protocol::message::{
-    Channel, ClientMessage, ClientMessageBody, Refusal, Request, Role, ServerMessage,
-};
-use tuplelog_service::{ConnectionId, Origin};
+use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::message::{Channel, Role, ServerMessage};
+use tuplelog_service::ConnectionId;
 use tuplelog_transport::{Accepted, Connection, ConnectionError, Incoming, Purpose};
 
 use super::ServerError;
 use super::mail::{CoordinatorMail, EngineMessage, Mailboxes, NetworkMail, RequestBatch};
 use super::moderation::Moderator;
 use super::peers::decode_lane;
+use crate::dispatch::{Destination, dispatch_frame, raise_pressure};
 use crate::engine::EngineInput;
 
 /// What a request costs an engine's budget besides its frame.
@@ -69,8 +67,6 @@ struct NetworkThread {
     batches_ready: Notify,
     /// Shared by all network threads.
     connection_count: Gauge,
-    /// Every reply reports at least this, because the process that pins the chunks of a full log
-    /// may only be talking to tuple shards.
     server_pressure: Cell<Pressure>,
 }
 
@@ -100,7 +96,9 @@ pub(super) async fn serve_clients(
             }
             NetworkMail::Replies(replies) => thread.send_replies(replies),
             NetworkMail::Pressure(pressure) => thread.server_pressure.set(pressure),
-            NetworkMail::LeadersChanged(routes) => thread.announce_leaders(&routes),
+            NetworkMail::Announcement(channel, message) => {
+                thread.send_announcement(channel, &message)
+            }
         }
     }
     Ok(())
@@ -197,24 +195,14 @@ impl NetworkThread {
                     (self.poll_connection(connection, Connection::poll_receive).await?, None)
                 }
             };
-            let ClientMessage { id, body } = match role {
-                // A heartbeat grows with the cluster.
-                Role::Server => codec::decode(&frame)?,
-                Role::Client | Role::Agent => codec::decode_bounded(&frame)?,
-            };
-            let origin = Origin { connection, request: id };
-            match body {
-                ClientMessageBody::Shard(shard, request @ Request::FetchChunk(_))
-                    if request.is_allowed_for(role) =>
-                {
-                    let engine = &self.mailboxes.engines[self.mailboxes.layout.get_index(shard)];
+            match dispatch_frame(self.mailboxes.layout, connection, role, &frame)? {
+                Destination::Fetch(engine_index, input) => {
+                    let engine = &self.mailboxes.engines[engine_index];
                     let permit = Arc::clone(&engine.fetch_budget).acquire_owned().await;
                     let permit = permit.expect("budgets are never closed");
-                    let input = EngineInput::Request(origin, shard, request);
                     let _ = engine.mail.send(EngineMessage::Fetch(input, permit));
                 }
-                ClientMessageBody::Shard(shard, request) if request.is_allowed_for(role) => {
-                    let engine_index = self.mailboxes.layout.get_index(shard);
+                Destination::Engine(engine_index, input) => {
                     let budget_bytes = frame.len() + REQUEST_OVERHEAD_BYTES;
                     let budget = &self.mailboxes.engines[engine_index].request_budget;
                     budget
@@ -222,29 +210,19 @@ impl NetworkThread {
                         .await
                         .expect("budgets are never closed")
                         .forget();
-                    self.add_to_batch(
-                        engine_index,
-                        EngineInput::Request(origin, shard, request),
-                        budget_bytes,
-                    );
+                    self.add_to_batch(engine_index, input, budget_bytes);
                 }
-                ClientMessageBody::Shard(..) => {
-                    let result = Err(Refusal::Forbidden(role));
-                    self.send_replies(vec![(
-                        connection,
-                        ServerMessage::Reply { id, pressure: Pressure::Normal, result },
-                    )]);
-                }
+                Destination::Refused(reply) => self.send_replies(vec![(connection, reply)]),
                 // Without room the call is dropped, and its client sends it to the leader. Waiting
                 // would let a dead leader stop this connection.
-                ClientMessageBody::Forward(call) => {
+                Destination::Forwarder(origin, call) => {
                     let budget = Arc::clone(&self.mailboxes.forward_budget);
                     let budget_bytes = (frame.len() + REQUEST_OVERHEAD_BYTES) as u32;
                     if let Ok(permit) = budget.try_acquire_many_owned(budget_bytes) {
                         let _ = self.mailboxes.forwarder.send((call, (origin, permit)));
                     }
                 }
-                ClientMessageBody::Server(request) => {
+                Destination::Coordinator(origin, request) => {
                     let permit =
                         Arc::clone(&self.mailboxes.coordinator_budget).acquire_owned().await;
                     let permit = permit.expect("budgets are never closed");
@@ -286,9 +264,7 @@ impl NetworkThread {
     fn send_replies(&self, mut replies: Vec<(ConnectionId, ServerMessage)>) {
         let mut clients = self.clients.borrow_mut();
         for (id, message) in &mut replies {
-            if let ServerMessage::Reply { pressure, .. } = message {
-                *pressure = self.server_pressure.get().max(*pressure);
-            }
+            raise_pressure(message, self.server_pressure.get());
             let Some(client) = clients.get_mut(id) else { continue };
             client.has_new_replies = true;
             if client.connection.queued_bytes() > MAX_UNSENT_BYTES
@@ -315,19 +291,11 @@ impl NetworkThread {
         }
     }
 
-    fn announce_leaders(&self, routes: &[ShardRoute]) {
-        for channel in [Channel::Interactive, Channel::Bulk] {
-            let routes: Vec<_> =
-                routes.iter().filter(|route| channel == route.shard.kind.into()).cloned().collect();
-            if routes.is_empty() {
-                continue;
-            }
-            let message = ServerMessage::LeadersChanged(routes);
-            let replies = (self.clients.borrow().iter())
-                .filter(|(_, client)| client.channel == channel)
-                .map(|(&id, _)| (id, message.clone()))
-                .collect();
-            self.send_replies(replies);
-        }
+    fn send_announcement(&self, channel: Channel, message: &ServerMessage) {
+        let replies = (self.clients.borrow().iter())
+            .filter(|(_, client)| client.channel == channel)
+            .map(|(&id, _)| (id, message.clone()))
+            .collect();
+        self.send_replies(replies);
     }
 }

@@ -10,9 +10,8 @@ use std::time::{Duration, Instant};
 
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::UnboundedReceiver;
-use tuplelog_protocol::cluster::{ClusterMap, Pressure};
-use tuplelog_protocol::ids::{ShardId, ShardKind};
-use tuplelog_protocol::message::ServerMessage;
+use tuplelog_protocol::cluster::ClusterMap;
+use tuplelog_protocol::ids::ShardId;
 use tuplelog_router::Endpoint;
 use tuplelog_transport::{Dialer, Driver, Listener, Publication};
 
@@ -21,7 +20,8 @@ use super::data_directory::DataDirectory;
 use super::mail::{CoordinatorMail, EngineMessage, Mailboxes, NetworkMail};
 use super::metrics::Metrics;
 use super::options::ServerConfig;
-use crate::coordinator::{Coordinator, CoordinatorEvent};
+use crate::coordinator::Coordinator;
+use crate::dispatch::{Delivery, Dispatcher};
 use crate::engine::{EngineInput, create_bootstrap_map};
 
 /// How often the list of servers is refreshed, so that a server that started first finds the others.
@@ -59,13 +59,16 @@ impl Coordination<'_> {
         let coordinator =
             Coordinator::new(Instant::now(), server, settings.clone(), fastrand::u64(..));
         let mut driver = Driver::new(self.dialer.clone(), coordinator);
+        let disk_quota_bytes = self.config.disk_quota.map(|quota| quota.0);
+        let mut dispatcher = Dispatcher::new(self.mailboxes.layout, disk_quota_bytes);
         loop {
             let discovery = async {
                 tokio::time::sleep(DISCOVERY_INTERVAL).await;
                 self.dialer.discover_stores().await
             };
-            let coordination =
-                poll_fn(|context| self.poll_coordinator(context, &mut driver, &mut inbox));
+            let coordination = poll_fn(|context| {
+                self.poll_coordinator(context, &mut driver, &mut dispatcher, &mut inbox)
+            });
             let discovered = tokio::select! {
                 discovered = discovery => discovered,
                 () = coordination => break,
@@ -85,6 +88,7 @@ impl Coordination<'_> {
         &self,
         context: &mut Context<'_>,
         driver: &mut Driver<Coordinator>,
+        dispatcher: &mut Dispatcher,
         inbox: &mut UnboundedReceiver<CoordinatorMail>,
     ) -> Poll<()> {
         let (now, coordinator) = (Instant::now(), driver.endpoint_mut());
@@ -92,31 +96,10 @@ impl Coordination<'_> {
             match mail {
                 Some(CoordinatorMail::Report(report)) => {
                     self.metrics.record_report(&report);
-                    let old_pressure = coordinator.get_pressure();
-                    let old_disk_bytes = coordinator.sum_disk_usage(None);
-                    coordinator.handle_report(now, report);
-                    if coordinator.sum_disk_usage(None) != old_disk_bytes {
-                        self.share_disk_quota(coordinator);
-                    }
-                    let pressure = coordinator.get_pressure();
-                    if pressure != old_pressure {
-                        for index in 0..self.mailboxes.count_network_threads() {
-                            self.mailboxes.send_to_network(index, NetworkMail::Pressure(pressure));
-                        }
-                    }
+                    dispatcher.handle_report(now, coordinator, report);
                 }
                 Some(CoordinatorMail::Request(origin, request, _permit)) => {
-                    let result = Ok(coordinator.handle_request(now, request));
-                    let reply = ServerMessage::Reply {
-                        id: origin.request,
-                        pressure: Pressure::Normal,
-                        result,
-                    };
-                    let network_index = self.mailboxes.get_network_index(origin.connection);
-                    self.mailboxes.send_to_network(
-                        network_index,
-                        NetworkMail::Replies(vec![(origin.connection, reply)]),
-                    );
+                    dispatcher.handle_request(now, coordinator, origin, request);
                 }
                 None => return Poll::Ready(()),
             }
@@ -124,51 +107,47 @@ impl Coordination<'_> {
         if let Err(cause) = driver.poll(context) {
             tracing::warn!(%cause, "cannot connect to another server");
         }
-        while let Some(event) = driver.endpoint_mut().poll_event() {
-            match event {
-                // Only a control shard with a majority sends a map.
-                CoordinatorEvent::MapChanged(map) => match self.directory.commit_store() {
-                    Ok(()) => self.distribute_map(&map),
-                    Err(error) => self.mailboxes.stop(Err(error)),
-                },
-                CoordinatorEvent::LossDeclared(declaration) => {
-                    self.broadcast_input(|| EngineInput::Loss(declaration))
-                }
-                CoordinatorEvent::Founded => {
-                    // Only the founder has a claim to remove.
-                    let claim_path = self.get_claim_path();
-                    tokio::task::spawn_blocking(move || std::fs::remove_file(claim_path));
-                }
-                CoordinatorEvent::LeadersChanged(routes) => {
-                    for index in 0..self.mailboxes.count_network_threads() {
-                        self.mailboxes
-                            .send_to_network(index, NetworkMail::LeadersChanged(routes.clone()));
-                    }
-                }
+        while let Some(delivery) = dispatcher.poll_delivery(driver.endpoint_mut()) {
+            if let Err(error) = self.send_delivery(delivery) {
+                self.mailboxes.stop(Err(error));
+                return Poll::Ready(());
             }
         }
         Poll::Pending
     }
 
-    /// Lets each log use what the others do not, as on a disk that they share.
-    fn share_disk_quota(&self, coordinator: &Coordinator) {
-        let Some(quota) = self.config.disk_quota else { return };
-        let engines = self.mailboxes.layout.engines().enumerate();
-        for (index, engine) in engines.filter(|(_, engine)| engine.kind != ShardKind::Control) {
-            let quota_bytes = quota.0.saturating_sub(coordinator.sum_disk_usage(Some(engine)));
-            self.mailboxes
-                .send_to_engine(index, EngineMessage::Input(EngineInput::Quota(quota_bytes)));
+    fn send_delivery(&self, delivery: Delivery) -> Result<(), ServerError> {
+        let mailboxes = &self.mailboxes;
+        match delivery {
+            Delivery::Engine(index, input) => {
+                mailboxes.send_to_engine(index, EngineMessage::Input(input))
+            }
+            Delivery::Reply(connection, reply) => {
+                let index = mailboxes.get_network_index(connection);
+                mailboxes.send_to_network(index, NetworkMail::Replies(vec![(connection, reply)]));
+            }
+            Delivery::Announcement(channel, message) => {
+                mailboxes
+                    .broadcast_to_networks(|| NetworkMail::Announcement(channel, message.clone()));
+            }
+            Delivery::Pressure(pressure) => {
+                mailboxes.broadcast_to_networks(|| NetworkMail::Pressure(pressure))
+            }
+            Delivery::Map(map) => {
+                // Only a control shard with a majority sends a map.
+                self.directory.commit_store()?;
+                self.delete_replaced_stores(&map);
+            }
+            Delivery::Founded => {
+                // Only the founder has a claim to remove.
+                let claim_path = self.get_claim_path();
+                tokio::task::spawn_blocking(move || std::fs::remove_file(claim_path));
+            }
         }
+        Ok(())
     }
 
-    fn broadcast_input(&self, create_input: impl Fn() -> EngineInput) {
-        for index in 0..self.mailboxes.engines.len() {
-            self.mailboxes.send_to_engine(index, EngineMessage::Input(create_input()));
-        }
-    }
-
-    fn distribute_map(&self, map: &Arc<ClusterMap>) {
-        self.broadcast_input(|| EngineInput::Map(Arc::clone(map)));
+    fn delete_replaced_stores(&self, map: &ClusterMap) {
         let delete_stores = self.directory.prepare_deletion_of_replaced_stores(map);
         tokio::task::spawn_blocking(move || {
             if let Err(cause) = delete_stores() {

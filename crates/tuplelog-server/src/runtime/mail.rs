@@ -6,10 +6,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
-use tuplelog_protocol::cluster::{Pressure, ShardRoute};
+use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::limits::MAX_FRAME_BYTES;
-use tuplelog_protocol::message::{ForwardedCall, ServerMessage, ServerRequest};
+use tuplelog_protocol::message::{Channel, ForwardedCall, ServerMessage, ServerRequest};
 use tuplelog_service::{ConnectionId, Origin};
 use tuplelog_transport::{Connection, Incoming};
 
@@ -47,7 +47,7 @@ pub(super) struct RequestBatch {
 pub(super) enum NetworkMail {
     Accepted(Incoming),
     Replies(Vec<(ConnectionId, ServerMessage)>),
-    LeadersChanged(Vec<ShardRoute>),
+    Announcement(Channel, ServerMessage),
     /// The highest pressure among the engines has changed.
     Pressure(Pressure),
 }
@@ -151,6 +151,10 @@ impl Mailboxes {
 
     pub fn send_to_network(&self, index: usize, mail: NetworkMail) {
         let _ = self.networks[index].send(mail);
+    }
+
+    pub fn broadcast_to_networks(&self, create_mail: impl Fn() -> NetworkMail) {
+        (0..self.networks.len()).for_each(|index| self.send_to_network(index, create_mail()));
     }
 
     pub fn send_to_coordinator(&self, mail: CoordinatorMail) {

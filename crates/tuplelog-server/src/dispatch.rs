@@ -1,0 +1,178 @@
+//! Decides which part of a server gets each request, report and event. It does no I/O: the runtime
+//! carries the results between threads, and the simulator delivers them directly.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use tuplelog_protocol::cluster::{ClusterMap, Pressure, ShardRoute};
+use tuplelog_protocol::codec::{self, DecodeError};
+use tuplelog_protocol::ids::ShardKind;
+use tuplelog_protocol::message::{
+    Channel, ClientMessage, ClientMessageBody, ForwardedCall, Refusal, Request, Role,
+    ServerMessage, ServerRequest,
+};
+use tuplelog_service::{ConnectionId, Origin};
+
+use crate::coordinator::{Coordinator, CoordinatorEvent};
+use crate::engine::{EngineInput, EngineLayout, EngineReport};
+
+/// Where a request goes.
+pub enum Destination {
+    /// To the engine with this index. It waits while that is saturated.
+    Engine(usize, EngineInput),
+    /// The same for a chunk fetch, which adds nothing to the log and so does not wait.
+    Fetch(usize, EngineInput),
+    /// To the forwarder.
+    Forwarder(Origin, ForwardedCall),
+    /// To [`Dispatcher::handle_request`].
+    Coordinator(Origin, ServerRequest),
+    /// Nowhere: this refusal is the reply.
+    Refused(ServerMessage),
+}
+
+/// Decodes a `frame` from `connection`, and checks that `role` allows the request.
+pub fn dispatch_frame(
+    layout: EngineLayout,
+    connection: ConnectionId,
+    role: Role,
+    frame: &Bytes,
+) -> Result<Destination, DecodeError> {
+    let ClientMessage { id, body } = match role {
+        // A heartbeat grows with the cluster.
+        Role::Server => codec::decode(frame)?,
+        Role::Client | Role::Agent => codec::decode_bounded(frame)?,
+    };
+    let origin = Origin { connection, request: id };
+    Ok(match body {
+        ClientMessageBody::Shard(_, request) if !request.is_allowed_for(role) => {
+            let result = Err(Refusal::Forbidden(role));
+            Destination::Refused(ServerMessage::Reply { id, pressure: Pressure::Normal, result })
+        }
+        ClientMessageBody::Shard(shard, request @ Request::FetchChunk(_)) => Destination::Fetch(
+            layout.get_index(shard),
+            EngineInput::Request(origin, shard, request),
+        ),
+        ClientMessageBody::Shard(shard, request) => Destination::Engine(
+            layout.get_index(shard),
+            EngineInput::Request(origin, shard, request),
+        ),
+        ClientMessageBody::Forward(call) => Destination::Forwarder(origin, call),
+        ClientMessageBody::Server(request) => Destination::Coordinator(origin, request),
+    })
+}
+
+/// Makes a reply report at least `server_pressure`, because the process that pins the chunks of a
+/// full log may only be talking to tuple shards.
+pub fn raise_pressure(message: &mut ServerMessage, server_pressure: Pressure) {
+    if let ServerMessage::Reply { pressure, .. } = message {
+        *pressure = server_pressure.max(*pressure);
+    }
+}
+
+/// What the coordinator has for another part of the server. Deliveries must keep their order.
+pub enum Delivery {
+    /// An input for the engine with this index.
+    Engine(usize, EngineInput),
+    /// A message for one client connection.
+    Reply(ConnectionId, ServerMessage),
+    /// A message for every client connection of a channel.
+    Announcement(Channel, ServerMessage),
+    /// The new `server_pressure` for [`raise_pressure`].
+    Pressure(Pressure),
+    /// A newer map for the data directory, which must get it before the engines do.
+    Map(Arc<ClusterMap>),
+    /// The control shard no longer depends on the store that founded it.
+    Founded,
+}
+
+/// Connects the coordinator to the engines and the clients of its server.
+pub struct Dispatcher {
+    layout: EngineLayout,
+    disk_quota_bytes: Option<u64>,
+    deliveries: VecDeque<Delivery>,
+}
+
+impl Dispatcher {
+    /// Creates the dispatcher of a server whose logs share `disk_quota_bytes`.
+    pub fn new(layout: EngineLayout, disk_quota_bytes: Option<u64>) -> Self {
+        Self { layout, disk_quota_bytes, deliveries: VecDeque::new() }
+    }
+
+    /// Lets `coordinator` answer `request`.
+    pub fn handle_request(
+        &mut self,
+        now: Instant,
+        coordinator: &mut Coordinator,
+        origin: Origin,
+        request: ServerRequest,
+    ) {
+        let result = Ok(coordinator.handle_request(now, request));
+        let reply = ServerMessage::Reply { id: origin.request, pressure: Pressure::Normal, result };
+        self.deliveries.push_back(Delivery::Reply(origin.connection, reply));
+    }
+
+    /// Gives `report` to `coordinator`, and passes on the changes of disk usage and pressure.
+    pub fn handle_report(
+        &mut self,
+        now: Instant,
+        coordinator: &mut Coordinator,
+        report: EngineReport,
+    ) {
+        let old_pressure = coordinator.get_pressure();
+        let old_disk_bytes = coordinator.sum_disk_usage(None);
+        coordinator.handle_report(now, report);
+        if coordinator.sum_disk_usage(None) != old_disk_bytes {
+            self.share_disk_quota(coordinator);
+        }
+        if coordinator.get_pressure() != old_pressure {
+            self.deliveries.push_back(Delivery::Pressure(coordinator.get_pressure()));
+        }
+    }
+
+    /// Returns the next delivery, which may be an event of `coordinator`.
+    pub fn poll_delivery(&mut self, coordinator: &mut Coordinator) -> Option<Delivery> {
+        while self.deliveries.is_empty() {
+            match coordinator.poll_event()? {
+                CoordinatorEvent::MapChanged(map) => {
+                    self.deliveries.push_back(Delivery::Map(Arc::clone(&map)));
+                    self.broadcast_input(|| EngineInput::Map(Arc::clone(&map)));
+                }
+                CoordinatorEvent::LossDeclared(declaration) => {
+                    self.broadcast_input(|| EngineInput::Loss(declaration));
+                }
+                CoordinatorEvent::LeadersChanged(routes) => self.announce_leaders(&routes),
+                CoordinatorEvent::Founded => self.deliveries.push_back(Delivery::Founded),
+            }
+        }
+        self.deliveries.pop_front()
+    }
+
+    fn broadcast_input(&mut self, create_input: impl Fn() -> EngineInput) {
+        let indexes = 0..self.layout.engines().count();
+        self.deliveries.extend(indexes.map(|index| Delivery::Engine(index, create_input())));
+    }
+
+    /// Lets each log use what the others do not, as on a disk that they share.
+    fn share_disk_quota(&mut self, coordinator: &Coordinator) {
+        let Some(quota_bytes) = self.disk_quota_bytes else { return };
+        let engines = self.layout.engines().enumerate();
+        for (index, engine) in engines.filter(|(_, engine)| engine.kind != ShardKind::Control) {
+            let share_bytes = quota_bytes.saturating_sub(coordinator.sum_disk_usage(Some(engine)));
+            self.deliveries.push_back(Delivery::Engine(index, EngineInput::Quota(share_bytes)));
+        }
+    }
+
+    /// Each channel gets the routes of the shards that it reaches.
+    fn announce_leaders(&mut self, routes: &[ShardRoute]) {
+        for channel in [Channel::Interactive, Channel::Bulk] {
+            let routes: Vec<_> =
+                routes.iter().filter(|route| channel == route.shard.kind.into()).cloned().collect();
+            if !routes.is_empty() {
+                let message = ServerMessage::LeadersChanged(routes);
+                self.deliveries.push_back(Delivery::Announcement(channel, message));
+            }
+        }
+    }
+}
