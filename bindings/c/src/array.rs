@@ -26,14 +26,16 @@ pub enum ElementCode {
     Float64 = 9,
     Complex64 = 10,
     Complex128 = 11,
+    /// One byte, which is 0 or 1.
+    Bool = 12,
 }
 
 /// By [`ElementCode`].
-pub(crate) const ELEMENT_TYPES: [ElementType; 12] = {
+pub(crate) const ELEMENT_TYPES: [ElementType; 13] = {
     use ElementType::*;
     [
         Int8, Int16, Int32, Int64, Uint8, Uint16, Uint32, Uint64, Float32, Float64, Complex64,
-        Complex128,
+        Complex128, Bool,
     ]
 };
 

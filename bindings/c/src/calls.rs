@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tuplelog::{Process, Result, Template, Tuple};
 
-use crate::field::{Field, TupleView};
+use crate::field::{Field, TupleView, convert_each};
 use crate::matches::Matches;
 use crate::pointer::{borrow_slice, borrow_text, require_pointer};
 use crate::process::{Handle, convert_seconds, run_call};
@@ -229,10 +229,8 @@ pub unsafe extern "C" fn tuplelog_spawn(
 unsafe fn copy_tuples(views: *const TupleView, count: usize) -> Result<Vec<Tuple>> {
     // SAFETY: the contract is the same.
     unsafe {
-        borrow_slice(views, count, usize::MAX, "tuples")?
-            .iter()
-            .map(|view| view.copy_tuple())
-            .collect()
+        let views = borrow_slice(views, count, usize::MAX, "tuples")?;
+        convert_each("tuple", views, |view| view.copy_tuple())
     }
 }
 
@@ -242,9 +240,7 @@ unsafe fn copy_tuples(views: *const TupleView, count: usize) -> Result<Vec<Tuple
 unsafe fn copy_templates(views: *const TupleView, count: usize) -> Result<Vec<Template>> {
     // SAFETY: the contract is the same.
     unsafe {
-        borrow_slice(views, count, usize::MAX, "templates")?
-            .iter()
-            .map(|view| view.copy_template())
-            .collect()
+        let views = borrow_slice(views, count, usize::MAX, "templates")?;
+        convert_each("template", views, |view| view.copy_template())
     }
 }

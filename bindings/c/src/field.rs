@@ -170,15 +170,13 @@ impl Field {
 impl TupleView {
     pub(crate) unsafe fn copy_tuple(&self) -> Result<Tuple> {
         // SAFETY: the contract is the same.
-        unsafe { self.borrow_fields()?.iter().map(|field| field.copy_value()) }
-            .collect::<Result<_>>()
+        unsafe { convert_each("field", self.borrow_fields()?, |field| field.copy_value()) }
             .map(Tuple)
     }
 
     pub(crate) unsafe fn copy_template(&self) -> Result<Template> {
         // SAFETY: the contract is the same.
-        unsafe { self.borrow_fields()?.iter().map(|field| field.copy_pattern()) }
-            .collect::<Result<_>>()
+        unsafe { convert_each("field", self.borrow_fields()?, |field| field.copy_pattern()) }
             .map(Template)
     }
 
@@ -186,6 +184,19 @@ impl TupleView {
         // SAFETY: the contract covers the pointer in a tuple.
         unsafe { borrow_slice(self.fields, self.field_count, MAX_FIELD_COUNT, "fields") }
     }
+}
+
+/// Converts each of `items`. An error names the index of the item, which is a `subject`.
+pub(crate) fn convert_each<S, T>(
+    subject: &str,
+    items: &[S],
+    convert: impl Fn(&S) -> Result<T>,
+) -> Result<Vec<T>> {
+    let convert_item = |(index, item)| {
+        convert(item)
+            .map_err(|cause| reject_argument(format!("{subject} at offset {index}: {cause}")))
+    };
+    items.iter().enumerate().map(convert_item).collect()
 }
 
 /// Returns an int field.

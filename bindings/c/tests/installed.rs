@@ -180,6 +180,10 @@ fn array_keeps_its_values_and_shape_between_every_pair_of_languages() {
     let column_major = (0..6000).map(|index| get_element(index % 1000, index / 1000)).collect();
     let array = Array::from_elements(&[1000, 6], &row_major).unwrap();
     process.put(tuple!["array", "rust", array]).unwrap();
+    let mask = [false, false, true, true, true, true];
+    process.put(tuple!["mask", "rust", Array::from_elements(&[2, 3], &mask).unwrap()]).unwrap();
+    let tuple = process.read_timeout(&template!["mask", "c", FieldType::Array], TIMEOUT).unwrap();
+    assert_eq!(tuple.unwrap().get_array(2).unwrap().to_elements(), Some(mask.to_vec()));
     programs.into_iter().for_each(|program| drop(program.expect_success()));
     for language in LANGUAGES {
         let tuple = wait_for_tuple(&mut process, &template!["array", language, FieldType::Array]);

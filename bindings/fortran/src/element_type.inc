@@ -1,5 +1,5 @@
   ! The body of the module for the arrays of ELEMENT.
-  use, intrinsic :: iso_fortran_env, only: int32, int64, real32, real64
+  use, intrinsic :: iso_fortran_env, only: int8, int32, int64, real32, real64
   use tuplelog_c_api
   use tuplelog_calls
   use tuplelog_errors
@@ -28,12 +28,19 @@
     module procedure read_rank1, read_rank2, read_rank3, read_rank4
   end interface
 
+  ! The size of a logical and the bits of `.true.` depend on the compiler, so it is stored as 0 or 1.
+#ifdef IS_LOGICAL
+#define STORED_ELEMENT integer(int8)
+#else
+#define STORED_ELEMENT ELEMENT
+#endif
+
 contains
 
   !> Returns a field that borrows `elements` and `extents`.
   type(c_field) function view_array(elements, extents)
     integer(int64), intent(in), contiguous, target :: extents(:)
-    ELEMENT, intent(in), target :: elements(product(extents))
+    STORED_ELEMENT, intent(in), target :: elements(product(extents))
     view_array = c_field(tuplelog_type_array, element_type=ELEMENT_CODE, &
                          order=tuplelog_order_column_major, &
                          length=product(extents) * (storage_size(elements) / 8), &
@@ -57,7 +64,7 @@ contains
   integer(c_int) function copy_elements(field, elements, extents)
     type(c_field), intent(in) :: field
     integer(int64), intent(in) :: extents(:)
-    ELEMENT, intent(out), target :: elements(product(extents))
+    STORED_ELEMENT, intent(out), target :: elements(product(extents))
     type(c_ptr) :: destination
     destination = c_null_ptr
     if (product(extents) > 0) destination = c_loc(elements)
@@ -115,3 +122,5 @@ contains
 
 #undef ELEMENT
 #undef ELEMENT_CODE
+#undef STORED_ELEMENT
+#undef IS_LOGICAL

@@ -4,8 +4,15 @@
     type(tuplelog_tuple), intent(inout) :: tuple
     ELEMENT, intent(in), contiguous, target :: array(DIMENSIONS)
     integer(int64), target :: extents(RANK)
+#ifdef IS_LOGICAL
+    integer(int8), allocatable, target :: stored(DIMENSIONS)
+    stored = merge(1_int8, 0_int8, array)
+    extents = shape(stored, int64)
+    call append_field(tuple, view_array(stored, extents))
+#else
     extents = shape(array, int64)
     call append_field(tuple, view_array(array, extents))
+#endif
   end subroutine
 
   subroutine GET_ARRAY(tuple, index, array, stat)
@@ -23,8 +30,15 @@
     ELEMENT, intent(in), contiguous, target :: array(DIMENSIONS)
     integer, intent(out), optional :: stat
     integer(int64), target :: extents(RANK)
+#ifdef IS_LOGICAL
+    integer(int8), allocatable, target :: stored(DIMENSIONS)
+    stored = merge(1_int8, 0_int8, array)
+    extents = shape(stored, int64)
+    call put_fields(process, [view_fields(key), view_array(stored, extents)], stat)
+#else
     extents = shape(array, int64)
     call put_fields(process, [view_fields(key), view_array(array, extents)], stat)
+#endif
   end subroutine
 
   subroutine TAKE_ARRAY(process, key, array, timeout, stat)
@@ -78,10 +92,15 @@
     integer, intent(out), optional :: stat
     integer(int64) :: extents(RANK)
     integer(c_int) :: status
+    STORED_ELEMENT, allocatable :: stored(DIMENSIONS)
     extents = get_extents(field, RANK)
-    allocate (array(EXTENTS))
-    status = copy_elements(field, array, extents)
-    if (status /= tuplelog_status_ok) deallocate (array)
+    allocate (stored(EXTENTS))
+    status = copy_elements(field, stored, extents)
+#ifdef IS_LOGICAL
+    if (status == tuplelog_status_ok) array = stored /= 0
+#else
+    if (status == tuplelog_status_ok) call move_alloc(stored, array)
+#endif
     call report_status(status, stat)
   end subroutine
 #undef RANK

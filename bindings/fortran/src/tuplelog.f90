@@ -6,6 +6,8 @@ module tuplelog
   use tuplelog_tuples
   use tuplelog_int32_arrays
   use tuplelog_int64_arrays
+  use tuplelog_logical_arrays
+  use tuplelog_c_bool_arrays
   use tuplelog_real32_arrays
   use tuplelog_real64_arrays
   implicit none

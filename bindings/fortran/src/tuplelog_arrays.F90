@@ -24,3 +24,17 @@ module tuplelog_real64_arrays
 #define ELEMENT_CODE tuplelog_element_float64
 #include "element_type.inc"
 end module
+
+module tuplelog_c_bool_arrays
+#define ELEMENT logical(c_bool)
+#define ELEMENT_CODE tuplelog_element_bool
+#define IS_LOGICAL
+#include "element_type.inc"
+end module
+
+module tuplelog_logical_arrays
+#define ELEMENT logical
+#define ELEMENT_CODE tuplelog_element_bool
+#define IS_LOGICAL
+#include "element_type.inc"
+end module

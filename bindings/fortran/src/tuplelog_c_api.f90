@@ -33,6 +33,7 @@ module tuplelog_c_api
     enumerator :: tuplelog_element_int64 = 3
     enumerator :: tuplelog_element_float32 = 8
     enumerator :: tuplelog_element_float64 = 9
+    enumerator :: tuplelog_element_bool = 12
   end enum
 
   enum, bind(c)

@@ -71,6 +71,7 @@ contains
     type(tuplelog_tuple), intent(inout) :: tuple
     class(*), intent(in) :: value
     character(:), allocatable, target :: text
+    character(24) :: subject
     type(c_field) :: field
     select type (value)
     type is (integer(int32))
@@ -89,7 +90,9 @@ contains
     type is (tuplelog_wildcard)
       field = c_field(value%field_type, is_wildcard=.true.)
     class default
-      call stop_with_error("a field must be an integer, real, logical, character or wildcard")
+      write (subject, '(a, i0)') "field ", tuplelog_field_count(tuple) + 1
+      call stop_with_error(trim(subject) // &
+        " must be an integer or real of 32 or 64 bits, a logical, a character or a wildcard")
     end select
     call append_field(tuple, field)
   end subroutine

@@ -16,7 +16,7 @@ use tuplelog::{Array, Bytes, ElementType, FieldType, Order, Pattern, Template, T
 
 use crate::blocking::share_memory;
 
-const DTYPE_NAMES: [(ElementType, &str); 12] = [
+const DTYPE_NAMES: [(ElementType, &str); 13] = [
     (ElementType::Int8, "i1"),
     (ElementType::Int16, "i2"),
     (ElementType::Int32, "i4"),
@@ -29,6 +29,7 @@ const DTYPE_NAMES: [(ElementType, &str); 12] = [
     (ElementType::Float64, "f8"),
     (ElementType::Complex64, "c8"),
     (ElementType::Complex128, "c16"),
+    (ElementType::Bool, "b1"),
 ];
 
 macro_rules! import_helper {
@@ -146,6 +147,11 @@ fn extract_pattern(object: &Bound<'_, PyAny>) -> PyResult<Pattern> {
         if object.is(import_helper!(py, "ANY")) {
             return Ok(Pattern::Any);
         }
+        if object.is_none() {
+            return Err(PyTypeError::new_err(
+                "None is not a wildcard; use tuplelog.ANY, or a type",
+            ));
+        }
         return extract_value(object).map(Pattern::Equal);
     };
     let builtin_types = [
@@ -162,15 +168,30 @@ fn extract_pattern(object: &Bound<'_, PyAny>) -> PyResult<Pattern> {
     Ok(Pattern::Type(FieldType::Array))
 }
 
+/// Puts the index of the refused field or item before the message of `error`.
+fn add_index(py: Python<'_>, error: PyErr, subject: &str, index: usize) -> PyErr {
+    let message = format!("{subject} {index}: {}", error.value(py));
+    if error.is_instance_of::<PyTypeError>(py) {
+        PyTypeError::new_err(message)
+    } else if error.is_instance_of::<PyValueError>(py) {
+        PyValueError::new_err(message)
+    } else {
+        error
+    }
+}
+
 /// Other iterables are refused, or `put("task")` would put four one-letter fields.
 fn extract_fields<T>(
     object: &Bound<'_, PyAny>,
     extract: fn(&Bound<'_, PyAny>) -> PyResult<T>,
 ) -> PyResult<Vec<T>> {
+    let extract_field = |(index, field)| {
+        extract(&field).map_err(|error| add_index(object.py(), error, "field", index))
+    };
     if let Ok(fields) = object.cast::<PyTuple>() {
-        fields.iter().map(|field| extract(&field)).collect()
+        fields.iter().enumerate().map(extract_field).collect()
     } else if let Ok(fields) = object.cast::<PyList>() {
-        fields.iter().map(|field| extract(&field)).collect()
+        fields.iter().enumerate().map(extract_field).collect()
     } else {
         let type_name = object.get_type().name()?;
         Err(PyTypeError::new_err(format!(
@@ -194,14 +215,15 @@ pub fn extract_each<T: BorrowsArrays>(
 ) -> PyResult<Vec<T>> {
     // A generator may refill one array for each item, so its arrays cannot be read later.
     let is_lazy = !iterable.is_instance_of::<PyList>() && !iterable.is_instance_of::<PyTuple>();
-    let extract_item = |item: PyResult<Bound<'_, PyAny>>| {
-        let mut converted = extract(&item?)?;
+    let extract_item = |(index, item): (usize, PyResult<Bound<'_, PyAny>>)| {
+        let mut converted =
+            extract(&item?).map_err(|error| add_index(iterable.py(), error, "item", index))?;
         if is_lazy {
             converted.list_values().for_each(copy_array);
         }
         Ok(converted)
     };
-    iterable.try_iter()?.map(extract_item).collect()
+    iterable.try_iter()?.enumerate().map(extract_item).collect()
 }
 
 pub trait BorrowsArrays {

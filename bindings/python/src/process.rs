@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use pyo3::exceptions::{PyRuntimeError, PyValueError};
+use pyo3::exceptions::{PyRuntimeError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyTuple};
+use pyo3::types::{PyBytes, PyString, PyTuple};
 use tuplelog::{OpenOptions, Template, Tuple};
 
 use crate::blocking::{check_interrupt, run_blocking, run_without_gil};
@@ -239,7 +239,14 @@ impl Process {
     }
 
     /// Add the process `name`, which runs the argument list `command`, to the job of this process.
-    fn spawn(&self, py: Python<'_>, name: &str, command: Vec<PathBuf>) -> PyResult<()> {
+    fn spawn(&self, py: Python<'_>, name: &str, command: &Object<'_>) -> PyResult<()> {
+        if command.is_instance_of::<PyString>() || command.is_instance_of::<PyBytes>() {
+            return Err(PyTypeError::new_err(
+                "command must be a list of arguments, such as [\"echo\", \"hi\"], not one string; \
+                 no shell runs it, so use shlex.split",
+            ));
+        }
+        let command: Vec<PathBuf> = command.extract()?;
         let arguments: Option<Vec<_>> = command.iter().map(|argument| argument.to_str()).collect();
         let arguments = arguments.ok_or_else(|| PyValueError::new_err("command is not UTF-8"))?;
         self.run_call(py, |process| process.spawn(name, arguments))

@@ -116,6 +116,27 @@ def test_arguments_default_to_the_environment(
         tuplelog.open().put(("new",))
 
 
+@pytest.mark.parametrize(
+    ("calls", "expected_code", "expected_message"),
+    [
+        ("process.put((1,)); process.put((2,))", 0, "repeated every logged call"),
+        ("with contextlib.suppress(tuplelog.Error): process.put((9,))", 1, "diverged"),
+        ("pass", 1, "before the end of the log"),
+    ],
+)
+def test_replay_command_succeeds_only_at_the_end_of_the_log(
+    cluster: Path, process: Process, calls: str, expected_code: int, expected_message: str
+) -> None:
+    process.put((1,))
+    program = f"import contextlib, tuplelog\nprocess = tuplelog.open()\n{calls}"
+    command = ["tuplelog", "process", "replay", "worker", "--space", process.space]
+    command += ["--cluster", str(cluster), "--", sys.executable, "-c", program]
+    result = subprocess.run(command, check=False, capture_output=True, text=True)
+    assert result.returncode == expected_code
+    assert expected_message in result.stderr
+    assert "Traceback" not in result.stderr
+
+
 def test_program_without_arrays_does_not_import_numpy(cluster: Path, space: str) -> None:
     program = """
 import sys, tuplelog

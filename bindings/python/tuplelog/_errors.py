@@ -37,8 +37,15 @@ class ForkedError(Error):
     """The handle was opened before a fork, and belongs to the parent."""
 
 
-class ReplayCompleteError(Error):
-    """A read-only replay has reached the end of the log without a divergence."""
+class ReplayCompleteError(Error, SystemExit):
+    """A read-only replay has reached the end of the log without a divergence.
+
+    If it is not caught, the program exits with 0 and without a traceback.
+    """
+
+    def __init__(self, *arguments: object) -> None:
+        super().__init__(*arguments)
+        self.code = 0
 
 
 for _class in (Error, *Error.__subclasses__()):

@@ -41,7 +41,7 @@ def reduce_field(value: object) -> object:
         return value.item()
     raise TypeError(
         f"a field cannot be of type {type(value).__name__}; "
-        "it must be int, float, bool, str, bytes or a numeric NumPy array"
+        "it must be int, float, bool, str, bytes or a NumPy array of numbers or bools"
     )
 
 
@@ -51,7 +51,7 @@ def _reduce_array(array: Any) -> object:
     if type(array) is not numpy.ndarray:
         check_attributes(array)
     dtype = array.dtype
-    if dtype.kind not in "iufc" or dtype.num not in _BUILTIN_DTYPE_NUMBERS:
+    if dtype.kind not in "biufc" or dtype.num not in _BUILTIN_DTYPE_NUMBERS:
         raise TypeError(f"an array of dtype {dtype} is not a field; use astype")
     is_column_major = array.flags.f_contiguous and not array.flags.c_contiguous
     # This copies only an array that is strided or big-endian.

@@ -11,6 +11,7 @@ use tuplelog_protocol::inspect::{
     ClusterStatus, Inspection, JobSummary, ProcessFilter, ProcessSummary, Report,
 };
 use tuplelog_protocol::job::{JobSpec, JobState};
+use tuplelog_protocol::key::{StringDigest, StringTable};
 use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::space::{Space, SpaceSettings};
 use tuplelog_transport::{ClusterClient, ClusterFile, ClusterFileError, Dialer, RequestError};
@@ -184,6 +185,11 @@ impl Admin {
     pub async fn get_job(&self, id: JobId) -> Result<JobSummary> {
         let job = self.list_jobs().await?.into_iter().find(|job| job.id == id);
         job.ok_or_else(|| AdminError::NoJob(id.to_string()))
+    }
+
+    /// Returns the strings that clients have reported for at most `MAX_PAGE_LENGTH` digests.
+    pub async fn resolve_digests(&self, digests: Vec<StringDigest>) -> Result<StringTable> {
+        request_variant!(self, ControlRequest::ResolveDigests(digests) => Strings)
     }
 
     /// Returns what job `job` was submitted with.

@@ -37,6 +37,9 @@ pub fn parse_value(text: &str) -> anyhow::Result<Value> {
         _ => match (text.parse::<bool>(), text.parse::<f64>()) {
             (Ok(flag), _) => flag.into(),
             (_, Ok(number)) if number.is_finite() => number.into(),
+            (_, Ok(_)) if text.contains(|character: char| character.is_ascii_digit()) => {
+                bail!("the number overflows a float; use the prefix str:, or float:inf")
+            }
             _ => text.into(),
         },
     })
@@ -102,7 +105,7 @@ mod tests {
     fn type_names_are_wildcards_in_templates_and_errors_in_tuples() {
         let patterns = ["int", "any", "str:int"].map(|text| parse_pattern(text).unwrap());
         assert_eq!(Template(patterns.into()), template![FieldType::Int, ANY, "int"]);
-        for text in ["int", "any", "9223372036854775808", "hex:0", "file:/dev/zero"] {
+        for text in ["int", "any", "9223372036854775808", "1e999", "hex:0", "file:/dev/zero"] {
             assert!(parse_value(text).is_err(), "{text}");
         }
     }

@@ -9,6 +9,7 @@ mod job_monitor;
 mod job_reference;
 mod output_directory;
 mod payloads;
+mod replay;
 mod report;
 mod setup;
 mod signals;

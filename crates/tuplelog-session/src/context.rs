@@ -31,6 +31,7 @@ pub(crate) enum Purpose {
     Finish,
     Lease,
     Report,
+    ReportStrings,
     /// Withdraws the call that was outstanding when the session failed.
     Revoke,
     /// Tests a shard on which a request is blocked.

@@ -16,6 +16,7 @@ mod executor;
 mod fetch;
 mod gather;
 mod live;
+mod long_strings;
 mod open;
 mod options;
 mod plan;

@@ -15,6 +15,7 @@ use crate::error::Error;
 use crate::event::Event;
 use crate::executor::Executor;
 use crate::gather::Gather;
+use crate::long_strings::LongStringReporter;
 use crate::supervision::Supervision;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,6 +34,7 @@ pub(crate) struct Process {
     pub executor: Executor,
     checkpointer: Checkpointer,
     supervision: Supervision,
+    long_strings: LongStringReporter,
     gather: Option<Gather>,
     manifest: Option<CheckpointManifest>,
     restored_checkpoint: Option<Bytes>,
@@ -54,6 +56,7 @@ impl Process {
             executor,
             checkpointer: Checkpointer::new(context, opened),
             supervision: Supervision::start(context, opened.job),
+            long_strings: LongStringReporter::default(),
             gather: Some(Gather::start(context, opened)),
             manifest: opened.checkpoint,
             restored_checkpoint: None,
@@ -70,6 +73,9 @@ impl Process {
     pub fn start_call(&mut self, context: &mut Context, call: Call) -> Result<(), Error> {
         if matches!(call, Call::Finish) {
             return self.start_finish(context);
+        }
+        if !context.is_read_only() {
+            self.long_strings.collect_strings(context.now, &call);
         }
         self.executor.start_call(call)?;
         self.checkpointer.schedule.stop_computing(context.now);
@@ -119,7 +125,7 @@ impl Process {
                 };
                 self.executor.watches.handle_hint(context, slot, shard, idle_taker_count);
             }
-            Purpose::DeclineHint | Purpose::HealthCheck => {}
+            Purpose::DeclineHint | Purpose::HealthCheck | Purpose::ReportStrings => {}
             Purpose::Fetch(fetch) => {
                 self.executor.fetcher.handle_response(context, shard, fetch, response)?;
             }
@@ -162,14 +168,19 @@ impl Process {
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
+        self.long_strings.handle_timeout(context);
         self.supervision.handle_timeout(context);
         self.executor.fetcher.handle_timeout(context);
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         let Self { executor, supervision, .. } = self;
-        let timeouts =
-            [executor.poll_timeout(), executor.fetcher.poll_timeout(), supervision.poll_timeout()];
+        let timeouts = [
+            executor.poll_timeout(),
+            executor.fetcher.poll_timeout(),
+            supervision.poll_timeout(),
+            self.long_strings.poll_timeout(),
+        ];
         timeouts.into_iter().flatten().min()
     }
 

@@ -136,7 +136,9 @@ fn list_awaited_requests(
 ) -> impl Iterator<Item = (Stall, Option<Instant>)> {
     context.list_stalls().filter_map(move |(purpose, stall, due_since)| {
         let since = match purpose {
-            Purpose::DeclineHint | Purpose::Lease | Purpose::Report => return None,
+            Purpose::DeclineHint | Purpose::Lease | Purpose::ReportStrings | Purpose::Report => {
+                return None;
+            }
             Purpose::Watch { slot } => {
                 stall.since.max(executor?.watches.get_activation_time(*slot)?)
             }

@@ -40,6 +40,7 @@ mod calls;
 mod fork;
 mod options;
 mod process;
+mod replay_result;
 mod session_driver;
 
 pub use async_process::AsyncProcess;

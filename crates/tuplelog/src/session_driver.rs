@@ -15,6 +15,7 @@ use tuplelog_protocol::ids::CheckpointId;
 use tuplelog_session::{CallOutput, Event, Session};
 use tuplelog_transport::{ConnectError, Dialer, Driver};
 
+use crate::replay_result::append_replay_result;
 use crate::{Error, Result};
 
 /// How long closing a handle waits for the withdrawal of its call: the lowest deadline. Afterwards
@@ -61,7 +62,12 @@ impl State {
                 }
                 Event::CallCompleted(output) => self.progress.output = Some(output),
                 Event::CheckpointCommitted(id) => self.progress.committed_checkpoint = id,
-                Event::Failed(error) => self.progress.failure = Some(error),
+                Event::Failed(error) => {
+                    if let Err(cause) = append_replay_result(&error) {
+                        report_warning(&format!("cannot report the result of the replay: {cause}"));
+                    }
+                    self.progress.failure = Some(error);
+                }
             }
         }
     }

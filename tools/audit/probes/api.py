@@ -228,7 +228,7 @@ def probe_read_only_replay(space: Space) -> None:
     program = "import tuplelog; p = tuplelog.open(); p.put(('value', {})); p.put(('value', 2))"
     with space.open() as process:
         process.put(("value", 1))
-        for value, expected in ((1, "ReplayCompleteError"), (9, "DivergenceError")):
+        for value, expected in ((1, "repeated every logged call"), (9, "DivergenceError")):
             arguments = ["process", "replay", "--space", space.name, "main", "--", sys.executable]
             result = space.cluster.run(*arguments, "-c", program.format(value))
             assert expected in result.stderr, result

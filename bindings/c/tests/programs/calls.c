@@ -99,6 +99,9 @@ static void test_invalid_arguments(tuplelog_process *process) {
   EXPECT_INVALID(tuplelog_put(process, fields, 0), "0 fields");
   EXPECT_INVALID(tuplelog_put(process, fields, 65), "the limit is 64");
   EXPECT_INVALID(tuplelog_put(process, fields + 1, 1), "wildcard");
+  EXPECT_INVALID(tuplelog_put(process, fields, 2), "field at offset 1: ");
+  const tuplelog_field mask = tuplelog_array(TUPLELOG_ELEMENT_BOOL, 0, huge_shape + 1, 1, "\1\2");
+  EXPECT_INVALID(tuplelog_put(process, &mask, 1), "element 1 of a bool array is 2");
   EXPECT_INVALID(tuplelog_put(process, fields + 2, 1), "null pointer");
   EXPECT_INVALID(tuplelog_put(process, fields + 3, 1), "UTF-8");
   EXPECT_INVALID(tuplelog_put(process, fields + 4, 1), "element type is 99");

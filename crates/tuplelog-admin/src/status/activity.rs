@@ -11,7 +11,8 @@ use tuplelog_protocol::inspect::{
     Inspection, KeyRate, ProcessFilter, ProcessState, ProcessSummary, Report, ShardActivity,
 };
 use tuplelog_protocol::job::JobState;
-use tuplelog_protocol::key::TemplateKey;
+use tuplelog_protocol::key::{FieldKey, StringTable, TemplateKey};
+use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 
 use super::report::StatusReport;
 use super::{declaration, format_variant, inspect_shards};
@@ -117,7 +118,27 @@ pub async fn get_activity(admin: &Admin, status: &StatusReport) -> ActivityRepor
         activity.hot_keys.extend(shard.hot_keys);
         activity.scatters.extend(shard.scatters);
     }
-    summarize_activity(&names.unwrap_or_default(), &activity)
+    let mut names = names.unwrap_or_default();
+    if names.has_control_answered {
+        names.long_strings = fetch_long_strings(admin, &activity).await.unwrap_or_default();
+    }
+    summarize_activity(&names, &activity)
+}
+
+/// Returns the strings of which the templates in `activity` hold only a digest.
+async fn fetch_long_strings(
+    admin: &Admin,
+    activity: &ShardActivity,
+) -> Result<StringTable, AdminError> {
+    let sampled = activity.hot_keys.iter().chain(&activity.scatters).map(|rate| &rate.template);
+    let templates = activity.blocked.iter().map(|call| &call.template).chain(sampled);
+    let digests: BTreeSet<_> =
+        templates.flat_map(TemplateKey::fields).filter_map(FieldKey::get_string_digest).collect();
+    let mut strings = StringTable::new();
+    for page in Vec::from_iter(digests).chunks(MAX_PAGE_LENGTH) {
+        strings.extend(admin.resolve_digests(page.to_vec()).await?);
+    }
+    Ok(strings)
 }
 
 /// What the control shard knows of processes and spaces. Without it, reports show ids.
@@ -127,6 +148,7 @@ struct Names {
     /// The unfinished processes.
     processes: BTreeMap<ProcessId, ProcessSummary>,
     spaces: BTreeMap<SpaceId, String>,
+    long_strings: StringTable,
     running_jobs: BTreeSet<JobId>,
 }
 
@@ -140,6 +162,7 @@ impl Names {
         jobs.retain(|job| job.state == JobState::Running);
         Ok(Self {
             has_control_answered: true,
+            long_strings: StringTable::new(),
             running_jobs: jobs.iter().map(|job| job.id).collect(),
             processes: processes.into_iter().map(|process| (process.id, process)).collect(),
             spaces: spaces.into_iter().map(|space| (space.id, space.name)).collect(),
@@ -244,7 +267,7 @@ fn group_blocked_calls(names: &Names, activity: &ShardActivity) -> Vec<BlockedRo
         .map(|((space, operation, template), processes)| BlockedRow {
             space,
             operation,
-            template: template.to_string(),
+            template: template.format_with_strings(&names.long_strings),
             processes: processes.into_values().collect(),
         })
         .collect();
@@ -294,7 +317,7 @@ fn rank_keys(
     let mut rows: Vec<KeyRow> = (rates.into_iter())
         .map(|((space, template), rate)| KeyRow {
             space: names.spaces.get(&space).cloned().unwrap_or_else(|| format!("#{space}")),
-            template: template.to_string(),
+            template: template.format_with_strings(&names.long_strings),
             operations_per_second: rate.round() as u64,
             declaration: suggest_declaration(template),
         })

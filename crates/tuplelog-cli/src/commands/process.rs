@@ -1,7 +1,6 @@
 //! `tuplelog process`.
 
-use std::os::unix::process::CommandExt;
-use std::process::{Command, ExitCode};
+use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
 use serde::Serialize;
@@ -16,7 +15,8 @@ use tuplelog_protocol::job::environment;
 use crate::GlobalOptions;
 use crate::history::gather_history;
 use crate::job_monitor::describe_exit;
-use crate::report::report_pending_shards;
+use crate::replay::replay_process;
+use crate::report::{print_notice, report_pending_shards};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Arguments {
@@ -39,7 +39,13 @@ pub enum Arguments {
         command: Vec<String>,
     },
     /// End an abandoned process permanently, which frees its log and its checkpoint
-    Finish(ProcessReference),
+    Finish {
+        #[command(flatten)]
+        reference: ProcessReference,
+        /// Finish it even if its job would start it again
+        #[arg(long)]
+        force: bool,
+    },
 }
 
 #[derive(Debug, clap::Args)]
@@ -104,13 +110,18 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         }
         Arguments::Replay { reference, command } => {
             let process = reference.find_logged_process(&admin).await?;
-            let error = build_replay_command(global, &process, &command)?.exec();
-            return Err(error).with_context(|| format!("cannot start {:?}", command[0]));
+            replay_process(&global.get_cluster_path()?, &process, &command).await?;
+            print_notice!("tuplelog: the program repeated every logged call of {:?}", process.name);
         }
-        Arguments::Finish(reference) => {
-            let ProcessSummary { id, name, incarnation, agent, .. } =
+        Arguments::Finish { reference, force } => {
+            let ProcessSummary { id, name, incarnation, agent, group_position, .. } =
                 reference.find_process(&admin).await?;
             ensure!(agent.is_none(), "an agent is running {name:?}; use `tuplelog job cancel`");
+            ensure!(
+                force || group_position.is_none(),
+                "{name:?} is not abandoned: its job starts it when it is resumed or has a free slot; \
+                 use `tuplelog job cancel`, or pass --force to let the job end without this process"
+            );
             admin.request_control(ControlRequest::Finish { process: id, incarnation }).await?;
             admin.wait_for_feed(report_pending_shards).await?;
             global.print_report(
@@ -153,24 +164,4 @@ impl ProcessReference {
         }
         Ok(process)
     }
-}
-
-/// Gives `arguments` the variables that the agent gave to the worker, and makes `open` read-only.
-fn build_replay_command(
-    global: &GlobalOptions,
-    process: &ProcessSummary,
-    arguments: &[String],
-) -> anyhow::Result<Command> {
-    let mut command = Command::new(&arguments[0]);
-    command
-        .args(&arguments[1..])
-        .env(environment::CLUSTER, global.get_cluster_path()?)
-        .env(environment::SPACE, &process.space)
-        .env(environment::PROCESS, &process.name)
-        .env(environment::READ_ONLY_REPLAY, "1")
-        .env_remove(environment::ASSIGNMENT);
-    if let Some((rank, size)) = process.group_position {
-        command.env(environment::RANK, rank.to_string()).env(environment::SIZE, size.to_string());
-    }
-    Ok(command)
 }

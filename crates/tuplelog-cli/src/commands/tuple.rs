@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
+use anyhow::{Context, anyhow};
 use serde_json::json;
 use tuplelog::{AsyncProcess, OpenOptions};
 use tuplelog_admin::{Admin, AdminError};
@@ -83,7 +84,10 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             tuple.validate()?;
             let mut process = space.open_process(global).await?;
             process.put(tuple.clone()).await?;
-            process.finish().await?;
+            process
+                .finish()
+                .await
+                .context("the tuple was put, but its process was not finished")?;
             global.print_report(&convert_to_json(&tuple), &tuple.to_string())?;
         }
         Arguments::Take(arguments) => return match_tuple(global, arguments, Access::Take).await,
@@ -150,7 +154,15 @@ async fn match_tuple(
             (Access::Read, false) => process.read_timeout(&template, remaining).await?,
         };
         if let Some(tuple) = tuple {
-            global.print_report(&convert_to_json(&tuple), &format_contents(&tuple))?;
+            global.print_report(&convert_to_json(&tuple), &format_contents(&tuple)).map_err(
+                |cause| {
+                    // This is no `io::Error`, so that a broken pipe is reported too.
+                    anyhow!(
+                        "cannot print the tuple: {cause}; `tuplelog process history {}` has it",
+                        process.name()
+                    )
+                },
+            )?;
             break ExitCode::SUCCESS;
         }
         if remaining.is_zero() {

@@ -131,3 +131,17 @@ fn options_and_cluster_files_read_durations_and_home_paths_as_job_files_do() {
         expect_refusal(&mut command, 1, expected_cause);
     }
 }
+
+#[test]
+fn process_of_a_suspended_job_is_finished_only_with_force() {
+    let cluster = TestCluster::start(1);
+    cluster.spawn_job("--detach").expect_exit(0);
+    assert_eq!(cluster.add_term(0, 1), 1);
+    cluster.get_json("job suspend test");
+
+    expect_refusal(&mut cluster.build_command("process finish worker-0"), 1, "--force");
+
+    assert_eq!(list_job_states(&cluster), ["suspended"]);
+    cluster.get_json("process finish worker-0 --force");
+    assert_eq!(list_job_states(&cluster), ["finished"]);
+}

@@ -45,6 +45,33 @@ fn status_shows_a_blocked_take_and_interrupting_it_loses_no_tuple() {
 }
 
 #[test]
+fn status_shows_the_long_strings_of_a_blocked_take() {
+    let cluster = TestCluster::start(0);
+    cluster.get_json("space create test");
+    let (tag, key) = ("sea_surface_temperature_anomaly", "member-".repeat(30));
+    let _take =
+        Background::spawn(&mut cluster.build_command(&format!("tuple take {tag} {key} int")));
+
+    let expected = format!("({tag:?}, {key:?}, int)");
+    wait_until("status shows the strings", || {
+        (cluster.get_json("status")["blocked"][0]["template"] == expected).then_some(())
+    });
+}
+
+#[test]
+fn take_that_cannot_print_its_tuple_names_the_log_that_has_it() {
+    let cluster = TestCluster::start(0);
+    cluster.get_json("tuple put result 41");
+    let (_, closed_pipe) = std::io::pipe().unwrap();
+
+    let output = cluster.build_command("tuple take result int").stdout(closed_pipe).output();
+
+    let (_, stderr) = expect_exit(output.unwrap(), 1);
+    let arguments = stderr.split('`').nth(1).unwrap().strip_prefix("tuplelog ").unwrap();
+    assert!(cluster.expect_exit(arguments, 0).0.contains(r#"("result", 41)"#));
+}
+
+#[test]
 fn take_prints_the_bytes_that_it_removes() {
     let cluster = TestCluster::start(0);
     cluster.get_json("tuple put blob hex:00ff");
@@ -96,7 +123,7 @@ fn history_and_replay_do_not_disturb_the_live_process() {
     let replay = replay.args(get_worker_arguments()).output().unwrap();
 
     assert!(history.contains(r#"("term", 0, 41)"#) && history.contains("put"), "{history}");
-    let (_, stderr) = expect_exit(replay, 101);
+    let (_, stderr) = expect_exit(replay, 0);
     assert!(stderr.contains("ReplayComplete"), "{stderr}");
     assert_eq!(cluster.add_term(0, 1), 42);
     assert_eq!(cluster.get_json("process list")[0]["incarnation"], 1);

@@ -221,7 +221,6 @@ fn take_whose_deadline_passed_in_an_outage_takes_no_tuple_afterwards() {
 fn take_of_a_killed_command_is_withdrawn() {
     let cluster = TestCluster::start(0);
     cluster.get_json("space create test");
-    cluster.get_json("space create test");
     let take = Background::spawn(&mut cluster.build_command("tuple take item any"));
     wait_for_waiter_count(&cluster, 1);
 

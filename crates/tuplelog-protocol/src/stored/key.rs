@@ -4,6 +4,7 @@
 //! for "any") and whose low 5 bits are the length of the data that follows, or [`DIGEST_MARKER`], or
 //! [`WILDCARD_MARKER`]. Equal values have equal bytes, so matching is a byte comparison.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -33,6 +34,29 @@ const FIELD_TYPES: [FieldType; 6] = [
 
 type KeyBytes = SmallVec<[u8; 48]>;
 
+/// The most strings in one `ControlRequest::ReportStrings`.
+pub const MAX_REPORTED_STRING_COUNT: usize = 32;
+const MAX_REPORTED_STRING_BYTES: usize = 256;
+
+/// What a key holds of a string that is too long for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StringDigest([u8; DIGEST_LENGTH]);
+
+impl StringDigest {
+    /// Returns the digest of `text`.
+    pub fn new(text: &str) -> Self {
+        Self(compute_digest(text.as_bytes()))
+    }
+}
+
+/// The strings that digests stand for.
+pub type StringTable = BTreeMap<StringDigest, String>;
+
+/// Returns whether a key holds only the digest of `text`, although it is short enough to display.
+pub fn is_reportable_string(text: &str) -> bool {
+    (MAX_SHORT_LENGTH + 1..=MAX_REPORTED_STRING_BYTES).contains(&text.len())
+}
+
 /// One field of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct FieldKey<'a>(&'a [u8]);
@@ -51,6 +75,12 @@ impl<'a> FieldKey<'a> {
     /// Returns the encoding of the field, header included.
     pub fn as_bytes(self) -> &'a [u8] {
         self.0
+    }
+
+    /// Returns the digest of the field, if it is a string that is too long for a key.
+    pub fn get_string_digest(self) -> Option<StringDigest> {
+        let header = (FieldType::Str as u8) << TYPE_SHIFT | DIGEST_MARKER;
+        self.0.strip_prefix(&[header])?.try_into().ok().map(StringDigest)
     }
 
     fn accepts(self, field: FieldKey<'_>) -> bool {
@@ -193,6 +223,15 @@ impl From<&Template> for TemplateKey {
 }
 
 impl TemplateKey {
+    /// Formats the template, with `strings` instead of their digests.
+    pub fn format_with_strings(&self, strings: &StringTable) -> String {
+        let fields = self.fields().map(|field| {
+            let text = field.get_string_digest().and_then(|digest| strings.get(&digest));
+            text.map_or_else(|| field.to_string(), |text| Value::from(&**text).to_string())
+        });
+        fmt::from_fn(|formatter| format_fields(formatter, fields.clone())).to_string()
+    }
+
     /// Returns whether this template matches the tuple that has `tuple_fields`.
     pub fn matches(&self, mut tuple_fields: Fields<'_>) -> bool {
         self.fields().all(|pattern| tuple_fields.next().is_some_and(|field| pattern.accepts(field)))
@@ -251,7 +290,11 @@ fn append_contents(key: &mut KeyBytes, field_type: FieldType, contents: &[u8]) {
 }
 
 fn append_digest(key: &mut KeyBytes, field_type: FieldType, contents: &[u8]) {
-    append_field(key, field_type, DIGEST_MARKER, &xxh3::xxh3_128(contents).to_le_bytes());
+    append_field(key, field_type, DIGEST_MARKER, &compute_digest(contents));
+}
+
+fn compute_digest(contents: &[u8]) -> [u8; DIGEST_LENGTH] {
+    xxh3::xxh3_128(contents).to_le_bytes()
 }
 
 fn append_field(key: &mut KeyBytes, field_type: FieldType, marker: u8, data: &[u8]) {

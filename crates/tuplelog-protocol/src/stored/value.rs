@@ -117,9 +117,20 @@ impl From<&[u8]> for Value {
 }
 
 /// A Rust type that an [`Array`] can hold.
-pub trait Element: bytemuck::Pod + Send {
+pub trait Element: bytemuck::NoUninit + Send {
     /// The element type that stands for this Rust type.
     const TYPE: ElementType;
+
+    /// Copies the elements in `data`, which may be unaligned.
+    fn decode_elements(data: &[u8]) -> Vec<Self>;
+}
+
+impl Element for bool {
+    const TYPE: ElementType = ElementType::Bool;
+
+    fn decode_elements(data: &[u8]) -> Vec<Self> {
+        data.iter().map(|&byte| byte != 0).collect()
+    }
 }
 
 macro_rules! define_element_types {
@@ -128,6 +139,8 @@ macro_rules! define_element_types {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
         pub enum ElementType {
             $(#[doc = concat!("`", stringify!($element), "`.")] $variant,)*
+            /// `bool`: one byte, which is 0 or 1.
+            Bool,
         }
 
         impl ElementType {
@@ -135,12 +148,17 @@ macro_rules! define_element_types {
             pub const fn size(self) -> usize {
                 match self {
                     $(Self::$variant => size_of::<$element>(),)*
+                    Self::Bool => 1,
                 }
             }
         }
 
         $(impl Element for $element {
             const TYPE: ElementType = ElementType::$variant;
+
+            fn decode_elements(data: &[u8]) -> Vec<Self> {
+                bytemuck::pod_collect_to_vec(data)
+            }
         })*
     };
 }
@@ -193,7 +211,7 @@ impl Array {
 
     /// Returns a copy of the elements in their stored order, or `None` if they are not of type `T`.
     pub fn to_elements<T: Element>(&self) -> Option<Vec<T>> {
-        (self.element_type == T::TYPE).then(|| bytemuck::pod_collect_to_vec(&self.data))
+        (self.element_type == T::TYPE).then(|| T::decode_elements(&self.data))
     }
 
     /// Returns the type of the elements.
@@ -229,6 +247,13 @@ impl Array {
                 element_type: self.element_type,
                 data_length: self.data.len(),
             });
+        }
+        if self.element_type == ElementType::Bool
+            && let Some(index) = self.data.iter().position(|&byte| byte > 1)
+        {
+            let byte = self.data[index];
+            let message = format!("element {index} of a bool array is {byte}; it must be 0 or 1");
+            return Err(ArgumentError::Other(message));
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ use crate::cluster::{HeartbeatReply, ServerHeartbeat};
 use crate::ids::{FeedVersion, Incarnation, JobId, ProcessId, SpaceId, StoreId};
 use crate::inspect::{ClusterStatus, JobSummary, ProcessFilter, ProcessSummary};
 use crate::job::{AgentDescriptor, Assignment, AssignmentList, ExitReport, JobSpec};
+use crate::key::{StringDigest, StringTable};
 use crate::space::{Space, SpaceLimits, SpaceSettings};
 pub use crate::stored::control::*;
 
@@ -22,6 +23,8 @@ pub enum ControlRequest {
     Describe { space: String, name: String },
     /// Reports the progress of a recovery, for status and for counting repeated failures.
     ReportRecovery { process: ProcessId, incarnation: Incarnation, progress: RecoveryProgress },
+    /// Reports strings of which match keys hold only a digest, for status. It is not logged.
+    ReportStrings(Vec<String>),
     /// Waits for a turn to upload a checkpoint of `length` bytes. It is not logged.
     AdmitCheckpoint { process: ProcessId, length: u64, retained_bytes: u64 },
     /// Commits a checkpoint whose chunks are stored (R3).
@@ -49,6 +52,8 @@ pub enum ControlRequest {
     ChangeJob { job: JobId, revision: u64, change: JobChange },
     /// The response is `Jobs`.
     ListJobs,
+    /// The response is `Strings`, for at most `MAX_PAGE_LENGTH` digests.
+    ResolveDigests(Vec<StringDigest>),
     /// The response is `JobSpec`.
     GetJobSpec { job: JobId },
     /// The response is `Processes`: one page, in order of id, starting after `after`.
@@ -89,6 +94,8 @@ pub enum ControlResponse {
     Jobs(Vec<JobSummary>),
     /// What a job was submitted with, and the current settings of its space.
     JobSpec(JobSpec),
+    /// Those of the requested strings that clients have reported to this leader.
+    Strings(StringTable),
     /// One page of processes. An empty page is the last.
     Processes(Vec<ProcessSummary>),
     /// Spaces.

@@ -26,7 +26,13 @@ pub mod environment {
     pub const SOURCE_IP: &str = "TUPLELOG_SOURCE_IP";
     /// If set, `open` replays the recorded log without fencing the process or changing anything.
     pub const READ_ONLY_REPLAY: &str = "TUPLELOG_READ_ONLY_REPLAY";
+    /// A file to which each handle appends [`REPLAY_COMPLETE_LINE`](super::REPLAY_COMPLETE_LINE), or
+    /// the other error that ended it.
+    pub const REPLAY_RESULT_FILE: &str = "TUPLELOG_REPLAY_RESULT_FILE";
 }
+
+/// What a handle writes to [`environment::REPLAY_RESULT_FILE`] at the end of its log.
+pub const REPLAY_COMPLETE_LINE: &str = "complete";
 
 /// A process that an agent must keep running.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -208,6 +208,8 @@ impl ControlRequest {
             | Self::ChangeJob { .. }
             | Self::ListJobs
             | Self::GetJobSpec { .. }
+            | Self::ReportStrings(_)
+            | Self::ResolveDigests(_)
             | Self::ListProcesses { .. }
             | Self::CreateSpace { .. }
             | Self::SetSpaceLimits { .. }

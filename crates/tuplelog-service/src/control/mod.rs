@@ -7,6 +7,7 @@
 mod admission;
 mod clock;
 mod leases;
+mod long_strings;
 mod planner;
 mod polls;
 mod replacements;
@@ -31,6 +32,7 @@ use tuplelog_state::control::{
 use self::admission::{Admission, Upload};
 use self::clock::{Clock, Uptime};
 use self::leases::Leases;
+use self::long_strings::LongStringCache;
 use self::polls::Polls;
 use self::servers::ServerMonitor;
 use crate::{ConnectionId, Leader, Origin, Service};
@@ -49,6 +51,7 @@ pub struct ControlService {
     servers: ServerMonitor,
     leases: Leases,
     polls: Polls,
+    long_strings: LongStringCache,
     admission: Admission,
     /// When this leader first saw each suspension, by job and revision.
     suspension_starts: BTreeMap<(JobId, u64), Uptime>,
@@ -72,6 +75,7 @@ impl Service for ControlService {
             servers: ServerMonitor::default(),
             leases: Leases::default(),
             polls: Polls::default(),
+            long_strings: LongStringCache::default(),
             admission: Admission::default(),
             suspension_starts: BTreeMap::new(),
             unapplied_cluster_command_count: 0,
@@ -232,6 +236,14 @@ impl ControlService {
             Request::AdmitCheckpoint { process, length, retained_bytes } => {
                 let upload = Upload { process, origin, length, retained_bytes };
                 return self.handle_upload(leader, upload);
+            }
+            Request::ReportStrings(strings) => {
+                self.long_strings.insert_strings(strings);
+                return leader.reply(origin, Ok(Response::Done));
+            }
+            Request::ResolveDigests(digests) => {
+                let strings = self.long_strings.resolve_digests(&digests);
+                return leader.reply(origin, Ok(ControlResponse::Strings(strings).into()));
             }
             // The feed only ever grows, so a page from a deposed leader is old but never wrong.
             Request::GetFeed { after } => {

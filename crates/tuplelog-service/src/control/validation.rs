@@ -8,7 +8,10 @@ use tuplelog_protocol::codec;
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::inspect::ProcessFilter;
 use tuplelog_protocol::job::{ExitCause, ExitReport, JobSpec, Launch, ProcessGroup};
-use tuplelog_protocol::limits::{MAX_CHECKPOINT_BYTES, MAX_FIELD_COUNT, MAX_INLINE_BYTES};
+use tuplelog_protocol::key::{MAX_REPORTED_STRING_COUNT, is_reportable_string};
+use tuplelog_protocol::limits::{
+    MAX_CHECKPOINT_BYTES, MAX_FIELD_COUNT, MAX_INLINE_BYTES, MAX_PAGE_LENGTH,
+};
 use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
 use tuplelog_protocol::tuple;
@@ -54,6 +57,15 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
         ControlRequest::PollAssignments { agent, .. } => {
             validate_name("agent", &agent.name)?;
             validate_name("rack", &agent.rack)
+        }
+        ControlRequest::ReportStrings(strings) => {
+            require_range("the number of strings", strings.len(), 1..=MAX_REPORTED_STRING_COUNT)?;
+            require(strings.iter().all(|text| is_reportable_string(text)), || {
+                "a reported string has no digest, or is too long to display".into()
+            })
+        }
+        ControlRequest::ResolveDigests(digests) => {
+            require_range("the number of digests", digests.len(), 1..=MAX_PAGE_LENGTH)
         }
         ControlRequest::SubmitJob { spec, .. } => validate_job(spec),
         ControlRequest::CreateSpace { name, settings, .. } => validate_space(name, settings),
