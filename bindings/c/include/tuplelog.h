@@ -80,6 +80,8 @@ typedef enum {
   TUPLELOG_ELEMENT_FLOAT64 = 9,
   TUPLELOG_ELEMENT_COMPLEX64 = 10,
   TUPLELOG_ELEMENT_COMPLEX128 = 11,
+  // One byte, which is 0 or 1.
+  TUPLELOG_ELEMENT_BOOL = 12,
 } tuplelog_element;
 
 // The order of the elements of an array in memory.

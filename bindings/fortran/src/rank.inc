@@ -18,10 +18,14 @@
   subroutine GET_ARRAY(tuple, index, array, stat)
     type(tuplelog_tuple), intent(in), target :: tuple
     integer, intent(in) :: index
-    ELEMENT, allocatable, intent(out) :: array(DIMENSIONS)
+    ELEMENT, allocatable, intent(inout) :: array(DIMENSIONS)
     integer, intent(out), optional :: stat
     type(c_field) :: field
-    if (get_field(tuple, index, tuplelog_type_array, field, stat)) call COPY_ARRAY(field, array, stat)
+    if (get_field(tuple, index, tuplelog_type_array, field, stat)) then
+      call COPY_ARRAY(field, array, stat)
+    else if (allocated(array)) then
+      deallocate (array)
+    end if
   end subroutine
 
   subroutine PUT_ARRAY(process, key, array, stat)
@@ -44,7 +48,7 @@
   subroutine TAKE_ARRAY(process, key, array, timeout, stat)
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in) :: key
-    ELEMENT, allocatable, intent(out) :: array(DIMENSIONS)
+    ELEMENT, allocatable, intent(inout) :: array(DIMENSIONS)
     real(real64), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
     logical :: is_matched
@@ -59,7 +63,7 @@
   subroutine READ_ARRAY(process, key, array, timeout, stat)
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in) :: key
-    ELEMENT, allocatable, intent(out) :: array(DIMENSIONS)
+    ELEMENT, allocatable, intent(inout) :: array(DIMENSIONS)
     real(real64), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
     logical :: is_matched
@@ -70,7 +74,7 @@
     procedure(c_timed_call) :: operation
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in), target :: key
-    ELEMENT, allocatable, intent(out) :: array(DIMENSIONS)
+    ELEMENT, allocatable, intent(inout) :: array(DIMENSIONS)
     real(real64), intent(in), optional :: timeout
     integer, intent(out), optional :: stat
     logical, intent(out) :: is_matched
@@ -80,15 +84,17 @@
     any_array = c_field(tuplelog_type_array, is_wildcard=.true.)
     call match_fields(operation, process, [view_fields(key), any_array], matches, timeout, stat)
     is_matched = matches%tuple_count > 0
+    if (.not. is_matched .and. allocated(array)) deallocate (array)
     if (.not. is_matched) return
     fields => view_match(matches, 1)
     call COPY_ARRAY(fields(size(fields)), array, stat)
     call c_free_matches(matches)
   end subroutine
 
+  !> As in an assignment, an `array` that has the shape of `field` keeps its bounds.
   subroutine COPY_ARRAY(field, array, stat)
     type(c_field), intent(in) :: field
-    ELEMENT, allocatable, intent(out) :: array(DIMENSIONS)
+    ELEMENT, allocatable, intent(inout) :: array(DIMENSIONS)
     integer, intent(out), optional :: stat
     integer(int64) :: extents(RANK)
     integer(c_int) :: status
@@ -96,11 +102,23 @@
     extents = get_extents(field, RANK)
     allocate (stored(EXTENTS))
     status = copy_elements(field, stored, extents)
+    if (status == tuplelog_status_ok) then
 #ifdef IS_LOGICAL
-    if (status == tuplelog_status_ok) array = stored /= 0
+      array = stored /= 0
 #else
-    if (status == tuplelog_status_ok) call move_alloc(stored, array)
+      ! Only other lower bounds than 1 are worth a second copy.
+      if (allocated(array)) then
+        if (all(lbound(array) == 1)) deallocate (array)
+      end if
+      if (allocated(array)) then
+        array = stored
+      else
+        call move_alloc(stored, array)
+      end if
 #endif
+    else if (allocated(array)) then
+      deallocate (array)
+    end if
     call report_status(status, stat)
   end subroutine
 #undef RANK
