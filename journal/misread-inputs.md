@@ -25,14 +25,16 @@ Release 0.1.0 accepted inputs that it could not honour. Reproduced with its bina
 
 The format alone is not enough: ctypes exports a union or a packed structure as plain bytes, so its types are walked.
 A `memoryview` is followed to its exporter. Exact built-in fields never reach the Python check. Nothing can detect
-`array.tobytes()` of an object array.
+`array.tobytes()` of an object array. With the real libraries, values of pandas, pint, astropy and xarray were refused,
+and an Arrow buffer was accepted as a checkpoint.
 
 **Fortran.** A checkpoint can now be a `tuplelog_tuple`, so nobody needs `transfer`. That does not help a program that
 followed the old advice, and after `transfer` no type is left to check. So bytes are searched for a gfortran array
 descriptor. A false alarm would stop a correct program at every restart, so the test is narrow: a valid type word, an
 offset that agrees with the strides and bounds, and an address that is mapped. Sparse integer data can satisfy the first
 two. Scalar pointers, the descriptors of other compilers and pointers in a C structure are not detected. "Any word that
-is a mapped address" would find them, but also small integers in a program that is not position-independent.
+is a mapped address" would find them, but also small integers in a program that is not position-independent. The search
+took 0.11 s for 256 MiB of floats (one run, on a loaded machine). A checkpoint that is a tuple is not searched.
 
 **Floats.** `number + 0.0` normalized zero, but the calling program owns the floating-point mode. Keys are now made from
 the bits. The comparison is with the bits of `-0.0` alone, so that a compiler has no test for "either zero" to turn back
@@ -49,8 +51,8 @@ into a float comparison.
   before its producer.
 
 A tool rewrote a job file in 29 ways and a cluster file in 28, as editors and people do. None was silently misread; 23
-and 18 gave the expected result. 13 were refused with the cause: invalid TOML, a quoted count, an empty or missing value.
-Three changed the spelling of a value, and were still waiting for a server when the probe stopped them after 5 s.
+and 18 gave the expected result. 13 were refused at once with the cause: invalid TOML, a quoted count, an empty or missing
+value. Three misspelt `rendezvous_directory`; such a command names that key after its timeout of 20 s.
 
 ## Long strings in status
 

@@ -6,8 +6,9 @@
     integer(int64), target :: extents(RANK)
 #ifdef IS_LOGICAL
     integer(int8), allocatable, target :: stored(DIMENSIONS)
-    stored = merge(1_int8, 0_int8, array)
-    extents = shape(stored, int64)
+    extents = shape(array, int64)
+    allocate (stored(EXTENTS))
+    stored(DIMENSIONS) = merge(1_int8, 0_int8, array)
     call append_field(tuple, view_array(stored, extents))
 #else
     extents = shape(array, int64)
@@ -36,8 +37,9 @@
     integer(int64), target :: extents(RANK)
 #ifdef IS_LOGICAL
     integer(int8), allocatable, target :: stored(DIMENSIONS)
-    stored = merge(1_int8, 0_int8, array)
-    extents = shape(stored, int64)
+    extents = shape(array, int64)
+    allocate (stored(EXTENTS))
+    stored(DIMENSIONS) = merge(1_int8, 0_int8, array)
     call put_fields(process, [view_fields(key), view_array(stored, extents)], stat)
 #else
     extents = shape(array, int64)

@@ -78,7 +78,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         }
         Arguments::Remove(reference) => (reference, ServerChange::Remove),
     };
-    let store = reference.find_server(&admin.get_cluster_status().await?)?.store;
+    let store = reference.find_server(&admin.get_cluster_status().await?, change)?.store;
     admin.request_control(ControlRequest::ChangeServer { store, change }).await?;
     loop {
         let servers = describe_servers(&admin.get_cluster_status().await?);
@@ -102,20 +102,26 @@ fn list_nodes(global: &GlobalOptions, cluster: &ClusterStatus) -> anyhow::Result
 }
 
 impl ServerReference {
-    fn find_server<'a>(&self, cluster: &'a ClusterStatus) -> anyhow::Result<&'a ServerDescriptor> {
+    fn find_server<'a>(
+        &self,
+        cluster: &'a ClusterStatus,
+        change: ServerChange,
+    ) -> anyhow::Result<&'a ServerDescriptor> {
         let reference = &self.server;
         let is_match =
             |row: &&ServerDescriptor| row.name == *reference || row.store.to_string() == *reference;
         let servers = cluster.servers.iter().map(|server| &server.descriptor);
         let mut matches: Vec<_> = servers.filter(is_match).collect();
-        if matches.is_empty() {
+        // Only activation has an effect on a removed store.
+        if matches.is_empty() || change == ServerChange::Activate {
             matches.extend(cluster.removed_servers.iter().filter(is_match));
         }
         match matches[..] {
             [server] => Ok(server),
             [] => bail!("there is no server {reference:?}; see `tuplelog node list`"),
             _ => bail!(
-                "several stores are named {reference:?}; pass one id from `tuplelog node list`"
+                "several stores are named {reference:?}; pass one of the ids {}",
+                Vec::from_iter(matches.iter().map(|server| server.store.to_string())).join(", ")
             ),
         }
     }

@@ -117,6 +117,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             let ProcessSummary { id, name, incarnation, agent, group_position, .. } =
                 reference.find_process(&admin).await?;
             ensure!(agent.is_none(), "an agent is running {name:?}; use `tuplelog job cancel`");
+            ensure!(incarnation.0 > 0, "{name:?} has not started yet; use `tuplelog job cancel`");
             ensure!(
                 force || group_position.is_none(),
                 "{name:?} is not abandoned: its job starts it when it is resumed or has a free slot; \

@@ -4,8 +4,9 @@ use std::fs;
 use std::process::Command;
 
 use serde_json::{Value, json};
+use tuplelog_local::LocalOptions;
 
-use crate::support::{Background, TestCluster, build_command, expect_exit};
+use crate::support::{Background, TestCluster, build_command, expect_exit, wait_until};
 
 fn list_job_states(cluster: &TestCluster) -> Vec<Value> {
     let jobs = cluster.get_json("job list");
@@ -144,4 +145,20 @@ fn process_of_a_suspended_job_is_finished_only_with_force() {
     assert_eq!(list_job_states(&cluster), ["suspended"]);
     cluster.get_json("process finish worker-0 --force");
     assert_eq!(list_job_states(&cluster), ["finished"]);
+}
+
+#[test]
+fn name_of_a_removed_and_a_current_store_is_ambiguous_for_activate() {
+    let mut cluster =
+        TestCluster::start_with(LocalOptions { server_count: 4, ..Default::default() });
+    Background::spawn(&mut cluster.build_command("node drain server-3 --wait")).expect_exit(0);
+    cluster.0.stop_node("server-3").unwrap();
+    cluster.get_json("node remove server-3");
+    fs::remove_dir_all(&cluster.0.get_node("server-3").unwrap().data_dir).unwrap();
+    cluster.0.spawn_node("server-3").unwrap();
+    wait_until("the new store registers", || {
+        (cluster.get_json("node list").as_array().unwrap().len() == 4).then_some(())
+    });
+
+    expect_refusal(&mut cluster.build_command("node activate server-3"), 1, "one of the ids");
 }
