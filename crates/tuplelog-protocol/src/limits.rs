@@ -10,6 +10,8 @@ pub const MAX_FIELD_COUNT: usize = 64;
 pub const MAX_ARRAY_RANK: usize = 16;
 /// The largest checkpoint.
 pub const MAX_CHECKPOINT_BYTES: u64 = 4 << 30;
+/// A checkpoint of at most this size never waits for admission.
+pub const SMALL_CHECKPOINT_BYTES: u64 = 64 << 10;
 /// The largest encoded value of `record`.
 pub const MAX_RECORD_BYTES: usize = 1 << 20;
 /// The size of every chunk of a value or a checkpoint but the last.

@@ -28,6 +28,9 @@ pub trait Endpoint {
     /// Learns that a connection broke or could not be opened, and that its messages may be lost.
     fn handle_disconnect(&mut self, now: Instant, store: StoreId, channel: Channel);
 
+    /// Learns why a server refused a connection, in addition to [`Self::handle_disconnect`].
+    fn handle_connection_refusal(&mut self, _now: Instant, _cause: String) {}
+
     /// Does the work that is due. Calling it early is harmless.
     fn handle_timeout(&mut self, now: Instant);
 

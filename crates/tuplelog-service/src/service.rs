@@ -49,6 +49,11 @@ pub trait Leader<S: Service> {
     /// Returns the highest pressure among the replicas of the shard.
     fn pressure(&self) -> Pressure;
 
+    /// Returns by how many bytes the state may grow before the memory of this replica is critical.
+    fn get_memory_room_bytes(&self) -> u64 {
+        u64::MAX
+    }
+
     /// Returns a payload if it is in memory.
     fn get_cached_payload(&self, payload: PayloadId) -> Option<Bytes>;
 

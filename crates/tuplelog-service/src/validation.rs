@@ -103,7 +103,7 @@ fn validate_selector(selector: &Selector) -> Result<(), Refusal> {
     require_range("max_count", selector.max_count, 1..=u64::MAX)
 }
 
-fn check_part_count(part_count: usize) -> Result<(), Refusal> {
+pub(crate) fn check_part_count(part_count: usize) -> Result<(), Refusal> {
     let subject = "the number of tuples or templates in a call";
     require_range(subject, part_count, 1..=MAX_CALL_PART_COUNT)
 }

@@ -10,6 +10,7 @@ use tuplelog_protocol::call::{CheckpointMark, LastCall};
 use tuplelog_protocol::chunk::{CheckpointManifest, ChunkOwner, ChunkedValue};
 use tuplelog_protocol::control::{ControlRequest, Opened};
 use tuplelog_protocol::ids::{CheckpointId, ProcessId};
+use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
 
 use crate::assembly::DigestBuilder;
 use crate::context::{CheckpointRequest, Context, Purpose};
@@ -17,9 +18,6 @@ use crate::error::Error;
 use crate::event::Event;
 use crate::schedule::{CheckpointSchedule, Usage};
 use crate::upload::Upload;
-
-/// A checkpoint of at most this size is uploaded without waiting for admission.
-const MAX_UNADMITTED_BYTES: u64 = 64 << 10;
 
 /// Returns where the chunks of a checkpoint are.
 pub(crate) fn locate_checkpoint(
@@ -117,7 +115,7 @@ impl Checkpointer {
     fn start_waiting_checkpoint(&mut self, context: &mut Context) {
         let Some(checkpoint) = self.waiting.take_if(|_| self.uploading.is_none()) else { return };
         let checkpoint = self.uploading.insert(checkpoint);
-        if checkpoint.length <= MAX_UNADMITTED_BYTES {
+        if checkpoint.length <= SMALL_CHECKPOINT_BYTES {
             return checkpoint.continue_upload(context);
         }
         let request = ControlRequest::AdmitCheckpoint {

@@ -7,9 +7,10 @@ use rustc_hash::FxHashMap;
 use tuplelog_protocol::call::{CallHeader, LastCall, Revocation};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::ids::{Incarnation, ProcessId, ShardId, SpaceId};
-use tuplelog_protocol::message::{Refusal, Request, RequestId, Response, ServerRequest};
+use tuplelog_protocol::message::{BusyCause, Refusal, Request, RequestId, Response, ServerRequest};
 use tuplelog_router::{Router, Stall};
 
+use crate::backpressure::Backpressure;
 use crate::error::{DivergenceCause, Error};
 use crate::event::Event;
 use crate::fetch::Fetch;
@@ -24,6 +25,7 @@ pub(crate) enum Purpose {
         slot: usize,
     },
     DeclineHint,
+    DemandQuery,
     Fetch(Fetch),
     /// Asks whether a payload that no replica has was trimmed by someone else.
     TrimCheck,
@@ -70,6 +72,7 @@ pub(crate) struct Context {
     pub process: ProcessId,
     pub incarnation: Incarnation,
     pub router: Router,
+    pub backpressure: Backpressure,
     pub random: fastrand::Rng,
     pub events: VecDeque<Event>,
     pending: FxHashMap<RequestId, PendingRequest>,
@@ -93,6 +96,7 @@ impl Context {
             process: ProcessId::default(),
             incarnation: Incarnation::default(),
             router: Router::new(options.handle, random.u64(..)),
+            backpressure: Backpressure::default(),
             options,
             random,
             events: VecDeque::new(),
@@ -196,6 +200,16 @@ impl Context {
             let due_since = request.unanswered_since.map(|since| since.max(self.last_progress_at));
             Some((&request.purpose, self.router.get_stall(*id)?, due_since))
         })
+    }
+
+    /// Lists the requests of the current step that a full shard has refused.
+    pub fn list_step_requests_without_space(&self) -> Vec<RequestId> {
+        let is_refused = |id: &RequestId| {
+            self.router.get_stall(*id).is_some_and(|stall| stall.cause == Some(BusyCause::Full))
+        };
+        let requests = self.pending.iter();
+        let steps = requests.filter(|(_, request)| matches!(request.purpose, Purpose::Step(_)));
+        steps.map(|(id, _)| *id).filter(is_refused).collect()
     }
 
     /// Returns the next response. The router has retried the transient refusals, so any that

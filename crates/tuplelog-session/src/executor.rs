@@ -216,6 +216,9 @@ impl Executor {
             current.unfetched_count -= 1;
             if (self.tuples.len() as u64) < current.expectation.max_match_count {
                 checkpointer.schedule.record_match(payload.len());
+                if current.expectation.is_take {
+                    context.backpressure.record_take(payload.len());
+                }
                 self.statistics.replayed_bytes +=
                     if is_replayed { payload.len() as u64 } else { 0 };
                 let tuple = Tuple::decode(&payload);

@@ -7,6 +7,7 @@
 //! This crate depends on `tuplelog-protocol` and `tuplelog-router`.
 
 mod assembly;
+mod backpressure;
 mod call;
 mod checkpoint;
 mod context;

@@ -78,6 +78,7 @@ impl LiveStep {
                 }
             }
             Step::Record(value) => {
+                context.backpressure.start_record(value.len() as u64);
                 live.send_part(context, live.home_shard, Operation::Record(Some(Payload(value))));
             }
             Step::Spawn { name, command } => {
@@ -111,7 +112,9 @@ impl LiveStep {
             };
             (shard, NewTuple { key: planned.key, body })
         };
-        let tuples = (0..).zip(tuples).map(encode).collect();
+        let tuples: Routed<_> = (0..).zip(tuples).map(encode).collect();
+        let length = tuples.iter().map(|(_, tuple)| tuple.body.get_length()).sum();
+        context.backpressure.start_put(length);
         if upload.is_complete() {
             self.send_keyed_parts(context, tuples, selectors);
         } else {
@@ -215,14 +218,15 @@ impl LiveStep {
 
     fn advance_phase(&mut self, context: &mut Context, watches: &mut Watches) {
         match self.phase.as_deref_mut() {
-            None => return,
+            None => return context.claim_space(&[]),
             Some(StepPhase::Upload { upload, tuples, selectors }) => {
                 upload.fill_window(context, |chunk| {
                     Purpose::Step(StepRequest::Chunk { length: chunk.len() })
                 });
                 if !upload.is_complete() {
-                    return;
+                    return context.claim_space(tuples);
                 }
+                context.cancel_demand_queries();
                 let (tuples, selectors) = (std::mem::take(tuples), std::mem::take(selectors));
                 self.send_keyed_parts(context, tuples, selectors);
             }

@@ -126,6 +126,12 @@ impl Process {
                 self.executor.watches.handle_hint(context, slot, shard, idle_taker_count);
             }
             Purpose::DeclineHint | Purpose::HealthCheck | Purpose::ReportStrings => {}
+            Purpose::DemandQuery => {
+                let Response::Demand(demand) = response else {
+                    return Err(reject_response(shard, "the demand for a put"));
+                };
+                context.handle_demand(demand);
+            }
             Purpose::Fetch(fetch) => {
                 self.executor.fetcher.handle_response(context, shard, fetch, response)?;
             }

@@ -16,9 +16,9 @@ const FETCH_BYTES_PER_SECOND: f64 = 100e6;
 /// The assumed cost of answering one call from the log.
 const REPLAY_SECONDS_PER_CALL: f64 = 5e-6;
 /// How long the shards may take to learn of a checkpoint and to report the pressure after it.
-const TRIM_DELAY: Duration = Duration::from_secs(3);
+pub(crate) const TRIM_DELAY: Duration = Duration::from_secs(3);
 /// Under pressure, retaining this much and twice the last checkpoint is worth one without that delay.
-const PRESSURE_RETAINED_BYTES: u64 = 1 << 20;
+pub(crate) const PRESSURE_RETAINED_BYTES: u64 = 1 << 20;
 /// A checkpoint is due at a random fraction of each limit, so that processes drift apart.
 const MIN_DUE_FRACTION: f64 = 0.7;
 const MAX_DUE_FRACTION: f64 = 0.95;

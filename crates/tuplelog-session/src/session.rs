@@ -231,6 +231,10 @@ impl Endpoint for Session {
         self.advance(now, |context| context.router.handle_disconnect(now, store, channel));
     }
 
+    fn handle_connection_refusal(&mut self, now: Instant, cause: String) {
+        self.stall_monitor.record_connection_refusal(now, cause);
+    }
+
     fn handle_timeout(&mut self, now: Instant) {
         self.advance(now, |context| context.router.handle_timeout(now));
         if !self.is_active() {

@@ -48,6 +48,8 @@ pub(crate) struct StallMonitor {
     /// `None` while no request is blocked.
     health_check_at: Option<Instant>,
     warning: Option<String>,
+    /// When and why a server last refused a connection.
+    connection_refusal: Option<(Instant, String)>,
 }
 
 impl StallMonitor {
@@ -63,6 +65,10 @@ impl StallMonitor {
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.check_at
+    }
+
+    pub fn record_connection_refusal(&mut self, now: Instant, cause: String) {
+        self.connection_refusal = Some((now, cause));
     }
 
     pub fn poll_warning(&mut self) -> Option<String> {
@@ -90,8 +96,16 @@ impl StallMonitor {
         };
         self.start_checking(now);
         let duration = now - self.resumed_at.map_or(since, |resumed_at| resumed_at.max(since));
+        let cause = match (cause, &self.connection_refusal) {
+            (StallCause::NoLeader | StallCause::NoAnswer, Some((refused_at, refusal)))
+                if *refused_at >= since =>
+            {
+                refusal.clone()
+            }
+            _ => cause.to_string(),
+        };
         if deadline.is_some_and(|deadline| duration >= deadline) {
-            return Err(Error::Unavailable { shard, duration, cause: cause.to_string() });
+            return Err(Error::Unavailable { shard, duration, cause });
         }
         let may_warn = self.warned_at.is_none_or(|warned_at| now - warned_at >= WARNING_INTERVAL);
         if duration >= WARNING_DELAY && may_warn {
@@ -136,7 +150,11 @@ fn list_awaited_requests(
 ) -> impl Iterator<Item = (Stall, Option<Instant>)> {
     context.list_stalls().filter_map(move |(purpose, stall, due_since)| {
         let since = match purpose {
-            Purpose::DeclineHint | Purpose::Lease | Purpose::ReportStrings | Purpose::Report => {
+            Purpose::DeclineHint
+            | Purpose::DemandQuery
+            | Purpose::Lease
+            | Purpose::ReportStrings
+            | Purpose::Report => {
                 return None;
             }
             Purpose::Watch { slot } => {

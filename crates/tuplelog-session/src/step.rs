@@ -61,6 +61,8 @@ pub(crate) struct Expectation {
     pub max_match_count: u64,
     /// Whether the step also changes something that leaves no determinant.
     pub has_side_effects: bool,
+    /// Whether the matches are removed from the space.
+    pub is_take: bool,
 }
 
 impl Step {
@@ -78,7 +80,21 @@ impl Step {
         let min_match_count = if may_be_empty { 0 } else { determinant_count as u64 };
         let has_side_effects =
             matches!(self, Self::Put(_) | Self::PutAndWait { .. } | Self::Spawn { .. });
-        Expectation { determinant_count, min_match_count, max_match_count, has_side_effects }
+        let selector = match self {
+            Self::Keyed { selectors, .. } | Self::PutAndWait { selectors, .. } => {
+                selectors.first().map(|(_, selector)| selector)
+            }
+            Self::Scatter { selector, .. } => Some(selector),
+            _ => None,
+        };
+        let is_take = selector.is_some_and(|selector| selector.access == Access::Take);
+        Expectation {
+            determinant_count,
+            min_match_count,
+            max_match_count,
+            has_side_effects,
+            is_take,
+        }
     }
 
     /// Returns the identity of this step when it follows `previous`. `buffer` is scratch space.

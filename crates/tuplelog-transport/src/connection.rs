@@ -11,6 +11,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::message::Role;
 
@@ -46,6 +47,8 @@ pub struct Connection {
     ciphertext: Vec<u8>,
     /// The bytes of `ciphertext` that the socket has accepted.
     ciphertext_offset: usize,
+    /// The share of an accepted connection in the descriptors of its listener.
+    pub(crate) descriptor_permits: Vec<OwnedSemaphorePermit>,
 }
 
 impl fmt::Debug for Connection {
@@ -65,6 +68,7 @@ impl Connection {
             queue: FrameQueue::default(),
             ciphertext: Vec::new(),
             ciphertext_offset: 0,
+            descriptor_permits: Vec::new(),
         }
     }
 

@@ -87,7 +87,9 @@ impl Dialer {
         let result =
             self.exchange_hello(address, &Hello::Open { node: store.into(), purpose }).await;
         match result {
-            Ok(_) => self.book().set_address(store, address),
+            Ok(_) | Err(ConnectError::TooManyConnections { .. }) => {
+                self.book().set_address(store, address)
+            }
             Err(_) => self.book().mark_failed(store, address),
         }
         result.map(|(connection, _)| connection)
@@ -223,6 +225,9 @@ impl Dialer {
             HelloReply::Accepted { addresses } => Ok((connection, addresses)),
             HelloReply::OtherNode(node) => Err(node.describe_mismatch()),
             HelloReply::Forbidden(role) => Err(describe_forbidden(role)),
+            HelloReply::TooManyConnections { descriptor_limit } => {
+                Err(ConnectError::TooManyConnections { descriptor_limit })
+            }
             HelloReply::OtherWireVersion => Err(ConnectionError::Closed.into()),
         }
     }

@@ -61,6 +61,11 @@ pub enum ConnectError {
     OtherAgent(AgentId),
     #[error("the address belongs to a node of another cluster")]
     OtherCluster,
+    #[error(
+        "a node refuses connections because it is near its limit of {descriptor_limit} open files; \
+         raise its `ulimit -n`"
+    )]
+    TooManyConnections { descriptor_limit: usize },
     #[error("the connection was not established within its timeout")]
     Timeout,
     #[error(transparent)]

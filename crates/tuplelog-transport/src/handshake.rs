@@ -92,6 +92,8 @@ pub(crate) enum HelloReply {
     Forbidden(Role),
     /// The envelope of this reply has the version of the listener.
     OtherWireVersion,
+    /// The listener keeps its remaining descriptors for other uses.
+    TooManyConnections { descriptor_limit: usize },
 }
 
 /// The one encoding that every wire version shares.

@@ -18,6 +18,7 @@ pub mod config_value;
 mod connection;
 mod credential_files;
 mod credentials;
+mod descriptors;
 mod dialer;
 mod driver;
 mod error;

@@ -5,12 +5,14 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::process::{Resource, getrlimit};
 use rustls::server::UnbufferedServerConnection;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tuplelog_protocol::message::{Channel, Role};
 
 use crate::connection::Connection;
+use crate::descriptors::DescriptorBudget;
 use crate::dialer::{Dialer, describe_forbidden};
 use crate::error::{ConnectError, ConnectionError};
 use crate::handshake::{self, Hello, HelloReply, NodeId, Purpose};
@@ -31,6 +33,7 @@ pub struct Listener {
     dialer: Dialer,
     node: NodeId,
     handshake_permits: Arc<Semaphore>,
+    descriptors: Arc<DescriptorBudget>,
 }
 
 impl Listener {
@@ -38,7 +41,10 @@ impl Listener {
     /// `dialer` and shares its address book. Must be called within a tokio runtime.
     pub fn bind(dialer: &Dialer, node: impl Into<NodeId>, address: SocketAddr) -> io::Result<Self> {
         let socket = socket::listen(address)?;
+        let descriptor_limit =
+            getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
         Ok(Self {
+            descriptors: Arc::new(DescriptorBudget::new(descriptor_limit)),
             local_address: socket.local_addr()?,
             socket,
             dialer: dialer.clone(),
@@ -56,12 +62,22 @@ impl Listener {
     pub async fn accept(&self) -> Incoming {
         let permit = self.handshake_permits.clone().acquire_owned().await;
         let _permit = permit.expect("the semaphore is never closed");
+        let socket_permit = self.descriptors.reserve_socket().await;
         loop {
             let result = self.socket.accept().await;
             match result.and_then(|(socket, address)| Ok((socket.into_std()?, address))) {
                 Ok((socket, peer_address)) => {
                     let (dialer, node) = (self.dialer.clone(), self.node);
-                    return Incoming { socket, peer_address, dialer, node, _permit };
+                    let descriptors = Arc::clone(&self.descriptors);
+                    return Incoming {
+                        socket,
+                        peer_address,
+                        dialer,
+                        node,
+                        descriptors,
+                        socket_permit,
+                        _permit,
+                    };
                 }
                 Err(cause) => {
                     tracing::warn!(%cause, "cannot accept a connection; check `ulimit -n`");
@@ -80,6 +96,8 @@ pub struct Incoming {
     peer_address: SocketAddr,
     dialer: Dialer,
     node: NodeId,
+    descriptors: Arc<DescriptorBudget>,
+    socket_permit: OwnedSemaphorePermit,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -105,8 +123,10 @@ impl Incoming {
         let config = self.dialer.cluster().credentials.server_config.clone();
         let tls = UnbufferedServerConnection::new(config).map_err(ConnectionError::from)?;
         let mut connection = Connection::new(TcpStream::from_std(self.socket)?, Tls::Server(tls));
+        connection.descriptor_permits.push(self.socket_permit);
         // Boxed so that the task that serves the connection does not keep room for the handshake.
-        let answer = Box::pin(answer_hello(&mut connection, &self.dialer, self.node));
+        let answer =
+            Box::pin(answer_hello(&mut connection, &self.dialer, self.node, &self.descriptors));
         let peer = tokio::time::timeout(HANDSHAKE_TIMEOUT, answer).await??;
         if let Some((_, Purpose::Requests(Channel::Bulk))) = peer {
             socket::limit_upload_buffer(connection.socket())?;
@@ -119,8 +139,9 @@ async fn answer_hello(
     connection: &mut Connection,
     dialer: &Dialer,
     own_node: NodeId,
+    descriptors: &DescriptorBudget,
 ) -> Result<Option<(Role, Purpose)>, ConnectError> {
-    let (reply, result) = match handshake::receive_message::<Hello>(connection).await {
+    let (mut reply, mut result) = match handshake::receive_message::<Hello>(connection).await {
         Ok(hello) => {
             let role = connection.read_peer_role().ok_or_else(|| {
                 ConnectError::Authentication("the certificate of the peer names no role".into())
@@ -130,6 +151,15 @@ async fn answer_hello(
         Err(error @ ConnectError::WireVersion { .. }) => (HelloReply::OtherWireVersion, Err(error)),
         Err(error) => return Err(error),
     };
+    if let Ok(Some((role, _))) = result {
+        if let Some(permit) = descriptors.reserve_connection(role) {
+            connection.descriptor_permits.push(permit);
+        } else {
+            let descriptor_limit = descriptors.limit;
+            reply = HelloReply::TooManyConnections { descriptor_limit };
+            result = Err(ConnectError::TooManyConnections { descriptor_limit });
+        }
+    }
     handshake::queue_message(connection, &reply)?;
     connection.flush().await?;
     result

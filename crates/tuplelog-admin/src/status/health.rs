@@ -130,7 +130,7 @@ fn describe_server(server: &ServerSummary, cluster: &ClusterStatus) -> ServerRow
         store: store.to_string(),
         up: server.is_up,
         state: format_variant(server.state),
-        pressure: format_variant(server.pressure),
+        pressure: server.pressure.get_reported_level().1.to_owned(),
         replica_count: members.filter(|member| member.store == store).count(),
         leader_count: cluster.shards.iter().filter(|shard| shard.leader == Some(store)).count(),
         disk_used_bytes: server.disk_used_bytes,

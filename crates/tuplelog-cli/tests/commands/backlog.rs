@@ -61,6 +61,12 @@ pub fn list_files(directory: &Path) -> Vec<(PathBuf, u64)> {
     entries.flat_map(list_entry).collect()
 }
 
+pub fn read_peak_memory_bytes(pid: u32) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
+}
+
 pub fn create_payload(id: i64, length: usize) -> Bytes {
     let mut bytes = vec![0; length];
     fastrand::Rng::with_seed(id as u64).fill(&mut bytes);
@@ -167,10 +173,32 @@ impl Producers {
     /// Takes every item, which lets the producers finish.
     pub fn drain(self, cluster: &TestCluster) {
         take_items(cluster, self.item_count, |_| self.payload_bytes);
+        self.join(cluster);
+    }
+
+    /// Waits until the producers have finished and the pressure has ended.
+    pub fn join(self, cluster: &TestCluster) {
         self.threads.into_iter().for_each(|thread| thread.join().unwrap());
         wait_for_status(cluster, "the pressure ends", |status| {
             status.healthy && status.servers.iter().all(|server| server.pressure == "normal")
         });
         assert_servers_intact(cluster);
     }
+}
+
+/// Starts a cluster whose servers first run the shell commands `prelude`. The returned directory
+/// holds the script that does so.
+pub fn start_wrapped_cluster(prelude: &str) -> (TestCluster, tempfile::TempDir) {
+    let directory = tempfile::tempdir().unwrap();
+    let wrapper = directory.path().join("tuplelog");
+    let script = format!(
+        "#!/bin/sh\ncase \" $* \" in *' server '*) {prelude};; esac\nexec '{EXECUTABLE}' \"$@\"\n"
+    );
+    // Another thread could fork while this one had the file open for writing, and so keep it busy.
+    let mut command = std::process::Command::new("sh");
+    command.args(["-c", "printf %s \"$0\" > \"$1\" && chmod +x \"$1\"", &script]).arg(&wrapper);
+    assert!(command.status().unwrap().success());
+    let server_arguments = vec!["--threads".into(), "2".into()];
+    let options = LocalOptions { server_arguments, ..LocalOptions::default() };
+    (TestCluster(LocalCluster::start_temporary(&wrapper, &options).unwrap()), directory)
 }

@@ -240,12 +240,6 @@ fn request_for_a_wrong_shard_is_refused_and_a_malformed_frame_closes_its_connect
     assert_cluster_serves(&cluster);
 }
 
-fn read_peak_memory_bytes(pid: u32) -> u64 {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    line.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
-}
-
 #[test]
 fn client_that_never_reads_its_replies_costs_bounded_memory_and_blocks_no_other() {
     // Without a cache, each fetch reads the disk into a buffer of its own.

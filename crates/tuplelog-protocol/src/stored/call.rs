@@ -74,6 +74,11 @@ impl Operation {
         }
     }
 
+    /// Returns whether the operation stores tuples or a recorded value.
+    pub fn adds_payload(&self) -> bool {
+        matches!(self, Self::Put(_) | Self::PutAndWait(..) | Self::Record(Some(_)))
+    }
+
     /// Returns whether the response may wait for a tuple.
     pub fn may_block(&self) -> bool {
         match self {
@@ -111,6 +116,16 @@ pub enum TupleBody {
     Inline(Payload),
     /// Already committed on the chunk shards.
     Chunked(Box<ChunkedValue>),
+}
+
+impl TupleBody {
+    /// Returns the encoded length of the tuple.
+    pub fn get_length(&self) -> u64 {
+        match self {
+            Self::Inline(payload) => payload.0.len() as u64,
+            Self::Chunked(value) => value.length,
+        }
+    }
 }
 
 /// Whether a match removes the tuple.

@@ -69,10 +69,26 @@ pub enum Pressure {
     Normal,
     /// The soft watermark is passed: checkpoints are due.
     High,
-    /// Puts wait, except for an allowance that lets each process reach its checkpoint.
+    /// The puts that lengthen a backlog wait.
     Full,
-    /// Only requests that free space are admitted: takes, small checkpoints and trimming.
+    /// Only the puts of processes that have taken as much continue, and large reads queue.
+    Critical,
+    /// Only overdue puts that unblock a process continue, and the store takes no new replica.
     Exhausted,
+    /// Only takes, small reads, small checkpoints and trimming are admitted.
+    Depleted,
+}
+
+impl Pressure {
+    /// Returns the number and the name of the level that metrics and `status` show.
+    pub fn get_reported_level(self) -> (u64, &'static str) {
+        match self {
+            Self::Normal => (0, "normal"),
+            Self::High => (1, "high"),
+            Self::Full | Self::Critical => (2, "full"),
+            Self::Exhausted | Self::Depleted => (3, "exhausted"),
+        }
+    }
 }
 
 /// The holder of a lease.

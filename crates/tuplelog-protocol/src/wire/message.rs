@@ -7,6 +7,7 @@ use crate::call::{
     ProbeResult, Revocation, Watch,
 };
 use crate::chunk::{ChunkId, ReleaseBatch, StoreChunk};
+use crate::claim::{Claim, Demand, DemandQuery, PutPart};
 use crate::cluster::{LeaseHolder, Pressure, ShardRoute};
 use crate::codec::Payload;
 use crate::control::{ControlRequest, ControlResponse, FeedUpdate};
@@ -148,11 +149,28 @@ pub enum Request {
     /// The control shard.
     Control(Box<ControlRequest>),
 
+    /// Tuple and chunk shards: repeats a request that was refused for lack of space.
+    ClaimedPut(Claim, Box<PutPart>),
+    /// Tuple shards: returns the `Demand` for tuples whose chunks are refused.
+    QueryDemand(DemandQuery),
+
     /// Tuple shards: stops incarnations. The response is `Done`.
     Revoke(Revocation),
 }
 
 impl Request {
+    /// Returns the call that this request carries, with or without a claim.
+    pub fn get_call(&self) -> Option<&Call> {
+        match self {
+            Self::Call(call) => Some(call),
+            Self::ClaimedPut(_, part) => match &**part {
+                PutPart::Call(call) => Some(call),
+                PutPart::Chunk(_) => None,
+            },
+            _ => None,
+        }
+    }
+
     /// Returns whether any replica may answer, rather than only the leader.
     pub fn is_fetch(&self) -> bool {
         self.get_fetch_shard_kind().is_some()
@@ -177,6 +195,8 @@ impl Request {
             | Self::AcknowledgeReleases(_) => role == Role::Server,
             Self::Control(request) => request.is_allowed_for(role),
             Self::Call(_)
+            | Self::ClaimedPut(..)
+            | Self::QueryDemand(_)
             | Self::Watch(_)
             | Self::DeclineHint { .. }
             | Self::Probe(_)
@@ -260,6 +280,8 @@ pub enum Response {
     },
     /// The result of a probe.
     Probed(ProbeResult),
+    /// The answer to `QueryDemand`.
+    Demand(Demand),
     /// More matches of a determinant.
     Matches(Vec<Match>),
     /// Payloads in the order of the request; `None` for one that this replica does not have.

@@ -4,6 +4,7 @@
 
 pub mod call;
 pub mod chunk;
+pub mod claim;
 pub mod cluster;
 pub mod control;
 pub mod health;

@@ -17,6 +17,8 @@ use crate::membership::Membership;
 use crate::message::{Body, CheckResponse, CheckStage, LogPosition, PeerMessage, ReplicaView};
 use crate::replica::{Replica, build_salvaged_tail, get_tail_end, is_removal_of_retired_replica};
 
+pub(super) const CRITICAL_MEMORY_FRACTION: f64 = 0.9;
+
 impl<M: StateMachine, T> ReplicaHost<M, T> {
     /// Calls `function` on the running replica of `shard`, if any, and stops it on a fault.
     pub(super) fn run_replica<R>(
@@ -158,7 +160,9 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
     fn compute_memory_pressure(&self) -> Pressure {
         let limit_bytes = self.context.resources.config.state_memory_limit_bytes;
         match self.estimate_memory_bytes() as f64 / limit_bytes as f64 {
-            0.95.. => Pressure::Exhausted,
+            1.25.. => Pressure::Depleted,
+            1.10.. => Pressure::Exhausted,
+            CRITICAL_MEMORY_FRACTION.. => Pressure::Critical,
             0.85.. => Pressure::Full,
             0.70.. => Pressure::High,
             _ => Pressure::Normal,

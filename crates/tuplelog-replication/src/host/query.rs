@@ -8,6 +8,7 @@ use tuplelog_state::StateMachine;
 use tuplelog_storage::DiskUsage;
 
 use super::ReplicaHost;
+use super::dispatch::CRITICAL_MEMORY_FRACTION;
 use crate::replica::Replica;
 
 impl<M: StateMachine, T> ReplicaHost<M, T> {
@@ -65,10 +66,10 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         let divisor = match pressure {
             Pressure::Normal => 64,
             Pressure::High => 256,
-            Pressure::Full | Pressure::Exhausted => 1024,
+            _ => 1024,
         };
         let limit_bytes = self.context.resources.store.get_capacity_bytes() / divisor;
-        if self.context.unapplied_bytes > limit_bytes { Pressure::Exhausted } else { pressure }
+        if self.context.unapplied_bytes > limit_bytes { Pressure::Depleted } else { pressure }
     }
 
     /// Returns the total length of the files of the log.
@@ -97,6 +98,15 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
     /// Returns the disk space of the log.
     pub fn get_disk_usage(&self) -> DiskUsage {
         self.context.resources.store.get_usage()
+    }
+
+    /// Returns each replica's share of the memory that is left below [`Pressure::Critical`] now. The
+    /// pressure itself is as old as the last tick.
+    pub fn get_memory_room_bytes(&self) -> u64 {
+        let limit_bytes = self.context.resources.config.state_memory_limit_bytes;
+        let critical_bytes = (limit_bytes as f64 * CRITICAL_MEMORY_FRACTION) as u64;
+        critical_bytes.saturating_sub(self.estimate_memory_bytes())
+            / self.replicas.len().max(1) as u64
     }
 
     /// Estimates the memory that the states of all replicas occupy.

@@ -111,7 +111,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     /// The first snapshot of a replica frees nothing, so it must not use the reserve that the other
     /// replicas need in order to drain the disk. A later one may use half of it.
     fn lacks_space_for_import(&self, resources: &Resources) -> bool {
-        self.applied_index == 0 && resources.store.get_pressure() == Pressure::Exhausted
+        self.applied_index == 0 && resources.store.get_pressure() >= Pressure::Exhausted
     }
 
     fn get_import(&mut self, index: u64) -> Option<&mut Import<M>> {

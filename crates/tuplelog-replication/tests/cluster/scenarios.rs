@@ -231,7 +231,7 @@ fn leader_reports_memory_pressure_of_follower() {
     simulation.nodes[2].config.state_memory_limit_bytes = 10;
     simulation.start_node(2);
     simulation.run_for(1_000);
-    assert_eq!(simulation.get_host(0).get_pressure(SHARD), Pressure::Exhausted);
+    assert_eq!(simulation.get_host(0).get_pressure(SHARD), Pressure::Depleted);
     assert_eq!(simulation.get_host(0).get_local_pressure(), Pressure::Normal);
 }
 

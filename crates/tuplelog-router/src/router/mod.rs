@@ -115,6 +115,16 @@ impl Router {
         self.routes.get(shard)
     }
 
+    /// Changes the unanswered shard request `id` from its next transmission on.
+    pub fn update_request(&mut self, id: RequestId, update: impl FnOnce(&mut Request)) {
+        if let Some(pending) = self.pending.get_mut(&id.number)
+            && let ClientMessageBody::Shard(_, request) =
+                &mut Arc::make_mut(&mut pending.message).body
+        {
+            update(request);
+        }
+    }
+
     /// Returns the highest pressure in recent replies.
     pub fn get_pressure(&self, now: Instant) -> Pressure {
         self.pressure.filter(|(_, until)| *until > now).map_or(Pressure::Normal, |(level, _)| level)

@@ -3,24 +3,21 @@
 use std::time::Instant;
 
 use tuplelog_protocol::chunk::{ChunkOwner, StoreChunk};
+use tuplelog_protocol::claim::{Claim, PutPart};
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardKind};
 use tuplelog_protocol::inspect::{Inspection, Report, ShardActivity, ShardStatistics};
-use tuplelog_protocol::limits::CHUNK_BYTES;
-use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
+use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
+use tuplelog_protocol::message::{Refusal, Request, Response};
 use tuplelog_state::chunk::{ChunkCommand, ChunkState, ChunkStatus};
 
-use crate::admission::PutAdmission;
+use crate::admission::require_pressure_below;
 use crate::validation::{refuse_wrong_shard, validate_store};
 use crate::{Backlog, Leader, Origin, Service};
-
-/// What each process may add to a full chunk shard, checkpoints not included.
-const PUT_ALLOWANCE_BYTES: u64 = 4 << 20;
 
 /// Serves the requests to a chunk shard.
 #[derive(Debug)]
 pub struct ChunkService {
-    admission: PutAdmission,
     is_collecting_garbage: bool,
     /// When to look for the garbage that the previous leader left.
     startup_time: Option<Instant>,
@@ -34,14 +31,14 @@ impl ChunkService {
         request: Request,
     ) -> Result<(), Refusal> {
         let command = match request {
-            Request::StoreChunk(request) => {
-                validate_store(&request)?;
-                if leader.state().check_store(&request)? == ChunkStatus::AlreadyStored {
-                    leader.reply(origin, Ok(Response::Done));
-                    return Ok(());
-                }
-                self.admit_store(leader.pressure(), &request)?;
-                ChunkCommand::Store(request)
+            Request::StoreChunk(store) => {
+                return store_chunk(leader, origin, store, Claim::default());
+            }
+            Request::ClaimedPut(claim, part) => {
+                let PutPart::Chunk(store) = *part else {
+                    return Err(refuse_wrong_shard(ShardKind::Chunk));
+                };
+                return store_chunk(leader, origin, store, claim);
             }
             Request::Fence(fence) => ChunkCommand::Fence(fence),
             Request::ApplyFeed(update) => ChunkCommand::ApplyFeed(update),
@@ -56,19 +53,6 @@ impl ChunkService {
         Ok(())
     }
 
-    /// A checkpoint lets the shards trim, so it is admitted when a put is not.
-    fn admit_store(&mut self, pressure: Pressure, request: &StoreChunk) -> Result<(), Refusal> {
-        let length = request.payload.0.len();
-        if let ChunkOwner::Put { .. } = request.chunk.owner {
-            return self.admission.admit_put(pressure, request.header.process, length as u64);
-        }
-        let is_only_chunk = request.chunk.part == 0 && length < CHUNK_BYTES;
-        if pressure == Pressure::Exhausted && !is_only_chunk {
-            return Err(Refusal::Busy(BusyCause::Full));
-        }
-        Ok(())
-    }
-
     fn collect_garbage(&mut self, leader: &mut impl Leader<Self>) {
         if !self.is_collecting_garbage && leader.state().has_garbage() {
             self.is_collecting_garbage = true;
@@ -77,15 +61,34 @@ impl ChunkService {
     }
 }
 
+fn store_chunk(
+    leader: &mut impl Leader<ChunkService>,
+    origin: Origin,
+    store: StoreChunk,
+    claim: Claim,
+) -> Result<(), Refusal> {
+    validate_store(&store)?;
+    if leader.state().check_store(&store)? == ChunkStatus::AlreadyStored {
+        leader.reply(origin, Ok(Response::Done));
+        return Ok(());
+    }
+    let is_small = store.chunk.part == 0 && store.payload.0.len() as u64 <= SMALL_CHECKPOINT_BYTES;
+    match store.chunk.owner {
+        ChunkOwner::Put { .. } => {
+            require_pressure_below(leader.pressure(), claim.get_pressure_limit())?
+        }
+        ChunkOwner::Checkpoint(_) if is_small => {}
+        ChunkOwner::Checkpoint(_) => require_pressure_below(leader.pressure(), Pressure::Depleted)?,
+    }
+    leader.propose(ChunkCommand::Store(store), Some(origin));
+    Ok(())
+}
+
 impl Service for ChunkService {
     type Machine = ChunkState;
 
     fn new(now: Instant, _seed: u64) -> Self {
-        Self {
-            admission: PutAdmission::new(PUT_ALLOWANCE_BYTES),
-            is_collecting_garbage: false,
-            startup_time: Some(now),
-        }
+        Self { is_collecting_garbage: false, startup_time: Some(now) }
     }
 
     fn handle_request(&mut self, leader: &mut impl Leader<Self>, origin: Origin, request: Request) {

@@ -1,5 +1,6 @@
 //! The leader of a tuple shard.
 
+mod admission;
 mod parking;
 mod probes;
 mod responses;
@@ -11,9 +12,8 @@ mod withdrawals;
 use std::mem;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::call::{
-    Call, DeterminantPosition, Operation, ProbeResult, Selector, TupleBody,
-};
+use tuplelog_protocol::call::{Call, DeterminantPosition, Operation, ProbeResult, Selector};
+use tuplelog_protocol::claim::{Claim, PutPart};
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardKind, SpaceId};
 use tuplelog_protocol::inspect::{Inspection, Report, ShardActivity, ShardStatistics};
 use tuplelog_protocol::key::TemplateKey;
@@ -28,16 +28,12 @@ use self::sampling::Sampler;
 use self::waits::{AwaitedOutcome, BlockedWaits};
 use self::watches::Watches;
 use self::withdrawals::Withdrawals;
-use crate::admission::PutAdmission;
+use crate::admission::{DemandEstimator, ReadAdmission};
 use crate::validation::{
-    refuse_wrong_shard, validate_call, validate_revocation, validate_watch_slot,
+    check_part_count, refuse_wrong_shard, validate_call, validate_revocation, validate_watch_slot,
 };
 use crate::{Backlog, ConnectionId, Leader, Origin, Service};
 
-/// What each process may add to a full tuple shard.
-const PUT_ALLOWANCE_BYTES: u64 = 256 << 10;
-/// What a tuple counts against that allowance, beyond its inline payload.
-const TUPLE_METADATA_BYTES: usize = 256;
 /// The most requests that wait for an index.
 const MAX_DEFERRED_COUNT: usize = 1 << 14;
 /// A wait is deferred only for the indexes of its first selectors. A space has room for this many, so
@@ -55,7 +51,8 @@ pub struct TupleService {
     watches: Watches,
     probes: ProbeTrackers,
     sampler: Sampler,
-    admission: PutAdmission,
+    demand: DemandEstimator,
+    reads: ReadAdmission,
     /// Requests whose template has no complete index. A `BuildIndex` command is in flight exactly
     /// when there are some, so they wait instead of making every replica scan.
     deferred_requests: Vec<(Origin, Request)>,
@@ -72,8 +69,9 @@ impl TupleService {
         origin: Origin,
         request: Request,
     ) -> Result<(), Refusal> {
+        request.get_call().map_or(Ok(()), validate_call)?;
         match &request {
-            Request::Call(call) => validate_call(call)?,
+            Request::QueryDemand(query) => check_part_count(query.tuples.len())?,
             Request::Revoke(revocation) => validate_revocation(revocation)?,
             Request::Watch(watch) => validate_watch_slot(watch.slot)?,
             _ => {}
@@ -88,7 +86,15 @@ impl TupleService {
             return Ok(());
         }
         match request {
-            Request::Call(call) => self.handle_call(leader, origin, call)?,
+            Request::Call(call) => self.handle_call(leader, origin, call, Claim::default())?,
+            Request::ClaimedPut(claim, part) => match *part {
+                PutPart::Call(call) => self.handle_call(leader, origin, call, claim)?,
+                PutPart::Chunk(_) => return Err(refuse_wrong_shard(ShardKind::Tuple)),
+            },
+            Request::QueryDemand(query) => {
+                let demand = self.answer_demand_query(leader, &query)?;
+                leader.reply(origin, Ok(Response::Demand(demand)));
+            }
             Request::Watch(watch) => self.watches.handle_watch(leader, origin, watch)?,
             Request::DeclineHint { space, template } => {
                 if leader.state().find_oldest_match(space, &template).is_some() {
@@ -129,6 +135,7 @@ impl TupleService {
         leader: &mut impl Leader<Self>,
         origin: Origin,
         call: Call,
+        claim: Claim,
     ) -> Result<(), Refusal> {
         let delivery = leader.state().sessions().check_call(&call.header)?;
         if call.operation.may_block() {
@@ -140,11 +147,10 @@ impl TupleService {
             return Ok(());
         }
         // The put of a repeated call is dropped, and its takes may be what drains a full shard.
-        if delivery == Delivery::First
-            && let Some(length) = measure_added_bytes(&call.operation)
-        {
-            self.admission.admit_put(leader.pressure(), call.header.process, length)?;
+        if delivery == Delivery::First && call.operation.adds_payload() {
+            self.admit_put(leader, &call, claim)?;
         }
+        self.reads.admit_call(leader, origin, &call)?;
         self.sampler.sample_call(&call);
         self.timed_call.get_or_insert_with(|| (origin, leader.now()));
         leader.propose(TupleCommand::Call(call), Some(origin));
@@ -248,7 +254,8 @@ impl Service for TupleService {
             watches: Watches::new(random.fork()),
             probes: ProbeTrackers::default(),
             sampler: Sampler::new(now, random),
-            admission: PutAdmission::new(PUT_ALLOWANCE_BYTES),
+            demand: DemandEstimator::default(),
+            reads: ReadAdmission::default(),
             deferred_requests: Vec::new(),
             timed_call: None,
             is_collecting_garbage: false,
@@ -300,6 +307,7 @@ impl Service for TupleService {
         }
         self.collect_garbage(leader);
         if let Some(origin) = origin {
+            self.reads.handle_applied(origin);
             self.answer_command(leader, origin, result);
         }
     }
@@ -384,11 +392,11 @@ fn find_missing_index(state: &TupleState, request: &Request) -> Option<TupleComm
         (!state.is_indexed(space, template))
             .then(|| TupleCommand::BuildIndex(space, template.clone()))
     };
+    if let Some(Call { header, operation }) = request.get_call() {
+        let mut selectors = operation.get_selectors().iter().take(MAX_PREPARED_SELECTOR_COUNT);
+        return selectors.find_map(|selector| check_index(header.space, &selector.template));
+    }
     match request {
-        Request::Call(Call { header, operation }) => {
-            let mut selectors = operation.get_selectors().iter().take(MAX_PREPARED_SELECTOR_COUNT);
-            selectors.find_map(|selector| check_index(header.space, &selector.template))
-        }
         Request::Watch(watch) => check_index(watch.space, &watch.template),
         Request::Probe(probe) => check_index(probe.space, &probe.template),
         Request::DeclineHint { space, template } => check_index(*space, template),
@@ -412,20 +420,5 @@ fn is_applied(state: &TupleState, Call { header, operation }: &Call) -> bool {
         Operation::Try(_) | Operation::Attempt(..) | Operation::Park(..) | Operation::Record(_) => {
             false
         }
-    }
-}
-
-/// Returns what `operation` counts against the allowance, or `None` if it is always admitted.
-fn measure_added_bytes(operation: &Operation) -> Option<u64> {
-    let measure_body = |body: &TupleBody| match body {
-        TupleBody::Inline(payload) => (TUPLE_METADATA_BYTES + payload.0.len()) as u64,
-        TupleBody::Chunked(_) => TUPLE_METADATA_BYTES as u64,
-    };
-    match operation {
-        Operation::Put(_) | Operation::PutAndWait(..) => {
-            Some(operation.get_new_tuples().iter().map(|tuple| measure_body(&tuple.body)).sum())
-        }
-        Operation::Record(Some(value)) => Some((TUPLE_METADATA_BYTES + value.0.len()) as u64),
-        _ => None,
     }
 }

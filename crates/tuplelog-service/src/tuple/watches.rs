@@ -142,6 +142,12 @@ impl Watches {
             && state.find_oldest_match(space, template).is_some()
     }
 
+    /// Returns whether the tuple with `key` would be the only match of a watched template.
+    pub fn is_awaited(&self, state: &TupleState, space: SpaceId, key: &TupleKey) -> bool {
+        let has_no_match = |template: &_| state.find_oldest_match(space, template).is_none();
+        self.groups.has_match(space, key, has_no_match)
+    }
+
     /// Moves the escalation interval toward what suits `commit_latency`. Escalating before a woken
     /// taker can arrive would add attempts to a shard that is already slow.
     pub fn record_commit_latency(&mut self, commit_latency: Duration) {

@@ -296,7 +296,8 @@ impl TupleState {
         self.operation_count += 1;
     }
 
-    fn has_determinant(&self, header: &CallHeader, index: u32) -> bool {
+    /// Returns whether operation `index` of the call `header` has a determinant.
+    pub fn has_determinant(&self, header: &CallHeader, index: u32) -> bool {
         let position = DeterminantPosition { sequence: header.sequence, index };
         let session = self.sessions.get(header.process);
         session.is_some_and(|session| session.data.determinants.get(position).is_some())

@@ -69,6 +69,10 @@ impl DeterminantLog {
         self.determinant_count
     }
 
+    pub fn count_rows(&self) -> u64 {
+        self.rows.len() as u64
+    }
+
     pub fn pinned_bytes(&self) -> u64 {
         self.pinned_bytes
     }

@@ -6,6 +6,7 @@ mod determinants;
 mod index;
 mod index_entries;
 mod queries;
+mod queues;
 mod shape;
 mod store;
 mod template_map;
@@ -30,6 +31,7 @@ use tuplelog_protocol::version::TUPLE_FORMAT_VERSION;
 use self::cleanup::Garbage;
 use self::determinants::{DeterminantLog, DeterminantTotals};
 use self::index::TupleIndexes;
+pub use self::queues::QueueId;
 use self::store::TupleStore;
 pub use self::template_map::TemplateMap;
 use self::waiters::{WaiterId, WaiterTable};
@@ -173,7 +175,7 @@ impl StateMachine for TupleState {
     fn capture_snapshot(&self) -> Box<dyn StateSnapshot> {
         let contents = Self {
             sessions: self.sessions.clone(),
-            store: self.store.clone(),
+            store: self.store.clone_records(),
             indexes: self.indexes.clone_definitions(),
             waiters: self.waiters.clone_waiters(),
             garbage: self.garbage.clone(),
@@ -184,6 +186,7 @@ impl StateMachine for TupleState {
 
     fn restore_snapshot(snapshot: &Bytes) -> Result<Self, DecodeError> {
         let mut state: Self = decode_snapshot(snapshot, TUPLE_FORMAT_VERSION)?;
+        state.store.rebuild_queues();
         state.indexes.rebuild(&state.store);
         state.waiters.rebuild();
         Ok(state)

@@ -11,7 +11,7 @@ use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 use tuplelog_protocol::message::Refusal;
 
 use super::determinants::{DeterminantLog, DeterminantSummary};
-use super::{TupleSession, TupleState};
+use super::{QueueId, TupleSession, TupleState};
 use crate::session::SessionTable;
 
 /// The most records that listing one page of tuples visits.
@@ -40,6 +40,27 @@ impl TupleState {
             return None;
         }
         self.indexes.find_matches(space, template, &self.store).next()
+    }
+
+    /// Counts the live tuples that `template` matches, up to `max_count`.
+    pub fn count_matches(&self, space: SpaceId, template: &TemplateKey, max_count: u64) -> u64 {
+        let matches = self.indexes.find_matches(space, template, &self.store);
+        matches.take(max_count as usize).count() as u64
+    }
+
+    /// Returns the number of matches and empty results in the determinants of `process`.
+    pub fn count_determinant_rows(&self, process: ProcessId) -> u64 {
+        self.sessions.get(process).map_or(0, |session| session.data.determinants.count_rows())
+    }
+
+    /// Returns the size of the live tuples of `queue`, with their metadata.
+    pub fn get_queue_bytes(&self, queue: QueueId) -> u64 {
+        self.store.get_queue_bytes(queue)
+    }
+
+    /// Returns whether a blocked take or read matches the tuple with `key`.
+    pub fn has_waiter(&self, space: SpaceId, key: &TupleKey) -> bool {
+        self.waiters.has_recipient(space, key)
     }
 
     /// Returns whether the last call of `process` has a waiter.

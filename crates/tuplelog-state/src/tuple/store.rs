@@ -13,6 +13,7 @@ use tuplelog_protocol::key::{Fields, TupleKey};
 use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 
 use super::TupleState;
+use super::queues::{QueueId, QueueLengths};
 use crate::PayloadChange;
 
 /// The longest key that is stored inside its record. It makes a record 56 bytes long.
@@ -89,7 +90,7 @@ impl TupleRecord {
 }
 
 /// The tuples of every space, in order of age.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct TupleStore {
     records: IdMap<TupleId, TupleRecord>,
     chunked_values: PagedMap<TupleId, ChunkedValue>,
@@ -102,9 +103,39 @@ pub(super) struct TupleStore {
     live_bytes: u64,
     retained_bytes: u64,
     key_heap_bytes: u64,
+    #[serde(skip)]
+    queues: QueueLengths,
 }
 
 impl TupleStore {
+    /// Returns a copy without the queue lengths, for a snapshot.
+    pub fn clone_records(&self) -> Self {
+        Self {
+            records: self.records.clone(),
+            chunked_values: self.chunked_values.clone(),
+            outbox: self.outbox.clone(),
+            live_counts: self.live_counts.clone(),
+            queues: QueueLengths::default(),
+            ..*self
+        }
+    }
+
+    /// Computes the queue lengths from the records of a snapshot.
+    pub fn rebuild_queues(&mut self) {
+        let mut queues = QueueLengths::default();
+        for (id, record) in self.iter_from(TupleId::default()) {
+            if let Some(key) = &record.key {
+                let length = self.measure_tuple(id, record.payload_length);
+                queues.add_tuple(QueueId::new(record.space, key.fields()), length);
+            }
+        }
+        self.queues = queues;
+    }
+
+    pub fn get_queue_bytes(&self, queue: QueueId) -> u64 {
+        self.queues.get_bytes(queue)
+    }
+
     /// Returns the number of records, which is what a scan visits.
     pub fn record_count(&self) -> usize {
         self.records.len()
@@ -166,6 +197,7 @@ impl TupleStore {
             *self.live_counts.entry(space).or_default() += 1;
             self.live_count += 1;
             self.live_bytes += length;
+            self.queues.add_tuple(QueueId::new(space, key.fields()), length);
             self.key_heap_bytes += key.measure_heap_bytes();
         } else {
             self.retained_bytes += length;
@@ -210,6 +242,7 @@ impl TupleStore {
         }
         self.live_count -= 1;
         self.live_bytes -= length;
+        self.queues.remove_tuple(QueueId::new(space, key.fields()), length);
         self.retained_bytes += length;
         self.key_heap_bytes -= key.measure_heap_bytes();
         if pin_count == 0 {
@@ -252,6 +285,7 @@ impl TupleStore {
         self.records.estimate_memory_bytes()
             + self.chunked_values.estimate_memory_bytes()
             + self.outbox.estimate_memory_bytes()
+            + self.queues.estimate_memory_bytes()
             + self.key_heap_bytes
     }
 

@@ -88,6 +88,20 @@ impl<V> TemplateMap<V> {
         });
     }
 
+    /// Returns whether a template of `space` matches the tuple with `key` and `is_selected`.
+    pub fn has_match(
+        &self,
+        space: SpaceId,
+        key: &TupleKey,
+        is_selected: impl Fn(&TemplateKey) -> bool,
+    ) -> bool {
+        self.spaces.get(&space).into_iter().flatten().any(|(shape, table)| {
+            let hash = shape.hash_tuple(key.fields());
+            hash.and_then(|hash| table.find(hash, |entry| entry.0.matches(key.fields())))
+                .is_some_and(|(template, _)| is_selected(template))
+        })
+    }
+
     /// Iterates over the templates of `space` that match the tuple with `key`.
     pub fn iter_matching(
         &mut self,

@@ -111,6 +111,10 @@ impl WaiterTable {
         });
     }
 
+    pub fn has_recipient(&self, space: SpaceId, key: &TupleKey) -> bool {
+        self.queues.has_match(space, key, |_| true)
+    }
+
     /// Returns the waiters to which a new tuple with `key` goes.
     pub fn find_recipients(&mut self, space: SpaceId, key: &TupleKey) -> Recipients {
         let mut recipients = Recipients::default();

@@ -58,10 +58,12 @@ impl LogStore {
     pub(super) fn clean_if_needed(&mut self, mut candidates: Vec<Candidate>) {
         let segment_bytes = self.get_segment_bytes();
         let (length, live_bytes) = sum_candidates(&candidates);
+        // An eighth of the live bytes is more than the space that is reserved for draining.
+        let live_per_garbage = if self.get_pressure() >= Pressure::Critical { 24 } else { 8 };
         let allowed_garbage_bytes = match self.get_pressure() {
             // Recent payloads are likely to be released soon, which frees their files without a copy.
             Pressure::Normal => live_bytes / 4 * 3 + 2 * segment_bytes + self.get_turnover_bytes(),
-            _ => live_bytes / 8 + segment_bytes / 2,
+            _ => live_bytes / live_per_garbage + segment_bytes / 2,
         };
         if self.reclaim.is_cleaning || length <= live_bytes + allowed_garbage_bytes {
             return;
@@ -70,14 +72,15 @@ impl LogStore {
         candidates.sort_by_key(|candidate| candidate.live_bytes * 1024 / candidate.length.max(1));
         let mut selected_bytes = 0;
         candidates.retain(|candidate| {
-            let is_selected =
-                selected_bytes < segment_bytes && candidate.live_bytes <= candidate.length / 9 * 8;
+            let is_selected = selected_bytes < segment_bytes
+                && candidate.live_bytes
+                    <= candidate.length / (live_per_garbage + 1) * live_per_garbage;
             selected_bytes += if is_selected { candidate.live_bytes } else { 0 };
             is_selected
         });
         // The padding of a pack is garbage too; without a net gain the cleaner would never stop.
         let (length, live_bytes) = sum_candidates(&candidates);
-        if get_pack_length(live_bytes) <= length / 10 * 9 {
+        if get_pack_length(live_bytes) <= length / (live_per_garbage + 2) * (live_per_garbage + 1) {
             self.start_cleaning(candidates.iter().map(|victim| victim.file).collect(), live_bytes);
         }
     }

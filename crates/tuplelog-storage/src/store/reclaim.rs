@@ -110,7 +110,7 @@ impl LogStore {
         let is_leaving = |(_, info): (FileId, FileInfo)| {
             matches!(info.state, FileState::Unreferenced(_) | FileState::Removing)
         };
-        self.get_pressure() == Pressure::Exhausted && self.files.iter().any(is_leaving)
+        self.get_pressure() >= Pressure::Exhausted && self.files.iter().any(is_leaving)
     }
 
     /// Returns the length of log at which snapshots are worth their cost. Every replica writes
@@ -122,8 +122,10 @@ impl LogStore {
                 let fixed_bytes = segment_bytes * (16 + self.replicas.len() as u64) / 4;
                 fixed_bytes + LOG_BYTES_PER_SNAPSHOT_BYTE * snapshot_bytes
             }
-            Pressure::High | Pressure::Full => 2 * segment_bytes + snapshot_bytes,
-            Pressure::Exhausted => 0,
+            Pressure::High | Pressure::Full | Pressure::Critical => {
+                2 * segment_bytes + snapshot_bytes
+            }
+            Pressure::Exhausted | Pressure::Depleted => 0,
         }
     }
 

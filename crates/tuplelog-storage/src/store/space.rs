@@ -49,9 +49,9 @@ impl LogStore {
     /// Returns how close the log is to its quota or to a full file system.
     ///
     /// The store refuses no write. The caller's admission has to keep the reserve free that
-    /// [`Pressure::Exhausted`] marks, which snapshots and the cleaner need to drain the disk.
+    /// [`Pressure::Depleted`] marks, which snapshots and the cleaner need to drain the disk.
     pub fn get_pressure(&self) -> Pressure {
-        if self.commit.is_out_of_space { Pressure::Exhausted } else { self.space.pressure }
+        if self.commit.is_out_of_space { Pressure::Depleted } else { self.space.pressure }
     }
 
     /// Returns whether an import may write `length` more bytes. It gets half of the reserve, so that
@@ -101,7 +101,9 @@ impl LogStore {
             self.files.list_recyclable().map(|(_, info)| info.length).sum();
         let capacity_bytes = self.get_capacity_bytes();
         let pressure = match self.get_available_bytes().checked_sub(self.get_reserve_bytes()) {
+            None if self.get_checkpoint_room_bytes() == 0 => Pressure::Depleted,
             None => Pressure::Exhausted,
+            Some(room_bytes) if room_bytes < capacity_bytes / 20 => Pressure::Critical,
             Some(room_bytes) if room_bytes < capacity_bytes / 10 => Pressure::Full,
             Some(room_bytes) if room_bytes < capacity_bytes / 4 => Pressure::High,
             Some(_) => Pressure::Normal,
@@ -109,14 +111,27 @@ impl LogStore {
         self.reclaim.is_due |= std::mem::replace(&mut self.space.pressure, pressure) < pressure;
     }
 
-    /// Room for the head segment, a pack of the cleaner, and a new snapshot of every replica. The
-    /// rest is for the writes that were admitted before the pressure rose: the proposals in flight,
-    /// and the committed entries by which this log is behind its leaders.
     fn get_reserve_bytes(&self) -> u64 {
+        self.get_maintenance_reserve_bytes() + self.get_write_reserve_bytes()
+    }
+
+    /// Room for the head segment, a pack of the cleaner, and a new snapshot of every replica.
+    fn get_maintenance_reserve_bytes(&self) -> u64 {
+        4 * self.get_segment_bytes() + 2 * self.sum_snapshot_bytes()
+    }
+
+    /// Room for checkpoints, and for the writes that were admitted before the pressure rose: the
+    /// proposals in flight, and the committed entries by which this log is behind its leaders.
+    fn get_write_reserve_bytes(&self) -> u64 {
         let capacity_bytes = self.get_capacity_bytes();
-        let admitted_bytes =
-            (capacity_bytes / 32).max(MIN_LAG_RESERVE_BYTES.min(capacity_bytes / 8));
-        4 * self.get_segment_bytes() + admitted_bytes + 2 * self.sum_snapshot_bytes()
+        (capacity_bytes / 32).max(MIN_LAG_RESERVE_BYTES.min(capacity_bytes / 8))
+    }
+
+    /// Returns what may be written before [`Pressure::Depleted`]. Few proposals are in flight by
+    /// then, so a quarter of the write reserve is left for them and for takes.
+    fn get_checkpoint_room_bytes(&self) -> u64 {
+        let kept_bytes = self.get_maintenance_reserve_bytes() + self.get_write_reserve_bytes() / 4;
+        self.get_available_bytes().saturating_sub(kept_bytes)
     }
 
     pub(super) fn sum_snapshot_bytes(&self) -> u64 {
@@ -131,7 +146,7 @@ impl LogStore {
     pub(super) fn get_next_segment_bytes(&self) -> u64 {
         let full_bytes = self.get_segment_bytes();
         round_segment_bytes(match self.get_pressure() {
-            Pressure::Exhausted => full_bytes / 64,
+            Pressure::Exhausted | Pressure::Depleted => full_bytes / 64,
             _ => (2 * self.space.head_segment_bytes).clamp(full_bytes / 64, full_bytes),
         })
     }

@@ -180,7 +180,7 @@ fn writes_wait_while_another_program_fills_the_disk() {
     let ticket = driver.store.set_metadata(SHARD, Bytes::new());
     advance_seconds(&mut driver, 3);
     assert!(driver.store.get_durable_ticket() < ticket);
-    assert_eq!(driver.store.get_pressure(), Pressure::Exhausted);
+    assert_eq!(driver.store.get_pressure(), Pressure::Depleted);
     verify_payloads(&mut driver, &live);
 
     driver.file_system.set_capacity_bytes(1 << 30);
@@ -202,7 +202,7 @@ fn full_disk_can_be_opened_and_reports_only_durable_marks() {
         driver = driver.restart().unwrap();
         advance_seconds(&mut driver, 2);
         assert_eq!((driver.recovered.trust, driver.store.get_mark()), (Trust::Trusted, mark));
-        assert_eq!(driver.store.get_pressure(), Pressure::Exhausted);
+        assert_eq!(driver.store.get_pressure(), Pressure::Depleted);
         verify_payloads(&mut driver, &live);
     }
     let ticket = driver.store.set_metadata(SHARD, Bytes::from("later"));

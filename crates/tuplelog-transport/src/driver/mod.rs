@@ -46,6 +46,7 @@ pub struct Driver<E> {
     /// An empty vector, kept for its capacity.
     sources: Vec<Source>,
     permanent_error: Option<ConnectError>,
+    has_logged_refusal: bool,
 }
 
 impl<E: Endpoint> Driver<E> {
@@ -66,6 +67,7 @@ impl<E: Endpoint> Driver<E> {
             ready_list,
             sources: Vec::new(),
             permanent_error: None,
+            has_logged_refusal: false,
         }
     }
 
@@ -150,7 +152,12 @@ impl<E: Endpoint> Driver<E> {
         if let Disconnect::Failed(cause) = disconnect {
             tracing::debug!(%store, ?channel, %cause, "connection failed");
             self.report_servers(now);
-            if cause.is_permanent() {
+            if matches!(cause, ConnectError::TooManyConnections { .. }) {
+                if !mem::replace(&mut self.has_logged_refusal, true) {
+                    tracing::warn!(%store, "{cause}");
+                }
+                self.endpoint.handle_connection_refusal(now, cause.to_string());
+            } else if cause.is_permanent() {
                 self.permanent_error = Some(cause);
             }
         }

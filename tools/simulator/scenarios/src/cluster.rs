@@ -41,6 +41,7 @@ pub struct Cluster {
     pub(crate) client_count: u64,
     /// Replaces the default of the sessions that open from now on.
     pub(crate) min_idle_takers_per_shard: Option<u32>,
+    pressure: Pressure,
     in_flight: VecDeque<Message>,
     should_hold: Box<dyn Fn(&Message) -> bool>,
     held: Vec<Message>,
@@ -63,6 +64,7 @@ impl Default for Cluster {
             shards,
             sessions: BTreeMap::new(),
             client_count: 0,
+            pressure: Pressure::Normal,
             min_idle_takers_per_shard: None,
             in_flight: VecDeque::new(),
             should_hold: Box::new(|_| false),
@@ -166,6 +168,7 @@ impl Cluster {
 
     /// Sets the pressure of every shard.
     pub fn set_pressure(&mut self, pressure: Pressure) {
+        self.pressure = pressure;
         self.shards.values_mut().for_each(|shard| shard.set_pressure(pressure));
     }
 
@@ -254,7 +257,7 @@ impl Cluster {
 
     fn deliver_reply(&mut self, client: Client, id: RequestId, result: Result<Response, Refusal>) {
         if let Some(session) = self.sessions.get_mut(&client) {
-            let message = ServerMessage::Reply { id, pressure: Pressure::Normal, result };
+            let message = ServerMessage::Reply { id, pressure: self.pressure, result };
             session.handle_message(self.now, STORE, message);
         }
     }

@@ -1,7 +1,5 @@
 //! Invalid requests, and shards that are short of space.
 
-use std::time::Duration;
-
 use tuplelog_protocol::call::{self, NewTuple, Operation, TupleBody};
 use tuplelog_protocol::chunk::ChunkedValue;
 use tuplelog_protocol::cluster::Pressure;
@@ -92,24 +90,6 @@ fn fetch_returns_the_prefix_that_fits_in_a_response() {
     assert_eq!(payloads[0], None);
     let length = payloads[1].as_ref().unwrap().0.len();
     assert_eq!(payloads.len(), 1 + MAX_INLINE_BYTES / length);
-}
-
-#[test]
-fn put_waits_on_a_full_shard_after_the_allowance_of_its_process() {
-    let mut cluster = Cluster::default();
-    let (producer, other) = (cluster.open_process("producer"), cluster.open_process("other"));
-    cluster.set_pressure(Pressure::Full);
-    let large_batch = Call::Put((0..2000).map(make_item).collect());
-    assert_eq!(cluster.run_call(producer, large_batch), Ok(CallOutput::Done));
-
-    cluster.start_call(producer, make_put(make_item(1)));
-    cluster.advance_time(Duration::from_secs(1));
-
-    assert_eq!(cluster.poll_output(producer), None);
-    cluster.put_tuple(other, &make_item(2));
-    cluster.set_pressure(Pressure::High);
-    cluster.advance_time(Duration::from_secs(1));
-    assert_eq!(cluster.poll_output(producer), Some(Ok(CallOutput::Done)));
 }
 
 #[test]

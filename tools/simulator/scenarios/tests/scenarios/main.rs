@@ -1,5 +1,6 @@
 //! Scripted interleavings of clients and shards. Each test reads as a transcript.
 
+mod admission;
 mod hints;
 mod limits;
 mod parking;

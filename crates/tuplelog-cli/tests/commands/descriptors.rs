@@ -1,0 +1,40 @@
+//! Servers that run out of file descriptors, or cannot write their log.
+
+use std::time::Duration;
+
+use tuplelog::{Error, OpenOptions};
+
+use crate::backlog::*;
+
+#[test]
+fn connections_past_the_descriptor_limit_are_refused_with_the_cause() {
+    const ITEM_COUNT: i64 = 100;
+    const PAYLOAD_BYTES: usize = 30_000;
+    let (cluster, _wrapper) = start_wrapped_cluster("ulimit -n 256; exec 2> /dev/full");
+    let mut producer = open_process(&cluster, "producer");
+    let mut put_items = |ids: std::ops::Range<i64>| {
+        producer.put_many(ids.map(|id| create_item(id, PAYLOAD_BYTES)).collect()).unwrap()
+    };
+    put_items(0..ITEM_COUNT);
+
+    let open_client = |rank| {
+        let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("test");
+        options.name(format!("client-{rank}")).deadline(Duration::from_secs(10)).open()
+    };
+    let clients: Vec<_> = std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..260).map(|rank| scope.spawn(move || open_client(rank))).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    });
+
+    let errors: Vec<_> = clients.iter().filter_map(|client| client.as_ref().err()).collect();
+    assert!((1..230).contains(&errors.len()), "{} clients failed", errors.len());
+    for error in errors {
+        assert!(matches!(error, Error::Unavailable { .. }), "{error}");
+        assert!(error.to_string().contains("limit of 256 open files"), "{error}");
+    }
+    // These puts need new segments.
+    put_items(ITEM_COUNT..4 * ITEM_COUNT);
+    drop(clients);
+    take_items(&cluster, 4 * ITEM_COUNT, |_| PAYLOAD_BYTES);
+    assert_servers_intact(&cluster);
+}

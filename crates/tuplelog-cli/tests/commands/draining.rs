@@ -1,0 +1,169 @@
+//! A cluster that is full of tuples or determinants drains without an operator.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use tuplelog::{Bytes, FieldType, Process, template, tuple};
+
+use crate::backlog::*;
+use crate::support::TestCluster;
+
+const MIB: usize = 1 << 20;
+/// Ends the test if a take is part of a deadlock. No checkpoint happens within it.
+const TAKE_TIMEOUT: Duration = Duration::from_secs(120);
+
+fn checkpoint_if_due(process: &mut Process, state: &Bytes) {
+    if process.is_checkpoint_due() {
+        process.checkpoint(state.clone()).unwrap();
+    }
+}
+
+/// Producers that fill a quota, stages of four workers that take and put, and one consumer.
+struct Pipeline {
+    quota_bytes: usize,
+    producer_count: usize,
+    /// The payload length of the producers, and then of each stage of workers.
+    payload_lengths: &'static [usize],
+    consumer_checkpoint_bytes: usize,
+}
+
+impl Pipeline {
+    fn run(&self) {
+        let cluster = &start_cluster(&format!("--disk-quota {}", self.quota_bytes));
+        let first_length = self.payload_lengths[0];
+        let item_count = (self.quota_bytes * 9 / 8 / first_length) as i64;
+        let producers =
+            Producers::start_many(cluster, self.producer_count, item_count, first_length);
+        producers.wait_until_blocked(cluster);
+        let remaining_counts: Vec<_> =
+            self.payload_lengths.iter().map(|_| AtomicI64::new(item_count)).collect();
+        let (last_count, worker_counts) = remaining_counts.split_last().unwrap();
+        let mut ids = thread::scope(|scope| {
+            for (stage, remaining_count) in worker_counts.iter().enumerate() {
+                for rank in 0..4 {
+                    scope.spawn(move || self.run_stage(cluster, stage, rank, remaining_count));
+                }
+            }
+            self.run_stage(cluster, worker_counts.len(), 0, last_count)
+        });
+        ids.sort_unstable();
+        assert!(ids.into_iter().eq(0..item_count));
+        producers.join(cluster);
+    }
+
+    /// Takes the output of the previous stage until `remaining_count` is 0, and returns its ids.
+    fn run_stage(
+        &self,
+        cluster: &TestCluster,
+        stage: usize,
+        rank: usize,
+        remaining_count: &AtomicI64,
+    ) -> Vec<i64> {
+        let get_tag = |stage| format!("item{}", "+".repeat(stage));
+        let mut process = open_process(cluster, &format!("stage-{stage}-{rank}"));
+        let template = template![get_tag(stage), FieldType::Int, FieldType::Bytes];
+        let output_length = self.payload_lengths.get(stage + 1);
+        let state = create_payload(0, output_length.map_or(self.consumer_checkpoint_bytes, |_| 8));
+        let mut ids = Vec::new();
+        while remaining_count.fetch_sub(1, Ordering::Relaxed) > 0 {
+            let item = process.take_timeout(&template, TAKE_TIMEOUT).unwrap().unwrap();
+            let id = item.get_int(1).unwrap();
+            let payload = create_payload(id, self.payload_lengths[stage]);
+            assert!(item == tuple![get_tag(stage), id, payload], "item {id} differs");
+            if let Some(&length) = output_length {
+                process.put(tuple![get_tag(stage + 1), id, create_payload(id, length)]).unwrap();
+            }
+            ids.push(id);
+            checkpoint_if_due(&mut process, &state);
+        }
+        process.finish().unwrap();
+        ids
+    }
+}
+
+const SMALL_PIPELINE: Pipeline = Pipeline {
+    quota_bytes: 256 * MIB,
+    producer_count: 4,
+    payload_lengths: &[MIB],
+    consumer_checkpoint_bytes: 8,
+};
+
+#[test]
+fn consumer_with_large_checkpoints_drains_a_full_quota() {
+    Pipeline { producer_count: 8, consumer_checkpoint_bytes: 12 * MIB, ..SMALL_PIPELINE }.run();
+}
+
+#[test]
+fn workers_that_take_and_put_drain_a_full_quota() {
+    Pipeline { payload_lengths: &[30_000, 30_000], ..SMALL_PIPELINE }.run();
+}
+
+#[test]
+fn stages_that_put_more_than_they_take_drain_a_full_quota() {
+    Pipeline { payload_lengths: &[500_000, 600_000, 700_000], ..SMALL_PIPELINE }.run();
+}
+
+#[test]
+#[ignore = "writes tens of gigabytes"]
+fn pipelines_drain_a_quota_of_one_gibibyte() {
+    let cases: [(usize, &[usize], usize); 5] = [
+        (8, &[MIB], 4 * MIB),
+        (8, &[MIB], 64 * MIB),
+        (8, &[30_000], 16 * MIB),
+        (4, &[MIB, MIB], 16 * MIB),
+        (4, &[16_000, 16_000], 8),
+    ];
+    for (producer_count, payload_lengths, consumer_checkpoint_bytes) in cases {
+        let quota_bytes = producer_count * 128 * MIB;
+        let started_at = std::time::Instant::now();
+        Pipeline { quota_bytes, producer_count, payload_lengths, consumer_checkpoint_bytes }.run();
+        println!("{payload_lengths:?}, {consumer_checkpoint_bytes}: {:?}", started_at.elapsed());
+    }
+}
+
+/// Lets each reader `read_all` every tuple at once, and returns the peak memory of a server.
+fn run_readers(memory_limit: &str, reader_count: usize, ids: Range<i64>) -> u64 {
+    let cluster = start_cluster(&format!("--memory-limit {memory_limit}"));
+    let mut producer = open_process(&cluster, "producer");
+    producer.put_many(ids.clone().map(|id| tuple!["cell", id, 0]).collect()).unwrap();
+    producer.finish().unwrap();
+    let open_reader = |rank| open_process(&cluster, &format!("reader-{rank}"));
+    let readers: Vec<_> = (0..reader_count).map(open_reader).collect();
+    let reading_count = AtomicI64::new(reader_count as i64);
+    let run_reader = |mut reader: Process| {
+        let cells = reader.read_all(&template!["cell", FieldType::Int, FieldType::Int], None);
+        reading_count.fetch_sub(1, Ordering::Relaxed);
+        let id_sum: i64 = cells.unwrap().into_iter().map(|cell| cell.get_int(1).unwrap()).sum();
+        assert_eq!(id_sum, ids.clone().sum::<i64>());
+        // Only checkpoints free the determinants while others still read.
+        while reading_count.load(Ordering::Relaxed) > 0 {
+            checkpoint_if_due(&mut reader, &Bytes::from("read"));
+            reader.take_timeout(&template!["absent"], Duration::from_millis(500)).unwrap();
+        }
+        reader.finish().unwrap();
+    };
+    thread::scope(|scope| {
+        for reader in readers {
+            scope.spawn(|| run_reader(reader));
+        }
+    });
+    assert_servers_intact(&cluster);
+    let peaks = cluster.0.nodes().iter().map(|node| read_peak_memory_bytes(node.pid));
+    let peak_bytes = peaks.max().unwrap();
+    println!("a server used {peak_bytes} bytes");
+    peak_bytes
+}
+
+#[test]
+fn simultaneous_reads_of_all_tuples_stay_within_the_memory_limit() {
+    // The determinants of all readers would take 115 MB.
+    assert!(run_readers("24MiB", 60, 0..40_000) < 200 << 20);
+}
+
+#[test]
+#[ignore = "the readers need several gigabytes"]
+fn hundreds_of_large_reads_fit_servers_of_one_gibibyte() {
+    assert!(run_readers("512MiB", 150, 0..250_000) < 1 << 30);
+}

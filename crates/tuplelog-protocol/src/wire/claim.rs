@@ -1,0 +1,87 @@
+//! Claims: the grounds on which a put may use the space that is reserved for draining a full cluster.
+//!
+//! A claim is not logged, and affects only when a put is admitted (I5).
+
+use serde::{Deserialize, Serialize};
+
+use crate::call::Call;
+use crate::chunk::StoreChunk;
+use crate::cluster::Pressure;
+use crate::ids::{ProcessId, SpaceId};
+use crate::key::TupleKey;
+
+/// What a process has taken since its previous run of puts. It pins that until its next checkpoint,
+/// which it cannot make while a put blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Credit {
+    /// The process only produces.
+    #[default]
+    None,
+    /// It took less than it puts.
+    Partial,
+    /// It took at least as much as it puts.
+    Full,
+}
+
+/// How urgently other processes need the tuples of a put. A tuple shard determines it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Demand {
+    /// The shard has many live tuples with the same tag.
+    #[default]
+    Backlog,
+    /// It has few.
+    ShortQueue,
+    /// A blocked take or read matches one of the tuples.
+    Awaited,
+}
+
+/// Why a put should be admitted under pressure. The default claims nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// What the process has taken.
+    pub credit: Credit,
+    /// What `QueryDemand` returned.
+    pub demand: Demand,
+    /// Whether the process has waited for so long that no trimming is still to come.
+    pub is_overdue: bool,
+}
+
+impl Claim {
+    /// Returns the lowest pressure at which the put waits.
+    ///
+    /// If the space for draining is pinned by blocked processes, only a put can return one of
+    /// them to its program, where a checkpoint is due. So an overdue put that unblocks its own
+    /// process, or one that awaits it, shares the reserve of the checkpoints.
+    pub fn get_pressure_limit(self) -> Pressure {
+        match (self.credit, self.demand) {
+            (Credit::None | Credit::Partial, Demand::Backlog) => Pressure::Full,
+            (Credit::None, Demand::ShortQueue) => Pressure::Critical,
+            _ if self.is_overdue => Pressure::Depleted,
+            (Credit::Full, _) => Pressure::Exhausted,
+            _ => Pressure::Critical,
+        }
+    }
+}
+
+/// A request that adds data to a shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PutPart {
+    /// As `Request::Call`.
+    Call(Call),
+    /// As `Request::StoreChunk`.
+    Chunk(StoreChunk),
+}
+
+/// Asks a tuple shard about the tuples of a put whose chunks are refused. The response is `Demand`,
+/// and the request is refused as busy until that exceeds `known_demand`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DemandQuery {
+    /// The space of the process.
+    pub space: SpaceId,
+    /// The process that puts.
+    pub process: ProcessId,
+    /// The tuples that go to this shard, each with its encoded length.
+    pub tuples: Vec<(TupleKey, u32)>,
+    /// The demand in the current claim of the put.
+    pub known_demand: Demand,
+}
