@@ -8,6 +8,7 @@ use tuplelog_protocol::ids::{FeedVersion, LogIndex, PayloadId, StoreId};
 use tuplelog_protocol::inspect::ShardStatistics;
 use tuplelog_protocol::message::{Refusal, Request, RequestId, Response};
 use tuplelog_state::StateMachine;
+use tuplelog_state::tuple::TupleLimits;
 
 /// An accepted connection. A server never reuses one of these while it runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -52,6 +53,11 @@ pub trait Leader<S: Service> {
     /// Returns by how many bytes the state may grow before the memory of this replica is critical.
     fn get_memory_room_bytes(&self) -> u64 {
         u64::MAX
+    }
+
+    /// Returns the limits that a tuple shard should have.
+    fn get_tuple_limits(&self) -> TupleLimits {
+        TupleLimits::default()
     }
 
     /// Returns a payload if it is in memory.

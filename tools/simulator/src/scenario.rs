@@ -6,6 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use tuplelog_protocol::cluster::ClusterSettings;
 use tuplelog_replication::HostConfig;
+use tuplelog_server::engine::TupleLimits;
 use tuplelog_storage::Options;
 
 use crate::faults::FaultKind;
@@ -18,6 +19,7 @@ pub struct Scenario {
     pub(crate) settings: ClusterSettings,
     pub(crate) rack_count: usize,
     pub(crate) host: HostConfig,
+    pub(crate) tuple_limits: TupleLimits,
     /// With 0, workers are started by hand, and restarted at once.
     pub(crate) agent_count: usize,
     pub(crate) spare_slot_count: u32,
@@ -101,6 +103,7 @@ impl Scenario {
                 .collect(),
             fault_interval: Duration::from_millis(choose(random, [150, 600, 2000])),
             fault_phase_duration: Duration::from_secs(choose(random, [10, 30, 60])),
+            tuple_limits: choose(random, [TupleLimits::PRODUCTION, TupleLimits::TINY]),
         }
     }
 }

@@ -177,7 +177,14 @@ impl Server {
             let engine = open_engine(
                 now,
                 log,
-                EngineConfig { id, layout, store, host, seed: environment.random.u64(..) },
+                EngineConfig {
+                    id,
+                    layout,
+                    store,
+                    host,
+                    tuple_limits: environment.scenario.tuple_limits,
+                    seed: environment.random.u64(..),
+                },
             )?;
             Ok(EngineSlot { engine, requests: VecDeque::new(), has_input: true, payload_bytes: 0 })
         };

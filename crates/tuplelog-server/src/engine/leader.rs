@@ -9,6 +9,7 @@ use tuplelog_protocol::message::{Refusal, Request, Response, ServerMessage};
 use tuplelog_replication::ReplicaHost;
 use tuplelog_service::{Leader, Origin, Service};
 use tuplelog_state::StateMachine;
+use tuplelog_state::tuple::TupleLimits;
 
 use super::EngineOutput;
 
@@ -22,6 +23,7 @@ pub(super) enum Continuation {
 /// The replicas of an engine, and the output that has not yet been handed to its driver.
 pub(super) struct Replicas<S: Service> {
     pub store: StoreId,
+    pub tuple_limits: TupleLimits,
     pub host: ReplicaHost<S::Machine, Continuation>,
     pub outputs: Vec<EngineOutput>,
 }
@@ -68,6 +70,10 @@ impl<S: Service> Leader<S> for LedShard<'_, S> {
 
     fn get_memory_room_bytes(&self) -> u64 {
         self.replicas.host.get_memory_room_bytes()
+    }
+
+    fn get_tuple_limits(&self) -> TupleLimits {
+        self.replicas.tuple_limits
     }
 
     fn get_cached_payload(&self, payload: PayloadId) -> Option<Bytes> {

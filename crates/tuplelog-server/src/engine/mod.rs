@@ -21,6 +21,7 @@ use tuplelog_service::chunk::ChunkService;
 use tuplelog_service::control::ControlService;
 use tuplelog_service::tuple::TupleService;
 use tuplelog_service::{Backlog, ConnectionId, Origin};
+pub use tuplelog_state::tuple::TupleLimits;
 use tuplelog_storage::FileSystem;
 
 pub use self::layout::{EngineId, EngineLayout};
@@ -119,6 +120,8 @@ pub struct EngineConfig {
     pub store: StoreId,
     /// The limits of its replicas and its log.
     pub host: HostConfig,
+    /// The limits that it gives to the tuple shards that it leads.
+    pub tuple_limits: TupleLimits,
     /// The only source of randomness.
     pub seed: u64,
 }

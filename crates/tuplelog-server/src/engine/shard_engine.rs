@@ -51,13 +51,13 @@ impl<S: Service> ShardEngine<S> {
         file_system: &dyn FileSystem,
         config: EngineConfig,
     ) -> Result<Self, StoreFailure> {
-        let EngineConfig { id, layout, store, host, seed } = config;
+        let EngineConfig { id, layout, store, host, tuple_limits, seed } = config;
         let mut random = fastrand::Rng::with_seed(seed);
         let host = ReplicaHost::open(file_system, store, host, random.u64(..), now)?;
         Ok(Self {
             id,
             layout,
-            replicas: Replicas { store, host, outputs: Vec::new() },
+            replicas: Replicas { store, tuple_limits, host, outputs: Vec::new() },
             services: BTreeMap::new(),
             fetches: BTreeMap::new(),
             fetch_count: 0,

@@ -41,7 +41,7 @@ use self::metrics::{Metrics, serve_metrics};
 use self::options::ServerConfig;
 pub use self::options::ServerOptions;
 use self::scheduling::{Slice, request_slice};
-use crate::engine::{Engine, EngineConfig, EngineId, open_engine};
+use crate::engine::{Engine, EngineConfig, EngineId, TupleLimits, open_engine};
 
 /// Why a server cannot start or continue.
 #[derive(Debug, thiserror::Error)]
@@ -192,7 +192,14 @@ fn open_engines(
         }
         let file_system = Arc::new(file_system);
         let host = config.create_host_config(layout, id.kind);
-        let engine_config = EngineConfig { id, layout, store, host, seed: fastrand::u64(..) };
+        let engine_config = EngineConfig {
+            id,
+            layout,
+            store,
+            host,
+            tuple_limits: TupleLimits::PRODUCTION,
+            seed: fastrand::u64(..),
+        };
         let engine = open_engine(Instant::now(), &*file_system, engine_config)
             .map_err(|cause| ServerError::Store { engine: id, cause })?;
         Ok((id, engine, file_system))

@@ -359,6 +359,9 @@ impl Service for TupleService {
             self.watches.remove_finished(leader);
             self.withdrawals.remove_finished(leader.state());
             self.probes.remove_idle();
+            if leader.state().limits() != leader.get_tuple_limits() {
+                leader.propose(TupleCommand::SetLimits(leader.get_tuple_limits()), None);
+            }
             self.sampler.start_window(now);
             self.collect_garbage(leader);
         }

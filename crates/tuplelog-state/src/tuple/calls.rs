@@ -253,7 +253,7 @@ impl TupleState {
     }
 
     fn find_matches(&mut self, space: SpaceId, selector: &Selector) -> Matches {
-        self.indexes.prepare_index(space, &selector.template, &self.store);
+        self.indexes.prepare_index(space, &selector.template, &self.store, &self.limits);
         let max_count = usize::try_from(selector.max_count).unwrap_or(usize::MAX);
         self.indexes.find_matches(space, &selector.template, &self.store).take(max_count).collect()
     }

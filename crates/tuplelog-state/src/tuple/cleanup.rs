@@ -13,8 +13,6 @@ use super::determinants::DeterminantLog;
 use super::{Effects, TupleState};
 use crate::PayloadChange;
 
-/// The most determinant rows or tuple records that one `CollectGarbage` command visits.
-const COLLECTION_BUDGET: usize = if cfg!(test) { 3 } else { 1024 };
 /// How many old determinant rows a call frees for each one that it adds. More than 1, so that
 /// trimming keeps up with any rate of calls, however long a `CollectGarbage` takes to commit.
 const TRIMMED_ROWS_PER_NEW_ROW: usize = 2;
@@ -67,7 +65,7 @@ impl TupleState {
     }
 
     pub(super) fn collect_garbage(&mut self, payload_changes: &mut Vec<PayloadChange>) {
-        let budget = self.trim_logs(COLLECTION_BUDGET, payload_changes);
+        let budget = self.trim_logs(self.limits.collection_budget, payload_changes);
         self.sweep_deleted_spaces(budget, payload_changes);
     }
 

@@ -11,21 +11,9 @@ use tuplelog_protocol::ids::{SpaceId, TupleId};
 use tuplelog_protocol::key::{Fields, TemplateKey};
 
 use super::index_entries::{Entry, IndexEntries};
+use super::limits::{IndexEviction, TupleLimits};
 use super::shape::{Shape, hash_template};
 use super::store::{TupleRecord, TupleStore};
-
-/// The records that one command adds to an incomplete index, or that one maintenance step frees.
-/// A step of a build takes about 2 ms.
-const STEP_LENGTH: usize = if cfg!(test) { 4 } else { 1 << 15 };
-/// A store with at most this many records is scanned faster than a log entry commits.
-const MAX_SCAN_LENGTH: usize = 128;
-/// Every put updates each index of its space that has its types. This bounds that cost.
-const MAX_INDEX_COUNT_PER_SPACE: usize = if cfg!(test) { 4 } else { 64 };
-/// An index is dropped after it has been unused for this many commands plus
-/// [`IDLE_COMMANDS_PER_RECORD`] per record, so rebuilding never costs much per command.
-const MIN_IDLE_COMMAND_COUNT: u64 = if cfg!(test) { 16 } else { 1 << 20 };
-const IDLE_COMMANDS_PER_RECORD: u64 = if cfg!(test) { 0 } else { 8 };
-const EXPIRY_INTERVAL_COMMANDS: u64 = MIN_IDLE_COMMAND_COUNT / 4;
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Index {
@@ -58,6 +46,18 @@ impl Index {
     }
 }
 
+fn evict_index(indexes: &mut Vec<Index>, eviction: IndexEviction, command_count: u64) -> Index {
+    indexes.sort_by_key(|index| index.last_use);
+    let candidate_count = match eviction {
+        IndexEviction::LeastRecentlyUsed => 1,
+        // The most recent ones may have been built for a batch that still waits for another.
+        IndexEviction::Random => indexes.len() - indexes.len().div_ceil(8),
+    };
+    // Fibonacci hashing: the choice is stored format, so no library may change it.
+    let hash = command_count.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+    indexes.remove(hash as usize % candidate_count)
+}
+
 /// The indexes of every space. Which ones exist is a function of the log, so that a follower has
 /// the indexes of its leader, and a snapshot can name those to rebuild.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -84,9 +84,10 @@ impl TupleIndexes {
     }
 
     /// Fills the indexes that a snapshot named.
-    pub fn rebuild(&mut self, store: &TupleStore) {
+    pub fn rebuild(&mut self, store: &TupleStore, limits: &TupleLimits) {
         for (&space, indexes) in &mut self.spaces {
             for index in indexes {
+                index.entries = IndexEntries::new(limits.index_id_bit_count);
                 index.build_cursor = Some(TupleId::default());
                 index.advance_build(space, store, usize::MAX);
             }
@@ -94,27 +95,40 @@ impl TupleIndexes {
     }
 
     /// Creates the index for `template` if it is missing, and builds one more step of it.
-    pub fn prepare_index(&mut self, space: SpaceId, template: &TemplateKey, store: &TupleStore) {
+    pub fn prepare_index(
+        &mut self,
+        space: SpaceId,
+        template: &TemplateKey,
+        store: &TupleStore,
+        limits: &TupleLimits,
+    ) {
         let indexes = self.spaces.entry(space).or_default();
         let position = indexes
             .iter()
             .position(|index| index.shape.is_shape_of(template))
             .unwrap_or_else(|| {
-                if indexes.len() == MAX_INDEX_COUNT_PER_SPACE {
-                    indexes.sort_by_key(|index| index.last_use);
-                    self.garbage.extend(indexes.remove(0).entries.into_sets());
+                while indexes.len() >= limits.max_index_count {
+                    let evicted = evict_index(indexes, limits.index_eviction, self.command_count);
+                    self.garbage.extend(evicted.entries.into_sets());
                 }
-                indexes.push(Index::new(Shape::from(template), 0));
+                let entries = IndexEntries::new(limits.index_id_bit_count);
+                indexes.push(Index { entries, ..Index::new(Shape::from(template), 0) });
                 indexes.len() - 1
             });
         let index = &mut indexes[position];
         index.last_use = self.command_count;
-        index.advance_build(space, store, STEP_LENGTH);
+        index.advance_build(space, store, limits.index_step_length);
     }
 
     /// Returns whether [`Self::find_matches`] needs no long scan for `template`.
-    pub fn is_ready(&self, space: SpaceId, template: &TemplateKey, store: &TupleStore) -> bool {
-        store.record_count() <= MAX_SCAN_LENGTH
+    pub fn is_ready(
+        &self,
+        space: SpaceId,
+        template: &TemplateKey,
+        store: &TupleStore,
+        limits: &TupleLimits,
+    ) -> bool {
+        store.record_count() <= limits.max_scan_length
             || self.get_index(space, template).is_some_and(|index| index.build_cursor.is_none())
     }
 
@@ -167,13 +181,14 @@ impl TupleIndexes {
     }
 
     /// Advances the logical clock by one command, and drops the indexes that have become idle.
-    pub fn count_command(&mut self, store: &TupleStore) {
+    pub fn count_command(&mut self, store: &TupleStore, limits: &TupleLimits) {
+        let min_idle_count = u64::from(limits.min_idle_command_count);
         self.command_count += 1;
-        if !self.command_count.is_multiple_of(EXPIRY_INTERVAL_COMMANDS) {
+        if !self.command_count.is_multiple_of(min_idle_count / 4) {
             return;
         }
-        let idle_limit =
-            MIN_IDLE_COMMAND_COUNT + IDLE_COMMANDS_PER_RECORD * store.record_count() as u64;
+        let idle_limit = min_idle_count
+            + u64::from(limits.idle_commands_per_record) * store.record_count() as u64;
         self.spaces.retain(|_, indexes| {
             let idle_indexes =
                 indexes.extract_if(.., |index| self.command_count - index.last_use > idle_limit);
@@ -183,9 +198,9 @@ impl TupleIndexes {
     }
 
     /// Frees some entries of dropped indexes, and returns whether more remain.
-    pub fn free_garbage(&mut self) -> bool {
+    pub fn free_garbage(&mut self, limits: &TupleLimits) -> bool {
         if let Some(entries) = self.garbage.last_mut() {
-            entries.remove_lowest(STEP_LENGTH);
+            entries.remove_lowest(limits.index_step_length);
             self.garbage.pop_if(|entries| entries.is_empty());
         }
         !self.garbage.is_empty()

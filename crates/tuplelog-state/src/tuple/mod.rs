@@ -5,6 +5,7 @@ mod cleanup;
 mod determinants;
 mod index;
 mod index_entries;
+mod limits;
 mod queries;
 mod queues;
 mod shape;
@@ -31,6 +32,7 @@ use tuplelog_protocol::version::TUPLE_FORMAT_VERSION;
 use self::cleanup::Garbage;
 use self::determinants::{DeterminantLog, DeterminantTotals};
 use self::index::TupleIndexes;
+pub use self::limits::{IndexEviction, TupleLimits};
 pub use self::queues::QueueId;
 use self::store::TupleStore;
 pub use self::template_map::TemplateMap;
@@ -66,6 +68,8 @@ pub enum TupleCommand {
     /// Unparks the attempts of these processes, and removes their keyed waiters until their calls
     /// are repeated.
     Withdraw(Vec<ProcessId>),
+    /// Changes the limits for the commands that follow.
+    SetLimits(TupleLimits),
 }
 
 /// The result of a [`TupleCommand`]. It holds no determinants: the leader reads those from the
@@ -102,6 +106,9 @@ pub struct TupleState {
     determinant_totals: DeterminantTotals,
     operation_count: u64,
     attempt_count: u64,
+    /// A snapshot has them after the other fields, except in format 1.
+    #[serde(skip)]
+    limits: TupleLimits,
 }
 
 /// What a command changes outside the state.
@@ -123,7 +130,11 @@ impl TupleState {
             TupleCommand::AcknowledgeReleases(end) => self.store.acknowledge_releases(*end),
             TupleCommand::BuildIndex(space, _) if self.sessions.is_deleted(*space) => {}
             TupleCommand::BuildIndex(space, template) => {
-                self.indexes.prepare_index(*space, template, &self.store);
+                self.indexes.prepare_index(*space, template, &self.store, &self.limits);
+            }
+            TupleCommand::SetLimits(limits) if limits.is_valid() => self.limits = *limits,
+            TupleCommand::SetLimits(limits) => {
+                return Err(Refusal::Invalid(format!("{limits:?} has a value out of range")));
             }
             TupleCommand::CollectGarbage => self.collect_garbage(effects.payload_changes),
             TupleCommand::Unpark(processes) => self.unpark_attempts(processes, effects),
@@ -143,7 +154,7 @@ impl StateMachine for TupleState {
         mut command: TupleCommand,
         payload_changes: &mut Vec<PayloadChange>,
     ) -> TupleOutput {
-        self.indexes.count_command(&self.store);
+        self.indexes.count_command(&self.store, &self.limits);
         let mut effects = Effects { payload_changes, unblocked: SmallVec::new() };
         let result = self.apply_command(&mut command, &mut effects).map(|()| command);
         TupleOutput { result, unblocked: effects.unblocked }
@@ -181,13 +192,20 @@ impl StateMachine for TupleState {
             garbage: self.garbage.clone(),
             ..*self
         };
-        Box::new(VersionedSnapshot { version: TUPLE_FORMAT_VERSION, contents })
+        Box::new(VersionedSnapshot {
+            version: TUPLE_FORMAT_VERSION,
+            contents: (contents, self.limits),
+        })
     }
 
     fn restore_snapshot(snapshot: &Bytes) -> Result<Self, DecodeError> {
-        let mut state: Self = decode_snapshot(snapshot, TUPLE_FORMAT_VERSION)?;
+        let (state, limits): (Self, _) = match snapshot.first() {
+            Some(1) => (decode_snapshot(snapshot, 1)?, TupleLimits::INITIAL),
+            _ => decode_snapshot(snapshot, TUPLE_FORMAT_VERSION)?,
+        };
+        let mut state = Self { limits, ..state };
         state.store.rebuild_queues();
-        state.indexes.rebuild(&state.store);
+        state.indexes.rebuild(&state.store, &state.limits);
         state.waiters.rebuild();
         Ok(state)
     }
@@ -201,6 +219,6 @@ impl StateMachine for TupleState {
     }
 
     fn perform_maintenance(&mut self) -> bool {
-        self.indexes.free_garbage()
+        self.indexes.free_garbage(&self.limits)
     }
 }

@@ -11,7 +11,7 @@ use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 use tuplelog_protocol::message::Refusal;
 
 use super::determinants::{DeterminantLog, DeterminantSummary};
-use super::{QueueId, TupleSession, TupleState};
+use super::{QueueId, TupleLimits, TupleSession, TupleState};
 use crate::session::SessionTable;
 
 /// The most records that listing one page of tuples visits.
@@ -23,6 +23,11 @@ impl TupleState {
         &self.sessions
     }
 
+    /// Returns the limits that the last `SetLimits` set.
+    pub fn limits(&self) -> TupleLimits {
+        self.limits
+    }
+
     /// Returns the id of the newest tuple that the shard has ever had.
     pub fn last_tuple_id(&self) -> TupleId {
         self.store.last_id()
@@ -31,7 +36,8 @@ impl TupleState {
     /// Returns whether matching `template` needs no long scan. If it does, `BuildIndex` commands
     /// change that.
     pub fn is_indexed(&self, space: SpaceId, template: &TemplateKey) -> bool {
-        self.indexes.is_ready(space, template, &self.store) || self.sessions.is_deleted(space)
+        self.indexes.is_ready(space, template, &self.store, &self.limits)
+            || self.sessions.is_deleted(space)
     }
 
     /// Returns the oldest live tuple that `template` matches.

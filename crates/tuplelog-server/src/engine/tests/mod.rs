@@ -18,7 +18,14 @@ const STEP: Duration = Duration::from_millis(50);
 
 fn build_config(id: EngineId, host: HostConfig) -> EngineConfig {
     let host = HostConfig { replica_count: 1, ..host };
-    EngineConfig { id, layout: LAYOUT, store: STORE, host, seed: fastrand::u64(..) }
+    EngineConfig {
+        id,
+        layout: LAYOUT,
+        store: STORE,
+        host,
+        tuple_limits: super::TupleLimits::default(),
+        seed: fastrand::u64(..),
+    }
 }
 
 struct TestStore {

@@ -1,6 +1,7 @@
-//! Compares the tuple shard with a naive model. Test builds use tiny index steps, index limits and
+//! Compares the tuple shard with a naive model. The replicas have tiny index steps, index limits and
 //! collection budgets, so these short histories run through partial builds, evictions and trims.
 
+mod indexes;
 mod model;
 mod workload;
 
@@ -15,17 +16,24 @@ use tuplelog_protocol::inspect::ShardStatistics;
 
 use self::model::Model;
 use self::workload::Workload;
-use super::{TupleCommand, TupleOutput, TupleState};
+use super::{TupleCommand, TupleLimits, TupleOutput, TupleState};
 use crate::{PayloadChange, StateMachine, StateSnapshot};
 
 const COMMAND_COUNT: usize = 400;
 
 /// A state, and the payloads that it has retained and not released.
-#[derive(Default)]
 struct Replica {
     state: TupleState,
     payloads: BTreeSet<PayloadId>,
     last_payload: PayloadId,
+}
+
+impl Default for Replica {
+    fn default() -> Self {
+        let mut state = TupleState::default();
+        state.apply(TupleCommand::SetLimits(TupleLimits::TINY), &mut Vec::new());
+        Self { state, payloads: BTreeSet::new(), last_payload: PayloadId::default() }
+    }
 }
 
 impl Replica {
