@@ -48,7 +48,7 @@ pub struct Connection {
     /// The bytes of `ciphertext` that the socket has accepted.
     ciphertext_offset: usize,
     /// The share of an accepted connection in the descriptors of its listener.
-    pub(crate) descriptor_permits: Vec<OwnedSemaphorePermit>,
+    pub(crate) descriptor_permits: Option<Box<[OwnedSemaphorePermit; 2]>>,
 }
 
 impl fmt::Debug for Connection {
@@ -68,7 +68,7 @@ impl Connection {
             queue: FrameQueue::default(),
             ciphertext: Vec::new(),
             ciphertext_offset: 0,
-            descriptor_permits: Vec::new(),
+            descriptor_permits: None,
         }
     }
 

@@ -123,10 +123,14 @@ impl Incoming {
         let config = self.dialer.cluster().credentials.server_config.clone();
         let tls = UnbufferedServerConnection::new(config).map_err(ConnectionError::from)?;
         let mut connection = Connection::new(TcpStream::from_std(self.socket)?, Tls::Server(tls));
-        connection.descriptor_permits.push(self.socket_permit);
         // Boxed so that the task that serves the connection does not keep room for the handshake.
-        let answer =
-            Box::pin(answer_hello(&mut connection, &self.dialer, self.node, &self.descriptors));
+        let answer = Box::pin(answer_hello(
+            &mut connection,
+            &self.dialer,
+            self.node,
+            &self.descriptors,
+            self.socket_permit,
+        ));
         let peer = tokio::time::timeout(HANDSHAKE_TIMEOUT, answer).await??;
         if let Some((_, Purpose::Requests(Channel::Bulk))) = peer {
             socket::limit_upload_buffer(connection.socket())?;
@@ -140,6 +144,7 @@ async fn answer_hello(
     dialer: &Dialer,
     own_node: NodeId,
     descriptors: &DescriptorBudget,
+    socket_permit: OwnedSemaphorePermit,
 ) -> Result<Option<(Role, Purpose)>, ConnectError> {
     let (mut reply, mut result) = match handshake::receive_message::<Hello>(connection).await {
         Ok(hello) => {
@@ -153,7 +158,7 @@ async fn answer_hello(
     };
     if let Ok(Some((role, _))) = result {
         if let Some(permit) = descriptors.reserve_connection(role) {
-            connection.descriptor_permits.push(permit);
+            connection.descriptor_permits = Some(Box::new([socket_permit, permit]));
         } else {
             let descriptor_limit = descriptors.limit;
             reply = HelloReply::TooManyConnections { descriptor_limit };

@@ -97,7 +97,7 @@ fn consumer_with_large_checkpoints_drains_a_full_quota() {
 
 #[test]
 fn workers_that_take_and_put_drain_a_full_quota() {
-    Pipeline { payload_lengths: &[30_000, 30_000], ..SMALL_PIPELINE }.run();
+    Pipeline { payload_lengths: &[400_000, 400_000], ..SMALL_PIPELINE }.run();
 }
 
 #[test]

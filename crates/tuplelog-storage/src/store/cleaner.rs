@@ -59,7 +59,7 @@ impl LogStore {
         let segment_bytes = self.get_segment_bytes();
         let (length, live_bytes) = sum_candidates(&candidates);
         // An eighth of the live bytes is more than the space that is reserved for draining.
-        let live_per_garbage = if self.get_pressure() >= Pressure::Critical { 24 } else { 8 };
+        let live_per_garbage = if self.get_pressure() >= Pressure::Full { 20 } else { 8 };
         let allowed_garbage_bytes = match self.get_pressure() {
             // Recent payloads are likely to be released soon, which frees their files without a copy.
             Pressure::Normal => live_bytes / 4 * 3 + 2 * segment_bytes + self.get_turnover_bytes(),
