@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use tuplelog_protocol::cluster::{Member, Pressure};
+use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{ReplicaId, ShardId, StoreId};
 use tuplelog_state::StateMachine;
 use tuplelog_storage::{LogStore, Trust, WriteTicket};
@@ -29,6 +30,8 @@ pub(crate) struct Resources {
     pub tick: u64,
     /// The pressure on the memory at the last tick.
     pub memory_pressure: Pressure,
+    /// Why the replicas should not lead, if they should not.
+    pub eviction: Option<EvictionCause>,
     /// The bytes that transfers may still send in this tick. A large piece makes it negative.
     pub transfer_budget_bytes: i64,
     /// The number of snapshots that the host holds for sending.
@@ -85,6 +88,7 @@ impl Resources {
             to: to.replica,
             mark: self.store.get_mark(),
             pressure: self.get_pressure(),
+            eviction: self.eviction,
             is_trusted: self.store.get_durable_trust() == Trust::Trusted,
             body,
         };

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::codec::Payload;
+use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{PayloadId, ReplicaId, ShardId};
 use tuplelog_storage::LogMark;
 
@@ -19,6 +20,8 @@ pub struct PeerMessage {
     /// How far the log of the sender is synced.
     pub(crate) mark: LogMark,
     pub(crate) pressure: Pressure,
+    /// Why the sender should not lead, if it should not.
+    pub(crate) eviction: Option<EvictionCause>,
     /// Whether the sender could restart without waiting for all its peers.
     pub(crate) is_trusted: bool,
     pub(crate) body: Body,

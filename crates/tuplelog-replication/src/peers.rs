@@ -1,6 +1,7 @@
 //! What a replica knows of the other replicas of its shard.
 
 use tuplelog_protocol::cluster::{Member, Pressure};
+use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::ReplicaId;
 use tuplelog_storage::WriteTicket;
 
@@ -34,6 +35,7 @@ pub(crate) struct Peer {
     /// The tick of the last message other than a check, unless the connection has failed since.
     pub heard_tick: Option<u64>,
     pub pressure: Pressure,
+    pub eviction: Option<EvictionCause>,
     pub is_trusted: bool,
     /// The last tick at which the peer was in a member list or sent anything.
     relevant_tick: u64,
@@ -68,6 +70,7 @@ impl Peers {
                 check_request_tick: None,
                 heard_tick: None,
                 pressure: Pressure::Normal,
+                eviction: None,
                 is_trusted: false,
                 relevant_tick: tick,
             });

@@ -142,6 +142,9 @@ impl Dispatcher {
                 CoordinatorEvent::LossDeclared(declaration) => {
                     self.broadcast_input(|| EngineInput::Loss(declaration));
                 }
+                CoordinatorEvent::EvictionChanged(cause) => {
+                    self.broadcast_input(|| EngineInput::Eviction(cause));
+                }
                 CoordinatorEvent::LeadersChanged(routes) => self.announce_leaders(&routes),
                 CoordinatorEvent::Founded => self.deliveries.push_back(Delivery::Founded),
             }

@@ -27,6 +27,7 @@ pub(crate) struct Supervision {
 
 impl Supervision {
     pub fn start(context: &mut Context, job: Option<JobId>) -> Self {
+        context.router.set_reporter(LeaseHolder::Process(context.process, context.incarnation));
         let is_supervised = job.is_some() || context.options.assignment.is_some();
         let renew_at = (is_supervised && !context.is_read_only()).then_some(context.now);
         let mut supervision = Self { job, renew_at, reports: VecDeque::new() };

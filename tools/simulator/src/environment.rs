@@ -16,6 +16,8 @@ use tuplelog_router::{Endpoint, Transmit};
 use crate::scenario::Scenario;
 
 const MAX_DELAY: Duration = Duration::from_secs(3);
+/// After this long a client learns that its connection over a cut link has failed.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -226,7 +228,13 @@ impl Environment {
             let create_event = || {
                 Event::Server(ServerEvent::Request { from, store, channel, frame: frame.clone() })
             };
-            self.transmit(from.node, Node::Server(self.stores[&store]), create_event);
+            let server = Node::Server(self.stores[&store]);
+            self.transmit(from.node, server, create_event);
+            if self.cut_links.contains(&(from.node, server)) {
+                let event = EndpointEvent::Disconnect(store, channel);
+                let event = Event::Endpoint { boot_count: from.boot_count, event };
+                self.schedule(self.now + CONNECT_TIMEOUT, from.node, event);
+            }
         }
         if let Some(timeout) = endpoint.poll_timeout() {
             self.set_timer(from.node, timeout);

@@ -485,7 +485,12 @@ impl Server {
             && let Some(delivery) = process.dispatcher.poll_delivery(&mut process.coordinator)
         {
             match delivery {
-                Delivery::Engine(index, input) => self.deliver_input(environment, index, input),
+                Delivery::Engine(index, input) => {
+                    if index == 0 && matches!(input, EngineInput::Eviction(Some(_))) {
+                        environment.increment_count("server evicted");
+                    }
+                    self.deliver_input(environment, index, input)
+                }
                 Delivery::Reply(connection, reply) => {
                     self.send_message(environment, connection, reply)
                 }

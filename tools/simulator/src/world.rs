@@ -59,7 +59,9 @@ impl World {
         self.run_fault_phase()?;
         tracing::debug!("healing");
         self.heal_faults();
+        self.inject_lasting_fault();
         self.run_until_clear(Self::describe_running_job)?;
+        self.environment.cut_links.clear();
         if !self.job.is_aborted {
             self.job.check_reported_finish()?;
             self.job.oracle.check_finished_job()?;

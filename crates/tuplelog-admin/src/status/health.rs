@@ -10,6 +10,7 @@ use tuplelog_protocol::inspect::{
 use tuplelog_protocol::message::{Response, ServerRequest};
 use tuplelog_transport::RequestError;
 
+use super::links::list_link_problems;
 use super::report::{AgentRow, ServerRow, ShardRow, StatusReport};
 use super::{format_variant, inspect_shards};
 use crate::client::{Admin, AdminError};
@@ -131,6 +132,7 @@ fn describe_server(server: &ServerSummary, cluster: &ClusterStatus) -> ServerRow
         up: server.is_up,
         state: format_variant(server.state),
         pressure: server.pressure.get_reported_level().1.to_owned(),
+        eviction: server.eviction.map(format_variant),
         replica_count: members.filter(|member| member.store == store).count(),
         leader_count: cluster.shards.iter().filter(|shard| shard.leader == Some(store)).count(),
         disk_used_bytes: server.disk_used_bytes,
@@ -168,6 +170,7 @@ fn list_problems(cluster: Option<&ClusterStatus>, shards: &[ShardRow]) -> Vec<St
             cluster.settings.initial_server_count
         ));
     }
+    problems.extend(list_link_problems(cluster));
     let degraded = shards.iter().filter(|shard| shard.available && is_under_replicated(shard));
     if let Some(names) = join_names(degraded) {
         problems.push(format!("replicas of {names} are missing or catching up"));

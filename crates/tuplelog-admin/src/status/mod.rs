@@ -3,6 +3,7 @@
 mod activity;
 mod declaration;
 mod health;
+mod links;
 mod report;
 
 pub use activity::{ActivityReport, BlockedRow, KeyRow, RecoveryRow, RetentionRow, get_activity};

@@ -78,6 +78,8 @@ pub struct ServerRow {
     pub state: String,
     /// `normal`, `high`, `full` or `exhausted`.
     pub pressure: String,
+    /// Why it should lead no shard: `slow`, `unreachable` or `full`.
+    pub eviction: Option<String>,
     /// The number of replicas that are placed on it, retiring ones included.
     pub replica_count: usize,
     /// The number of shards that it leads.

@@ -55,7 +55,9 @@ impl Registration {
             if let Some(previous) = self.renewal {
                 context.cancel_request(previous);
             }
-            let request = ServerRequest::RenewLease(LeaseHolder::Agent(self.descriptor.id), None);
+            let holder = LeaseHolder::Agent(self.descriptor.id);
+            context.router.set_reporter(holder);
+            let request = ServerRequest::RenewLease(holder, None);
             self.renewal = Some(context.router.send_to_any_server(context.now, request));
         }
     }

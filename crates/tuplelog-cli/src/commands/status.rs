@@ -161,7 +161,8 @@ fn list_warnings(
 ) -> Vec<String> {
     // The shards answer at different times, so a busy space can have every process in some answer.
     let is_idle = rates.is_some_and(|rates| rates.operations_per_second == 0);
-    let blocked = activity.blocked_spaces.iter().filter(|_| is_idle).map(|space| {
+    // A process that is cut off can still have a waiter, so a fault looks like a deadlock.
+    let blocked = activity.blocked_spaces.iter().filter(|_| is_idle && status.healthy).map(|space| {
         format!("every process in space {space:?} is blocked on a template; if this lasts, it is a deadlock")
     });
     let failed = activity.process_counts.get("failed").map(|count| {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::health::{Eviction, HealthReport};
 use crate::ids::{
     AgentId, Incarnation, JobId, LogIndex, MapVersion, PlacementVersion, ProcessId, ReplicaId,
     ShardId, StoreId, Term,
@@ -119,6 +120,8 @@ pub struct ServerHeartbeat {
     pub disk_used_bytes: u64,
     /// The bytes that the store may occupy.
     pub disk_capacity_bytes: u64,
+    /// What the sender and its clients have measured.
+    pub health: HealthReport,
     /// The highest pressure on the sender.
     pub pressure: Pressure,
 }
@@ -128,6 +131,8 @@ pub struct ServerHeartbeat {
 pub struct HeartbeatReply {
     /// The current map, if it is newer than the sender's.
     pub map: Option<ClusterMap>,
+    /// Present while the receiver should lead no shard.
+    pub eviction: Option<Eviction>,
     /// The best known route of every shard.
     pub routes: Vec<ShardRoute>,
     /// The stores whose heartbeats have stopped.

@@ -63,3 +63,12 @@ pub struct HealthReport {
     /// The eviction in the last reply to the sender, from which a new control leader learns it.
     pub eviction: Option<Eviction>,
 }
+
+/// A fault between machines that are running.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BrokenLink {
+    /// The server that cannot be reached, or `None` if none can.
+    pub target: Option<StoreId>,
+    /// A description of who cannot reach it: a server, an agent, its workers, or another client.
+    pub source: String,
+}

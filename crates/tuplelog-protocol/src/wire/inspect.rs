@@ -8,6 +8,7 @@ use crate::call::{Access, CheckpointMark, Match};
 use crate::chunk::CheckpointManifest;
 use crate::cluster::{ClusterSettings, Pressure, ServerDescriptor, ShardPlacement};
 use crate::control::RecoveryProgress;
+use crate::health::{BrokenLink, EvictionCause};
 use crate::ids::{
     AgentId, FeedVersion, Incarnation, JobId, LogIndex, ProcessId, Sequence, SpaceId, StoreId,
     TupleId,
@@ -28,6 +29,8 @@ pub struct ClusterStatus {
     pub servers: Vec<ServerSummary>,
     /// The servers that an operator removed. Their heartbeats are ignored until they are activated.
     pub removed_servers: Vec<ServerDescriptor>,
+    /// The links that clients or servers report as broken, in order.
+    pub broken_links: Vec<BrokenLink>,
     /// Every agent.
     pub agents: Vec<AgentSummary>,
     /// Every shard.
@@ -45,6 +48,8 @@ pub struct ServerSummary {
     pub state: ServerState,
     /// Whether a recent heartbeat has arrived.
     pub is_up: bool,
+    /// Why its leaders are evicted, if they are.
+    pub eviction: Option<EvictionCause>,
     /// The bytes that its store occupies.
     pub disk_used_bytes: u64,
     /// The bytes that its store may occupy.

@@ -11,6 +11,7 @@ use std::time::Instant;
 
 use rustc_hash::FxHashMap;
 use tuplelog_protocol::cluster::{Member, ShardPlacement};
+use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{PayloadId, ShardId, StoreId};
 use tuplelog_protocol::verification::LossDeclaration;
 use tuplelog_state::StateMachine;
@@ -66,6 +67,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         let resources = Resources {
             config,
             memory_pressure: Default::default(),
+            eviction: None,
             store,
             transmits: VecDeque::new(),
             computations: VecDeque::new(),
@@ -209,6 +211,11 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
     /// Makes the replica of `shard` a follower if it leads. [`Event::LeadershipEnded`] follows.
     pub fn resign_leadership(&mut self, shard: ShardId) {
         self.notify_replica(shard, Replica::resign_leadership);
+    }
+
+    /// While there is a `cause`, the replicas lead only if no other current voter can.
+    pub fn set_eviction(&mut self, cause: Option<EvictionCause>) {
+        self.context.resources.eviction = cause;
     }
 
     /// Reads a payload on any replica, for [`Event::PayloadRead`].

@@ -8,17 +8,47 @@ use crate::config::ELECTION_TICKS;
 use crate::context::Context;
 use crate::job::{ReplicaFault, catch_panic};
 
+/// Election timeouts double at most this often, which lets voters take 9 s for a sync.
+const MAX_BACKOFF_EXPONENT: u32 = 4;
+
+/// Doubles the election timeout with each term that ends without a leader, so that it comes to
+/// exceed the time in which votes are synced and delivered. Voters count those terms as candidates
+/// do. A failed pre-vote starts no term, so a partition causes no backoff.
+#[derive(Default)]
+pub(super) struct ElectionBackoff {
+    last_term: Option<u64>,
+    /// The terms that have started since the replica last had a leader.
+    leaderless_term_count: u32,
+}
+
+impl ElectionBackoff {
+    fn record_term(&mut self, term: u64, leader_id: u64) {
+        let is_new_term = self.last_term.replace(term).is_some_and(|last| last != term);
+        self.leaderless_term_count = match leader_id {
+            raft::INVALID_ID => self.leaderless_term_count + u32::from(is_new_term),
+            _ => 0,
+        };
+    }
+
+    fn get_factor(&self) -> usize {
+        1 << self.leaderless_term_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT)
+    }
+}
+
 impl<M: StateMachine, T> Replica<M, T> {
     pub(super) fn tick_node(&mut self, context: &mut Context<M, T>) -> Result<(), ReplicaFault> {
         catch_panic(|| self.node.tick())?;
         let raft = &mut self.node.raft;
         let is_vote_durable =
             self.writes.vote_ticket <= context.resources.store.get_durable_ticket();
-        if raft.state == StateRole::Candidate && !is_vote_durable {
-            // The vote requests have not left yet, so a slow disk must not use up the timeout.
+        self.election_backoff.record_term(raft.term, raft.leader_id);
+        if raft.leader_id == raft::INVALID_ID && !is_vote_durable {
+            // The vote or its request has not left yet, so a slow disk must not use up the timeout.
             raft.election_elapsed = 0;
         }
-        if self.node.raft.election_elapsed >= self.get_election_timeout_ticks()
+        // A replica on an evicted server lets the others campaign first.
+        let delay_ticks = context.resources.eviction.map_or(0, |_| *ELECTION_TICKS.end());
+        if self.node.raft.election_elapsed >= self.get_election_timeout_ticks() + delay_ticks
             || self.is_first_candidate(context)
         {
             self.campaign(context)?;
@@ -37,7 +67,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             Some(turn) if raft.leader_id != raft::INVALID_ID => {
                 ELECTION_TICKS.start() + 1 + 2 * turn
             }
-            _ => self.election_timeout_ticks,
+            _ => self.election_timeout_ticks * self.election_backoff.get_factor(),
         }
     }
 

@@ -1,8 +1,9 @@
 //! Checks the messages of peers, and routes them within the replica.
 
 use raft::StateRole;
-use tuplelog_protocol::cluster::Member;
-use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::cluster::{Member, Pressure};
+use tuplelog_protocol::health::EvictionCause;
+use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_state::StateMachine;
 
 use super::Replica;
@@ -36,6 +37,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             return Ok(());
         }
         (peer.heard_tick, peer.pressure) = (Some(tick), message.pressure);
+        peer.eviction = message.eviction;
         (peer.is_trusted, peer.unverified_boot) = (message.is_trusted, None);
         self.peers.marks.record_mark(from, message.mark);
         let resources = &mut context.resources;
@@ -75,6 +77,15 @@ impl<M: StateMachine, T> Replica<M, T> {
             // A leader announces only a commit index that this replica has acknowledged.
             RaftKind::Heartbeat if message.term >= raft.term && message.commit > last_index => {
                 return Err(ReplicaFault::Stale { peer: from.store });
+            }
+            // The leader no longer limits its entries to the room here. Control entries are small,
+            // and are what moves the replicas.
+            RaftKind::Append
+                if context.resources.eviction == Some(EvictionCause::Full)
+                    && context.resources.get_pressure() >= Pressure::Full
+                    && self.address.shard != ShardId::CONTROL =>
+            {
+                false
             }
             // Each heartbeat response reopens the window of the leader, so that does not bound the
             // entries that wait for a stalled disk.

@@ -22,11 +22,13 @@ use raft::eraftpb::Message;
 use tuplelog_protocol::cluster::{
     LeadershipStatus, Member, Pressure, ReplicaStatus, ShardPlacement, ShardRoute,
 };
+use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, PlacementVersion, ReplicaId, StoreId, Term};
 use tuplelog_state::StateMachine;
 use tuplelog_storage::{Entry, ReadId, Trust, WriteTicket};
 
 use self::admission::Admission;
+use self::elect::ElectionBackoff;
 pub(crate) use self::log_tail::{build_salvaged_tail, get_tail_end};
 pub(crate) use self::open::{SavedReplica, is_removal_of_retired_replica};
 use self::persist::Writes;
@@ -83,6 +85,7 @@ pub(crate) struct Replica<M, T> {
     saved_progress: VecDeque<(u64, u64)>,
 
     election_timeout_ticks: usize,
+    election_backoff: ElectionBackoff,
     /// A request of the leader to campaign, which waits until the committed entries are applied.
     timeout_now: Option<Message>,
     leadership: Option<Leadership<T>>,
@@ -173,9 +176,13 @@ impl<M: StateMachine, T> Replica<M, T> {
         LogIndex(self.applied_index)
     }
 
-    /// Returns the highest pressure that a responsive peer has reported.
+    /// Returns the highest pressure that a responsive peer has reported, except for those that are
+    /// being replaced because they are full.
     pub fn get_peer_pressure(&self, tick: u64) -> Pressure {
-        let peers = self.peers.iter().filter(|peer| peer.is_responsive(tick));
+        let peers = self
+            .peers
+            .iter()
+            .filter(|peer| peer.is_responsive(tick) && peer.eviction != Some(EvictionCause::Full));
         peers.map(|peer| peer.pressure).max().unwrap_or_default()
     }
 

@@ -144,6 +144,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             check_deadline_tick,
             saved_progress: VecDeque::new(),
             election_timeout_ticks: context.rng.usize(ELECTION_TICKS),
+            election_backoff: Default::default(),
             timeout_now: None,
             leadership: None,
             reported_leader: None,

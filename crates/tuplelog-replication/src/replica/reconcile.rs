@@ -78,7 +78,12 @@ impl<M: StateMachine, T> Replica<M, T> {
         }
         let get_health = |member| self.get_health(member, tick);
         let step = self.membership.plan_step(placement, self.address.replica, get_health);
-        match step.or_else(|| self.find_stable_preferred_leader().map(Step::TransferLeadership)) {
+        let successor = self.find_stable_preferred_leader().or_else(|| {
+            context.resources.eviction?;
+            self.find_best_successor(tick)
+        });
+        let successor = successor.filter(|&successor| !self.is_evicted(successor));
+        match step.or(successor.map(Step::TransferLeadership)) {
             Some(Step::Propose(membership)) if membership.is_well_formed() => {
                 let index = self.append_entries([encode_membership(membership)]);
                 self.node.raft.pending_conf_index = index;
@@ -121,7 +126,8 @@ impl<M: StateMachine, T> Replica<M, T> {
         is_stable.then_some(preferred.replica)
     }
 
-    /// Returns the current voter with the longest log, other than this replica.
+    /// Returns the current voter with the longest log, other than this replica. An evicted one is
+    /// the last resort.
     fn find_best_successor(&self, tick: u64) -> Option<ReplicaId> {
         let voters = self.membership.voters.iter().filter(|voter| {
             voter.replica != self.address.replica
@@ -129,7 +135,13 @@ impl<M: StateMachine, T> Replica<M, T> {
         });
         let get_matched_index =
             |id: &ReplicaId| self.node.raft.prs().get(id.0).map(|own| own.matched);
-        voters.map(|voter| voter.replica).max_by_key(get_matched_index)
+        voters
+            .map(|voter| voter.replica)
+            .max_by_key(|id| (!self.is_evicted(*id), get_matched_index(id)))
+    }
+
+    fn is_evicted(&self, replica: ReplicaId) -> bool {
+        self.peers.get_peer(replica).is_some_and(|peer| peer.eviction.is_some())
     }
 
     fn transfer_leadership(&mut self, tick: u64, successor: ReplicaId) {

@@ -1,6 +1,7 @@
 //! One behaviour per test. Times are simulated.
 
 use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_replication::StoreFailure;
 use tuplelog_storage::fs::MemoryFileSystem;
@@ -148,6 +149,47 @@ fn leader_with_stalled_disk_transfers_leadership_and_catches_up_later() {
     simulation.run_until(3_000, |this| this.find_leader(0).is_some_and(|leader| leader != 0));
     simulation.nodes[0].is_disk_stalled = false;
     simulation.verify_convergence();
+}
+
+#[test]
+fn election_completes_when_every_sync_exceeds_the_election_timeout() {
+    for sync_ms in [1_100, 4_000] {
+        let mut simulation = start_shard(3);
+        (simulation.min_disk_delay_ms, simulation.max_disk_delay_ms) = (sync_ms, sync_ms);
+        simulation.load_percent = 1;
+        simulation.kill_node(0);
+        simulation.run_until(30 * sync_ms, |this| this.find_leader(0).is_some());
+        println!("syncs of {sync_ms} ms: a leader after {} ms", simulation.time_ms - 3_000);
+        let length = simulation.histories[0].len();
+        simulation.run_until(10 * sync_ms, |this| this.histories[0].len() > length);
+    }
+}
+
+#[test]
+fn leader_stays_while_all_disks_are_equally_slow() {
+    let mut simulation = start_shard(3);
+    (simulation.min_disk_delay_ms, simulation.max_disk_delay_ms) = (1_100, 1_150);
+    simulation.load_percent = 1;
+    for _ in 0..120 {
+        simulation.run_for(500);
+        assert_eq!(simulation.find_leader(0), Some(0));
+    }
+}
+
+#[test]
+fn evicted_replica_leads_only_if_every_voter_is_evicted() {
+    let mut simulation = start_shard(3);
+    (0..3).for_each(|index| simulation.get_host(index).set_eviction(Some(EvictionCause::Slow)));
+    simulation.run_for(2_000);
+    let route = simulation.get_host(0).get_route(SHARD).unwrap();
+    simulation.run_for(10_000);
+    assert!(route.leader.is_some());
+    assert_eq!(simulation.get_host(0).get_route(SHARD), Some(route));
+    simulation.get_host(2).set_eviction(None);
+    for _ in 0..10 {
+        simulation.run_for(1_000);
+        assert_eq!(simulation.find_leader(0), Some(2));
+    }
 }
 
 #[test]

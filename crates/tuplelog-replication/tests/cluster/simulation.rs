@@ -50,6 +50,7 @@ pub struct Simulation {
     pub controller: Controller,
     /// The chance that a leader gets requests in one step.
     pub load_percent: u32,
+    pub min_disk_delay_ms: u64,
     pub max_disk_delay_ms: u64,
     pub delivers_maps: bool,
     pub time_ms: u64,
@@ -75,6 +76,7 @@ impl Simulation {
             network: Network::default(),
             controller: Controller::default(),
             load_percent: 10,
+            min_disk_delay_ms: 1,
             max_disk_delay_ms: 3,
             delivers_maps: true,
             time_ms: 0,
@@ -330,7 +332,8 @@ impl Simulation {
             }
         }
         while let Some(job) = self.get_host(index).poll_disk_job() {
-            let time_ms = self.time_ms + self.rng.u64(1..=self.max_disk_delay_ms);
+            let time_ms =
+                self.time_ms + self.rng.u64(self.min_disk_delay_ms..=self.max_disk_delay_ms);
             self.nodes[index].jobs.push((time_ms, job));
         }
     }

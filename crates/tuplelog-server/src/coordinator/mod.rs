@@ -6,6 +6,8 @@
 
 mod directory;
 mod feed;
+mod health;
+mod probes;
 mod releases;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,14 +19,17 @@ use tuplelog_protocol::cluster::{
     ServerDescriptor, ServerHeartbeat, ShardRoute,
 };
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::health::{EvictionCause, OutageReport};
 use tuplelog_protocol::ids::{ShardId, ShardKind, StoreId};
 use tuplelog_protocol::message::{Channel, RequestId, Response, ServerMessage, ServerRequest};
 use tuplelog_protocol::verification::{LossDeclaration, VerificationReport};
-use tuplelog_router::{Completion, Endpoint, Router, Transmit};
+use tuplelog_router::{Completion, Endpoint, Router, RouterConfig, Transmit};
 use tuplelog_service::Backlog;
 
 use self::directory::RouteDirectory;
 use self::feed::FeedRelay;
+use self::health::LocalHealth;
+use self::probes::PROBE_HANDLE;
 use self::releases::ReleaseRelay;
 use crate::engine::{EngineId, EngineReport};
 
@@ -50,6 +55,8 @@ pub enum CoordinatorEvent {
     Founded,
     /// Send `ServerMessage::LeadersChanged` with these routes to every connected client.
     LeadersChanged(Vec<ShardRoute>),
+    /// Tell every engine why this server should lead no shard, or that it may again.
+    EvictionChanged(Option<EvictionCause>),
 }
 
 /// See the [module documentation](self).
@@ -59,6 +66,8 @@ pub struct Coordinator {
     settings: ClusterSettings,
     router: Router,
     map: Arc<ClusterMap>,
+    /// The stores that have a replica in `map`.
+    stores: BTreeSet<StoreId>,
     reports: BTreeMap<EngineId, EngineReport>,
     directory: RouteDirectory,
     renewals: BTreeSet<LeaseHolder>,
@@ -68,6 +77,7 @@ pub struct Coordinator {
     fast_heartbeats_until: Instant,
     next_relay_at: Instant,
     feed: FeedRelay,
+    health: LocalHealth,
     releases: ReleaseRelay,
     events: VecDeque<CoordinatorEvent>,
 }
@@ -84,8 +94,14 @@ impl Coordinator {
             directory: RouteDirectory::new(server.store),
             server,
             settings,
-            router: Router::new(0, seed),
+            // The probes measure the links between servers.
+            router: Router::with_config(
+                0,
+                seed,
+                RouterConfig { outage_failure_count: None, ..RouterConfig::default() },
+            ),
             map: Arc::default(),
+            stores: BTreeSet::new(),
             reports: BTreeMap::new(),
             renewals: BTreeSet::new(),
             is_founded: false,
@@ -94,6 +110,7 @@ impl Coordinator {
             fast_heartbeats_until: now + FAST_HEARTBEAT_DURATION,
             next_relay_at: now,
             feed: FeedRelay::default(),
+            health: LocalHealth::new(now, seed),
             releases: ReleaseRelay::default(),
             events: VecDeque::new(),
         }
@@ -105,7 +122,7 @@ impl Coordinator {
             ServerRequest::GetRoutes(shards) => {
                 Response::Routes(self.directory.get_routes(now, shards))
             }
-            ServerRequest::ReportOutage(_) => Response::Done,
+            ServerRequest::ReportOutage(report) => self.handle_outage(report),
             ServerRequest::Echo(payload) => Response::Payloads(vec![Some(payload)]),
             ServerRequest::GetVerification => {
                 let mut merged = VerificationReport::default();
@@ -129,6 +146,16 @@ impl Coordinator {
         }
     }
 
+    fn handle_outage(&mut self, report: OutageReport) -> Response {
+        if let OutageReport::Unreachable { store, .. } = report
+            && (self.directory.is_silent(store) || !self.stores.contains(&store))
+        {
+            return Response::ServerDown(store);
+        }
+        self.health.record_outage(report);
+        Response::Done
+    }
+
     /// Learns the state of the replicas of one engine.
     pub fn handle_report(&mut self, now: Instant, report: EngineReport) {
         let previous = self.reports.remove(&report.engine);
@@ -136,6 +163,9 @@ impl Coordinator {
             self.fast_heartbeats_until = now + FAST_HEARTBEAT_DURATION;
             let routes = report.replicas.iter().map(|replica| replica.route.clone()).collect();
             self.router.handle_routes(now, self.server.store, routes);
+        }
+        if let Some(previous) = &previous {
+            self.health.count_operations(previous, &report);
         }
         let previous_replicas = previous.map_or_else(Vec::new, |previous| previous.replicas);
         let announcements =
@@ -202,6 +232,7 @@ impl Coordinator {
             renewals: std::mem::take(&mut self.renewals).into_iter().collect(),
             disk_used_bytes,
             disk_capacity_bytes: disk_used_bytes + available_bytes.unwrap_or(0),
+            health: self.health.take_report(now),
             pressure: self.get_pressure(),
         };
         let request = ControlRequest::ServerHeartbeat(heartbeat).into();
@@ -212,10 +243,14 @@ impl Coordinator {
     fn handle_heartbeat_reply(&mut self, now: Instant, reply: HeartbeatReply) {
         if let Some(map) = reply.map.filter(|map| map.version > self.map.version) {
             self.releases.handle_map(&map);
+            let members = map.placements.iter().flat_map(|placement| &placement.members);
+            self.stores = members.map(|member| member.store).collect();
             self.map = Arc::new(map);
             self.fast_heartbeats_until = now + FAST_HEARTBEAT_DURATION;
             self.events.push_back(CoordinatorEvent::MapChanged(Arc::clone(&self.map)));
         }
+        self.health.prober.select_peers(self.server.store, &self.stores);
+        self.health.set_eviction(now, reply.eviction);
         self.directory.replace_remote_routes(now, reply.routes, reply.silent_stores);
     }
 
@@ -250,6 +285,11 @@ impl Endpoint for Coordinator {
     }
 
     fn handle_message(&mut self, now: Instant, from: StoreId, message: ServerMessage) {
+        if let ServerMessage::Reply { id, .. } = message
+            && id.handle == PROBE_HANDLE
+        {
+            return self.health.prober.handle_reply(now, from, id.number);
+        }
         self.router.handle_message(now, from, message);
         while let Some(completion) = self.router.poll_completion() {
             self.handle_completion(now, completion);
@@ -262,6 +302,9 @@ impl Endpoint for Coordinator {
 
     fn handle_timeout(&mut self, now: Instant) {
         self.router.handle_timeout(now);
+        self.health.prober.handle_timeout(now);
+        self.events
+            .extend(self.health.poll_eviction_change(now).map(CoordinatorEvent::EvictionChanged));
         if self.get_next_heartbeat_time() <= now {
             self.send_heartbeat(now);
         }
@@ -274,11 +317,14 @@ impl Endpoint for Coordinator {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        let own_timeout = self.get_next_heartbeat_time().min(self.next_relay_at);
+        let own_timeout = self
+            .get_next_heartbeat_time()
+            .min(self.next_relay_at)
+            .min(self.health.prober.poll_timeout());
         Some(self.router.poll_timeout().map_or(own_timeout, |timeout| timeout.min(own_timeout)))
     }
 
     fn poll_transmit(&mut self) -> Option<Transmit> {
-        self.router.poll_transmit()
+        self.router.poll_transmit().or_else(|| self.health.prober.poll_transmit())
     }
 }

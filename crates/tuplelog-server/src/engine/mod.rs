@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tuplelog_protocol::cluster::{ClusterMap, Member, Pressure, ReplicaStatus, ShardPlacement};
+use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{PlacementVersion, ReplicaId, ShardId, ShardKind, StoreId};
 use tuplelog_protocol::inspect::ShardStatistics;
 use tuplelog_protocol::message::{Request, ServerMessage};
@@ -37,6 +38,8 @@ pub enum EngineInput {
     Peer(StoreId, PeerMessage),
     /// Messages to a store were lost.
     PeerUnreachable(StoreId),
+    /// Why the server should lead no shard, or `None` if it may again.
+    Eviction(Option<EvictionCause>),
     /// A disk job of this engine ended.
     Disk(DiskCompletion),
     /// A newer cluster map.

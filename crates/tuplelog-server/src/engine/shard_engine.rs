@@ -248,6 +248,7 @@ impl<S: Service> Engine for ShardEngine<S> {
             EngineInput::Peer(from, message) => {
                 self.replicas.host.handle_peer_message(from, message)
             }
+            EngineInput::Eviction(cause) => self.replicas.host.set_eviction(cause),
             EngineInput::PeerUnreachable(store) => {
                 self.replicas.host.handle_peer_unreachable(store)
             }

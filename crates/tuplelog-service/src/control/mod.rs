@@ -6,6 +6,7 @@
 
 mod admission;
 mod clock;
+mod health;
 mod leases;
 mod long_strings;
 mod planner;
@@ -284,6 +285,7 @@ impl ControlService {
         let has_map = !state.cluster().placements().is_empty();
         let reply = HeartbeatReply {
             map: (is_outdated && has_map).then(|| state.build_map()),
+            eviction: self.servers.health.get_eviction(heartbeat.server.store),
             routes: self.servers.list_routes(state.cluster()),
             silent_stores: self.servers.list_silent_stores(state.cluster(), now),
         };
@@ -386,6 +388,7 @@ impl ControlService {
             settings: cluster.settings().ok_or(Refusal::Busy(BusyCause::Initializing))?.clone(),
             is_initialized: cluster.is_initialized(),
             servers: self.servers.summarize_servers(cluster, now),
+            broken_links: self.servers.health.list_broken_links(state),
             removed_servers: cluster.removed_servers().cloned().collect(),
             agents: self.leases.summarize_agents(state, now),
             shards: self.servers.summarize_shards(cluster, now),

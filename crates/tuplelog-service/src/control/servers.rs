@@ -7,16 +7,18 @@ use tuplelog_protocol::cluster::{
     ClusterSettings, LeadershipStatus, Member, Pressure, ReplicaStatus, ServerDescriptor,
     ServerHeartbeat, ShardRoute,
 };
+use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{ReplicaId, ShardId, StoreId, Term};
 use tuplelog_protocol::inspect::{ServerState, ServerSummary, ShardSummary};
 use tuplelog_state::control::{Cluster, ClusterCommand, PlacementRecord, Server};
 
 use super::clock::Uptime;
+use super::health::HealthMonitor;
 use super::planner::{self, Health, ServerView};
 use super::replacements::ReplacementLimiter;
 
 /// A server is up, and its reports are current, for this long after a heartbeat.
-const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct ServerMonitor {
@@ -28,6 +30,7 @@ pub(super) struct ServerMonitor {
     /// The last time at which most servers were silent. Silence before it does not count.
     last_mass_silence: Uptime,
     replacements: ReplacementLimiter,
+    pub health: HealthMonitor,
 }
 
 /// The last heartbeat of a server.
@@ -72,6 +75,7 @@ impl ServerMonitor {
         if self.servers.insert(store, report).is_none() {
             self.last_arrival = now;
         }
+        self.health.handle_report(store, &heartbeat.health, pressure, now);
         let mut converged = Vec::new();
         for status in &heartbeat.replicas {
             let shard = status.route.shard;
@@ -143,6 +147,7 @@ impl ServerMonitor {
 
     /// Returns the next change of servers or placements, if one is needed.
     pub fn plan_command(&mut self, cluster: &Cluster, now: Uptime) -> Option<ClusterCommand> {
+        self.health.update_evictions(cluster, now);
         let is_obsolete = |server: &&Server| {
             self.is_replaced(cluster, &server.descriptor, now)
                 && cluster.count_replicas(server.descriptor.store) == 0
@@ -228,11 +233,22 @@ impl ServerMonitor {
         let silence = now - self.get_last_heard(store).max(self.last_mass_silence);
         match server.state {
             ServerState::Lost => Health::Dead,
-            ServerState::Active if self.is_up(store, now) => Health::Up,
+            ServerState::Active if self.is_up(store, now) => self.assess_active_server(store),
             ServerState::Draining if self.is_up(store, now) => Health::Draining,
             _ if self.is_replaced(cluster, &server.descriptor, now) => Health::Dead,
             _ if silence >= settings.repair_delay.max(HEARTBEAT_TIMEOUT) => Health::Dead,
             _ => Health::Silent,
+        }
+    }
+
+    /// A full server gives up replicas until it has room again.
+    fn assess_active_server(&self, store: StoreId) -> Health {
+        match self.health.get_eviction(store).map(|eviction| eviction.cause) {
+            None => Health::Up,
+            Some(EvictionCause::Full) if self.servers[&store].pressure > Pressure::Normal => {
+                Health::Draining
+            }
+            Some(_) => Health::Evicted,
         }
     }
 
@@ -243,6 +259,7 @@ impl ServerMonitor {
                 descriptor: server.descriptor.clone(),
                 state: server.state,
                 is_up: self.is_up(server.descriptor.store, now),
+                eviction: self.health.get_eviction(server.descriptor.store).map(|own| own.cause),
                 disk_used_bytes: report.map_or(0, |report| report.disk_used_bytes),
                 disk_capacity_bytes: report.map_or(0, |report| report.disk_capacity_bytes),
                 pressure: report.map_or(Pressure::Normal, |report| report.pressure),

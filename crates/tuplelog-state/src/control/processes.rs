@@ -51,6 +51,11 @@ impl Process {
         self.epoch
     }
 
+    /// Returns the agent that the process is assigned to.
+    pub fn agent(&self) -> Option<AgentId> {
+        self.agent
+    }
+
     /// Returns whether the process has finished.
     pub fn is_finished(&self) -> bool {
         self.state == ProcessState::Finished

@@ -135,6 +135,7 @@ impl Cluster {
             replicas: replicas.collect(),
             failed_replicas: Vec::new(),
             renewals: Vec::new(),
+            health: Default::default(),
             disk_used_bytes: 0,
             disk_capacity_bytes: 1 << 40,
             pressure: Pressure::Normal,

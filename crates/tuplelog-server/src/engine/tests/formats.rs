@@ -164,6 +164,7 @@ impl TestStore {
                     .collect(),
                 failed_replicas: Vec::new(),
                 renewals: Vec::new(),
+                health: Default::default(),
                 disk_used_bytes: 0,
                 disk_capacity_bytes: 0,
                 pressure: Pressure::Normal,

@@ -27,12 +27,14 @@ impl Plan {
     fn assign_missing_leaders(&mut self, kind: ShardKind) -> Vec<Vec<usize>> {
         let mut led_shards = vec![Vec::new(); self.servers.len()];
         let shards = self.shards.iter_mut().enumerate().filter(|(_, shard)| shard.id.kind == kind);
+        let is_up = |server: ServerIndex| self.servers[server].health == Health::Up;
         let (led, leaderless): (Vec<_>, Vec<_>) =
-            shards.partition(|(_, shard)| shard.leader.is_some());
+            shards.partition(|(_, shard)| shard.leader.is_some_and(is_up));
         for (index, shard) in led.into_iter().chain(leaderless) {
             let members = shard.members.iter().copied();
-            let least_loaded = members.min_by_key(|&member| led_shards[member].len());
-            shard.leader = shard.leader.or(least_loaded);
+            let least_loaded =
+                members.min_by_key(|&member| (!is_up(member), led_shards[member].len()));
+            shard.leader = shard.leader.filter(|&leader| is_up(leader)).or(least_loaded);
             shard.leader.into_iter().for_each(|leader| led_shards[leader].push(index));
         }
         led_shards

@@ -24,6 +24,8 @@ const CONTROL_REPLICA_COUNT: usize = 5;
 pub(super) enum Health {
     /// It may get replicas.
     Up,
+    /// It is up but faulty. It leads nothing, gets no replicas, and is in no majority that a shard needs.
+    Evicted,
     /// It keeps its replicas, because it may return, and gets no more.
     Silent,
     /// It is up and its replicas move. It gets one only if a shard would otherwise lack a copy.
@@ -198,7 +200,7 @@ impl Plan {
     fn is_stable(&self) -> bool {
         let mut shards = self.shards.iter().filter(|shard| shard.is_changeable);
         shards.all(|shard| {
-            shard.members.iter().all(|&index| self.servers[index].health == Health::Up)
+            shard.members.iter().all(|&index| self.servers[index].health <= Health::Evicted)
         })
     }
 

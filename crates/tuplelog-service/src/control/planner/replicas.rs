@@ -96,7 +96,10 @@ impl Plan {
             return true;
         }
         let is_complete = shard.members.len() == shard.target_count;
-        if is_complete && self.servers[worst].health < Health::Draining {
+        let is_evicted = |member: &&ServerIndex| self.servers[**member].health == Health::Evicted;
+        let has_evicted_majority = is_evicted(&&worst)
+            && 2 * shard.members.iter().filter(is_evicted).count() > shard.members.len();
+        if is_complete && self.servers[worst].health < Health::Draining && !has_evicted_majority {
             return false;
         }
         let replaced = is_complete.then_some(worst);

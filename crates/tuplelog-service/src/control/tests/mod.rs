@@ -249,6 +249,7 @@ impl Harness {
             settings: self.settings.clone(),
             map_version: MapVersion(u64::MAX),
             renewals: Vec::new(),
+            health: Default::default(),
             disk_used_bytes: 0,
             disk_capacity_bytes: 1 << 40,
             pressure: Pressure::Normal,

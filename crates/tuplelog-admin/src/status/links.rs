@@ -1,0 +1,42 @@
+//! Describes broken links and evicted servers.
+
+use tuplelog_protocol::health::{BrokenLink, EvictionCause};
+use tuplelog_protocol::inspect::{ClusterStatus, ServerSummary};
+
+const MAX_LISTED_SOURCE_COUNT: usize = 8;
+
+pub(super) fn list_link_problems(cluster: &ClusterStatus) -> impl Iterator<Item = String> {
+    let groups = cluster.broken_links.chunk_by(|left, right| left.target == right.target);
+    (groups.filter_map(|links| describe_links(cluster, links)))
+        .chain(cluster.servers.iter().filter_map(describe_eviction))
+}
+
+/// `links` is not empty, and has one target.
+fn describe_links(cluster: &ClusterStatus, links: &[BrokenLink]) -> Option<String> {
+    let (listed, omitted) = links.split_at(links.len().min(MAX_LISTED_SOURCE_COUNT));
+    let mut sources = Vec::from_iter(listed.iter().map(|link| link.source.as_str())).join(", ");
+    if !omitted.is_empty() {
+        sources += &format!(" and {} more", omitted.len());
+    }
+    let mut servers = cluster.servers.iter().map(|server| &server.descriptor);
+    let target = match links[0].target {
+        Some(store) => &servers.find(|server| server.store == store)?.name,
+        None => "any server",
+    };
+    Some(format!("{sources} cannot reach {target}"))
+}
+
+fn describe_eviction(server: &ServerSummary) -> Option<String> {
+    let explanation = match server.eviction? {
+        EvictionCause::Full => {
+            "it ran out of disk or memory, and its replicas move; free space on it"
+        }
+        EvictionCause::Unreachable => {
+            "connections to it failed; check routes, firewalls and the MTU"
+        }
+        EvictionCause::Slow => {
+            "it answered much later than the others; check its network and its CPU"
+        }
+    };
+    Some(format!("{} is evicted as a leader: {explanation}", server.descriptor.name))
+}

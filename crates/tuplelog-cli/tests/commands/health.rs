@@ -1,0 +1,252 @@
+//! A coupled job on servers that are running, but slow, full or unreachable for some clients.
+//!
+//! The faulty server is always the control leader. `--nocapture` shows the times and the speeds.
+
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tuplelog::{FieldType, OpenOptions, template};
+use tuplelog_admin::status::StatusReport;
+use tuplelog_local::{LocalOptions, Node, NodeRole};
+
+use crate::backlog::{create_item, open_process, wait_for_status};
+use crate::network::run_in_private_network;
+use crate::support::{Background, TestCluster, wait_until};
+
+const WORKER_COUNT: i64 = 3;
+const HALO_BYTES: usize = 4 << 10;
+const COMPUTE_TIME: Duration = Duration::from_millis(20);
+/// Enough steps to use every tuple shard.
+const STEP_COUNT: u64 = 60;
+
+/// Workers connect from another address than their agent, so that a rule can tell them apart.
+fn get_worker_ip(agent_ip: Ipv4Addr) -> Ipv4Addr {
+    agent_ip | Ipv4Addr::new(0, 0, 128, 0)
+}
+
+/// Passes a halo around a ring in each step. The length of the file `steps` counts the steps.
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_ring_worker() {
+    let agent_ip = std::env::var("TUPLELOG_SOURCE_IP").unwrap().parse().unwrap();
+    let mut process = OpenOptions::new().source_ip(get_worker_ip(agent_ip).into()).open().unwrap();
+    let rank = i64::from(process.rank().unwrap());
+    let restored = process.restored_checkpoint();
+    let first_step = restored.map_or(0, |bytes| i64::from_le_bytes(bytes.try_into().unwrap()));
+    let path = std::env::temp_dir().join("steps");
+    let counter = std::fs::File::options().create(true).append(true).open(path).unwrap();
+    for step in first_step..100_000 {
+        thread::sleep(if process.is_replaying() { Duration::ZERO } else { COMPUTE_TIME });
+        process.put(create_item(step * WORKER_COUNT + rank, HALO_BYTES)).unwrap();
+        let id = step * WORKER_COUNT + (rank + 1) % WORKER_COUNT;
+        let halo = process.take(&template!["item", id, FieldType::Bytes]).unwrap();
+        assert!(halo == create_item(id, HALO_BYTES));
+        if rank == 0 {
+            counter.set_len(step as u64).unwrap();
+        }
+        if process.is_checkpoint_due() {
+            process.checkpoint((step + 1).to_le_bytes().to_vec()).unwrap();
+        }
+    }
+}
+
+fn count_steps() -> u64 {
+    std::fs::metadata(std::env::temp_dir().join("steps")).map_or(0, |metadata| metadata.len())
+}
+
+#[track_caller]
+fn wait_for_steps(description: &str) {
+    let (start, target) = (Instant::now(), count_steps() + STEP_COUNT);
+    wait_until(description, || (count_steps() >= target).then_some(()));
+    println!("{description}: {STEP_COUNT} steps in {:.2?}", start.elapsed());
+}
+
+/// Five servers, and three agents with one worker each.
+struct RingJob {
+    _run: Background,
+    cluster: TestCluster,
+    victim: Node,
+    worker_pids: BTreeSet<u32>,
+}
+
+impl RingJob {
+    fn start() -> Self {
+        Self::start_on(start_cluster())
+    }
+
+    fn start_on(cluster: TestCluster) -> Self {
+        let mut command = cluster.build_command(&format!("run --space test -n {WORKER_COUNT} --"));
+        command.arg(std::env::current_exe().unwrap());
+        let run =
+            Background::spawn(command.args(["--exact", "health::run_ring_worker", "--ignored"]));
+        wait_for_steps("the job starts");
+        wait_for_steps("the job runs before the fault");
+        let status = wait_for_status(&cluster, "the cluster is healthy", |status| {
+            status.healthy && status.servers.iter().all(|server| server.leader_count > 1)
+        });
+        let victim = cluster.0.get_node(status.shards[0].leader.as_ref().unwrap()).unwrap().clone();
+        Self { _run: run, victim, worker_pids: list_worker_pids(&cluster), cluster }
+    }
+
+    fn get_agent_ip(&self) -> Ipv4Addr {
+        self.cluster.0.get_node("agent-1").unwrap().ip
+    }
+
+    /// Waits until the victim leads nothing and the job runs, and `status` has reported `problem`.
+    #[track_caller]
+    fn expect_eviction(&self, problem: &str) {
+        let start = Instant::now();
+        thread::scope(|scope| {
+            scope.spawn(|| wait_for_steps("the job passes the start of the fault"));
+            wait_for_status(&self.cluster, problem, |status| {
+                let mut leaders = status.shards.iter().map(|shard| shard.leader.as_ref());
+                has_problem(status, problem)
+                    && leaders.all(|leader| leader.is_some_and(|name| *name != self.victim.name))
+            });
+            println!("status shows the eviction after {:.2?}", start.elapsed());
+        });
+        wait_for_steps("the job runs during the fault");
+        assert_eq!(list_worker_pids(&self.cluster), self.worker_pids);
+    }
+
+    #[track_caller]
+    fn expect_return(&self) {
+        wait_for_status(&self.cluster, "the leaders return", |status| {
+            status.healthy && status.servers.iter().all(|server| server.leader_count > 0)
+        });
+        assert_eq!(list_worker_pids(&self.cluster), self.worker_pids);
+    }
+}
+
+fn start_cluster() -> TestCluster {
+    let (server_count, agent_count) = (5, WORKER_COUNT as u32);
+    TestCluster::start_with(LocalOptions { server_count, agent_count, ..Default::default() })
+}
+
+fn list_worker_pids(cluster: &TestCluster) -> BTreeSet<u32> {
+    cluster.0.list_all_workers().unwrap().iter().map(|worker| worker.handle.pid()).collect()
+}
+
+/// Calls `inject_fault` with pauses of 50 ms until `test` ends.
+fn repeat_during(mut inject_fault: impl FnMut() + Send, test: impl FnOnce()) {
+    thread::scope(|scope| {
+        let (_stop_sender, stop) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            while stop.recv_timeout(Duration::from_millis(50))
+                == Err(mpsc::RecvTimeoutError::Timeout)
+            {
+                inject_fault();
+            }
+        });
+        test();
+    });
+}
+
+fn has_problem(status: &StatusReport, text: &str) -> bool {
+    status.problems.iter().any(|problem| problem.contains(text))
+}
+
+#[test]
+fn leaders_leave_a_server_that_one_machine_cannot_reach_and_return_with_the_link() {
+    run_in_private_network(|network| {
+        let job = RingJob::start();
+        for source in [job.get_agent_ip(), get_worker_ip(job.get_agent_ip())] {
+            network.drop_packets(&format!("ip saddr {source} ip daddr {}", job.victim.ip));
+        }
+        job.expect_eviction(&format!("agent-1 cannot reach {}", job.victim.name));
+        network.heal_links();
+        job.expect_return();
+    });
+}
+
+#[test]
+fn leaders_leave_a_server_that_no_client_can_reach() {
+    run_in_private_network(|network| {
+        let job = RingJob::start();
+        let servers = job.cluster.0.nodes().iter().filter(|node| node.role == NodeRole::Server);
+        let servers = Vec::from_iter(servers.map(|node| node.ip.to_string())).join(",");
+        network.drop_packets(&format!("ip saddr != {{ {servers} }} ip daddr {}", job.victim.ip));
+        job.expect_eviction(&format!("agent-2 cannot reach {}", job.victim.name));
+    });
+}
+
+#[test]
+fn leaders_leave_a_server_that_drops_large_packets() {
+    run_in_private_network(|network| {
+        let job = RingJob::start();
+        network.drop_packets(&format!("ip daddr {} ip length > 1500", job.victim.ip));
+        job.expect_eviction(&format!("cannot reach {}", job.victim.name));
+    });
+}
+
+#[test]
+fn leaders_leave_a_server_that_is_stopped_most_of_the_time() {
+    run_in_private_network(|_| {
+        let job = RingJob::start();
+        let (cluster, name) = (&job.cluster.0, &job.victim.name);
+        let stop_server = || {
+            cluster.pause_node(name).unwrap();
+            thread::sleep(Duration::from_millis(450));
+            cluster.resume_node(name).unwrap();
+        };
+        repeat_during(stop_server, || {
+            job.expect_eviction(&format!("{name} is evicted as a leader: it answered much later"));
+        });
+        job.expect_return();
+    });
+}
+
+#[test]
+fn leaders_and_replicas_leave_a_server_whose_disk_is_full() {
+    run_in_private_network(|network| {
+        let mut cluster = start_cluster();
+        cluster.0.stop().unwrap();
+        for node in cluster.0.nodes().iter().filter(|node| node.role == NodeRole::Server) {
+            let directory = node.data_dir.display();
+            network.run_tool("cp", &format!("-a {directory} {directory}.copy"));
+            network.run_tool("mount", &format!("-t tmpfs -o size=256m none {directory}"));
+            network.run_tool("cp", &format!("-aT {directory}.copy {directory}"));
+        }
+        cluster.0.start_stopped_nodes().unwrap();
+        let job = RingJob::start_on(cluster);
+        let filler_path = job.victim.data_dir.join("filler");
+        let mut filler = std::fs::File::create(&filler_path).unwrap();
+        let fill_disk = || {
+            let error = std::io::copy(&mut std::io::repeat(1), &mut filler).unwrap_err();
+            assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+        };
+        repeat_during(fill_disk, || {
+            // The items need more than the files that the victim has allocated.
+            let (start, mut producer) = (Instant::now(), open_process(&job.cluster, "producer"));
+            for id in 1..=1500 {
+                producer.put(create_item(-id, 30_000)).unwrap();
+            }
+            println!("the puts took {:.2?}", start.elapsed());
+            job.expect_eviction(&format!(
+                "{} is evicted as a leader: it ran out of",
+                job.victim.name
+            ));
+            wait_for_status(&job.cluster, "the replicas have moved", |status| {
+                status.under_replicated_shard_count == 0
+                    && status.shards.iter().all(|shard| !shard.servers.contains(&job.victim.name))
+            });
+            wait_for_steps("the job runs on the new replicas");
+        });
+        filler.set_len(0).unwrap();
+        job.expect_return();
+    });
+}
+
+#[test]
+fn leaders_leave_a_server_with_delay_and_packet_loss() {
+    run_in_private_network(|network| {
+        let job = RingJob::start();
+        let Node { name, ip, .. } = &job.victim;
+        network.delay_connections(*ip, Duration::from_millis(25));
+        network.drop_packets(&format!("ip saddr {ip} numgen random mod 100 < 3"));
+        job.expect_eviction(&format!("{name} is evicted as a leader: it answered much later"));
+    });
+}

@@ -1,0 +1,87 @@
+//! The health measurements that a server reports, and its own eviction.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use tuplelog_protocol::health::{Eviction, EvictionCause, HealthReport, OutageReport};
+
+use super::probes::{ProbeConfig, Prober};
+use crate::engine::EngineReport;
+
+/// Further outages are dropped until the next heartbeat; their senders repeat them.
+const MAX_OUTAGE_COUNT: usize = 1 << 12;
+/// An eviction outlasts an election of the control shard, but not its outage.
+const EVICTION_LIFETIME: Duration = Duration::from_secs(10);
+/// The least time over which the rate of operations is measured.
+const RATE_WINDOW: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(super) struct LocalHealth {
+    pub prober: Prober,
+    /// The eviction in the last heartbeat reply.
+    eviction: Option<Eviction>,
+    eviction_expires_at: Instant,
+    /// What the engines were last told.
+    announced_cause: Option<EvictionCause>,
+    outages: BTreeSet<OutageReport>,
+    rate_window_start: Instant,
+    /// The operations since `rate_window_start`.
+    operation_count: u64,
+    operations_per_second: u64,
+}
+
+impl LocalHealth {
+    pub fn new(now: Instant, seed: u64) -> Self {
+        Self {
+            prober: Prober::new(now, ProbeConfig::default(), seed),
+            eviction: None,
+            eviction_expires_at: now,
+            announced_cause: None,
+            outages: BTreeSet::new(),
+            rate_window_start: now,
+            operation_count: 0,
+            operations_per_second: 0,
+        }
+    }
+
+    pub fn set_eviction(&mut self, now: Instant, eviction: Option<Eviction>) {
+        (self.eviction, self.eviction_expires_at) = (eviction, now + EVICTION_LIFETIME);
+    }
+
+    pub fn record_outage(&mut self, report: OutageReport) {
+        if self.outages.len() < MAX_OUTAGE_COUNT {
+            self.outages.insert(report);
+        }
+    }
+
+    /// Counts the operations between two reports of one engine, on the shards that it led in both.
+    pub fn count_operations(&mut self, previous: &EngineReport, current: &EngineReport) {
+        let increases = current.statistics.iter().filter_map(|(shard, statistics)| {
+            statistics.operation_count.checked_sub(previous.statistics.get(shard)?.operation_count)
+        });
+        self.operation_count += increases.sum::<u64>();
+    }
+
+    pub fn take_report(&mut self, now: Instant) -> HealthReport {
+        let elapsed = now - self.rate_window_start;
+        if elapsed >= RATE_WINDOW {
+            let operation_count = std::mem::take(&mut self.operation_count);
+            self.operations_per_second = (operation_count as f64 / elapsed.as_secs_f64()) as u64;
+            self.rate_window_start = now;
+        }
+        HealthReport {
+            links: self.prober.list_links(),
+            outages: std::mem::take(&mut self.outages).into_iter().collect(),
+            operations_per_second: self.operations_per_second,
+            eviction: self.eviction,
+        }
+    }
+
+    /// Returns why this server should not lead, or `Some(None)`, if that has changed.
+    pub fn poll_eviction_change(&mut self, now: Instant) -> Option<Option<EvictionCause>> {
+        self.eviction.take_if(|_| self.eviction_expires_at <= now);
+        let own_cause = self.prober.is_isolated().then_some(EvictionCause::Unreachable);
+        let cause = own_cause.or(self.eviction.map(|eviction| eviction.cause));
+        (std::mem::replace(&mut self.announced_cause, cause) != cause).then_some(cause)
+    }
+}

@@ -1,0 +1,51 @@
+//! The thresholds of the health monitor.
+
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug)]
+pub struct HealthConfig {
+    /// A server is slow if most of its observers measure at least this round-trip time.
+    pub min_slow_latency: Duration,
+    /// It must also be this many times the median of the other servers.
+    pub slowness_ratio: u32,
+    /// Load explains the latency of a server from this rate on, since a hot key would make its next
+    /// leader just as slow.
+    pub min_busy_operations_per_second: u64,
+    /// The rate must also be this many times the median of the other servers.
+    pub load_ratio: f64,
+    /// How long a server must be slow before it is evicted.
+    pub confirmation_time: Duration,
+    /// How long a first eviction outlasts its fault. It doubles with each relapse.
+    pub min_hold_time: Duration,
+    /// The upper limit of the hold time. A server that has worked for this long starts over.
+    pub max_hold_time: Duration,
+    /// A longer gap between heartbeats means that a server was down, whatever clients report.
+    pub max_heartbeat_gap: Duration,
+    /// For this long after such a gap, failed connections may still stem from it.
+    pub reconnect_time: Duration,
+    /// How long the report of an unreachable server counts. A client repeats it within 4 s.
+    pub outage_lifetime: Duration,
+    /// How long the report of an isolated worker counts. An agent repeats it twice a second.
+    pub isolation_lifetime: Duration,
+    /// How long reports must show a worker to be cut off before it is moved.
+    pub evacuation_delay: Duration,
+}
+
+impl Default for HealthConfig {
+    fn default() -> Self {
+        Self {
+            min_slow_latency: Duration::from_millis(20),
+            slowness_ratio: 5,
+            min_busy_operations_per_second: 2_000,
+            load_ratio: 2.0,
+            confirmation_time: Duration::from_secs(3),
+            min_hold_time: Duration::from_secs(10),
+            max_hold_time: Duration::from_secs(3600),
+            max_heartbeat_gap: Duration::from_millis(1500),
+            reconnect_time: Duration::from_secs(3),
+            outage_lifetime: Duration::from_secs(6),
+            isolation_lifetime: Duration::from_secs(2),
+            evacuation_delay: Duration::from_secs(4),
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Finds the servers that are unreachable, slow or full at one instant.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::health::{EvictionCause, LinkQuality};
+use tuplelog_protocol::ids::StoreId;
+use tuplelog_state::control::Cluster;
+
+use super::{HealthConfig, Observation, Observations, Outages};
+use crate::control::clock::Uptime;
+
+/// Returns the faults of `servers`, starting with the server that the most clients cannot reach.
+pub(super) fn find_faults(
+    config: &HealthConfig,
+    cluster: &Cluster,
+    servers: &Observations,
+    outages: &Outages,
+    now: Uptime,
+) -> Vec<(StoreId, EvictionCause)> {
+    let reporter_counts = outages.count_reporters(servers.len());
+    let qualities = combine_links(servers);
+    let find_fault = |(&store, server): (&StoreId, &Observation)| {
+        let is_unreachable = reporter_counts.contains_key(&store)
+            || server.is_continuously_up(config, now)
+                && qualities.get(&store) == Some(&LinkQuality::Unreachable);
+        let cause =
+            if server.pressure >= Pressure::Full && has_room_elsewhere(cluster, servers, store) {
+                EvictionCause::Full
+            } else if is_unreachable {
+                EvictionCause::Unreachable
+            } else if is_slow(config, &qualities, store) && !is_busy(config, servers, store) {
+                EvictionCause::Slow
+            } else {
+                return None;
+            };
+        Some((store, cause))
+    };
+    let mut faults: Vec<_> = servers.iter().filter_map(find_fault).collect();
+    faults.sort_by_key(|(store, cause)| (Reverse(reporter_counts.get(store)), *cause));
+    faults
+}
+
+/// Returns for each server the quality that a majority of its observers measure, or a worse one. A
+/// faulty server finds all its peers faulty, so one observer is not enough.
+fn combine_links(servers: &Observations) -> BTreeMap<StoreId, LinkQuality> {
+    let mut samples = BTreeMap::<_, Vec<_>>::new();
+    for &(store, quality) in servers.values().flat_map(|server| &server.links) {
+        samples.entry(store).or_default().push(quality);
+    }
+    (samples.into_iter())
+        .filter(|(store, qualities)| qualities.len() > 1 && servers.contains_key(store))
+        .filter_map(|(store, qualities)| Some((store, find_lower_median(qualities)?)))
+        .collect()
+}
+
+fn is_slow(
+    config: &HealthConfig,
+    qualities: &BTreeMap<StoreId, LinkQuality>,
+    store: StoreId,
+) -> bool {
+    let Some(&LinkQuality::Latency(latency)) = qualities.get(&store) else { return false };
+    let others = qualities.iter().filter(|(other, _)| **other != store);
+    latency >= config.min_slow_latency
+        && find_lower_median(others.map(|(_, quality)| *quality))
+            .is_some_and(|median| median <= LinkQuality::Latency(latency / config.slowness_ratio))
+}
+
+fn is_busy(config: &HealthConfig, servers: &Observations, store: StoreId) -> bool {
+    let rate = servers[&store].operations_per_second;
+    let others = servers.iter().filter(|(other, _)| **other != store);
+    rate >= config.min_busy_operations_per_second
+        && find_lower_median(others.map(|(_, server)| server.operations_per_second))
+            .is_some_and(|median| rate as f64 >= config.load_ratio * median as f64)
+}
+
+/// Returns whether enough servers have room for the replicas of `store`, and each of its shards has
+/// a majority that can accept writes meanwhile.
+fn has_room_elsewhere(cluster: &Cluster, servers: &Observations, store: StoreId) -> bool {
+    let is_writable =
+        |store: &StoreId| servers.get(store).is_some_and(|server| server.pressure < Pressure::Full);
+    let targets = servers.values().filter(|server| server.pressure == Pressure::Normal);
+    let mut records =
+        cluster.placements().values().filter(|record| record.stores().any(|own| own == store));
+    targets.count() >= cluster.replica_count()
+        && records.all(|record| {
+            let member_count = record.stores().count();
+            member_count == 1 || 2 * record.stores().filter(is_writable).count() > member_count
+        })
+}
+
+fn find_lower_median<T: Ord + Copy>(values: impl IntoIterator<Item = T>) -> Option<T> {
+    let mut values = Vec::from_iter(values);
+    let index = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable(index).1)
+}

@@ -1,0 +1,146 @@
+//! The verdicts of the health monitor, on five servers with scripted measurements.
+
+use std::time::Duration;
+
+use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
+use tuplelog_protocol::ids::{Incarnation, ProcessId};
+use tuplelog_state::control::ClusterCommand;
+
+use super::*;
+
+#[derive(Default)]
+struct Model {
+    monitor: HealthMonitor,
+    cluster: Cluster,
+    now: Uptime,
+    /// A link is as slow as the slower of its ends.
+    latencies_ms: [u64; 5],
+    rates: [u64; 5],
+    pressures: [Pressure; 5],
+    silent_server: Option<usize>,
+    outages: Vec<OutageReport>,
+}
+
+impl Model {
+    fn new() -> Self {
+        let mut model = Self { latencies_ms: [1; 5], ..Self::default() };
+        for store in (0..5).map(StoreId) {
+            let server = ServerDescriptor { store, name: store.to_string(), rack: String::new() };
+            model.cluster.apply(ClusterCommand::RegisterServer(server)).unwrap();
+        }
+        model
+            .cluster
+            .apply(ClusterCommand::Bootstrap(ClusterSettings::new(5), StoreId(0)))
+            .unwrap();
+        assert_eq!(model.run_for(5), []);
+        model
+    }
+
+    /// Returns the servers that are evicted after `seconds`.
+    fn run_for(&mut self, seconds: u32) -> Vec<StoreId> {
+        for _ in 0..2 * seconds {
+            self.now += Duration::from_millis(500);
+            for index in (0..5).filter(|&index| Some(index) != self.silent_server) {
+                let measure_link = |peer: usize| {
+                    let latency_ms = self.latencies_ms[index].max(self.latencies_ms[peer]);
+                    (StoreId(peer as u64), LinkQuality::Latency(Duration::from_millis(latency_ms)))
+                };
+                let report = HealthReport {
+                    links: (0..5).filter(|&peer| peer != index).map(measure_link).collect(),
+                    outages: self.outages.clone(),
+                    operations_per_second: self.rates[index],
+                    eviction: None,
+                };
+                self.monitor.handle_report(
+                    StoreId(index as u64),
+                    &report,
+                    self.pressures[index],
+                    self.now,
+                );
+            }
+            self.monitor.update_evictions(&self.cluster, self.now);
+        }
+        (0..5).map(StoreId).filter(|&store| self.monitor.get_eviction(store).is_some()).collect()
+    }
+
+    fn cut_link(&mut self, process: u64, store: u64) {
+        let reporter = Some(create_holder(process));
+        self.outages.push(OutageReport::Unreachable { reporter, store: StoreId(store) });
+    }
+}
+
+fn create_holder(process: u64) -> LeaseHolder {
+    LeaseHolder::Process(ProcessId(process), Incarnation(1))
+}
+
+#[test]
+fn slow_server_is_evicted_for_twice_as_long_after_each_relapse() {
+    let mut model = Model::new();
+    for hold_seconds in [10, 20, 40] {
+        model.latencies_ms[2] = 50;
+        assert_eq!(model.run_for(2), []);
+        assert_eq!(model.run_for(2), [StoreId(2)]);
+        model.latencies_ms[2] = 1;
+        assert_eq!(model.run_for(hold_seconds - 1), [StoreId(2)]);
+        assert_eq!(model.run_for(2), []);
+    }
+}
+
+#[test]
+fn uniform_overload_evicts_no_server() {
+    let mut model = Model { latencies_ms: [80, 100, 300, 150, 90], ..Model::new() };
+    assert_eq!(model.run_for(30), []);
+}
+
+#[test]
+fn server_that_a_hot_key_slows_is_not_evicted() {
+    let mut model = Model { rates: [5_000, 5_000, 40_000, 5_000, 5_000], ..Model::new() };
+    model.latencies_ms[2] = 200;
+    assert_eq!(model.run_for(30), []);
+}
+
+#[test]
+fn only_the_minority_that_the_most_clients_cannot_reach_is_evicted() {
+    let mut model = Model::new();
+    model.cut_link(0, 0);
+    (1..6_400).for_each(|process| model.cut_link(process, 3 + process % 2));
+    assert_eq!(model.run_for(5), [StoreId(3), StoreId(4)]);
+    assert_eq!(model.monitor.list_isolated_holders(), []);
+}
+
+#[test]
+fn process_that_reaches_only_a_minority_is_at_fault_itself() {
+    let mut model = Model::new();
+    (0..3).for_each(|store| model.cut_link(7, store));
+    assert_eq!(model.run_for(5), []);
+    assert_eq!(model.monitor.list_isolated_holders(), [create_holder(7)]);
+}
+
+#[test]
+fn failed_connections_to_a_restarting_server_do_not_evict_it() {
+    let mut model = Model { silent_server: Some(1), ..Model::new() };
+    model.run_for(2);
+    model.cut_link(7, 1);
+    model.run_for(2);
+    model.silent_server = None;
+    assert_eq!(model.run_for(2), []);
+}
+
+#[test]
+fn full_server_is_evicted_only_while_others_have_room() {
+    let mut model = Model::new();
+    model.pressures[1] = Pressure::Full;
+    assert_eq!(model.run_for(1), [StoreId(1)]);
+    model.pressures[2..4].fill(Pressure::High);
+    assert_eq!(model.run_for(1), []);
+}
+
+#[test]
+fn new_control_leader_continues_an_eviction() {
+    let mut model = Model { monitor: HealthMonitor::default(), ..Model::new() };
+    let eviction = Eviction { cause: EvictionCause::Slow, hold_time: Duration::from_secs(40) };
+    let report = HealthReport { eviction: Some(eviction), ..HealthReport::default() };
+    model.monitor.handle_report(StoreId(3), &report, Pressure::Normal, model.now);
+    assert_eq!(model.run_for(39), [StoreId(3)]);
+    assert_eq!(model.run_for(2), []);
+}
