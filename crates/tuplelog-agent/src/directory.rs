@@ -92,6 +92,11 @@ impl DataDirectory {
         self.path.join(FIFOS_DIRECTORY).join(process.to_string())
     }
 
+    /// Returns the path of the file that a worker creates while it reaches no server.
+    pub(crate) fn get_isolation_path(&self) -> PathBuf {
+        self.path.join("isolated")
+    }
+
     pub(crate) fn remove_record(&self, process: ProcessId) {
         let _ = fs::remove_file(self.get_fifo_path(process));
         let _ = fs::remove_file(self.get_record_path(process));

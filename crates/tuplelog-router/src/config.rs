@@ -43,6 +43,9 @@ pub struct RouterConfig {
     pub min_failure_interval: Duration,
     /// How often an unreachable server is tried while no request goes to it.
     pub outage_probe_interval: Duration,
+    /// The router is isolated once a connection has failed, and no server has answered for this long
+    /// after the first failure.
+    pub isolation_timeout: Duration,
 
     /// Calls to a server are forwarded if it takes at least this long.
     pub min_slow_latency: Duration,
@@ -81,6 +84,7 @@ impl Default for RouterConfig {
             outage_failure_count: Some(3),
             min_failure_interval: Duration::from_secs(1),
             outage_probe_interval: Duration::from_secs(2),
+            isolation_timeout: Duration::from_secs(3),
             min_slow_latency: Duration::from_millis(20),
             slowness_ratio: 2,
             relay_duration: Duration::from_secs(20),

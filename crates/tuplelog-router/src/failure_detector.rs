@@ -21,21 +21,30 @@ struct Failures {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct FailureDetector(BTreeMap<StoreId, Failures>);
+pub(crate) struct FailureDetector {
+    servers: BTreeMap<StoreId, Failures>,
+    /// When to signal isolation next, unless some server sends a message first.
+    isolation_at: Option<Instant>,
+    /// Whether a connection has failed since the last message of any server.
+    has_disconnected: bool,
+}
 
 impl FailureDetector {
     pub fn is_suspected(&self, now: Instant, store: StoreId) -> bool {
-        self.0.get(&store).is_some_and(|failures| now < failures.suspected_until)
+        self.servers.get(&store).is_some_and(|failures| now < failures.suspected_until)
     }
 
     pub fn record_message(&mut self, store: StoreId) {
-        self.0.remove(&store);
+        self.servers.remove(&store);
+        (self.isolation_at, self.has_disconnected) = (None, false);
     }
 
     /// Suspects `store`. That counts as a failure only if it is the first.
     pub fn suspect_server(&mut self, config: &RouterConfig, now: Instant, store: StoreId) {
+        self.isolation_at.get_or_insert(now + config.isolation_timeout);
         let first = Failures { suspected_until: now, count: 1, counted_at: now, probe_at: None };
-        self.0.entry(store).or_insert(first).suspected_until = now + config.suspicion_duration;
+        self.servers.entry(store).or_insert(first).suspected_until =
+            now + config.suspicion_duration;
     }
 
     /// Counts a failed connection to the suspected `store`, and returns whether to report it.
@@ -45,7 +54,8 @@ impl FailureDetector {
         now: Instant,
         store: StoreId,
     ) -> bool {
-        let Some(failures) = self.0.get_mut(&store) else { return false };
+        self.has_disconnected = true;
+        let Some(failures) = self.servers.get_mut(&store) else { return false };
         if now - failures.counted_at < config.min_failure_interval {
             return false;
         }
@@ -57,7 +67,7 @@ impl FailureDetector {
 
     /// Stops probing a server that is down for everyone.
     pub fn cancel_probes(&mut self, store: StoreId) {
-        if let Some(failures) = self.0.get_mut(&store) {
+        if let Some(failures) = self.servers.get_mut(&store) {
             (failures.count, failures.probe_at) = (0, None);
         }
     }
@@ -65,14 +75,23 @@ impl FailureDetector {
     /// Returns a reported server to try now. Its leaders have left, so no request would show whether
     /// the outage lasts.
     pub fn poll_probe(&mut self, config: &RouterConfig, now: Instant) -> Option<StoreId> {
-        let mut servers = self.0.iter_mut();
+        let mut servers = self.servers.iter_mut();
         let (&store, failures) =
             servers.find(|(_, failures)| failures.probe_at.is_some_and(|time| time <= now))?;
         failures.probe_at = Some(now + config.outage_probe_interval);
         Some(store)
     }
 
+    /// Returns whether to signal now that no server is reachable.
+    pub fn poll_isolation(&mut self, config: &RouterConfig, now: Instant) -> bool {
+        let is_due = self.has_disconnected && self.isolation_at.is_some_and(|time| time <= now);
+        if is_due {
+            self.isolation_at = Some(now + config.min_failure_interval / 2);
+        }
+        is_due
+    }
+
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.0.values().filter_map(|failures| failures.probe_at).min()
+        self.servers.values().filter_map(|failures| failures.probe_at).min()
     }
 }

@@ -325,3 +325,53 @@ fn chunk_fetch_leaves_a_server_on_which_another_request_timed_out() {
     assert_eq!(later_receivers.len(), 1);
     assert_ne!(later_receivers[0], silent_store);
 }
+
+/// Fails every connection to `broken` for 10 s. Returns the number of attempts, reports and
+/// isolation signals. Reports are answered with `report_response`.
+fn fail_connections(
+    fixture: &mut Fixture,
+    broken: &[StoreId],
+    report_response: &Response,
+) -> [u32; 3] {
+    let [mut attempt_count, mut report_count, mut isolation_count] = [0; 3];
+    for _ in 0..1000 {
+        fixture.now += Duration::from_millis(10);
+        fixture.router.handle_timeout(fixture.now);
+        isolation_count += u32::from(fixture.router.poll_isolation());
+        for transmit in Vec::from_iter(std::iter::from_fn(|| fixture.router.poll_transmit())) {
+            let (store, id) = (transmit.store, transmit.message.id);
+            if broken.contains(&store) {
+                attempt_count += 1;
+                fixture.router.handle_disconnect(fixture.now, store, transmit.channel);
+            } else if let ClientMessageBody::Server(ServerRequest::ReportOutage(_)) =
+                transmit.message.body
+            {
+                report_count += 1;
+                fixture.reply(store, id, Ok(report_response.clone()));
+            } else {
+                fixture.reply(store, id, Ok(Response::Routes(vec![fixture.route.clone()])));
+            }
+        }
+    }
+    [attempt_count, report_count, isolation_count]
+}
+
+#[test]
+fn unreachable_server_is_reported_even_without_leaders_until_it_is_known_to_be_down() {
+    let mut fixture = Fixture::new();
+    fixture.send(Request::ListReleases);
+    assert!(matches!(fail_connections(&mut fixture, &STORES[..1], &Response::Done), [_, 5..=9, 0]));
+    fixture.route = create_route(2, Some(STORES[1]));
+    assert!(matches!(fail_connections(&mut fixture, &STORES[..1], &Response::Done), [_, 4..=6, 0]));
+    let down = Response::ServerDown(STORES[0]);
+    assert_eq!(fail_connections(&mut fixture, &STORES[..1], &down), [1, 1, 0]);
+}
+
+#[test]
+fn isolation_needs_failed_connections_and_not_only_late_replies() {
+    let mut fixture = Fixture::new();
+    fixture.send(Request::ListReleases);
+    collect_queries(&mut fixture, 10_000);
+    assert!(!fixture.router.poll_isolation());
+    assert!(matches!(fail_connections(&mut fixture, &STORES, &Response::Done), [_, 0, 5..=20]));
+}

@@ -86,6 +86,12 @@ impl Session {
         process.is_some_and(|process| process.is_checkpoint_due(&self.context, now))
     }
 
+    /// Returns `true` about once a second while the session reaches no server. Its driver then tells
+    /// the agent, which may still reach them.
+    pub fn poll_isolation(&mut self) -> bool {
+        self.context.router.poll_isolation()
+    }
+
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.context.events.pop_front()

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use tokio::task::JoinHandle;
 use tracing::subscriber::NoSubscriber;
 use tuplelog_protocol::ids::CheckpointId;
+use tuplelog_protocol::job::environment;
 use tuplelog_session::{CallOutput, Event, Session};
 use tuplelog_transport::{ConnectError, Dialer, Driver};
 
@@ -51,6 +52,11 @@ impl State {
             Ok(()) => {}
             Err(ConnectError::Authentication(cause)) => session.fail(Error::Authentication(cause)),
             Err(cause) => session.fail(Error::Configuration(cause.to_string())),
+        }
+        if session.poll_isolation()
+            && let Some(path) = std::env::var_os(environment::ISOLATION_FILE)
+        {
+            let _ = std::fs::File::create_new(path);
         }
         if let Some(warning) = session.poll_warning() {
             report_warning(&warning);

@@ -82,6 +82,12 @@ impl Agent {
         self.advance_state(now);
     }
 
+    /// Learns that a running worker reaches no server, and tells the control shard.
+    pub fn handle_isolated_worker(&mut self, now: Instant) {
+        self.advance_state(now);
+        self.registration.report_isolated_worker(&mut self.context);
+    }
+
     /// Starts to stop the workers. [`Action::Exit`] follows when they have ended.
     pub fn begin_shutdown(&mut self, now: Instant) {
         if self.is_stopping() {

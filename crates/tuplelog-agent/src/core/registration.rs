@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::health::OutageReport;
 use tuplelog_protocol::job::{AgentDescriptor, AssignmentList};
 use tuplelog_protocol::message::{RequestId, ServerRequest};
 
@@ -60,6 +61,10 @@ impl Registration {
             let request = ServerRequest::RenewLease(holder, None);
             self.renewal = Some(context.router.send_to_any_server(context.now, request));
         }
+    }
+
+    pub fn report_isolated_worker(&self, context: &mut Context) {
+        context.router.report_outage(context.now, OutageReport::IsolatedWorker(self.descriptor.id));
     }
 
     /// Schedules the next poll, and returns the list in `result` if it is newer than the last one.

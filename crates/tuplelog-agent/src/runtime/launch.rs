@@ -45,6 +45,10 @@ impl Launcher {
             (environment::PROCESS, assignment.name.clone()),
             (environment::RANK, assignment.rank.to_string()),
             (environment::SIZE, assignment.size.to_string()),
+            (
+                environment::ISOLATION_FILE,
+                self.directory.get_isolation_path().to_string_lossy().into_owned(),
+            ),
             (environment::ASSIGNMENT, assignment.get_id().to_string()),
         ];
         let source_ip = self.source_ip.map(|ip| (environment::SOURCE_IP, ip.to_string()));

@@ -5,10 +5,10 @@ mod options;
 
 use std::collections::HashMap;
 use std::future::poll_fn;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -25,6 +25,8 @@ use crate::core::{Action, Agent, AgentConfig, StopSignal, WorkerExit};
 use crate::directory::{DataDirectory, WorkerMetadata, list_workers};
 use crate::error::AgentError;
 use crate::shim::{collect_exit, spawn_shim, wait_for_shim};
+
+const ISOLATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Runs an agent until SIGTERM or SIGINT, which also stop its workers. If the agent is killed
 /// instead, its workers continue, and the next agent with the same data directory adopts them.
@@ -66,6 +68,11 @@ impl Runtime {
     async fn run_event_loop(mut self) -> Result<(), AgentError> {
         let mut terminate = signal(SignalKind::terminate()).map_err(AgentError::Runtime)?;
         let mut interrupt = signal(SignalKind::interrupt()).map_err(AgentError::Runtime)?;
+        let (isolation_sender, mut isolations) = mpsc::channel(1);
+        tokio::spawn(watch_isolation_file(
+            self.launcher.directory.get_isolation_path(),
+            isolation_sender,
+        ));
         loop {
             tokio::select! {
                 biased;
@@ -75,6 +82,9 @@ impl Runtime {
                     let (worker, exit) = result.expect("the task of a worker does not panic");
                     self.signal_senders.remove(&worker.process);
                     self.driver.endpoint_mut().handle_worker_exit(Instant::now(), worker, exit);
+                }
+                Some(()) = isolations.recv() => {
+                    self.driver.endpoint_mut().handle_isolated_worker(Instant::now());
                 }
                 action = poll_fn(|context| poll_action(&mut self.driver, context)) => {
                     let action = action.map_err(AgentError::Registration)?;
@@ -141,6 +151,17 @@ impl Runtime {
             info!(space, name, epoch = epoch.0, cause = ?exit.cause, "a worker exited");
             (worker, exit)
         });
+    }
+}
+
+/// Removes the file at `path` whenever a worker has created it, and then notifies `sender`.
+async fn watch_isolation_file(path: PathBuf, sender: mpsc::Sender<()>) {
+    loop {
+        tokio::time::sleep(ISOLATION_POLL_INTERVAL).await;
+        let path = path.clone();
+        if matches!(spawn_blocking(|| std::fs::remove_file(path)).await, Ok(Ok(()))) {
+            let _ = sender.try_send(());
+        }
     }
 }
 

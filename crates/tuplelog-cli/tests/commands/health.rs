@@ -250,3 +250,19 @@ fn leaders_leave_a_server_with_delay_and_packet_loss() {
         job.expect_eviction(&format!("{name} is evicted as a leader: it answered much later"));
     });
 }
+
+#[test]
+fn worker_that_is_cut_off_from_all_servers_moves_although_its_agent_is_not() {
+    run_in_private_network(|network| {
+        let job = RingJob::start();
+        let cluster = &job.cluster;
+        let isolated_pid = cluster.0.list_workers("agent-1").unwrap()[0].handle.pid();
+        network.drop_packets(&format!("ip saddr {}", get_worker_ip(job.get_agent_ip())));
+        thread::scope(|scope| {
+            scope.spawn(|| wait_for_steps("the job passes the start of the fault"));
+            let problem = "workers of agent-1 cannot reach any server";
+            wait_for_status(cluster, problem, |status| has_problem(status, problem));
+        });
+        assert_eq!(&job.worker_pids - &list_worker_pids(cluster), [isolated_pid].into());
+    });
+}

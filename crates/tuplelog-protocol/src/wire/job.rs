@@ -24,6 +24,8 @@ pub mod environment {
     pub const ASSIGNMENT: &str = "TUPLELOG_ASSIGNMENT";
     /// The local IP address to connect from.
     pub const SOURCE_IP: &str = "TUPLELOG_SOURCE_IP";
+    /// A file that a worker creates to tell its agent that it reaches no server.
+    pub const ISOLATION_FILE: &str = "TUPLELOG_ISOLATION_FILE";
     /// If set, `open` replays the recorded log without fencing the process or changing anything.
     pub const READ_ONLY_REPLAY: &str = "TUPLELOG_READ_ONLY_REPLAY";
     /// A file to which each handle appends [`REPLAY_COMPLETE_LINE`](super::REPLAY_COMPLETE_LINE), or

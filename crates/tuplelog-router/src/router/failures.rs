@@ -15,6 +15,20 @@ impl Router {
         self.reporter = Some(reporter);
     }
 
+    /// Sends `report` once, to a server that is not suspected.
+    pub fn report_outage(&mut self, now: Instant, report: OutageReport) {
+        if let Some(receiver) = self.routes.choose_server(&self.detector, now)
+            && !self.detector.is_suspected(now, receiver)
+        {
+            self.send_untracked(receiver, ServerRequest::ReportOutage(report));
+        }
+    }
+
+    /// Returns `true` about once a second while requests are pending and no server is reachable.
+    pub fn poll_isolation(&mut self) -> bool {
+        std::mem::take(&mut self.has_isolation_signal)
+    }
+
     /// Suspects the servers that have let a request time out which waits for no leader or tuple.
     pub(super) fn abandon_silent_servers(&mut self, now: Instant) {
         let silent_stores: Vec<_> = (self.pending.values())
@@ -38,12 +52,8 @@ impl Router {
 
     /// Counts a failed connection to `store`, and tells another server if the failures persist.
     pub(super) fn report_if_unreachable(&mut self, now: Instant, store: StoreId) {
-        if self.detector.count_disconnect(&self.config, now, store)
-            && let Some(receiver) = self.routes.choose_server(&self.detector, now)
-            && !self.detector.is_suspected(now, receiver)
-        {
-            let report = OutageReport::Unreachable { reporter: self.reporter, store };
-            self.send_untracked(receiver, ServerRequest::ReportOutage(report));
+        if self.detector.count_disconnect(&self.config, now, store) {
+            self.report_outage(now, OutageReport::Unreachable { reporter: self.reporter, store });
         }
     }
 

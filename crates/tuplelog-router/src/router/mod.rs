@@ -52,6 +52,7 @@ pub struct Router {
     detector: FailureDetector,
     /// Who this router is in its reports of unreachable servers.
     reporter: Option<LeaseHolder>,
+    has_isolation_signal: bool,
     /// No later than the first timer of any request. It is exact only after `handle_timeout`, which
     /// spares a scan of the requests for every reply. It has no meaning while none is pending.
     timeout: Option<Instant>,
@@ -79,6 +80,7 @@ impl Router {
             queries: RouteQueries::new(&config),
             detector: FailureDetector::default(),
             reporter: None,
+            has_isolation_signal: false,
             config,
             timeout: None,
             pressure: None,
@@ -330,6 +332,7 @@ impl Endpoint for Router {
         self.expire_query(now);
         self.abandon_silent_servers(now);
         self.probe_unreachable_servers(now);
+        self.has_isolation_signal |= self.detector.poll_isolation(&self.config, now);
         let due_requests: Vec<_> =
             self.pending.extract_if(.., |_, request| request.send_at <= now).collect();
         for (_, mut request) in due_requests {

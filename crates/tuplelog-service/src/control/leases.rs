@@ -118,9 +118,13 @@ impl Leases {
         now: Uptime,
     ) -> Option<(ProcessId, AssignmentEpoch)> {
         let process = state.get_process(id)?;
-        let renewal = self.processes.get(&id).copied().unwrap_or_default();
-        let is_expired = now - renewal.max(self.last_total_silence) >= lease;
+        let is_expired = self.is_process_expired(id, lease, now);
         (is_expired || process.is_finished()).then_some((id, process.epoch()))
+    }
+
+    pub fn is_process_expired(&self, id: ProcessId, lease: Duration, now: Uptime) -> bool {
+        let renewal = self.processes.get(&id).copied().unwrap_or_default();
+        now - renewal.max(self.last_total_silence) >= lease
     }
 
     fn drop_obsolete_renewals(&mut self, state: &ControlState, lease: Duration, now: Uptime) {

@@ -6,6 +6,7 @@
 
 mod admission;
 mod clock;
+mod evacuation;
 mod health;
 mod leases;
 mod long_strings;
@@ -182,6 +183,7 @@ impl Service for ControlService {
         self.check_suspensions(leader);
         if now >= self.next_planning {
             self.plan_placement(leader);
+            self.evacuate_isolated_workers(leader);
         }
     }
 }
@@ -365,6 +367,24 @@ impl ControlService {
         }
         if let Some(expiry) = self.leases.find_expired(leader.state(), now) {
             self.is_expiry_unapplied = true;
+            leader.propose(ControlCommand::ExpireLeases(expiry), None);
+        }
+    }
+
+    fn evacuate_isolated_workers(&mut self, leader: &mut impl Leader<Self>) {
+        let (state, now) = (leader.state(), self.clock.now());
+        let Some(lease) = leases::get_lease(state) else { return };
+        let holders = self.servers.health.list_isolated_holders();
+        let is_expired = |process| self.leases.is_process_expired(process, lease, now);
+        for (agent, processes) in evacuation::plan_evacuations(state, holders, is_expired) {
+            tracing::warn!(%agent, ?processes, "moving workers that cannot reach the servers");
+            let get_assignment = |id| Some((id, leader.state().get_process(id)?.epoch()));
+            let lost_assignments = processes.into_iter().filter_map(get_assignment).collect();
+            let expiry = tuplelog_state::control::LeaseExpiry {
+                lost_agents: vec![agent],
+                lost_assignments,
+                forgotten_agents: vec![],
+            };
             leader.propose(ControlCommand::ExpireLeases(expiry), None);
         }
     }

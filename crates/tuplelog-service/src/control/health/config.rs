@@ -25,7 +25,7 @@ pub struct HealthConfig {
     pub reconnect_time: Duration,
     /// How long the report of an unreachable server counts. A client repeats it within 4 s.
     pub outage_lifetime: Duration,
-    /// How long the report of an isolated worker counts. An agent repeats it twice a second.
+    /// How long the report of an isolated worker counts. An agent repeats it within 3 s.
     pub isolation_lifetime: Duration,
     /// How long reports must show a worker to be cut off before it is moved.
     pub evacuation_delay: Duration,
@@ -44,7 +44,7 @@ impl Default for HealthConfig {
             max_heartbeat_gap: Duration::from_millis(1500),
             reconnect_time: Duration::from_secs(3),
             outage_lifetime: Duration::from_secs(6),
-            isolation_lifetime: Duration::from_secs(2),
+            isolation_lifetime: Duration::from_millis(3500),
             evacuation_delay: Duration::from_secs(4),
         }
     }
