@@ -64,6 +64,12 @@ replicas that wait at that moment, and is not stored. Requiring `--accept-data-l
 make it part of every recovery, and so meaningless. It is required when there is evidence: the declared replica reported a longer
 log, or fewer than a majority of the voters have the last term.
 
+## Can the checks fail?
+
+The simulator now drops the markers at every power loss, and restores a machine while the only other current copy is cut off,
+with no healed network and no deadline for evidence. `trust-disk-after-reboot` fails 9 of the first 200 seeds, and
+`vote-with-old-disk` 1. The former replaces `no-wait-for-peers`: safety no longer rests on the wait of 1 s.
+
 ## Known limits
 
 - One restored disk and one server that is declared lost are two losses of three. If the third has the same last term as the

@@ -113,8 +113,25 @@ impl Admin {
         Ok(())
     }
 
+    /// Explains the shards of `cluster` that have no leader because replicas are unverified.
+    pub(crate) async fn describe_verification_waits(
+        &self,
+        cluster: Option<&ClusterStatus>,
+    ) -> BTreeSet<String> {
+        if cluster.is_some_and(|cluster| cluster.shards.iter().all(|shard| shard.leader.is_some()))
+        {
+            return BTreeSet::new();
+        }
+        let reports = tokio::time::timeout(self.timeout, async {
+            self.with_timeout(self.timeout / 2).collect_verification_reports().await
+        });
+        let reports = reports.await.into_iter().flatten().flat_map(Reports::into_values);
+        let replicas = reports.flat_map(|report| report.unverified_replicas);
+        replicas.map(|replica| replica.describe_wait()).collect()
+    }
+
     /// Returns what the replicas of each running server wait for. Fails if no server answers.
-    pub async fn collect_verification_reports(&self) -> Result<Reports, AdminError> {
+    async fn collect_verification_reports(&self) -> Result<Reports, AdminError> {
         let responses = self.request_each_server(ServerRequest::GetVerification).await?;
         let reports = responses.into_iter().filter_map(|(store, response)| match response {
             Response::Verification(report) => Some((store, *report)),

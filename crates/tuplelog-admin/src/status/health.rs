@@ -22,16 +22,20 @@ const MAX_LISTED_SHARD_COUNT: usize = 8;
 pub async fn get_status(admin: &Admin) -> Result<StatusReport, RequestError> {
     let (cluster, shard_ids) = find_shards(admin).await?;
     let time = Instant::now();
-    let reports = inspect_shards(admin, &shard_ids, Inspection::Statistics).await;
+    let (reports, verification_waits) = tokio::join!(
+        inspect_shards(admin, &shard_ids, Inspection::Statistics),
+        admin.describe_verification_waits(cluster.as_ref()),
+    );
     let mut shards = vec![describe_shard(ShardId::CONTROL, cluster.as_ref(), None)];
     shards.extend(shard_ids.into_iter().zip(reports).map(|(id, report)| match report {
         Some(Report::Statistics(counters)) => describe_shard(id, cluster.as_ref(), Some(counters)),
         _ => describe_shard(id, cluster.as_ref(), None),
     }));
-    let problems = match admin.check_discovery() {
+    let mut problems = match admin.check_discovery() {
         Ok(()) => list_problems(cluster.as_ref(), &shards),
         Err(error) => vec![error.to_string()],
     };
+    problems.extend(verification_waits);
     let unavailable_shard_count = shards.iter().filter(|shard| !shard.available).count();
     let removed_servers = cluster.iter().flat_map(|cluster| &cluster.removed_servers);
     Ok(StatusReport {

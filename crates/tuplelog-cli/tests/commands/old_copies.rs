@@ -79,7 +79,10 @@ fn machine_restored_with_its_whole_disk_blocks_until_the_current_server_is_up() 
     restore_directory(disk_backup.path(), disk.path());
     spawn_servers(&mut cluster, &["server-0", "server-2"]);
     wait_for_log(&cluster, "server-0", "start its server");
-    assert!(!cluster.0.get_status(Duration::from_secs(1)).unwrap().serving);
+    let status = wait_for_status(&cluster, "the status names the cause", |status| {
+        status.problems.iter().any(|problem| problem.contains("start its server"))
+    });
+    assert!(!status.serving);
     let (_, error) = cluster.expect_exit("node declare-lost server-1", 1);
     assert!(error.contains("may have the only current copy"), "{error}");
 

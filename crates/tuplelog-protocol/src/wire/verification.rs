@@ -20,6 +20,24 @@ pub struct UnverifiedReplica {
     pub indispensable_stores: Vec<StoreId>,
 }
 
+impl UnverifiedReplica {
+    /// Returns the cause of the wait, and what an operator can do about it.
+    pub fn describe_wait(&self) -> String {
+        let remedy = match (self.damaged_stores.first(), self.awaited_stores.first()) {
+            (Some(store), _) => format!(
+                "the damaged replica on store {store} may have acknowledged writes that no other \
+                 replica has; see `tuplelog node declare-lost {store} --damaged-replicas`"
+            ),
+            (None, Some(store)) => format!(
+                "the replica waits for store {store}; start its server or, if its data is \
+                 permanently lost, run `tuplelog node declare-lost {store}`"
+            ),
+            (None, None) => "the replica waits for a cluster map; start the other servers".into(),
+        };
+        format!("a log has no rollback marker, as after a reboot or a move, and {remedy}")
+    }
+}
+
 /// What one server, or one of its logs, waits for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VerificationReport {

@@ -73,17 +73,6 @@ impl<M: StateMachine, T> Replica<M, T> {
             return;
         }
         let Some(own) = self.describe_verification(context) else { return };
-        let remedy = match (own.damaged_stores.first(), own.awaited_stores.first()) {
-            (Some(store), _) => format!(
-                "the damaged replica on store {store} may have acknowledged writes that no other \
-                 replica has; see `tuplelog node declare-lost {store} --damaged-replicas`"
-            ),
-            (None, Some(store)) => format!(
-                "the replica waits for store {store}; start its server or, if its data is \
-                 permanently lost, run `tuplelog node declare-lost {store}`"
-            ),
-            (None, None) => "the replica waits for a cluster map; start the other servers".into(),
-        };
-        tracing::warn!(shard = %own.shard, "the log has no rollback marker, and {remedy}");
+        tracing::warn!(shard = %own.shard, "{}", own.describe_wait());
     }
 }
