@@ -70,8 +70,8 @@ pub enum OpenError {
     /// Synced data is damaged or missing. The log was not modified.
     #[error(transparent)]
     Corrupt(#[from] Corruption),
-    /// The log lacks writes that were acknowledged: it is an old copy. Neither it nor the rollback marker
-    /// was modified.
+    /// The log lacks writes that were acknowledged: it is an old copy. Neither it nor the rollback
+    /// marker was modified.
     #[error(
         "the log lacks acknowledged writes: it ends at {log:?} and its rollback marker is at {rollback_marker:?}; \
          the replicas must be rebuilt from their peers"

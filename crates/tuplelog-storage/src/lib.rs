@@ -1,5 +1,6 @@
 //! The durable state of a server: one segmented, checksummed log that many replicas share, the
-//! payloads inside it, snapshots, space reclamation and the rollback marker that detects an old disk.
+//! payloads inside it, snapshots, space reclamation and the rollback marker that detects an old
+//! disk.
 //!
 //! [`LogStore::open`] recovers synchronously. After that the store does no I/O: it yields
 //! [`DiskJob`]s, which may run on any thread and in any order, and takes their

@@ -166,7 +166,8 @@ impl FrameWriter {
         Self { ownership, salt, rollback_marker, head: None, buffer: AlignedBuffer::default() }
     }
 
-    /// Writes and syncs `frame`, then raises the rollback marker to `mark`. May be repeated after an error.
+    /// Writes and syncs `frame`, then raises the rollback marker to `mark`. May be repeated after
+    /// an error.
     pub(crate) fn write_frame(
         &mut self,
         file_system: &dyn FileSystem,

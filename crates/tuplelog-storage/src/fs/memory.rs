@@ -157,7 +157,8 @@ impl MemoryFileSystem {
     }
 
     /// Simulates a power loss: loses all, none or a random subset of the unsynced sectors of each
-    /// file, and of the unsynced changes to the directory and the rollback marker. Clears any fault.
+    /// file, and of the unsynced changes to the directory and the rollback marker. Clears any
+    /// fault.
     ///
     /// For a crash of the process alone, drop the store and its jobs without calling this.
     pub fn crash(&self) {
@@ -223,7 +224,8 @@ impl MemoryFileSystem {
         Self(Arc::new(Mutex::new(self.0.lock().clone())))
     }
 
-    /// Replaces the files with those of `source` and keeps the rollback marker: an old or an empty disk.
+    /// Replaces the files with those of `source` and keeps the rollback marker: an old or an empty
+    /// disk.
     pub fn restore_files(&self, source: &Self) {
         let disk = source.0.lock().disk.clone();
         self.0.lock().disk = disk;

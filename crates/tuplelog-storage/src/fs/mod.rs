@@ -45,8 +45,8 @@ pub trait FileSystem: Send + Sync {
     fn detach_rollback_marker(&self, fence: &Fence) -> io::Result<()>;
     /// Returns the rollback marker. A missing one reads as zeros.
     fn read_rollback_marker(&self) -> [u8; ROLLBACK_MARKER_BYTES];
-    /// Overwrites a part of the rollback marker. This survives a crash of the process, but not of the
-    /// machine.
+    /// Overwrites a part of the rollback marker. This survives a crash of the process, but not of
+    /// the machine.
     fn write_rollback_marker(&self, offset: usize, bytes: &[u8]);
     /// Makes the rollback marker durable.
     fn sync_rollback_marker(&self) -> io::Result<()>;

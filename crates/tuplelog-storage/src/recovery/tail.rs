@@ -23,7 +23,8 @@ pub(crate) struct LogTail {
     /// Damage that no complete manifest follows. `manifest` is then outdated for any replica, and
     /// may lack some.
     pub corruption: Option<Corruption>,
-    /// The start of the invalid frame at the end of the log, if the rollback marker shows it to be synced.
+    /// The start of the invalid frame at the end of the log, if the rollback marker shows it to be
+    /// synced.
     synced_invalid_frame: Option<Location>,
 }
 
@@ -43,7 +44,8 @@ impl Recovery<'_> {
                     Some(report_invalid_frame(tail.synced_invalid_frame.ok_or(stale)?));
                 Trust::RollbackMarkerMissing
             }
-            // A rollback marker that missed the last boot, on another machine, proves nothing about it.
+            // A rollback marker that missed the last boot, on another machine, proves nothing about
+            // it.
             Some(RollbackMarker { mark, boot_id, trust, .. })
                 if [mark.boot_id, boot_id].contains(&last_mark.boot_id) =>
             {
@@ -59,17 +61,14 @@ impl Recovery<'_> {
         ))
     }
 
-    fn replay_last_segment(
-        &mut self,
-        rollback_markered: Option<LogMark>,
-    ) -> Result<LogTail, OpenError> {
+    fn replay_last_segment(&mut self, marker_mark: Option<LogMark>) -> Result<LogTail, OpenError> {
         let files = self.files.iter().rev().map(|(file, _)| file);
         // A segment is created only once its predecessor is synced, so at most one is torn.
         let segments: Vec<_> =
             files.filter(|file| file.kind() == FileKind::Segment).take(2).collect();
         let mut empty_tail = LogTail::default();
         for segment in segments {
-            let mut tail = self.replay_segment(segment, rollback_markered)?;
+            let mut tail = self.replay_segment(segment, marker_mark)?;
             tail.synced_invalid_frame =
                 tail.synced_invalid_frame.or(empty_tail.synced_invalid_frame);
             if tail.last_frame.is_some() || tail.corruption.is_some() {
@@ -81,7 +80,8 @@ impl Recovery<'_> {
         let other_file = self.files.iter().find(|(file, _)| Some(*file) != empty_tail.torn_segment);
         let corruption =
             other_file.map(|(file, _)| Corruption::new(file, "no segment has a manifest"));
-        // If the rollback marker has any mark, the first frame was synced, however little of it is legible.
+        // If the rollback marker has any mark, the first frame was synced, however little of it is
+        // legible.
         let synced_invalid_frame = empty_tail.torn_segment.map(|file| Location { file, offset: 0 });
         Ok(LogTail { corruption, synced_invalid_frame, ..empty_tail })
     }
@@ -89,7 +89,7 @@ impl Recovery<'_> {
     fn replay_segment(
         &mut self,
         segment: FileId,
-        rollback_markered: Option<LogMark>,
+        marker_mark: Option<LogMark>,
     ) -> Result<LogTail, OpenError> {
         let length = self.require_length(segment, 0)?;
         let sealed_end = self.sealed_end.filter(|end| end.file == segment);
@@ -105,7 +105,7 @@ impl Recovery<'_> {
             }
             tail.replay_frames(&mut reader)?;
         }
-        let is_synced = rollback_markered.is_some_and(|mark| reader.is_at_damaged_frame(mark));
+        let is_synced = marker_mark.is_some_and(|mark| reader.is_at_damaged_frame(mark));
         tail.synced_invalid_frame = is_synced.then_some(reader.position);
         for ReplicaManifest { state, runs } in tail.manifest.replicas.values_mut() {
             runs.retain(|run| run.last_index > state.get_snapshot_index());
