@@ -171,6 +171,8 @@ fn cluster_restored_in_place_keeps_its_identities_and_serves_once_the_markers_ar
 #[test]
 fn moved_server_repairs_the_rendezvous_entry_that_its_old_copy_removed() {
     let mut cluster = start_with_items("");
+    // Unlike a kill, this leaves no entry that could pass for that of the next start.
+    cluster.0.stop_node("server-0").unwrap();
     back_up_server(&cluster, "server-0");
     cluster.0.start_stopped_nodes().unwrap();
     let directory = cluster.0.directory();
@@ -180,14 +182,17 @@ fn moved_server_repairs_the_rendezvous_entry_that_its_old_copy_removed() {
         entries.sort_unstable();
         entries
     };
-    let (entries, markers) = (read_entries(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let entries = wait_until("every server has an entry", || {
+        Some(read_entries()).filter(|entries| entries.len() == SERVERS.len())
+    });
+    let markers = tempfile::tempdir_in("/dev/shm").unwrap();
     let mut command = build_command(
         "server --cluster server.toml --data-dir server-0 --name server-0 --rack rack-0 \
          --listen 127.0.0.1 --threads 1 --rollback-marker-dir",
     );
     let old_copy = Background::spawn(command.arg(markers.path()).current_dir(directory));
     wait_until("the old copy has published its address", || {
-        (read_entries() != entries).then_some(())
+        read_entries().iter().any(|entry| entry.contains("127.0.0.1:")).then_some(())
     });
     old_copy.send_signal(rustix::process::Signal::TERM);
     old_copy.expect_exit(0);
