@@ -122,6 +122,7 @@ impl Checkpointer {
             process: context.process,
             length: checkpoint.length,
             retained_bytes: self.schedule.get_retained_bytes(),
+            deadline: std::time::Duration::ZERO,
         };
         context.send_control(request, Purpose::Checkpoint(CheckpointRequest::Admit));
     }

@@ -1,14 +1,17 @@
 //! Requests to the control shard, and its responses.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::call::{CallHeader, LastCall};
 use crate::chunk::CheckpointManifest;
 use crate::cluster::{HeartbeatReply, ServerHeartbeat};
-use crate::ids::{FeedVersion, Incarnation, JobId, ProcessId, SpaceId, StoreId};
+use crate::ids::{CheckpointId, FeedVersion, Incarnation, JobId, ProcessId, SpaceId, StoreId};
 use crate::inspect::{ClusterStatus, JobSummary, ProcessFilter, ProcessSummary};
 use crate::job::{AgentDescriptor, Assignment, AssignmentList, ExitReport, JobSpec};
 use crate::key::{StringDigest, StringTable};
+use crate::peer::{CopyReport, Holder, HolderPlan};
 use crate::space::{Space, SpaceLimits, SpaceSettings};
 pub use crate::stored::control::*;
 
@@ -25,10 +28,14 @@ pub enum ControlRequest {
     ReportRecovery { process: ProcessId, incarnation: Incarnation, progress: RecoveryProgress },
     /// Reports strings of which match keys hold only a digest, for status. It is not logged.
     ReportStrings(Vec<String>),
-    /// Waits for a turn to upload a checkpoint of `length` bytes. It is not logged.
-    AdmitCheckpoint { process: ProcessId, length: u64, retained_bytes: u64 },
+    /// Waits for a turn to upload a checkpoint of `length` bytes. It is not logged. The upload
+    /// should end within `deadline`, and the request is repeated if that becomes zero.
+    AdmitCheckpoint { process: ProcessId, length: u64, retained_bytes: u64, deadline: Duration },
     /// Commits a checkpoint whose chunks are stored (R3).
     CommitCheckpoint { process: ProcessId, manifest: CheckpointManifest },
+    /// Like `CommitCheckpoint`, for one that may be older than the current suspension of the job,
+    /// which therefore keeps waiting for the process.
+    CommitDeferredCheckpoint { process: ProcessId, manifest: CheckpointManifest },
     /// Adds the process `name` to the job of the caller (R15).
     Spawn { header: CallHeader, name: String, command: Vec<String> },
     /// Ends a logical process (R10).
@@ -44,6 +51,10 @@ pub enum ControlRequest {
     PollAssignments { agent: AgentDescriptor, known_version: Option<u64> },
     /// Agents only. Ends the assignment. The response is `Restart`.
     ReportExit(ExitReport),
+    /// Agents only. The response is `HolderPlan`. It is not logged.
+    ReportCopies(CopyReport),
+    /// Agents only. The response is `Holders`: those that may have a peer checkpoint of `process`.
+    LocateCopies { process: ProcessId },
 
     /// Submits a job once per `token`. The response is `Job`.
     SubmitJob { token: u64, spec: JobSpec },
@@ -105,6 +116,10 @@ pub enum ControlResponse {
     /// The request had no effect, because its space may have been deleted since the version that it
     /// names. This is the current version.
     SpacesChanged(SpaceTableVersion),
+    /// Where an agent sends peer checkpoints, and which it drops.
+    HolderPlan(HolderPlan),
+    /// Agents that may have a peer checkpoint.
+    Holders(Vec<Holder>),
 }
 
 /// What a new incarnation needs in order to recover.
@@ -122,6 +137,9 @@ pub struct Opened {
     pub job_revision: u64,
     /// The last committed checkpoint.
     pub checkpoint: Option<CheckpointManifest>,
+    /// A peer checkpoint with a lower id is older than `checkpoint` or than the last stop of the
+    /// job, and must not be restored (R19).
+    pub min_peer_checkpoint: CheckpointId,
     /// The last `spawn` of the process (R15).
     pub last_call: LastCall,
 }

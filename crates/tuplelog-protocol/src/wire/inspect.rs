@@ -15,6 +15,7 @@ use crate::ids::{
 };
 use crate::job::{AgentDescriptor, ExitCause, JobState};
 use crate::key::{TemplateKey, TupleKey};
+use crate::peer::CopyHeader;
 pub use crate::stored::cluster::ServerState;
 pub use crate::stored::job::ProcessState;
 
@@ -137,6 +138,8 @@ pub struct ProcessSummary {
     pub agent: Option<AgentId>,
     /// Its last committed checkpoint.
     pub checkpoint: Option<CheckpointManifest>,
+    /// Its newest checkpoint that an agent other than its own has reported.
+    pub held_checkpoint: Option<CopyHeader>,
     /// The last `Replaying` report of its current incarnation.
     pub replay: Option<RecoveryProgress>,
     /// How its last failed worker ended, and the end of its output. For a finished process, only a

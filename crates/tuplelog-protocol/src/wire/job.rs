@@ -22,6 +22,8 @@ pub mod environment {
     pub const SIZE: &str = "TUPLELOG_SIZE";
     /// The [`AssignmentId`](super::AssignmentId), which the client passes to `open`.
     pub const ASSIGNMENT: &str = "TUPLELOG_ASSIGNMENT";
+    /// The path of the socket on which the agent takes and restores peer checkpoints.
+    pub const AGENT_SOCKET: &str = "TUPLELOG_AGENT_SOCKET";
     /// The local IP address to connect from.
     pub const SOURCE_IP: &str = "TUPLELOG_SOURCE_IP";
     /// A file that a worker creates to tell its agent that it reaches no server.

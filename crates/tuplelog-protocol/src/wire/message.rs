@@ -216,11 +216,15 @@ impl ControlRequest {
     fn is_allowed_for(&self, role: Role) -> bool {
         match self {
             Self::ServerHeartbeat(_) | Self::GetFeed { .. } => role == Role::Server,
-            Self::PollAssignments { .. } | Self::ReportExit(_) => role == Role::Agent,
+            Self::PollAssignments { .. }
+            | Self::ReportExit(_)
+            | Self::ReportCopies(_)
+            | Self::LocateCopies { .. } => role == Role::Agent,
             Self::Open(..)
             | Self::Describe { .. }
             | Self::ReportRecovery { .. }
             | Self::AdmitCheckpoint { .. }
+            | Self::CommitDeferredCheckpoint { .. }
             | Self::CommitCheckpoint { .. }
             | Self::Spawn { .. }
             | Self::Finish { .. }

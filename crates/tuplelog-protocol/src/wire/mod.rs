@@ -11,4 +11,5 @@ pub mod health;
 pub mod inspect;
 pub mod job;
 pub mod message;
+pub mod peer;
 pub mod verification;

@@ -8,6 +8,7 @@ mod admission;
 mod clock;
 mod evacuation;
 mod health;
+mod holders;
 mod leases;
 mod long_strings;
 mod planner;
@@ -33,6 +34,7 @@ use tuplelog_state::control::{
 
 use self::admission::{Admission, Upload};
 use self::clock::{Clock, Uptime};
+use self::holders::Holders;
 use self::leases::Leases;
 use self::long_strings::LongStringCache;
 use self::polls::Polls;
@@ -54,6 +56,7 @@ pub struct ControlService {
     leases: Leases,
     polls: Polls,
     long_strings: LongStringCache,
+    holders: Holders,
     admission: Admission,
     /// When this leader first saw each suspension, by job and revision.
     suspension_starts: BTreeMap<(JobId, u64), Uptime>,
@@ -78,6 +81,7 @@ impl Service for ControlService {
             leases: Leases::default(),
             polls: Polls::default(),
             long_strings: LongStringCache::default(),
+            holders: Holders::default(),
             admission: Admission::default(),
             suspension_starts: BTreeMap::new(),
             unapplied_cluster_command_count: 0,
@@ -152,7 +156,10 @@ impl Service for ControlService {
                 state.describe_process(&space, &name).map(ControlResponse::Opened)
             }
             ControlRequest::ListProcesses { filter, after } => {
-                state.list_processes(&filter, after).map(ControlResponse::Processes)
+                state.list_processes(&filter, after).map(|mut processes| {
+                    self.holders.add_held_checkpoints(&mut processes, self.clock.now());
+                    ControlResponse::Processes(processes)
+                })
             }
             ControlRequest::ListJobs => Ok(ControlResponse::Jobs(state.list_jobs())),
             ControlRequest::GetJobSpec { job } => {
@@ -209,6 +216,9 @@ impl ControlService {
             Request::CommitCheckpoint { process, manifest } => {
                 Command::CommitCheckpoint { process, manifest }
             }
+            Request::CommitDeferredCheckpoint { process, manifest } => {
+                Command::CommitDeferredCheckpoint { process, manifest }
+            }
             Request::Spawn { header, name, command } => Command::Spawn { header, name, command },
             Request::Finish { process, incarnation } => Command::Finish { process, incarnation },
             Request::ReportExit(report) => Command::ReportExit(validation::truncate_report(report)),
@@ -236,7 +246,7 @@ impl ControlService {
             Request::PollAssignments { agent, known_version } => {
                 return self.handle_poll(leader, origin, agent, known_version);
             }
-            Request::AdmitCheckpoint { process, length, retained_bytes } => {
+            Request::AdmitCheckpoint { process, length, retained_bytes, .. } => {
                 let upload = Upload { process, origin, length, retained_bytes };
                 return self.handle_upload(leader, upload);
             }
@@ -247,6 +257,16 @@ impl ControlService {
             Request::ResolveDigests(digests) => {
                 let strings = self.long_strings.resolve_digests(&digests);
                 return leader.reply(origin, Ok(ControlResponse::Strings(strings).into()));
+            }
+            Request::ReportCopies(report) => {
+                let plan = self.holders.handle_report(leader.state(), report, self.clock.now());
+                return leader
+                    .reply(origin, plan.map(|plan| ControlResponse::HolderPlan(plan).into()));
+            }
+            Request::LocateCopies { process } => {
+                let holders = self.holders.locate_copies(leader.state(), process, self.clock.now());
+                return leader
+                    .reply(origin, holders.map(|list| ControlResponse::Holders(list).into()));
             }
             // The feed only ever grows, so a page from a deposed leader is old but never wrong.
             Request::GetFeed { after } => {

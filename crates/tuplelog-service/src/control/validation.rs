@@ -42,7 +42,8 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
             validate_name("space", space)
         }
         ControlRequest::AdmitCheckpoint { length, .. } => validate_checkpoint_length(*length),
-        ControlRequest::CommitCheckpoint { manifest, .. } => {
+        ControlRequest::CommitCheckpoint { manifest, .. }
+        | ControlRequest::CommitDeferredCheckpoint { manifest, .. } => {
             validate_checkpoint_length(manifest.length)
         }
         ControlRequest::Spawn { name, command, .. } => {

@@ -78,6 +78,7 @@ pub fn create_opened(incarnation: u64) -> Opened {
         incarnation,
         job: None,
         job_revision: 0,
+        min_peer_checkpoint: Default::default(),
         checkpoint: None,
         last_call,
     }

@@ -76,6 +76,10 @@ pub enum ControlCommand {
         version: SpaceTableVersion,
     },
     ReportExit(ExitReport),
+    CommitDeferredCheckpoint {
+        process: ProcessId,
+        manifest: CheckpointManifest,
+    },
 }
 
 /// What the leader concluded from the leases in its memory.
@@ -145,9 +149,9 @@ pub enum ControlEvent {
 impl ControlCommand {
     pub(super) fn describe_event(&self) -> Option<ControlEvent> {
         match self {
-            Self::CommitCheckpoint { process, .. } | Self::Finish { process, .. } => {
-                Some(ControlEvent::UploadEnded(*process))
-            }
+            Self::CommitCheckpoint { process, .. }
+            | Self::CommitDeferredCheckpoint { process, .. }
+            | Self::Finish { process, .. } => Some(ControlEvent::UploadEnded(*process)),
             Self::ExpireLeases(_) => Some(ControlEvent::LeasesExpired),
             Self::Cluster(_) => Some(ControlEvent::ClusterChanged),
             _ => None,

@@ -276,6 +276,11 @@ impl ControlState {
     pub(super) fn stop_job(&mut self, job: JobId, state: JobState) {
         self.set_job_state(job, state);
         for id in self.tables.jobs.list_remaining(job) {
+            if !self.is_applying_format_1
+                && let Some(process) = self.tables.processes.get_mut(&id)
+            {
+                process.stopped_incarnation = process.incarnation;
+            }
             self.requeue_process(id);
         }
     }

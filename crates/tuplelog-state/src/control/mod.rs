@@ -126,6 +126,9 @@ impl ControlState {
             Command::CommitCheckpoint { process, manifest } => {
                 return respond_with_done(self.commit_checkpoint(process, manifest));
             }
+            Command::CommitDeferredCheckpoint { process, manifest } => {
+                return respond_with_done(self.replace_checkpoint(process, manifest).map(drop));
+            }
             Command::Spawn { header, name, command } => {
                 return respond_with_done(self.spawn_process(header, &name, command));
             }

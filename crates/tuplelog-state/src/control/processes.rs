@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use tuplelog_protocol::call::{CallHeader, LastCall};
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::control::{ControlResponse, Open, OpenGuard, Opened, RecoveryProgress};
-use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, Incarnation, JobId, ProcessId, SpaceId};
+use tuplelog_protocol::ids::{
+    AgentId, AssignmentEpoch, CheckpointId, Incarnation, JobId, ProcessId, SpaceId,
+};
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::message::Refusal;
 
@@ -26,6 +28,9 @@ pub struct Process {
     /// The token of the request that opened `incarnation`.
     pub(super) open_token: Option<u64>,
     pub(super) checkpoint: Option<CheckpointManifest>,
+    /// The last incarnation before the job last stopped. Another program may resume the job, so the
+    /// peer checkpoints up to this incarnation are void (R19).
+    pub(super) stopped_incarnation: Incarnation,
     pub(super) last_call: LastCall,
     pub(super) replay: Option<RecoveryProgress>,
     pub(super) job: Option<JobId>,
@@ -59,6 +64,13 @@ impl Process {
     /// Returns whether the process has finished.
     pub fn is_finished(&self) -> bool {
         self.state == ProcessState::Finished
+    }
+
+    /// Returns the lowest id of a peer checkpoint that a recovery may use (R19). A copy of the
+    /// durable checkpoint qualifies, and saves its download.
+    pub fn get_min_peer_checkpoint(&self) -> CheckpointId {
+        let first_id = CheckpointId { incarnation: self.stopped_incarnation.next(), counter: 0 };
+        self.checkpoint.map_or(first_id, |manifest| manifest.mark.id.max(first_id))
     }
 
     pub(super) fn is_open(&self) -> bool {
@@ -109,6 +121,7 @@ impl ControlState {
             incarnation: Incarnation(0),
             open_token: None,
             checkpoint: None,
+            stopped_incarnation: Incarnation(0),
             last_call: LastCall::default(),
             replay: None,
             job: None,
@@ -218,6 +231,7 @@ impl ControlState {
             job: process.job,
             job_revision: job.map_or(0, |job| job.revision),
             checkpoint: process.checkpoint,
+            min_peer_checkpoint: process.get_min_peer_checkpoint(),
             last_call: process.last_call,
         })
     }
@@ -242,17 +256,29 @@ impl ControlState {
         Ok(())
     }
 
-    /// Shards trim up to a committed checkpoint, so it is never replaced by an older one (R3).
     pub(super) fn commit_checkpoint(
         &mut self,
         id: ProcessId,
         manifest: CheckpointManifest,
     ) -> Result<(), Refusal> {
+        if self.replace_checkpoint(id, manifest)? {
+            self.stop_awaiting_checkpoint(self.tables.processes[&id].job, id);
+        }
+        Ok(())
+    }
+
+    /// Returns whether `manifest` is new. Shards trim up to a committed checkpoint, so it is never
+    /// replaced by an older one (R3).
+    pub(super) fn replace_checkpoint(
+        &mut self,
+        id: ProcessId,
+        manifest: CheckpointManifest,
+    ) -> Result<bool, Refusal> {
         let mark = manifest.mark;
         let process = self.get_incarnation(id, mark.id.incarnation)?;
         if let Some(current) = process.checkpoint {
             if current == manifest {
-                return Ok(());
+                return Ok(false);
             }
             if mark.id <= current.mark.id || mark.sequence < current.mark.sequence {
                 return Err(Refusal::StaleSequence { current: current.mark.sequence });
@@ -261,10 +287,8 @@ impl ControlState {
         process.checkpoint = Some(manifest);
         process.failures.record_progress(mark.sequence);
         process.mark_live();
-        let job = process.job;
         self.tables.feed.publish_checkpoint(id, mark);
-        self.stop_awaiting_checkpoint(job, id);
-        Ok(())
+        Ok(true)
     }
 
     /// Adds the child and advances the last call of the parent in one step, so that a recovery

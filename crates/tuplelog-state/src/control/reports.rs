@@ -131,6 +131,7 @@ impl ControlState {
             incarnation: process.incarnation,
             agent: process.agent,
             checkpoint: process.checkpoint,
+            held_checkpoint: None,
             replay: process.replay,
             last_failure: last_failure.filter(|_| !process.is_finished()).cloned(),
         })
@@ -148,6 +149,7 @@ impl ControlState {
             incarnation: process.incarnation,
             agent: None,
             checkpoint: None,
+            held_checkpoint: None,
             replay: None,
             last_failure: process.late_failure.as_deref().cloned(),
         })

@@ -9,7 +9,12 @@ const LENGTH: u64 = 512 << 10;
 
 fn request_upload(harness: &mut Harness, retained_bytes: u64) -> (ProcessId, Origin) {
     let process = harness.open_process(&format!("worker-{}", harness.request_count), None).process;
-    let request = ControlRequest::AdmitCheckpoint { process, length: LENGTH, retained_bytes };
+    let request = ControlRequest::AdmitCheckpoint {
+        process,
+        length: LENGTH,
+        retained_bytes,
+        deadline: Duration::ZERO,
+    };
     (process, harness.send(request))
 }
 
@@ -69,8 +74,12 @@ fn repeated_request_of_admitted_process_is_admitted_again() {
     let mut harness = Harness::start(1);
     let [(process, _), ..] = [0, 0, 9, 9].map(|retained| request_upload(&mut harness, retained));
     for _ in 0..8 {
-        let request =
-            ControlRequest::AdmitCheckpoint { process, length: LENGTH, retained_bytes: 0 };
+        let request = ControlRequest::AdmitCheckpoint {
+            process,
+            length: LENGTH,
+            retained_bytes: 0,
+            deadline: Duration::ZERO,
+        };
         assert_eq!(harness.call(request), Ok(Response::Done));
     }
     assert_eq!(harness.leader.replies.len(), 2);

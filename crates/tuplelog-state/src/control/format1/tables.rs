@@ -88,7 +88,7 @@ define_frozen_structs! {
         restarted_epoch: Option<AssignmentEpoch>,
         is_displaced: bool,
         failures: FailureCounter,
-    }
+    } + { stopped_incarnation: Incarnation(0) }
     FailureCounter => failures::FailureCounter {
         frontier: Sequence,
         settled_weight: u64,

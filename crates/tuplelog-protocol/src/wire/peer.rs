@@ -1,0 +1,164 @@
+//! Peer checkpoints: the copies that agents keep in memory, and the messages about them.
+//!
+//! A worker gives each checkpoint to its own agent, which sends it to a *holder*, an agent in another
+//! rack. The control leader chooses the holders. None of this is logged, and any of it may be lost.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::call::LastCall;
+use crate::codec::Payload;
+use crate::ids::{AgentId, CheckpointId, Digest, ProcessId, SpaceId};
+
+/// The size of a part of the log of one process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogSize {
+    /// The number of determinants.
+    pub determinant_count: u64,
+    /// What they count toward the retention limit.
+    pub retained_bytes: u64,
+}
+
+/// Says whose state a checkpoint is, and after which call. It is not a
+/// [`CheckpointMark`](crate::call::CheckpointMark), because only a durable checkpoint trims (R18).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointLabel {
+    /// The space of the process.
+    pub space: SpaceId,
+    /// The process.
+    pub process: ProcessId,
+    /// The checkpoint. It keeps this id if it becomes durable.
+    pub id: CheckpointId,
+    /// The last call that it includes.
+    pub last_call: LastCall,
+    /// An upper bound on the log between the durable checkpoint and this one.
+    pub untrimmed_log: LogSize,
+}
+
+/// Describes one peer checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyHeader {
+    /// What the checkpoint is.
+    pub label: CheckpointLabel,
+    /// The length of its data.
+    pub length: u64,
+    /// The digest of its data.
+    pub digest: Digest,
+}
+
+impl CopyHeader {
+    /// Hashes `data`.
+    pub fn compute(label: CheckpointLabel, data: &[u8]) -> Self {
+        Self { label, length: data.len() as u64, digest: Digest::compute(data) }
+    }
+}
+
+/// A peer checkpoint, with its data or a handle to that.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CheckpointCopy<D = Bytes> {
+    /// The description.
+    pub header: CopyHeader,
+    /// The data.
+    pub data: D,
+}
+
+/// The peer checkpoints that a recovery can use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyQuery {
+    /// The space of the process.
+    pub space: SpaceId,
+    /// The process.
+    pub process: ProcessId,
+    /// The lowest id.
+    pub min_id: CheckpointId,
+    /// The id must be lower than this one.
+    pub end_id: CheckpointId,
+}
+
+impl CopyQuery {
+    /// Returns whether the checkpoint of `label` is one of them.
+    pub fn matches(&self, label: &CheckpointLabel) -> bool {
+        (label.space, label.process) == (self.space, self.process)
+            && (self.min_id..self.end_id).contains(&label.id)
+    }
+}
+
+/// From a worker to its agent. A worker has one request outstanding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WorkerMessage {
+    /// Keep the attached data, and send it to a holder. The reply is `Saved` or `Refused`.
+    Save(CopyHeader),
+    /// Find the newest match, on any agent. The reply is `Restored`.
+    Restore(CopyQuery),
+}
+
+/// From an agent to one of its workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AgentMessage {
+    /// The agent has the checkpoint.
+    Saved,
+    /// The checkpoint does not fit the quota of the agent.
+    Refused,
+    /// The match, whose data is attached, if there is one.
+    Restored(Option<CopyHeader>),
+    /// Not a reply: a holder has this checkpoint.
+    Held(CheckpointId),
+}
+
+/// From an agent to a holder. Each has one [`HolderResponse`], in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HolderRequest {
+    /// Reserves memory for a copy, whose data follows as `Write`s. The response is `Done` or `Full`.
+    Store(CopyHeader),
+    /// The next bytes of that copy. The response is `Done`.
+    Write(Payload),
+    /// The response is `Found`. Later `Read`s refer to that copy, even if it is replaced.
+    Find(CopyQuery),
+    /// The response is `Data`, with the next bytes of that copy.
+    Read,
+}
+
+/// The response to a [`HolderRequest`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the requests describe the variants")]
+pub enum HolderResponse {
+    Done,
+    Full,
+    Found(Option<CopyHeader>),
+    Data(Payload),
+}
+
+/// An agent, and where it accepts connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Holder {
+    /// The agent.
+    pub agent: AgentId,
+    /// Its address.
+    pub address: SocketAddr,
+}
+
+/// What an agent tells the control leader about once a second. It is all that a new leader needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyReport {
+    /// The sender.
+    pub sender: Holder,
+    /// The unused part of its quota.
+    pub free_bytes: u64,
+    /// Its copies, those of its own workers included.
+    pub copies: Vec<CopyHeader>,
+    /// The holders of its processes in the last [`HolderPlan`].
+    pub holders: Vec<(ProcessId, Vec<AgentId>)>,
+    /// The holders that recently were full or did not answer.
+    pub failed_holders: Vec<AgentId>,
+}
+
+/// The answer to a [`CopyReport`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HolderPlan {
+    /// The processes that are assigned to the agent, each with up to two holders.
+    pub holders: Vec<(ProcessId, Vec<Holder>)>,
+    /// The reported copies that no recovery can use any more.
+    pub obsolete_copies: Vec<(ProcessId, CheckpointId)>,
+}
