@@ -37,7 +37,7 @@ pub enum Arguments {
     Delete {
         /// The name of the space
         name: String,
-        /// Delete it even if a job is running in it
+        /// Delete it even if a job in it is running or can be resumed
         #[arg(long)]
         force: bool,
     },
@@ -104,7 +104,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         Arguments::Delete { name, force } => {
             let space = admin.find_space(&name).await?.id;
             if !force {
-                ensure_no_active_job(&admin, &name).await?;
+                ensure_jobs_have_ended(&admin, &name).await?;
             }
             admin.delete_space(space).await?;
             admin.wait_for_feed(report_pending_shards).await?;
@@ -155,11 +155,11 @@ async fn inspect_space(admin: &Admin, name: String) -> anyhow::Result<SpaceDetai
     })
 }
 
-async fn ensure_no_active_job(admin: &Admin, space: &str) -> anyhow::Result<()> {
+async fn ensure_jobs_have_ended(admin: &Admin, space: &str) -> anyhow::Result<()> {
     for job in admin.list_jobs().await? {
         ensure!(
-            job.space != space || !matches!(job.state, JobState::Running | JobState::Suspending),
-            "job {} is running in space {space:?}; cancel it, or pass --force",
+            job.space != space || matches!(job.state, JobState::Finished | JobState::Cancelled),
+            "job {} in space {space:?} is running or can be resumed; cancel it, or pass --force",
             job.id
         );
     }

@@ -106,6 +106,8 @@ fn space_is_created_changed_and_deleted() {
     cluster.get_json("run --space test --detach -- true");
 
     assert!(cluster.expect_exit("space delete test", 1).1.contains("--force"));
+    cluster.get_json("job suspend test --timeout 0");
+    assert!(cluster.expect_exit("space delete test", 1).1.contains("--force"));
     cluster.get_json("space delete test --force");
 
     assert_eq!(cluster.get_json("space list"), json!([]));
