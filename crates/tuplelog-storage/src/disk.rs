@@ -7,7 +7,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 
 use crate::error::{IoError, Operation, ReadError};
 use crate::format::{Extent, FileId, compute_checksum};
-use crate::fs::{BLOCK_BYTES, File, FileSystem, ignore_not_found};
+use crate::fs::{BLOCK_BYTES, File, FileSystem, LogUsage, ignore_not_found};
 use crate::table::PayloadSlot;
 
 /// Reading through a gap of this size is cheaper than a second request.
@@ -172,6 +172,11 @@ pub(crate) fn sync_rollback_marker(file_system: &dyn FileSystem) -> Result<(), I
     file_system.sync_rollback_marker().map_err(Operation::Sync.on("the rollback marker"))
 }
 
-pub(crate) fn get_free_bytes(file_system: &dyn FileSystem) -> Result<u64, IoError> {
-    file_system.get_free_bytes().map_err(Operation::Read.on("the free space of the log directory"))
+pub(crate) fn measure_free_bytes(
+    file_system: &dyn FileSystem,
+    usage: LogUsage,
+) -> Result<u64, IoError> {
+    file_system
+        .measure_free_bytes(usage)
+        .map_err(Operation::Read.on("the free space of the log directory"))
 }

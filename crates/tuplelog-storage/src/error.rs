@@ -21,12 +21,16 @@ impl IoError {
     }
 
     pub(crate) fn is_out_of_space(&self) -> bool {
-        !self.is_sync_failure()
-            && matches!(
-                self.cause.kind(),
-                io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
-            )
+        !self.is_sync_failure() && is_out_of_space(&self.cause)
     }
+
+    pub(crate) fn is_quota_exceeded(&self) -> bool {
+        self.cause.kind() == io::ErrorKind::QuotaExceeded
+    }
+}
+
+pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

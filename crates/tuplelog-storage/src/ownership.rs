@@ -18,7 +18,9 @@ use crate::error::{IoError, Operation};
 use crate::fence::Fence;
 use crate::format::names::{FileName, Seal};
 use crate::format::{FileId, Location};
-use crate::fs::{FenceDirectory, File, FileSystem, ROLLBACK_MARKER_BYTES, ignore_not_found};
+use crate::fs::{
+    FenceDirectory, File, FileSystem, LogUsage, ROLLBACK_MARKER_BYTES, ignore_not_found,
+};
 
 const DIRECTORY_DESCRIPTION: &str = "the log directory";
 
@@ -159,8 +161,8 @@ impl FileSystem for EpochView<'_> {
         self.file_system.sync_directory()
     }
 
-    fn get_free_bytes(&self) -> io::Result<u64> {
-        self.file_system.get_free_bytes()
+    fn measure_free_bytes(&self, usage: LogUsage) -> io::Result<u64> {
+        self.file_system.measure_free_bytes(usage)
     }
 
     fn as_fence_directory(&self) -> &dyn FenceDirectory {

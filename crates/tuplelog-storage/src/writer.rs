@@ -1,11 +1,10 @@
 //! Group commit: the frames that wait for the disk, and the job that writes one.
 
 use std::collections::VecDeque;
-use std::io;
 use std::sync::Arc;
 
 use crate::disk::{AlignedBuffer, sync_directory};
-use crate::error::{IoError, Operation};
+use crate::error::{IoError, Operation, is_out_of_space};
 use crate::format::frame::{FrameId, encode_frame};
 use crate::format::record::Record;
 use crate::format::rollback_marker::RollbackMarker;
@@ -213,7 +212,7 @@ fn open_segment(
         Some(SegmentSource::Create { length }) => {
             file_system.create_file(&name).and_then(|segment| match segment.allocate(length) {
                 // The next frames may still fit, and they may be the ones that free space.
-                Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(()),
+                Err(error) if is_out_of_space(&error) => Ok(()),
                 result => result,
             })
         }

@@ -26,4 +26,6 @@ mod operations;
 mod output;
 mod supervision;
 mod support;
+mod template_shapes;
+mod user_quota;
 mod withdrawal;

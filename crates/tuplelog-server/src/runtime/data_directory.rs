@@ -180,7 +180,7 @@ impl DataDirectory {
         move || delete_other_stores(&fence, &data_path, &rollback_marker_directory, &kept_stores)
     }
 
-    fn get_store_path(&self) -> PathBuf {
+    pub fn get_store_path(&self) -> PathBuf {
         self.path.join(format!("{STORE_DIRECTORY_PREFIX}{}", self.store()))
     }
 

@@ -29,7 +29,7 @@ use tuplelog_protocol::message::Role;
 use tuplelog_protocol::tuple::ArgumentError;
 use tuplelog_replication::{RecoveryAction, StoreFailure};
 use tuplelog_storage::OpenError;
-use tuplelog_storage::fs::{BulkQueue, LogTraffic, RealFileSystem};
+use tuplelog_storage::fs::{Ballast, BulkQueue, LogTraffic, RealFileSystem};
 use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer};
 
 use self::coordination::Coordination;
@@ -178,8 +178,11 @@ fn open_engines(
 ) -> Result<Vec<OpenedEngine>, ServerError> {
     let (store, layout) = (directory.store(), directory.layout());
     let bulk_queue = Arc::new(BulkQueue::new(config.bulk_queue_size.0));
+    let quota_bytes = config.disk_quota.map(|quota| quota.0);
+    let ballast = Arc::new(Ballast::new(directory.get_store_path(), quota_bytes));
     let open = |id: EngineId| {
         let mut file_system = directory.open_log(id)?;
+        file_system.set_ballast(Arc::clone(&ballast));
         match id.kind {
             ShardKind::Tuple => {
                 file_system.set_bulk_queue(Arc::clone(&bulk_queue), LogTraffic::Interactive)

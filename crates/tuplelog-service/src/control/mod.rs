@@ -5,6 +5,7 @@
 //! leader starts without it and gives everyone a full lease.
 
 mod admission;
+mod checkpoint_space;
 mod clock;
 mod evacuation;
 mod health;
@@ -33,6 +34,7 @@ use tuplelog_state::control::{
 };
 
 use self::admission::{Admission, Upload};
+use self::checkpoint_space::CheckpointSpace;
 use self::clock::{Clock, Uptime};
 use self::holders::Holders;
 use self::leases::Leases;
@@ -58,6 +60,7 @@ pub struct ControlService {
     long_strings: LongStringCache,
     holders: Holders,
     admission: Admission,
+    checkpoint_space: CheckpointSpace,
     /// When this leader first saw each suspension, by job and revision.
     suspension_starts: BTreeMap<(JobId, u64), Uptime>,
     /// Planning waits for these, so that it never works from an outdated placement.
@@ -83,6 +86,7 @@ impl Service for ControlService {
             long_strings: LongStringCache::default(),
             holders: Holders::default(),
             admission: Admission::default(),
+            checkpoint_space: CheckpointSpace::default(),
             suspension_starts: BTreeMap::new(),
             unapplied_cluster_command_count: 0,
             is_expiry_unapplied: false,
@@ -115,10 +119,12 @@ impl Service for ControlService {
             let holder = LeaseHolder::Process(opened.process, opened.incarnation);
             self.leases.renew_lease(leader.state(), holder, now);
             self.admission.release_permit(opened.process);
+            self.checkpoint_space.release_space(opened.process);
         }
         match output.event {
             Some(ControlEvent::UploadEnded(process)) if output.result.is_ok() => {
                 self.admission.release_permit(process);
+                self.checkpoint_space.release_space(process);
                 self.admit_uploads(leader);
             }
             Some(ControlEvent::LeasesExpired) => self.is_expiry_unapplied = false,
@@ -185,6 +191,7 @@ impl Service for ControlService {
         self.next_tick = leader.now() + TICK_INTERVAL;
         self.polls.answer_expired(leader, now);
         self.admission.release_expired(now);
+        self.checkpoint_space.release_expired(now);
         self.admit_uploads(leader);
         self.check_leases(leader);
         self.check_suspensions(leader);
@@ -342,6 +349,11 @@ impl ControlService {
         let is_finished = leader.state().get_process(upload.process).is_none();
         if is_finished || self.admission.is_admitted(upload.process) {
             return leader.reply(upload.origin, Ok(Response::Done));
+        }
+        let now = self.clock.now();
+        let free_bytes = self.servers.sum_free_bytes(leader.state().cluster(), now);
+        if !self.checkpoint_space.reserve_space(upload.process, upload.length, free_bytes, now) {
+            return leader.reply(upload.origin, Err(Refusal::Busy(BusyCause::Full)));
         }
         if let Some(replaced) = self.admission.enqueue_upload(upload, self.clock.now()) {
             leader.reply(replaced, Err(Refusal::Busy(BusyCause::Overloaded)));

@@ -268,6 +268,17 @@ impl ServerMonitor {
         cluster.servers().values().map(summarize).collect()
     }
 
+    /// Returns the free space of the servers that are up, divided by the replica count.
+    pub fn sum_free_bytes(&self, cluster: &Cluster, now: Uptime) -> u64 {
+        let reports = self.servers.iter().filter(|(store, _)| self.is_up(**store, now));
+        let free_bytes = reports
+            .map(|(_, report)| report.disk_capacity_bytes.saturating_sub(report.disk_used_bytes));
+        let replica_count =
+            cluster.settings().map_or(1, |settings| settings.replica_count as usize);
+        let copy_count = free_bytes.clone().count().clamp(1, replica_count);
+        free_bytes.fold(0, u64::saturating_add) / copy_count as u64
+    }
+
     pub fn summarize_shards(&self, cluster: &Cluster, now: Uptime) -> Vec<ShardSummary> {
         let servers = self.view_servers(cluster, now);
         let summarize = |(&shard, record): (&ShardId, &PlacementRecord)| {

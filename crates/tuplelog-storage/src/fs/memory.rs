@@ -7,7 +7,8 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::{
-    BLOCK_BYTES, FenceDirectory, FenceFile, File, FileSystem, ROLLBACK_MARKER_BYTES, paused,
+    BLOCK_BYTES, FenceDirectory, FenceFile, File, FileSystem, LogUsage, ROLLBACK_MARKER_BYTES,
+    paused,
 };
 use crate::fence::Fence;
 
@@ -317,7 +318,7 @@ impl FileSystem for MemoryFileSystem {
         Ok(())
     }
 
-    fn get_free_bytes(&self) -> io::Result<u64> {
+    fn measure_free_bytes(&self, _usage: LogUsage) -> io::Result<u64> {
         let machine = self.begin_operation()?;
         Ok(machine.capacity_bytes.saturating_sub(machine.disk.get_used_bytes()))
     }

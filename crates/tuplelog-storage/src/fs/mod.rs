@@ -1,5 +1,6 @@
 //! The file system of one log: a flat directory, and a rollback marker file outside it.
 
+mod ballast;
 mod bulk;
 mod memory;
 mod paused;
@@ -8,6 +9,7 @@ mod real_fence;
 
 use std::io;
 
+pub use ballast::Ballast;
 pub use bulk::BulkQueue;
 pub use memory::{Fault, MemoryFileSystem};
 pub use paused::PausedTask;
@@ -20,6 +22,15 @@ pub const BLOCK_BYTES: usize = 4096;
 
 /// The length of a rollback marker.
 pub const ROLLBACK_MARKER_BYTES: usize = 128;
+
+/// What a log knows about its use of the disk.
+#[derive(Clone, Copy, Debug)]
+pub struct LogUsage {
+    /// The total length of its files.
+    pub used_bytes: u64,
+    /// Whether a write has failed with `EDQUOT` since the last measurement.
+    pub has_exceeded_quota: bool,
+}
 
 /// The directory and the rollback marker of one log.
 ///
@@ -37,8 +48,8 @@ pub trait FileSystem: Send + Sync {
     fn remove_file(&self, name: &str) -> io::Result<()>;
     /// Makes the changes to the directory durable.
     fn sync_directory(&self) -> io::Result<()>;
-    /// Returns the free space.
-    fn get_free_bytes(&self) -> io::Result<u64>;
+    /// Returns by how much a log that has `usage` may grow.
+    fn measure_free_bytes(&self, usage: LogUsage) -> io::Result<u64>;
     /// Returns the operations on the fence files of the directory.
     fn as_fence_directory(&self) -> &dyn FenceDirectory;
     /// Replaces the rollback marker by a copy that no owner before `fence` can write.

@@ -13,7 +13,10 @@ use rustix::fs::{AtFlags, FallocateFlags, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 
 use super::bulk::{BulkQueue, QueuedFile, TimedFile};
-use super::{FenceDirectory, FenceFile, File, FileSystem, ROLLBACK_MARKER_BYTES, is_not_found};
+use super::{
+    Ballast, FenceDirectory, FenceFile, File, FileSystem, LogUsage, ROLLBACK_MARKER_BYTES,
+    is_not_found,
+};
 use crate::fence::Fence;
 
 /// The blocks of a removed file are freed this many bytes at a time.
@@ -32,6 +35,7 @@ pub struct RealFileSystem {
     rollback_marker: Mutex<Option<MmapMut>>,
     bulk_queue: Option<(Arc<BulkQueue>, LogTraffic)>,
     parent_fence: Option<Arc<Fence>>,
+    ballast: Option<Arc<Ballast>>,
 }
 
 /// What the frames of a log are to a [`BulkQueue`].
@@ -60,6 +64,7 @@ impl RealFileSystem {
             rollback_marker: Mutex::default(),
             bulk_queue: None,
             parent_fence: None,
+            ballast: None,
         })
     }
 
@@ -67,6 +72,11 @@ impl RealFileSystem {
     /// may share. `traffic` says whether its frames do too.
     pub fn set_bulk_queue(&mut self, queue: Arc<BulkQueue>, traffic: LogTraffic) {
         self.bulk_queue = Some((queue, traffic));
+    }
+
+    /// Makes `ballast`, which other logs may share, reserve space for this log.
+    pub fn set_ballast(&mut self, ballast: Arc<Ballast>) {
+        self.ballast = Some(ballast);
     }
 
     /// Lets the log be opened only while the process holds `fence`, that of its data directory.
@@ -190,9 +200,17 @@ impl FileSystem for RealFileSystem {
         self.directory.sync_all()
     }
 
-    fn get_free_bytes(&self) -> io::Result<u64> {
-        let statistics = rustix::fs::fstatvfs(&self.directory)?;
-        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    fn measure_free_bytes(&self, usage: LogUsage) -> io::Result<u64> {
+        let get_visible_bytes = || {
+            let statistics = rustix::fs::fstatvfs(&self.directory)?;
+            Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+        };
+        match &self.ballast {
+            Some(ballast) => {
+                ballast.measure_free_bytes(&self.directory_path, usage, get_visible_bytes)
+            }
+            None => get_visible_bytes(),
+        }
     }
 
     fn as_fence_directory(&self) -> &dyn FenceDirectory {

@@ -193,7 +193,7 @@ impl LogStore {
                 tracing::warn!(%error, "the log waits for free space");
                 self.commit.frames.restore_frame(frame);
                 self.commit.is_out_of_space = true;
-                self.record_free_bytes(0);
+                self.record_lack_of_space(&error);
             }
             Err(error) => self.stop_on_error(error),
         }

@@ -145,7 +145,7 @@ impl LogStore {
                 tracing::warn!(%error, "a background write failed");
                 self.reclaim.is_paused = true;
                 if error.is_out_of_space() {
-                    self.record_free_bytes(0);
+                    self.record_lack_of_space(&error);
                 }
             }
         }

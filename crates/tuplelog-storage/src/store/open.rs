@@ -8,7 +8,7 @@ use tuplelog_protocol::ids::ShardId;
 use super::retirement::{LOST_TAIL_MARKER, build_retired_state, salvage_tail};
 use super::{Commit, LogStore, Reclaim, RecoveryScrub, Replica, Retirement, Scrub, Space};
 use crate::cache::Cache;
-use crate::disk::{get_free_bytes, sync_directory, sync_rollback_marker};
+use crate::disk::{measure_free_bytes, sync_directory, sync_rollback_marker};
 use crate::entry_log::EntryLog;
 use crate::error::{Corruption, IoError, OpenError, Operation};
 use crate::files::FileSet;
@@ -85,7 +85,8 @@ impl LogStore {
         if store.has_lost_tail() || !store.retirement.states.is_empty() {
             store.pin_all_files();
         }
-        store.record_free_bytes(get_free_bytes(file_system)?);
+        let usage = store.take_usage();
+        store.record_free_bytes(measure_free_bytes(file_system, usage)?);
         // This finds a segment to recycle.
         store.reclaim.resume();
         store.reclaim_if_due();

@@ -5,10 +5,11 @@ use std::io::{self, Read};
 use tuplelog_protocol::cluster::Pressure;
 
 use super::LogStore;
-use crate::disk::{get_free_bytes, write_file};
+use crate::disk::{measure_free_bytes, write_file};
+use crate::error::IoError;
 use crate::files::FileState;
 use crate::format::{FileId, FileKind};
-use crate::fs::{BLOCK_BYTES, FileSystem};
+use crate::fs::{BLOCK_BYTES, FileSystem, LogUsage};
 use crate::job::JobQueue;
 use crate::types::DiskUsage;
 
@@ -22,6 +23,7 @@ pub(super) struct Space {
     /// The free space at the last measurement plus the length of the files at that time.
     file_system_capacity_bytes: u64,
     is_measuring: bool,
+    has_exceeded_quota: bool,
     /// The length of the files that wait for reuse.
     recyclable_bytes: u64,
     pressure: Pressure,
@@ -74,13 +76,28 @@ impl LogStore {
 
     pub(super) fn measure_free_space(&mut self) {
         if !std::mem::replace(&mut self.space.is_measuring, true) {
-            self.submit_job(JobQueue::Read, Vec::new(), get_free_bytes, |store, result| {
+            let usage = self.take_usage();
+            let measure =
+                move |file_system: &dyn FileSystem| measure_free_bytes(file_system, usage);
+            self.submit_job(JobQueue::Read, Vec::new(), measure, move |store, result| {
                 store.space.is_measuring = false;
                 if let Some(free_bytes) = store.check_job_result(result) {
-                    store.record_free_bytes(free_bytes);
+                    // The files that were created meanwhile may not have been counted.
+                    let new_bytes = store.get_used_bytes().saturating_sub(usage.used_bytes);
+                    store.record_free_bytes(free_bytes.saturating_sub(new_bytes));
                 }
             });
         }
+    }
+
+    pub(super) fn take_usage(&mut self) -> LogUsage {
+        let has_exceeded_quota = std::mem::take(&mut self.space.has_exceeded_quota);
+        LogUsage { used_bytes: self.get_used_bytes(), has_exceeded_quota }
+    }
+
+    pub(super) fn record_lack_of_space(&mut self, error: &IoError) {
+        self.space.has_exceeded_quota |= error.is_quota_exceeded();
+        self.record_free_bytes(0);
     }
 
     pub(super) fn record_free_bytes(&mut self, free_bytes: u64) {

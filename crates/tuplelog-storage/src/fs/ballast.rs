@@ -1,0 +1,146 @@
+//! A file that reserves the space for draining under a user quota, which `statvfs` does not show.
+//!
+//! Such a quota is first seen when a write fails, and a log cannot free anything without writing.
+//! The ballast is then removed, and the space that the store occupied becomes its known limit.
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use parking_lot::Mutex;
+use rustix::fs::FallocateFlags;
+use rustix::io::Errno;
+
+use super::{LogUsage, is_not_found};
+
+const FILE_NAME: &str = "ballast";
+const UNIT_BYTES: u64 = 1 << 20;
+/// Bounds the time of one measurement.
+const MAX_GROWTH_BYTES: u64 = 256 << 20;
+/// The ballast is a third of the logs up to this length, and 1/32 of them if that is more. That is
+/// about the reserve of a log on a disk of known size.
+const PROPORTIONAL_LIMIT_BYTES: u64 = 512 << 20;
+/// Without `fallocate`, the length of a log includes up to two segments that have no blocks yet.
+const MAX_SPARSE_BYTES_PER_LOG: u64 = 64 << 20;
+/// A quota may be raised, or other files of the user removed, so a limit is forgotten after this long.
+const LIMIT_LIFETIME: Duration = Duration::from_secs(120);
+/// The other logs report the same exhaustion of the quota within this time.
+const REPORT_DELAY: Duration = Duration::from_secs(3);
+
+/// The ballast of the logs in one directory.
+pub struct Ballast {
+    directory: PathBuf,
+    configured_quota_bytes: u64,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    used_bytes_by_log: BTreeMap<PathBuf, u64>,
+    /// The space that the directory occupied when the quota was last exceeded, and that time.
+    limit: Option<(u64, Instant)>,
+    lacks_fallocate: bool,
+}
+
+impl Ballast {
+    /// `directory` has the logs. The ballast counts against `quota_bytes` as they do.
+    pub fn new(directory: PathBuf, quota_bytes: Option<u64>) -> Self {
+        let configured_quota_bytes = quota_bytes.unwrap_or(u64::MAX);
+        Self { directory, configured_quota_bytes, state: Mutex::default() }
+    }
+
+    /// Resizes the ballast for the `usage` of `log`. Returns by how much the logs may grow, which
+    /// includes the space of the ballast.
+    pub(super) fn measure_free_bytes(
+        &self,
+        log: &Path,
+        usage: LogUsage,
+        get_visible_free_bytes: impl FnOnce() -> io::Result<u64>,
+    ) -> io::Result<u64> {
+        let mut state = self.state.lock();
+        state.used_bytes_by_log.insert(log.to_owned(), usage.used_bytes);
+        state.limit.take_if(|(_, learned_at)| learned_at.elapsed() >= LIMIT_LIFETIME);
+        if usage.has_exceeded_quota {
+            self.learn_limit(&mut state)?;
+        }
+        let length = fs::metadata(self.directory.join(FILE_NAME)).map_or(0, |file| file.len());
+        let visible_bytes = get_visible_free_bytes()?.saturating_add(length);
+        let free_bytes = visible_bytes.min(state.get_room_bytes(self.configured_quota_bytes));
+        // Near a known limit the ballast shrinks, because admission then keeps the reserve free.
+        let target_length = state.compute_needed_bytes().min(free_bytes / 8);
+        match self.resize_file(&mut state, length, target_length / UNIT_BYTES * UNIT_BYTES) {
+            Err(error) if error.kind() == io::ErrorKind::QuotaExceeded => {
+                self.learn_limit(&mut state)?
+            }
+            Err(error) => tracing::debug!(%error, "cannot resize the ballast"),
+            Ok(()) => {}
+        }
+        Ok(visible_bytes.min(state.get_room_bytes(u64::MAX)))
+    }
+
+    fn learn_limit(&self, state: &mut State) -> io::Result<()> {
+        if state.limit.is_none_or(|(_, learned_at)| learned_at.elapsed() >= REPORT_DELAY) {
+            let limit_bytes = sum_allocated_bytes(&self.directory)?;
+            tracing::warn!(
+                limit_bytes,
+                "a quota of the file system limits this server; give --disk-quota"
+            );
+            state.limit = Some((limit_bytes, Instant::now()));
+        }
+        super::ignore_not_found(fs::remove_file(self.directory.join(FILE_NAME)))
+    }
+
+    fn resize_file(&self, state: &mut State, length: u64, target_length: u64) -> io::Result<()> {
+        // Freeing blocks delays commits, so small changes of the target are ignored.
+        if (length - length / 4..=length).contains(&target_length) {
+            return Ok(());
+        }
+        let mut options = fs::File::options();
+        options.write(true).create(true).truncate(false).mode(0o600);
+        let file = options.open(self.directory.join(FILE_NAME))?;
+        if target_length < length {
+            return file.set_len(target_length);
+        }
+        let growth_bytes = MAX_GROWTH_BYTES.min(target_length - length);
+        match rustix::fs::fallocate(&file, FallocateFlags::empty(), length, growth_bytes) {
+            Err(Errno::OPNOTSUPP) => state.lacks_fallocate = true,
+            result => return Ok(result?),
+        }
+        // A compressing file system would store no zeros.
+        let mut unit = vec![0; UNIT_BYTES as usize];
+        fastrand::fill(&mut unit);
+        let mut offsets = (length..length + growth_bytes).step_by(unit.len());
+        offsets.try_for_each(|offset| file.write_all_at(&unit, offset))?;
+        file.sync_data()
+    }
+}
+
+impl State {
+    /// Returns what the logs leave of `quota_bytes`, or of the learned limit if that is lower.
+    fn get_room_bytes(&self, quota_bytes: u64) -> u64 {
+        let limit_bytes =
+            self.limit.map_or(quota_bytes, |(learned_bytes, _)| learned_bytes.min(quota_bytes));
+        limit_bytes.saturating_sub(self.used_bytes_by_log.values().sum())
+    }
+
+    fn compute_needed_bytes(&self) -> u64 {
+        let logs = self.used_bytes_by_log.values();
+        let used_bytes: u64 = logs.clone().sum();
+        let sparse_bytes = logs.map(|&length| length.min(MAX_SPARSE_BYTES_PER_LOG)).sum();
+        (used_bytes / 3).min(PROPORTIONAL_LIMIT_BYTES).max(used_bytes / 32)
+            + if self.lacks_fallocate { sparse_bytes } else { 0 }
+    }
+}
+
+/// Returns the space of the files under `path`, which the logs may be changing.
+fn sum_allocated_bytes(path: &Path) -> io::Result<u64> {
+    match fs::metadata(path) {
+        Ok(metadata) if metadata.is_dir() => {
+            fs::read_dir(path)?.map(|entry| sum_allocated_bytes(&entry?.path())).sum()
+        }
+        Err(error) if is_not_found(&error) => Ok(0),
+        metadata => Ok(metadata?.blocks() * 512),
+    }
+}
