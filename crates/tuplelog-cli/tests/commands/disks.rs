@@ -249,6 +249,11 @@ fn fill_file_systems_with_other_files() {
     let mut cluster = start_on_small_file_systems();
     put_items(&cluster, 0..ITEM_COUNT / 2);
     cluster.0.kill_all().unwrap();
+    // With its ballast, a server would not have to wait.
+    let files = SERVERS.iter().flat_map(|name| list_files(&get_data_directory(&cluster, name)));
+    for (ballast, _) in files.filter(|(path, _)| path.ends_with("ballast")) {
+        fs::remove_file(ballast).unwrap();
+    }
     let fillers = SERVERS.map(|name| get_data_directory(&cluster, name).join("filler"));
     for filler in &fillers {
         let error = std::io::copy(&mut std::io::repeat(1), &mut fs::File::create(filler).unwrap())
