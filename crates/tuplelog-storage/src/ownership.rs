@@ -85,7 +85,9 @@ impl Ownership {
 
     /// Returns where an earlier owner has ended the log of its predecessors.
     pub(crate) fn get_sealed_end(&self) -> Option<Location> {
-        self.inherited_seal.map(|seal| seal.end)
+        let seal = self.inherited_seal?;
+        // A log that has lost its segments uses their ids again, and writes no new seal.
+        (self.inherited_files.get(&seal.end.file)?.epoch < seal.epoch).then_some(seal.end)
     }
 
     /// Makes `end` the end of the frames of all earlier epochs, for every later owner.

@@ -4,9 +4,9 @@ use std::sync::{Arc, Mutex};
 
 use tuplelog_protocol::ids::{LogIndex, PayloadId};
 use tuplelog_storage::fs::{MemoryFileSystem, PausedTask};
-use tuplelog_storage::{Event, FileSystem, OpenError, Options, Trust};
+use tuplelog_storage::{CorruptionPolicy, Event, FileSystem, OpenError, Options, Trust};
 
-use crate::driver::{Driver, SHARD, generate_bytes};
+use crate::driver::{Driver, SHARD, generate_bytes, list_files};
 
 const PAYLOAD_BYTES: usize = 6000;
 /// Enough to recycle segments, and to write and remove snapshots, packs and spares.
@@ -158,4 +158,25 @@ fn late_frame_does_not_revive_a_snapshot_that_a_successor_on_a_full_disk_has_rem
         let driver = Driver::open(file_system, Options::tiny(), 2).unwrap();
         assert_eq!(driver.store.get_last_index(SHARD), LogIndex(1));
     }
+}
+
+#[test]
+fn seal_does_not_shorten_a_later_segment_with_the_id_of_a_lost_one() {
+    let mut driver = Driver::create().restart().unwrap();
+    driver.put_payload(SHARD, 100);
+    driver.save_snapshot(SHARD);
+    driver.run_jobs();
+    let Driver { file_system, .. } = driver;
+    for name in list_files(&file_system, ".log") {
+        file_system.remove_file(&name).unwrap();
+    }
+    let options =
+        Options { corruption_policy: CorruptionPolicy::RetireReplicas, ..Options::default() };
+    let mut driver = Driver::open(file_system.clone(), options.clone(), 1).unwrap();
+    for _ in 0..10 {
+        driver.store.write_manifest();
+        driver.run_jobs();
+    }
+    let reopened = Driver::open(file_system, options, 2).unwrap();
+    assert!(reopened.store.contains_mark(driver.store.get_mark()));
 }
