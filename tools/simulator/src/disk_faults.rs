@@ -144,6 +144,7 @@ impl World {
         if kind != FaultKind::CorruptDisk || environment.random.bool() {
             server.kill(environment, false);
         }
+        server.kill_superseded();
         let disk = &mut server.disk;
         if matches!(kind, FaultKind::WipeDisk | FaultKind::DestroyServer) {
             environment.losses.insert(disk.store, LossScope::Store);

@@ -57,6 +57,7 @@ pub(crate) enum ServerEvent {
     PeerUnreachable(StoreId),
     RunJob { boot_count: u32, engine_index: usize, job: DiskJob },
     JobDone { boot_count: u32, engine_index: usize, completion: DiskCompletion },
+    StepSuperseded { boot_count: u32 },
     Start,
 }
 

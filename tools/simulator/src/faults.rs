@@ -54,6 +54,7 @@ define_fault_kinds! {
     ReplayReadOnly: "read-only replay",
     Pause: "node paused",
     KillServer: "server killed",
+    SupersedeServer: "server paused within a disk job, superseded and resumed",
     CutPower: "power loss on one server",
     CutAllPower: "power loss on all servers",
     Partition: "partition",
@@ -195,6 +196,7 @@ impl World {
                 server.kill(environment, false);
                 server.schedule_start(environment, mean_duration);
             }
+            FaultKind::SupersedeServer => server.loses_lock_in_next_job = true,
             FaultKind::CutPower => {
                 server.cut_power(environment);
                 server.schedule_start(environment, mean_duration);

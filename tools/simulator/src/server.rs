@@ -1,5 +1,7 @@
 //! A server machine: its disks, and the engines and the coordinator that run on it.
 
+mod superseded;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU32;
 use std::time::Duration;
@@ -23,6 +25,7 @@ use tuplelog_server::engine::{
 use tuplelog_service::{ConnectionId, Origin};
 use tuplelog_storage::fs::MemoryFileSystem;
 
+use self::superseded::SupersededProcess;
 use crate::disk::{DamageKind, Disk};
 use crate::disk_faults::select_declarations;
 use crate::environment::{Address, EndpointEvent, Environment, Event, Node, ServerEvent};
@@ -61,6 +64,8 @@ pub(crate) struct Server {
     pub is_destroyed: bool,
     boot_count: u32,
     process: Option<Process>,
+    pub loses_lock_in_next_job: bool,
+    superseded: Vec<SupersededProcess>,
 }
 
 impl Server {
@@ -80,6 +85,8 @@ impl Server {
             is_destroyed: false,
             boot_count: 0,
             process: None,
+            loses_lock_in_next_job: false,
+            superseded: Vec::new(),
         };
         server.schedule_start(environment, Duration::from_millis(50));
         server
@@ -121,8 +128,14 @@ impl Server {
     /// Kills the process, loses or tears its unsynced writes, and loses its rollback markers.
     pub fn cut_power(&mut self, environment: &mut Environment) {
         self.kill(environment, true);
+        self.kill_superseded();
         self.disk.logs.iter().for_each(MemoryFileSystem::crash);
         self.disk.logs.iter().for_each(MemoryFileSystem::remove_rollback_marker);
+    }
+
+    /// Kills the superseded processes, whose open files do not survive a change of the disk.
+    pub fn kill_superseded(&mut self) {
+        self.superseded.clear();
     }
 
     /// Closes one client connection at both ends.
@@ -146,7 +159,11 @@ impl Server {
     ) -> Result<(), Violation> {
         match event {
             Event::Server(ServerEvent::Start) => self.start(environment)?,
-            Event::Server(event) => self.handle_server_event(environment, event),
+            Event::Server(event) => {
+                if let Some(event) = self.route_to_superseded(environment, event)? {
+                    self.handle_server_event(environment, event);
+                }
+            }
             Event::Endpoint { boot_count, event } => {
                 if let Some(process) =
                     self.process.as_mut().filter(|_| boot_count == self.boot_count)
@@ -238,6 +255,7 @@ impl Server {
                 );
                 environment.increment_count("store retired");
                 environment.losses.insert(self.disk.store, LossScope::Store);
+                self.kill_superseded();
                 self.disk = Disk::format(environment, self.layout);
             }
             RecoveryAction::DiscardRollbackMarkers => {
@@ -386,6 +404,17 @@ impl Server {
         });
     }
 
+    fn send_to_peer(&self, environment: &mut Environment, to: StoreId, message: &PeerMessage) {
+        let (node, from) = (Node::Server(self.index), self.disk.store);
+        if message.is_bulk() {
+            environment.increment_count("snapshot transfer message");
+        }
+        let (receiver, frame) = (Node::Server(environment.stores[&to]), codec::encode(message));
+        environment.transmit(node, receiver, || {
+            Event::Server(ServerEvent::Peer { from, to, frame: frame.clone() })
+        });
+    }
+
     fn run_process(&mut self, environment: &mut Environment) -> Result<(), Violation> {
         self.run_coordinator(environment);
         self.run_forwarder(environment);
@@ -417,22 +446,13 @@ impl Server {
         engine_index: usize,
         output: EngineOutput,
     ) -> Result<(), Violation> {
-        let (Address { node, boot_count }, from) = (self.get_address(), self.disk.store);
+        let Address { node, boot_count } = self.get_address();
         let Some(process) = &mut self.process else { return Ok(()) };
         match output {
             EngineOutput::Reply(connection, message) => {
                 self.send_message(environment, connection, message)
             }
-            EngineOutput::Peer(to, message) => {
-                if message.is_bulk() {
-                    environment.increment_count("snapshot transfer message");
-                }
-                let (receiver, frame) =
-                    (Node::Server(environment.stores[&to]), codec::encode(&message));
-                environment.transmit(node, receiver, || {
-                    Event::Server(ServerEvent::Peer { from, to, frame: frame.clone() })
-                });
-            }
+            EngineOutput::Peer(to, message) => self.send_to_peer(environment, to, &message),
             EngineOutput::Disk(job) => {
                 let time = environment.draw_completion_time(environment.scenario.disk_latency);
                 environment.schedule(

@@ -148,4 +148,29 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
             replacement: "None => Trust::Trusted,",
         }],
     },
+    // A log checks its fence before it writes a frame, and not after the sync.
+    PlantedBug {
+        name: "check-storage-fence-before-write",
+        substitutions: &[
+            Substitution {
+                path: "crates/tuplelog-storage/src/writer.rs",
+                original: "let result = self.append_frame(",
+                replacement: "self.ownership.check()?; let result = self.append_frame(",
+            },
+            Substitution {
+                path: "crates/tuplelog-storage/src/writer.rs",
+                original: "self.ownership.check().and(result)?;",
+                replacement: "result?;",
+            },
+        ],
+    },
+    // A log recycles a segment that a superseded server still has open.
+    PlantedBug {
+        name: "recycle-inherited-segment",
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-storage/src/store/space.rs",
+            original: "&& !self.ownership.is_inherited(file)",
+            replacement: "",
+        }],
+    },
 ];
