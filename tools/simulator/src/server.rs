@@ -393,9 +393,19 @@ impl Server {
         &self,
         environment: &mut Environment,
         connection: ConnectionId,
-        mut message: ServerMessage,
+        message: ServerMessage,
     ) {
         let Some(process) = &self.process else { return };
+        self.send_from_process(environment, process, connection, message);
+    }
+
+    fn send_from_process(
+        &self,
+        environment: &mut Environment,
+        process: &Process,
+        connection: ConnectionId,
+        mut message: ServerMessage,
+    ) {
         let Some((to, _)) = process.connections[connection.0 as usize] else { return };
         raise_pressure(&mut message, process.pressure);
         let frame = codec::encode(&message);

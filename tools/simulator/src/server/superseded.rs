@@ -143,13 +143,12 @@ impl Server {
             superseded.process.engines[engine_index].engine.process(now, &mut outputs);
             for output in outputs.drain(..) {
                 match output {
-                    EngineOutput::Reply(connection, message) => {
-                        if let Some((client, _)) =
-                            superseded.process.connections[connection.0 as usize]
-                        {
-                            self.send_message(environment, client, &message);
-                        }
-                    }
+                    EngineOutput::Reply(connection, message) => self.send_from_process(
+                        environment,
+                        &superseded.process,
+                        connection,
+                        message,
+                    ),
                     EngineOutput::Peer(to, message) => self.send_to_peer(environment, to, &message),
                     EngineOutput::Disk(job) => {
                         superseded.add_job(&self.disk.logs, engine_index, job)
