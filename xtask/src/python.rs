@@ -51,6 +51,8 @@ impl Python {
         let directories = [get_target_directory().join("debug")];
         let path =
             env::join_paths(directories.into_iter().chain(env::split_paths(&inherited_path)));
+        // An inherited value would hide an agent that fails to set it.
+        command.env_remove("PYTHONUNBUFFERED");
         run_command(command.env("PATH", path?).env("PYTHONPATH", &self.package_parent))
     }
 

@@ -89,6 +89,8 @@ pub enum Call {
     Read { template: Template, wait: Wait },
     /// `take_each`.
     TakeEach(Vec<Template>),
+    /// `put_and_take_each`.
+    PutAndTakeEach(Vec<Tuple>, Vec<Template>),
     /// `take_many`.
     TakeMany { template: Template, max_count: usize },
     /// `read_all`.

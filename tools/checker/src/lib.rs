@@ -44,12 +44,37 @@ pub fn check_history(directory: &Path, options: CheckOptions) -> Result<Report, 
     let mut report = Report::default();
     let (processes, faults) =
         reader::read_history(directory, options.clock_uncertainty, &mut report)?;
-    for process in &processes {
+    Ok(check_processes(&processes, &faults, options, report))
+}
+
+/// Checks a history in memory. Each of `files` has the entries of one file. An error says why an
+/// entry cannot follow its predecessors.
+pub fn check_entries(
+    files: impl IntoIterator<Item = Vec<history::Entry>>,
+    options: CheckOptions,
+) -> Result<Report, &'static str> {
+    let mut report = Report::default();
+    let mut reader = reader::Reader::new(options.clock_uncertainty);
+    for entries in files {
+        entries.into_iter().try_for_each(|entry| reader.add_entry(entry, &mut report))?;
+        reader.end_file();
+    }
+    let (processes, faults) = reader.into_history();
+    Ok(check_processes(&processes, &faults, options, report))
+}
+
+fn check_processes(
+    processes: &[process::Process],
+    faults: &[reader::HealedFault],
+    options: CheckOptions,
+    mut report: Report,
+) -> Report {
+    for process in processes {
         process.check_incarnations(&mut report);
     }
-    let tuples = tuples::check_tuples(&processes, &mut report);
-    presence::check_omissions(&processes, &tuples, &mut report);
-    supervision::check_supervision(&processes, &faults, options, &mut report);
+    let tuples = tuples::check_tuples(processes, &mut report);
+    presence::check_omissions(processes, &tuples, &mut report);
+    supervision::check_supervision(processes, faults, options, &mut report);
     report.verified = report.violation_counts.is_empty();
-    Ok(report)
+    report
 }

@@ -87,7 +87,13 @@ impl<'a> CallReference<'a> {
     }
 
     pub fn is_take(self) -> bool {
-        matches!(self.logical.call, Call::Take { .. } | Call::TakeEach(_) | Call::TakeMany { .. })
+        matches!(
+            self.logical.call,
+            Call::Take { .. }
+                | Call::TakeEach(_)
+                | Call::PutAndTakeEach(..)
+                | Call::TakeMany { .. }
+        )
     }
 }
 

@@ -26,7 +26,7 @@ pub enum HistoryError {
 pub(crate) type HealedFault = (Fault, u64);
 
 #[derive(Default)]
-struct Reader {
+pub(crate) struct Reader {
     uncertainty_ns: u64,
     processes: BTreeMap<String, Process>,
     faults: Vec<HealedFault>,
@@ -44,24 +44,30 @@ pub(crate) fn read_history(
     let mut paths: Vec<PathBuf> = paths.collect::<io::Result<_>>().map_err(describe)?;
     paths.retain(|path| path.extension().is_some_and(|extension| extension == FILE_EXTENSION));
     paths.sort_unstable();
-    let mut reader = Reader {
-        uncertainty_ns: u64::try_from(clock_uncertainty.as_nanos()).unwrap_or(NEVER),
-        ..Reader::default()
-    };
+    let mut reader = Reader::new(clock_uncertainty);
     for path in &paths {
         reader.read_file(path, report)?;
     }
     if reader.processes.is_empty() {
         return Err(HistoryError::Empty(directory.to_owned()));
     }
-    let mut processes: Vec<Process> = reader.processes.into_values().collect();
-    for process in &mut processes {
-        process.incarnations.sort_by_key(|incarnation| incarnation.number);
-    }
-    Ok((processes, reader.faults))
+    Ok(reader.into_history())
 }
 
 impl Reader {
+    pub fn new(clock_uncertainty: Duration) -> Self {
+        let uncertainty_ns = u64::try_from(clock_uncertainty.as_nanos()).unwrap_or(NEVER);
+        Self { uncertainty_ns, ..Self::default() }
+    }
+
+    pub fn into_history(self) -> (Vec<Process>, Vec<HealedFault>) {
+        let mut processes: Vec<Process> = self.processes.into_values().collect();
+        for process in &mut processes {
+            process.incarnations.sort_by_key(|incarnation| incarnation.number);
+        }
+        (processes, self.faults)
+    }
+
     fn read_file(&mut self, path: &Path, report: &mut Report) -> Result<(), HistoryError> {
         let describe = |cause| HistoryError::Io { path: path.to_owned(), cause };
         let mut file = BufReader::new(File::open(path).map_err(describe)?);
@@ -81,11 +87,15 @@ impl Reader {
                     cause,
                 })?;
         }
+        self.end_file();
+        Ok(())
+    }
+
+    pub fn end_file(&mut self) {
         if let Some((mut process, incarnation)) = self.worker.take() {
             process.incarnations.extend(incarnation.is_open().then_some(incarnation));
             self.processes.insert(process.name.clone(), process);
         }
-        Ok(())
     }
 
     /// Delays the events that end an interval by the clock uncertainty. Every check of order concludes
@@ -102,7 +112,7 @@ impl Reader {
         }
     }
 
-    fn add_entry(&mut self, entry: Entry, report: &mut Report) -> Result<(), &'static str> {
+    pub fn add_entry(&mut self, entry: Entry, report: &mut Report) -> Result<(), &'static str> {
         let (time_ns, event) = (self.widen_time(&entry), entry.event);
         match (event, &mut self.worker) {
             (Event::Fault(fault), _) => self.faults.push((fault, time_ns)),

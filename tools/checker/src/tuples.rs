@@ -50,13 +50,13 @@ fn get_templates(call: &Call) -> &[Template] {
         | Call::Read { template, .. }
         | Call::TakeMany { template, .. }
         | Call::ReadAll { template, .. } => std::slice::from_ref(template),
-        Call::TakeEach(templates) => templates,
+        Call::TakeEach(templates) | Call::PutAndTakeEach(_, templates) => templates,
         Call::Put(_) | Call::Record(_) | Call::Spawn(_) | Call::Finish => &[],
     }
 }
 
 fn add_puts<'a>(put: CallReference<'a>, lifetimes: &mut Lifetimes<'a>, report: &mut Report) {
-    let Call::Put(tuples) = &put.logical.call else { return };
+    let (Call::Put(tuples) | Call::PutAndTakeEach(tuples, _)) = &put.logical.call else { return };
     for tuple in tuples {
         let start_ns = put.logical.return_ns;
         let lifetime = Lifetime { tuple, put, take: None, start_ns, end_ns: NEVER };
@@ -77,7 +77,9 @@ fn check_result(reference: CallReference, report: &mut Report) {
             report.no_match_count += u64::from(tuples.is_empty());
             tuples.len() == 1 || (tuples.is_empty() && *wait != Wait::Forever)
         }
-        (Call::TakeEach(templates), Outcome::Tuples(_)) => tuples.len() == templates.len(),
+        (Call::TakeEach(templates) | Call::PutAndTakeEach(_, templates), Outcome::Tuples(_)) => {
+            tuples.len() == templates.len()
+        }
         (Call::TakeMany { max_count, .. }, Outcome::Tuples(_)) => {
             (1..=*max_count).contains(&tuples.len())
         }

@@ -67,6 +67,8 @@ pub(crate) struct SupervisionHistory {
     machines: Vec<MachineHistory>,
     /// The running executions that agents started.
     workers: BTreeMap<usize, WorkerHistory>,
+    /// The processes that have called `finish`, which can commit after its caller was restarted.
+    finishing_processes: BTreeSet<ProcessId>,
     started_epochs: BTreeSet<(ProcessId, AssignmentEpoch)>,
     /// The started epochs of which a power loss has left neither the worker nor its record.
     unrecorded_epochs: BTreeSet<(ProcessId, AssignmentEpoch)>,
@@ -80,6 +82,7 @@ impl SupervisionHistory {
             sampled_at: environment.now,
             machines: vec![MachineHistory::default(); environment.scenario.agent_count],
             workers: BTreeMap::new(),
+            finishing_processes: BTreeSet::new(),
             started_epochs: BTreeSet::new(),
             unrecorded_epochs: BTreeSet::new(),
         }
@@ -111,7 +114,11 @@ impl SupervisionHistory {
     }
 
     pub fn record_phase(&mut self, execution: usize, phase: WorkerPhase) {
-        self.workers.entry(execution).and_modify(|worker| worker.phase = phase);
+        let Some(worker) = self.workers.get_mut(&execution) else { return };
+        worker.phase = phase;
+        if phase == WorkerPhase::Finishing {
+            self.finishing_processes.insert(worker.assignment.process);
+        }
     }
 
     /// Returns the machine of `execution`, if an agent started it.
@@ -163,7 +170,11 @@ impl SupervisionHistory {
         let may_have_been_lost = self.machines[worker.machine_index].may_have_been_lost;
         let may_be_unassigned = match worker.phase {
             // The agent may have started an assignment that had already ended.
-            WorkerPhase::Opening => may_have_been_lost || self.has_job_been_stopped,
+            WorkerPhase::Opening => {
+                may_have_been_lost
+                    || self.has_job_been_stopped
+                    || self.finishing_processes.contains(&worker.assignment.process)
+            }
             WorkerPhase::Open => false,
             // A finished process has only the lease of its agent.
             WorkerPhase::Finishing => may_have_been_lost,

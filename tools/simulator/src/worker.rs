@@ -4,13 +4,14 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use tuplelog_checker::history::Event as HistoryEvent;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation};
 use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause};
 use tuplelog_session::{Call, Error, Event as SessionEvent, Session, SessionOptions};
 
 use crate::environment::{Address, Environment, Event, Node};
 use crate::finish::FinishHistory;
-use crate::oracle::Oracle;
+use crate::history::{History, describe_call, describe_checkpoint, describe_output};
 use crate::program::{Program, SPACE_NAME, build_space_settings, format_process_name};
 use crate::script::{Script, Step, generate_scripts};
 use crate::supervision::{SupervisionHistory, WorkerPhase};
@@ -48,7 +49,7 @@ pub(crate) struct Job {
     pub processes: Vec<LogicalProcess>,
     executions: BTreeMap<usize, Execution>,
     execution_count: usize,
-    pub oracle: Oracle,
+    pub history: History,
     pub supervision: SupervisionHistory,
     /// Whether the job may have been cancelled, or its space deleted.
     pub is_aborted: bool,
@@ -69,7 +70,7 @@ impl Job {
             processes,
             executions: BTreeMap::new(),
             execution_count: 0,
-            oracle: Oracle::default(),
+            history: History::new(environment.now),
             supervision: SupervisionHistory::new(environment),
             is_aborted: false,
         };
@@ -150,6 +151,7 @@ impl Job {
             other_executions.map(|other| other.has_concurrent_execution = true).count() > 0;
         self.execution_count += 1;
         tracing::debug!(process_index, execution = self.execution_count, "execution started");
+        self.history.record_start(environment.now, self.execution_count, process_index);
         let execution = Execution {
             process_index,
             session: Session::new(options, environment.now).expect("the names are valid"),
@@ -224,8 +226,10 @@ impl Job {
         let Execution { process_index, session, program, .. } = execution;
         let Environment { random, scenario, .. } = environment;
         if session.is_checkpoint_due(now) || random.f64() < scenario.checkpoint_probability {
-            let started =
-                session.start_checkpoint(now, program.encode_checkpoint(random, scenario));
+            let bytes = program.encode_checkpoint(random, scenario);
+            let checkpoint = describe_checkpoint(program.call_count, &bytes);
+            self.history.record_event(now, index, HistoryEvent::Checkpoint(checkpoint));
+            let started = session.start_checkpoint(now, bytes);
             execution
                 .checkpoint_call_counts
                 .extend(started.ok().flatten().map(|id| (id, program.call_count)));
@@ -237,7 +241,7 @@ impl Job {
             self.supervision.record_phase(index, WorkerPhase::Finishing);
         }
         tracing::trace!(process_index, index, call = program.call_count, step = ?program.get_step(&process.script), "call started");
-        self.oracle.record_start(now, (*process_index, program.call_count), &call)?;
+        self.history.record_event(now, index, HistoryEvent::Invoke(describe_call(&call)));
         session
             .start_call(now, call)
             .map_err(|error| Violation(format!("a call was refused: {error}")))
@@ -258,13 +262,17 @@ impl Job {
                 SessionEvent::Opened { restored_checkpoint } => {
                     process.finish.record_open(incarnation)?;
                     self.supervision.record_phase(index, WorkerPhase::Open);
-                    if let Some(checkpoint) = restored_checkpoint {
+                    if let Some(checkpoint) = &restored_checkpoint {
                         environment.increment_count("checkpoint restored");
                         execution.program =
-                            Program::decode_checkpoint(&checkpoint).ok_or_else(|| {
+                            Program::decode_checkpoint(checkpoint).ok_or_else(|| {
                                 Violation("a checkpoint was restored with other bytes".into())
                             })?;
                     }
+                    let checkpoint = restored_checkpoint
+                        .map(|bytes| describe_checkpoint(execution.program.call_count, &bytes));
+                    let event = HistoryEvent::Open { incarnation: incarnation.0, checkpoint };
+                    self.history.record_event(environment.now, index, event);
                     ensure!(
                         execution.program.call_count >= execution.min_restored_call_count,
                         "P6: process {process_index} lost a committed checkpoint"
@@ -273,11 +281,11 @@ impl Job {
                 }
                 SessionEvent::CallCompleted(output) => {
                     let program = &mut execution.program;
-                    self.oracle.record_completion(
+                    self.history.record_event(
                         environment.now,
-                        (process_index, program.call_count),
-                        &output,
-                    )?;
+                        index,
+                        HistoryEvent::Return(describe_output(&output)),
+                    );
                     let step = program.get_step(&process.script).clone();
                     program.handle_output(&process.script, &output);
                     if process.states.len() == program.call_count {

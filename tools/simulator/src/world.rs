@@ -56,16 +56,9 @@ impl World {
     }
 
     pub fn run(mut self) -> Result<Summary, Violation> {
-        self.run_fault_phase()?;
-        tracing::debug!("healing");
-        self.heal_faults();
-        self.inject_lasting_fault();
-        self.run_until_clear(Self::describe_running_job)?;
-        self.environment.cut_links.clear();
-        if !self.job.is_aborted {
-            self.job.check_reported_finish()?;
-            self.job.oracle.check_finished_job()?;
-        }
+        let result = self.run_job();
+        // A wrong answer often makes the job fail later, and is the better explanation.
+        self.job.history.check_promises(result.is_ok() && !self.job.is_aborted).and(result)?;
         self.operator.statistics = Some(Default::default());
         let finished_at = self.environment.now;
         self.run_until_clear(|world| world.find_remainder(finished_at))?;
@@ -74,6 +67,16 @@ impl World {
             trace_hash: self.trace_hasher.finish(),
             counts: self.environment.counts,
         })
+    }
+
+    fn run_job(&mut self) -> Result<(), Violation> {
+        self.run_fault_phase()?;
+        tracing::debug!("healing");
+        self.heal_faults();
+        self.inject_lasting_fault();
+        self.run_until_clear(Self::describe_running_job)?;
+        self.environment.cut_links.clear();
+        if self.job.is_aborted { Ok(()) } else { self.job.check_reported_finish() }
     }
 
     fn run_fault_phase(&mut self) -> Result<(), Violation> {

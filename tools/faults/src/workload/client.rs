@@ -163,6 +163,10 @@ fn execute_call(process: &mut Process, call: &Call) -> Result<Outcome> {
         Call::TakeEach(templates) => {
             process.take_each(&templates.iter().map(convert_template).collect::<Vec<_>>())?
         }
+        Call::PutAndTakeEach(tuples, templates) => process.put_and_take_each(
+            tuples.iter().map(convert_tuple).collect(),
+            &templates.iter().map(convert_template).collect::<Vec<_>>(),
+        )?,
         Call::TakeMany { template, max_count } => {
             process.take_many(&convert_template(template), *max_count)?
         }
