@@ -107,20 +107,30 @@ fn stages_that_put_more_than_they_take_drain_a_full_quota() {
 
 #[test]
 #[ignore = "writes tens of gigabytes"]
-fn pipelines_drain_a_quota_of_one_gibibyte() {
-    let cases: [(usize, &[usize], usize); 5] = [
-        (8, &[MIB], 4 * MIB),
-        (8, &[MIB], 64 * MIB),
-        (8, &[30_000], 16 * MIB),
-        (4, &[MIB, MIB], 16 * MIB),
-        (4, &[16_000, 16_000], 8),
-    ];
-    for (producer_count, payload_lengths, consumer_checkpoint_bytes) in cases {
-        let quota_bytes = producer_count * 128 * MIB;
-        let started_at = std::time::Instant::now();
-        Pipeline { quota_bytes, producer_count, payload_lengths, consumer_checkpoint_bytes }.run();
-        println!("{payload_lengths:?}, {consumer_checkpoint_bytes}: {:?}", started_at.elapsed());
+fn consumer_with_large_checkpoints_drains_a_quota_of_one_gibibyte() {
+    let cases: [(&[usize], usize); 3] =
+        [(&[MIB], 4 * MIB), (&[MIB], 64 * MIB), (&[30_000], 16 * MIB)];
+    for (payload_lengths, consumer_checkpoint_bytes) in cases {
+        Pipeline {
+            quota_bytes: 1024 * MIB,
+            producer_count: 8,
+            payload_lengths,
+            consumer_checkpoint_bytes,
+        }
+        .run();
     }
+}
+
+#[test]
+#[ignore = "writes several gigabytes"]
+fn workers_drain_chunks_from_a_quota_of_512_mebibytes() {
+    Pipeline { quota_bytes: 512 * MIB, payload_lengths: &[MIB, MIB], ..SMALL_PIPELINE }.run();
+}
+
+#[test]
+#[ignore = "writes several gigabytes"]
+fn workers_drain_small_tuples_from_a_quota_of_512_mebibytes() {
+    Pipeline { quota_bytes: 512 * MIB, payload_lengths: &[30_000, 30_000], ..SMALL_PIPELINE }.run();
 }
 
 /// Lets each reader `read_all` every tuple at once, and returns the peak memory of a server.
