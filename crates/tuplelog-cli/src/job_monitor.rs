@@ -157,22 +157,12 @@ fn report_failure(process: &ProcessSummary) {
         ProcessState::Finished => "failed after it had called finish",
         _ => return,
     };
-    let mut message = format!("tuplelog: {} {event}: {}", process.name, describe_exit(cause));
+    let mut message = format!("tuplelog: {} {event}: {cause}", process.name);
     let lines: Vec<&str> = output_tail.lines().collect();
     for line in &lines[lines.len().saturating_sub(FAILURE_LINE_COUNT)..] {
         message += &format!("\n    {line}");
     }
     print_notice!("{}", escape_lines(&message));
-}
-
-pub fn describe_exit(cause: &ExitCause) -> String {
-    match cause {
-        ExitCause::Code(0) => "exit code 0 without a call of `finish`".into(),
-        ExitCause::Code(code) => format!("exit code {code}"),
-        ExitCause::Signal(signal) => format!("killed by signal {signal}"),
-        ExitCause::LaunchFailed(reason) | ExitCause::MachineFault(reason) => reason.clone(),
-        ExitCause::Unknown => "its agent did not see the exit status".into(),
-    }
 }
 
 /// Returns the job once it is neither running nor suspending, and that is in effect on every shard.

@@ -149,6 +149,12 @@ fn describe_agent(agent: &AgentSummary) -> AgentRow {
         name: agent.descriptor.name.clone(),
         rack: agent.descriptor.rack.clone(),
         up: agent.is_up,
+        state: match (agent.is_draining, &agent.quarantine_reason) {
+            (true, _) => "draining",
+            (false, Some(_)) => "quarantined",
+            (false, None) => "active",
+        },
+        quarantine_reason: agent.quarantine_reason.clone(),
         process_count: agent.process_count,
         slot_count: agent.descriptor.slot_count,
         spare_slot_count: agent.descriptor.spare_slot_count,

@@ -99,12 +99,16 @@ pub struct AgentRow {
     pub rack: String,
     /// Whether its lease is valid.
     pub up: bool,
+    /// `active`, `quarantined` or `draining`.
+    pub state: &'static str,
     /// The number of processes that are assigned to it.
     pub process_count: u32,
     /// The number of processes that it takes when jobs start.
     pub slot_count: u32,
     /// The number of further processes that it takes from lost agents.
     pub spare_slot_count: u32,
+    /// Why it is quarantined, if it is.
+    pub quarantine_reason: Option<String>,
 }
 
 /// One shard.

@@ -3,17 +3,18 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use serde::Serialize;
 use tuplelog_admin::Admin;
 use tuplelog_admin::status::{AgentRow, ServerRow, describe_agents, describe_servers};
 use tuplelog_protocol::cluster::ServerDescriptor;
-use tuplelog_protocol::control::{ControlRequest, ServerChange};
+use tuplelog_protocol::control::{AgentChange, ControlRequest, ServerChange};
+use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::inspect::ClusterStatus;
 use tuplelog_protocol::verification::LossScope;
 
 use crate::GlobalOptions;
-use crate::report::format_table;
+use crate::report::{format_table, print_notice};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -21,16 +22,16 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub enum Arguments {
     /// List the servers and agents
     List,
-    /// Move the replicas of a server to the other servers
+    /// Move the replicas of a server, or the processes of an agent, to the others
     Drain {
         #[command(flatten)]
-        reference: ServerReference,
-        /// Return only when the server has no replicas
+        reference: NodeReference,
+        /// Return only when the node has no replicas or processes
         #[arg(long)]
         wait: bool,
     },
-    /// Let a drained or removed server hold replicas again
-    Activate(ServerReference),
+    /// Let a drained or removed server hold replicas again, or a drained or quarantined agent take processes
+    Activate(NodeReference),
     /// Declare the data of a server permanently lost, so that its replicas are rebuilt at once
     ///
     /// This also ends the wait of rebooted or moved servers for it, and needs no control shard.
@@ -54,6 +55,15 @@ pub struct ServerReference {
     server: String,
 }
 
+#[derive(Debug, clap::Args)]
+pub struct NodeReference {
+    /// The name of a server or an agent, or a store id
+    node: String,
+    /// Select the agent, if a server has the same name
+    #[arg(long)]
+    agent: bool,
+}
+
 /// One element of the JSON of `node list`.
 #[derive(Serialize)]
 #[serde(tag = "role", rename_all = "lowercase")]
@@ -65,10 +75,15 @@ enum NodeRow {
 #[tokio::main(flavor = "current_thread")]
 pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<ExitCode> {
     let admin = Admin::connect(&global.get_cluster_path()?)?;
+    if let Arguments::Drain { reference, .. } | Arguments::Activate(reference) = &arguments
+        && let Some(agents) = reference.find_agents(&admin.get_cluster_status().await?)?
+    {
+        return change_agents(global, &admin, &agents, &arguments).await;
+    }
     let (reference, change) = match &arguments {
         Arguments::List => return list_nodes(global, &admin.get_cluster_status().await?),
-        Arguments::Drain { reference, .. } => (reference, ServerChange::Drain),
-        Arguments::Activate(reference) => (reference, ServerChange::Activate),
+        Arguments::Drain { reference, .. } => (&reference.node, ServerChange::Drain),
+        Arguments::Activate(reference) => (&reference.node, ServerChange::Activate),
         Arguments::DeclareLost { reference, damaged_replicas, accept_data_loss } => {
             let scope =
                 if *damaged_replicas { LossScope::DamagedReplicas } else { LossScope::Store };
@@ -76,9 +91,9 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             global.print_rows(&describe_servers(&admin.get_cluster_status().await?))?;
             return Ok(ExitCode::SUCCESS);
         }
-        Arguments::Remove(reference) => (reference, ServerChange::Remove),
+        Arguments::Remove(reference) => (&reference.server, ServerChange::Remove),
     };
-    let store = reference.find_server(&admin.get_cluster_status().await?, change)?.store;
+    let store = find_server(&admin.get_cluster_status().await?, reference, change)?.store;
     admin.request_control(ControlRequest::ChangeServer { store, change }).await?;
     loop {
         let servers = describe_servers(&admin.get_cluster_status().await?);
@@ -101,28 +116,72 @@ fn list_nodes(global: &GlobalOptions, cluster: &ClusterStatus) -> anyhow::Result
     Ok(ExitCode::SUCCESS)
 }
 
-impl ServerReference {
-    fn find_server<'a>(
-        &self,
-        cluster: &'a ClusterStatus,
-        change: ServerChange,
-    ) -> anyhow::Result<&'a ServerDescriptor> {
-        let reference = &self.server;
-        let is_match =
-            |row: &&ServerDescriptor| row.name == *reference || row.store.to_string() == *reference;
-        let servers = cluster.servers.iter().map(|server| &server.descriptor);
-        let mut matches: Vec<_> = servers.filter(is_match).collect();
-        // Only activation has an effect on a removed store.
-        if matches.is_empty() || change == ServerChange::Activate {
-            matches.extend(cluster.removed_servers.iter().filter(is_match));
-        }
-        match matches[..] {
-            [server] => Ok(server),
-            [] => bail!("there is no server {reference:?}; see `tuplelog node list`"),
-            _ => bail!(
-                "several stores are named {reference:?}; pass one of the ids {}",
-                Vec::from_iter(matches.iter().map(|server| server.store.to_string())).join(", ")
-            ),
-        }
+async fn change_agents(
+    global: &GlobalOptions,
+    admin: &Admin,
+    agents: &[AgentId],
+    arguments: &Arguments,
+) -> anyhow::Result<ExitCode> {
+    let (change, should_wait) = match arguments {
+        Arguments::Drain { wait, .. } => (AgentChange::Drain, *wait),
+        _ => (AgentChange::Activate, false),
+    };
+    for &agent in agents {
+        admin.request_control(ControlRequest::ChangeAgent { agent, change }).await?;
     }
+    loop {
+        let cluster = admin.get_cluster_status().await?;
+        let mut changed = cluster.agents.iter().filter(|row| agents.contains(&row.descriptor.id));
+        if !should_wait || changed.all(|row| row.process_count == 0) {
+            global.print_rows(&describe_agents(&cluster))?;
+            return Ok(ExitCode::SUCCESS);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+impl NodeReference {
+    /// Returns every agent of that name, or `None` if the reference is to a server.
+    fn find_agents(&self, cluster: &ClusterStatus) -> anyhow::Result<Option<Vec<AgentId>>> {
+        let name = &self.node;
+        let agents = cluster.agents.iter().map(|row| &row.descriptor);
+        let agents: Vec<_> = agents.filter(|row| row.name == *name).map(|row| row.id).collect();
+        let mut servers =
+            cluster.servers.iter().map(|row| &row.descriptor).chain(&cluster.removed_servers);
+        if self.agent || !servers.any(|server| is_server_named(server, name)) {
+            let role = if self.agent { "agent" } else { "server or agent" };
+            ensure!(!agents.is_empty(), "there is no {role} {name:?}; see `tuplelog node list`");
+            return Ok(Some(agents));
+        }
+        if !agents.is_empty() {
+            print_notice!("tuplelog: this changes the server {name:?}; pass --agent for the agent");
+        }
+        Ok(None)
+    }
+}
+
+fn find_server<'a>(
+    cluster: &'a ClusterStatus,
+    reference: &str,
+    change: ServerChange,
+) -> anyhow::Result<&'a ServerDescriptor> {
+    let is_match = |row: &&ServerDescriptor| is_server_named(row, reference);
+    let servers = cluster.servers.iter().map(|server| &server.descriptor);
+    let mut matches: Vec<_> = servers.filter(is_match).collect();
+    // Only activation has an effect on a removed store.
+    if matches.is_empty() || change == ServerChange::Activate {
+        matches.extend(cluster.removed_servers.iter().filter(is_match));
+    }
+    match matches[..] {
+        [server] => Ok(server),
+        [] => bail!("there is no server {reference:?}; see `tuplelog node list`"),
+        _ => bail!(
+            "several stores are named {reference:?}; pass one of the ids {}",
+            Vec::from_iter(matches.iter().map(|server| server.store.to_string())).join(", ")
+        ),
+    }
+}
+
+fn is_server_named(server: &ServerDescriptor, reference: &str) -> bool {
+    server.name == reference || server.store.to_string() == reference
 }

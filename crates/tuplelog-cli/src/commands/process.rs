@@ -14,7 +14,6 @@ use tuplelog_protocol::job::environment;
 
 use crate::GlobalOptions;
 use crate::history::gather_history;
-use crate::job_monitor::describe_exit;
 use crate::replay::replay_process;
 use crate::report::{print_notice, report_pending_shards};
 
@@ -38,6 +37,8 @@ pub enum Arguments {
         #[arg(last = true, required = true)]
         command: Vec<String>,
     },
+    /// Kill the worker of a process, and let its agent start another from the checkpoint
+    Restart(ProcessReference),
     /// End an abandoned process permanently, which frees its log and its checkpoint
     Finish {
         #[command(flatten)]
@@ -82,7 +83,7 @@ impl<'a> ProcessRow<'a> {
             agent: agents.find(|agent| Some(agent.id) == process.agent).map(|agent| &*agent.name),
             checkpoint_sequence: process.checkpoint.map(|manifest| manifest.mark.sequence.0),
             checkpoint_bytes: process.checkpoint.map(|manifest| manifest.length),
-            last_failure: process.last_failure.as_ref().map(|(cause, _)| describe_exit(cause)),
+            last_failure: process.last_failure.as_ref().map(|(cause, _)| cause.to_string()),
         }
     }
 }
@@ -112,6 +113,24 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             let process = reference.find_logged_process(&admin).await?;
             replay_process(&global.get_cluster_path()?, &process, &command).await?;
             print_notice!("tuplelog: the program repeated every logged call of {:?}", process.name);
+        }
+        Arguments::Restart(reference) => {
+            let ProcessSummary { id, space, name, incarnation, agent, epoch, .. } =
+                reference.find_logged_process(&admin).await?;
+            ensure!(
+                agent.is_some(),
+                "no agent is running {name:?}; see `tuplelog process inspect`"
+            );
+            admin.request_control(ControlRequest::RestartProcess { process: id, epoch }).await?;
+            if incarnation > Incarnation(0) {
+                admin
+                    .revoke_incarnations(&space, &[(id, incarnation)], report_pending_shards)
+                    .await?;
+            }
+            global.print_report(
+                &json!({ "restarted": name }),
+                &format!("restarted process {name:?}"),
+            )?;
         }
         Arguments::Finish { reference, force } => {
             let ProcessSummary { id, name, incarnation, agent, group_position, .. } =

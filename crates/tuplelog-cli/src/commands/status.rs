@@ -79,8 +79,9 @@ impl Overview {
 
     pub fn format_text(&self, arguments: &Arguments) -> String {
         let Self { status, activity, .. } = self;
-        let shown_agents =
-            status.agents.iter().filter(|agent| !agent.up || status.agents.len() <= MAX_ROW_COUNT);
+        let shown_agents = status.agents.iter().filter(|agent| {
+            !agent.up || agent.state != "active" || status.agents.len() <= MAX_ROW_COUNT
+        });
         let sections = [
             Some(self.format_summary()),
             format_section("Recoveries in progress", &activity.recoveries),
@@ -171,10 +172,18 @@ fn list_warnings(
     let unassigned = Some(activity.unassigned_process_count)
         .filter(|&count| count > 0)
         .map(|count| format!("there is no free slot for {count} processes; start another agent"));
+    let quarantined = status.agents.iter().filter_map(|agent| {
+        Some(format!("{} is quarantined: {}", agent.name, agent.quarantine_reason.as_ref()?))
+    });
     let nearly_full = status.servers.iter().filter(|server| server.up && server.pressure == "high");
     let nearly_full =
         nearly_full.map(|server| format!("{} is near its disk or memory limit", server.name));
-    blocked.chain(failed).chain(unassigned).chain(nearly_full).collect()
+    blocked
+        .chain(failed)
+        .chain(unassigned)
+        .chain(quarantined.take(MAX_ROW_COUNT))
+        .chain(nearly_full)
+        .collect()
 }
 
 fn format_section(title: &str, rows: &[impl Serialize]) -> Option<String> {

@@ -87,6 +87,15 @@ pub enum ServerChange {
     Remove,
 }
 
+/// What an operator does to an agent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AgentChange {
+    /// Gives it no further process, and moves its processes as other agents have free slots.
+    Drain,
+    /// Ends a drain or a quarantine.
+    Activate,
+}
+
 /// The changes of the control feed in the versions after `from`, up to and including `to`. A shard
 /// applies it only if `from <= cursor < to`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

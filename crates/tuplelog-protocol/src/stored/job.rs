@@ -1,5 +1,7 @@
 //! Jobs, agents and exits, as the control shard stores them.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{AgentId, AssignmentEpoch, ProcessId};
@@ -102,6 +104,18 @@ impl ExitCause {
             Self::Code(code) => EXTERNAL_SIGNALS.contains(&code.wrapping_sub(SHELL_SIGNAL_BASE)),
             Self::LaunchFailed(_) | Self::MachineFault(_) => false,
             Self::Unknown => true,
+        }
+    }
+}
+
+impl fmt::Display for ExitCause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Code(0) => formatter.write_str("exit code 0 without a call of `finish`"),
+            Self::Code(code) => write!(formatter, "exit code {code}"),
+            Self::Signal(signal) => write!(formatter, "killed by signal {signal}"),
+            Self::LaunchFailed(reason) | Self::MachineFault(reason) => formatter.write_str(reason),
+            Self::Unknown => formatter.write_str("its agent did not see the exit status"),
         }
     }
 }

@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 use crate::call::{CallHeader, LastCall};
 use crate::chunk::CheckpointManifest;
 use crate::cluster::{HeartbeatReply, ServerHeartbeat};
-use crate::ids::{CheckpointId, FeedVersion, Incarnation, JobId, ProcessId, SpaceId, StoreId};
+use crate::ids::{
+    AgentId, AssignmentEpoch, CheckpointId, FeedVersion, Incarnation, JobId, ProcessId, SpaceId,
+    StoreId,
+};
 use crate::inspect::{ClusterStatus, JobSummary, ProcessFilter, ProcessSummary};
 use crate::job::{AgentDescriptor, Assignment, AssignmentList, ExitReport, JobSpec};
 use crate::key::{StringDigest, StringTable};
@@ -16,7 +19,7 @@ use crate::space::{Space, SpaceLimits, SpaceSettings};
 pub use crate::stored::control::*;
 
 /// A request to the control shard. Every one is safe to repeat. A delayed copy changes nothing,
-/// except that `SetSpaceLimits` and `ChangeServer` take effect in the order of their arrival.
+/// except that `SetSpaceLimits`, `ChangeServer` and `ChangeAgent` take effect in order of arrival.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum ControlRequest {
@@ -80,6 +83,10 @@ pub enum ControlRequest {
     ListSpaces,
     /// Changes how the replicas of a server are placed.
     ChangeServer { store: StoreId, change: ServerChange },
+    /// Changes whether an agent gets processes.
+    ChangeAgent { agent: AgentId, change: AgentChange },
+    /// Kills the worker of assignment `epoch` and starts another, unless that assignment has ended.
+    RestartProcess { process: ProcessId, epoch: AssignmentEpoch },
     /// The response is `Status`.
     GetStatus,
 }

@@ -10,8 +10,8 @@ use crate::cluster::{ClusterSettings, Pressure, ServerDescriptor, ShardPlacement
 use crate::control::RecoveryProgress;
 use crate::health::{BrokenLink, EvictionCause};
 use crate::ids::{
-    AgentId, FeedVersion, Incarnation, JobId, LogIndex, ProcessId, Sequence, SpaceId, StoreId,
-    TupleId,
+    AgentId, AssignmentEpoch, FeedVersion, Incarnation, JobId, LogIndex, ProcessId, Sequence,
+    SpaceId, StoreId, TupleId,
 };
 use crate::job::{AgentDescriptor, ExitCause, JobState};
 use crate::key::{TemplateKey, TupleKey};
@@ -68,6 +68,10 @@ pub struct AgentSummary {
     pub is_up: bool,
     /// The number of processes that are assigned to it.
     pub process_count: u32,
+    /// Whether an operator has drained it.
+    pub is_draining: bool,
+    /// Why it is quarantined, if it is.
+    pub quarantine_reason: Option<String>,
 }
 
 /// One shard.
@@ -136,6 +140,8 @@ pub struct ProcessSummary {
     pub incarnation: Incarnation,
     /// The agent that it is assigned to.
     pub agent: Option<AgentId>,
+    /// The epoch of its newest assignment.
+    pub epoch: AssignmentEpoch,
     /// Its last committed checkpoint.
     pub checkpoint: Option<CheckpointManifest>,
     /// Its newest checkpoint that an agent other than its own has reported.

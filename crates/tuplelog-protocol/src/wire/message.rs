@@ -240,6 +240,8 @@ impl ControlRequest {
             | Self::DeleteSpace { .. }
             | Self::ListSpaces
             | Self::ChangeServer { .. }
+            | Self::ChangeAgent { .. }
+            | Self::RestartProcess { .. }
             | Self::GetStatus => true,
         }
     }

@@ -81,7 +81,10 @@ impl Leases {
             if !agent.is_lost {
                 tracing::warn!(agent = ?agent.descriptor.name, ?silence, "agent lease expired");
                 expiry.lost_agents.push(id);
-            } else if silence >= LOST_AGENT_RETENTION && agent.processes().len() == 0 {
+            } else if silence >= LOST_AGENT_RETENTION
+                && agent.processes().len() == 0
+                && !agent.is_draining
+            {
                 expiry.forgotten_agents.push(id);
             }
             let lost = agent.processes().filter_map(|id| self.check_process(state, id, lease, now));
@@ -142,6 +145,8 @@ impl Leases {
             descriptor: agent.descriptor.clone(),
             is_up: !agent.is_lost && self.measure_silence(agent, now) < lease,
             process_count: agent.processes().len() as u32,
+            is_draining: agent.is_draining,
+            quarantine_reason: agent.quarantine_reasons.values().next().cloned(),
         };
         state.agents().values().map(summarize).collect()
     }

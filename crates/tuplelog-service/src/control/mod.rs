@@ -15,6 +15,7 @@ mod long_strings;
 mod planner;
 mod polls;
 mod replacements;
+mod scheduler;
 mod servers;
 #[cfg(test)]
 mod tests;
@@ -40,6 +41,7 @@ use self::holders::Holders;
 use self::leases::Leases;
 use self::long_strings::LongStringCache;
 use self::polls::Polls;
+use self::scheduler::Scheduler;
 use self::servers::ServerMonitor;
 use crate::{ConnectionId, Leader, Origin, Service};
 
@@ -59,6 +61,7 @@ pub struct ControlService {
     polls: Polls,
     long_strings: LongStringCache,
     holders: Holders,
+    scheduler: Scheduler,
     admission: Admission,
     checkpoint_space: CheckpointSpace,
     /// When this leader first saw each suspension, by job and revision.
@@ -85,6 +88,7 @@ impl Service for ControlService {
             polls: Polls::default(),
             long_strings: LongStringCache::default(),
             holders: Holders::default(),
+            scheduler: Scheduler::default(),
             admission: Admission::default(),
             checkpoint_space: CheckpointSpace::default(),
             suspension_starts: BTreeMap::new(),
@@ -134,6 +138,7 @@ impl Service for ControlService {
             }
             _ => {}
         }
+        self.scheduler.handle_applied(leader, &output);
         if let Some(origin) = origin {
             leader.reply(origin, output.result);
         }
@@ -195,6 +200,7 @@ impl Service for ControlService {
         self.admit_uploads(leader);
         self.check_leases(leader);
         self.check_suspensions(leader);
+        self.scheduler.handle_tick(leader, now);
         if now >= self.next_planning {
             self.plan_placement(leader);
             self.evacuate_isolated_workers(leader);
@@ -228,7 +234,13 @@ impl ControlService {
             }
             Request::Spawn { header, name, command } => Command::Spawn { header, name, command },
             Request::Finish { process, incarnation } => Command::Finish { process, incarnation },
-            Request::ReportExit(report) => Command::ReportExit(validation::truncate_report(report)),
+            Request::ReportExit(report) => {
+                self.scheduler.judge_exit(leader.state(), validation::truncate_report(report))
+            }
+            Request::ChangeAgent { agent, change } => Command::ChangeAgent { agent, change },
+            Request::RestartProcess { process, epoch } => {
+                Command::RestartProcess { process, epoch }
+            }
             Request::SubmitJob { token, spec } => Command::SubmitJob { token, spec },
             Request::ChangeJob { job, revision, change } => {
                 Command::ChangeJob { job, revision, change }

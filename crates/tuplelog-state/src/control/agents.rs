@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tuplelog_protocol::control::AgentChange;
 use tuplelog_protocol::ids::{AgentId, JobId, ProcessId};
 use tuplelog_protocol::job::AgentDescriptor;
+use tuplelog_protocol::message::Refusal;
 
 /// A registered agent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,11 +22,20 @@ pub struct Agent {
     pub(super) list_bytes: usize,
     /// The number of agents that its rack had before it.
     pub(super) index_in_rack: u64,
+    /// Whether an operator has drained it.
+    pub is_draining: bool,
+    /// Why it is quarantined for a job, or under `None` for every job.
+    pub quarantine_reasons: BTreeMap<Option<JobId>, String>,
+    /// The number of its recent quarantines, the current one included.
+    pub quarantine_count: u32,
 }
 
+/// A kind of slot. An agent fills its ordinary slots first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum SlotKind {
+pub enum SlotKind {
+    /// For any process.
     Ordinary,
+    /// For a process that has had to leave an agent.
     Spare,
 }
 
@@ -32,6 +43,40 @@ impl Agent {
     /// Iterates over the assigned processes.
     pub fn processes(&self) -> impl ExactSizeIterator<Item = ProcessId> {
         self.processes.keys().copied()
+    }
+
+    /// Returns the encoded length of its assignments.
+    pub fn list_bytes(&self) -> usize {
+        self.list_bytes
+    }
+
+    /// Returns the number of agents that its rack had before it.
+    pub fn index_in_rack(&self) -> u64 {
+        self.index_in_rack
+    }
+
+    /// Returns the kind of the slot that it fills when it has `process_count` processes, if it has
+    /// such a slot and is neither lost nor draining.
+    pub fn get_slot_kind(&self, process_count: usize) -> Option<SlotKind> {
+        let slot_count = self.descriptor.slot_count as usize;
+        let capacity = slot_count + self.descriptor.spare_slot_count as usize;
+        let kind = if process_count < slot_count { SlotKind::Ordinary } else { SlotKind::Spare };
+        (!self.is_lost && !self.is_draining && process_count < capacity).then_some(kind)
+    }
+
+    /// Returns whether it takes processes, now or when one of its slots becomes free.
+    pub fn is_usable(&self) -> bool {
+        self.get_slot_kind(0).is_some()
+    }
+
+    /// Returns whether it can take one more process.
+    pub fn has_free_slot(&self) -> bool {
+        self.get_slot_kind(self.processes.len()).is_some()
+    }
+
+    /// Returns whether its quarantine applies to the processes of `job`.
+    pub fn is_quarantined_for(&self, job: JobId) -> bool {
+        [None, Some(job)].iter().any(|scope| self.quarantine_reasons.contains_key(scope))
     }
 }
 
@@ -45,6 +90,9 @@ pub(super) struct Agents {
     pub(super) queue: BTreeSet<(SlotKind, JobId, ProcessId)>,
     #[serde(skip)]
     pub(super) changed: BTreeSet<AgentId>,
+    /// Whether the current command has changed an agent or added to `queue`.
+    #[serde(skip)]
+    pub needs_scheduling: bool,
 }
 
 impl Agents {
@@ -59,6 +107,9 @@ impl Agents {
                 processes: BTreeMap::new(),
                 list_bytes: 0,
                 index_in_rack: *rack_size,
+                is_draining: false,
+                quarantine_reasons: BTreeMap::new(),
+                quarantine_count: 0,
             };
             *rack_size += 1;
             self.records.insert(id, agent);
@@ -81,6 +132,50 @@ impl Agents {
     pub fn forget_if_idle(&mut self, id: AgentId) {
         if self.is_lost(id) && self.records[&id].processes.is_empty() {
             self.records.remove(&id);
+        }
+    }
+
+    pub fn change_agent(&mut self, id: AgentId, change: AgentChange) -> Result<(), Refusal> {
+        if !self.records.contains_key(&id) {
+            return Err(Refusal::NotFound(format!("no agent has the id {id}")));
+        }
+        self.update_agent(id, |agent| {
+            agent.is_draining = change == AgentChange::Drain;
+            if change == AgentChange::Activate {
+                agent.quarantine_reasons.clear();
+                agent.quarantine_count = 0;
+            }
+        });
+        Ok(())
+    }
+
+    pub fn quarantine_agent(&mut self, id: AgentId, job: Option<JobId>, reason: String) {
+        self.update_agent(id, |agent| {
+            agent.quarantine_count += u32::from(agent.quarantine_reasons.is_empty());
+            agent.quarantine_reasons.insert(job, reason);
+        });
+    }
+
+    pub fn release_agent(&mut self, id: AgentId, quarantine_count: u32) {
+        self.update_agent(id, |agent| {
+            if agent.quarantine_count == quarantine_count {
+                agent.quarantine_reasons.clear();
+            }
+        });
+    }
+
+    pub fn reset_quarantine_count(&mut self, id: AgentId) {
+        self.update_agent(id, |agent| {
+            agent.quarantine_count = u32::from(!agent.quarantine_reasons.is_empty());
+        });
+    }
+
+    /// Undoes the quarantines for `job`, whose failures have proved to be its own.
+    pub fn lift_quarantines(&mut self, job: JobId) {
+        for agent in self.records.values_mut() {
+            if agent.quarantine_reasons.remove(&Some(job)).is_some() {
+                agent.quarantine_count -= u32::from(agent.quarantine_reasons.is_empty());
+            }
         }
     }
 
@@ -113,6 +208,13 @@ impl Agents {
 
     pub fn enqueue_process(&mut self, kind: SlotKind, job: JobId, process: ProcessId) {
         self.queue.insert((kind, job, process));
+        self.needs_scheduling = true;
+    }
+
+    pub fn is_waiting(&self, job: JobId, process: ProcessId) -> bool {
+        [SlotKind::Ordinary, SlotKind::Spare]
+            .iter()
+            .any(|&kind| self.queue.contains(&(kind, job, process)))
     }
 
     /// Returns whether the process was waiting.
@@ -124,6 +226,7 @@ impl Agents {
     fn update_agent(&mut self, id: AgentId, update: impl FnOnce(&mut Agent)) {
         if let Some(agent) = self.records.get_mut(&id) {
             update(agent);
+            self.needs_scheduling = true;
         }
     }
 }

@@ -5,7 +5,7 @@ use tuplelog_protocol::call::CallHeader;
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
 use tuplelog_protocol::control::{
-    JobChange, Open, OpenGuard, RecoveryProgress, ServerChange, SpaceTableVersion,
+    AgentChange, JobChange, Open, OpenGuard, RecoveryProgress, ServerChange, SpaceTableVersion,
 };
 use tuplelog_protocol::ids::{
     AgentId, AssignmentEpoch, Incarnation, JobId, PlacementVersion, ProcessId, ShardId, SpaceId,
@@ -75,11 +75,73 @@ pub enum ControlCommand {
         settings: SpaceSettings,
         version: SpaceTableVersion,
     },
-    ReportExit(ExitReport),
     CommitDeferredCheckpoint {
         process: ProcessId,
         manifest: CheckpointManifest,
     },
+    /// The action applies if the exit is a failure.
+    ReportExit(ExitReport, FailureAction),
+    /// Acts on the failures of a process, if its assignment is still `epoch`.
+    HandleFailures {
+        process: ProcessId,
+        epoch: AssignmentEpoch,
+        action: FailureAction,
+    },
+    /// Gives processes to agents.
+    AssignProcesses(Vec<ProcessPlacement>),
+    /// Takes processes from an agent, without counting a failure.
+    MoveProcesses(Relocation),
+    /// Ends the quarantine of an agent, if that still has `quarantine_count`.
+    ReleaseAgent {
+        agent: AgentId,
+        quarantine_count: u32,
+    },
+    /// Forgets the past quarantines of an agent.
+    ResetQuarantineCount(AgentId),
+    ChangeAgent {
+        agent: AgentId,
+        change: AgentChange,
+    },
+    RestartProcess {
+        process: ProcessId,
+        epoch: AssignmentEpoch,
+    },
+}
+
+/// What the leader decided for a process that has failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FailureAction {
+    /// It stays on its agent.
+    Restart,
+    /// It waits for another agent, and its agent is quarantined for its job, with this reason.
+    Move(String),
+    /// Its job fails.
+    FailJob,
+}
+
+/// The agent that the leader chose for a process. It has no effect unless the process is waiting or
+/// on a draining agent, and `agent` has a free slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessPlacement {
+    /// The process.
+    pub process: ProcessId,
+    /// The epoch of the new assignment, which must be the next one of the process.
+    pub epoch: AssignmentEpoch,
+    /// The agent.
+    pub agent: AgentId,
+    /// The encoded length of the assignment.
+    pub assignment_bytes: usize,
+}
+
+/// Processes that must leave an agent. They wait for a slot, and may use spare ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relocation {
+    /// The agent.
+    pub agent: AgentId,
+    /// The assignments to end, if they are still current, unfinished and on `agent`.
+    pub assignments: Vec<(ProcessId, AssignmentEpoch)>,
+    /// With a reason, the agent is also quarantined for every job.
+    pub quarantine_reason: Option<String>,
 }
 
 /// What the leader concluded from the leases in its memory.
@@ -133,6 +195,8 @@ pub struct ControlOutput {
     pub event: Option<ControlEvent>,
     /// The agents whose assignment list has a new version.
     pub changed_agents: Vec<AgentId>,
+    /// Whether a process has begun to wait for a slot, or an agent has changed.
+    pub needs_scheduling: bool,
 }
 
 /// A kind of command that the leader follows up on.
@@ -144,6 +208,10 @@ pub enum ControlEvent {
     LeasesExpired,
     /// A [`ControlCommand::Cluster`].
     ClusterChanged,
+    /// A [`ControlCommand::AssignProcesses`].
+    ProcessesAssigned,
+    /// The process reported its frontier, which settles its newest failure.
+    FrontierReported(ProcessId),
 }
 
 impl ControlCommand {
@@ -154,6 +222,10 @@ impl ControlCommand {
             | Self::Finish { process, .. } => Some(ControlEvent::UploadEnded(*process)),
             Self::ExpireLeases(_) => Some(ControlEvent::LeasesExpired),
             Self::Cluster(_) => Some(ControlEvent::ClusterChanged),
+            Self::AssignProcesses(_) => Some(ControlEvent::ProcessesAssigned),
+            Self::ReportRecovery {
+                process, progress: RecoveryProgress::Replaying { .. }, ..
+            } => Some(ControlEvent::FrontierReported(*process)),
             _ => None,
         }
     }

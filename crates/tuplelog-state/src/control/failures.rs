@@ -1,7 +1,9 @@
-//! Decides when a process has failed too often at one sequence number.
+//! Counts the failures of a process at one sequence number, on each agent.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tuplelog_protocol::ids::Sequence;
+use tuplelog_protocol::ids::{AgentId, Sequence};
 use tuplelog_protocol::job::ExitCause;
 
 /// The weight of a failure of the program itself. A kill from outside weighs 1: it says little
@@ -11,6 +13,27 @@ const CRASH_WEIGHT: u64 = 50;
 /// How a worker ended, and the end of its output.
 pub(super) type Failure = (ExitCause, String);
 
+/// A number of failures.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailureCount {
+    /// The failures that were not kills from outside.
+    pub crash_count: u64,
+    /// The kills from outside.
+    pub kill_count: u64,
+}
+
+impl FailureCount {
+    /// Returns whether the failures weigh as much as `max_failure_count` crashes.
+    pub fn has_reached(self, max_failure_count: u32) -> bool {
+        self.crash_count + self.kill_count / CRASH_WEIGHT >= u64::from(max_failure_count)
+    }
+
+    fn add_failure(&mut self, weight: u64) {
+        self.crash_count += weight / CRASH_WEIGHT;
+        self.kill_count += weight % CRASH_WEIGHT;
+    }
+}
+
 /// The consecutive failures of a process at its highest known sequence number.
 ///
 /// The control shard does not see calls. It learns where an incarnation failed only when the next
@@ -18,25 +41,38 @@ pub(super) type Failure = (ExitCause, String);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct FailureCounter {
     pub(super) frontier: Sequence,
-    /// The weight of the failures that are known, or presumed, to be at `frontier`.
+    /// The weight of the failures that are known, or presumed, to be at `frontier`. Only commands
+    /// of format 1 read it.
     pub(super) settled_weight: u64,
     /// The weight of the newest failure, if it may have been past `frontier`.
     pub(super) provisional_weight: u64,
     pub last_failure: Option<Box<Failure>>,
+    /// The failures in `settled_weight`, by the agent on which they happened.
+    pub(super) settled_counts: BTreeMap<AgentId, FailureCount>,
+    /// The agent of the failure in `provisional_weight`.
+    pub(super) provisional_agent: Option<AgentId>,
 }
 
 impl FailureCounter {
-    /// Counts the failure of a worker that had not been opened, and so made no progress.
-    pub fn count_failure_before_open(&mut self, failure: Failure) {
-        self.count_failure_after_open(failure);
+    /// Counts a failure, and charges it to `agent` if there is one. A worker that was not open has
+    /// made no progress, so its failure is settled at once.
+    pub fn count_failure(&mut self, agent: Option<AgentId>, cause: &ExitCause, was_open: bool) {
         self.settle_weight();
+        (self.provisional_agent, self.provisional_weight) = (agent, get_weight(cause));
+        if !was_open {
+            self.settle_weight();
+        }
     }
 
-    /// Counts the failure of a worker that may have made progress.
-    pub fn count_failure_after_open(&mut self, failure: Failure) {
-        self.settle_weight();
-        self.provisional_weight = get_weight(&failure.0);
-        self.last_failure = Some(Box::new(failure));
+    /// Returns the settled failures, and the provisional one if that alone reaches the limit.
+    pub fn count_by_agent(&self, max_failure_count: u32) -> BTreeMap<AgentId, FailureCount> {
+        let mut counts = self.settled_counts.clone();
+        if let Some(agent) = self.provisional_agent
+            && self.provisional_weight >= u64::from(max_failure_count) * CRASH_WEIGHT
+        {
+            counts.entry(agent).or_default().add_failure(self.provisional_weight);
+        }
+        counts
     }
 
     /// Learns the sequence number at which the previous incarnation ended.
@@ -44,6 +80,7 @@ impl FailureCounter {
         if frontier > self.frontier {
             self.frontier = frontier;
             self.settled_weight = 0;
+            self.settled_counts.clear();
         }
         self.settle_weight();
     }
@@ -58,7 +95,8 @@ impl FailureCounter {
 
     pub fn reset_weight(&mut self) {
         self.settled_weight = 0;
-        self.provisional_weight = 0;
+        self.settled_counts.clear();
+        (self.provisional_agent, self.provisional_weight) = (None, 0);
     }
 
     pub fn has_reached(&self, max_failure_count: u32) -> bool {
@@ -67,6 +105,9 @@ impl FailureCounter {
     }
 
     fn settle_weight(&mut self) {
+        if let Some(agent) = self.provisional_agent.take() {
+            self.settled_counts.entry(agent).or_default().add_failure(self.provisional_weight);
+        }
         self.settled_weight += std::mem::take(&mut self.provisional_weight);
     }
 }

@@ -303,16 +303,13 @@ impl ControlState {
         }
     }
 
-    /// Fails the job of process `id` if that has failed too often.
-    pub(super) fn enforce_failure_limit(&mut self, id: ProcessId) {
-        let Some(process) = self.get_process(id) else { return };
-        let Some(job) = process.job.filter(|_| process.agent.is_some()) else { return };
-        let is_over_limit = |job: &Job| process.failures.has_reached(job.max_failure_count);
-        if self.tables.jobs.get(job).is_ok_and(is_over_limit) {
-            self.stop_job(job, JobState::Failed);
-            if let Some(process) = self.tables.processes.get_mut(&id) {
-                process.state = ProcessState::Failed;
-            }
+    /// Stops the job of process `id`, which has failed too often.
+    pub(super) fn fail_job(&mut self, id: ProcessId) {
+        let Some(job) = self.get_process(id).and_then(|process| process.job) else { return };
+        self.stop_job(job, JobState::Failed);
+        self.tables.agents.lift_quarantines(job);
+        if let Some(process) = self.tables.processes.get_mut(&id) {
+            process.state = ProcessState::Failed;
         }
     }
 }

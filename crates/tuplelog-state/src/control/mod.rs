@@ -1,12 +1,14 @@
 //! The state machine of the control shard: servers, placement, spaces, processes, jobs and agents.
 //!
-//! Everything that depends on time (leases, repair delays, timeouts) is decided by the leader and
-//! arrives here as a command. Commands name the version, incarnation or epoch that they were
+//! Everything that depends on time (leases, repair delays, timeouts) or on policy (scheduling,
+//! quarantine, when a job fails) is decided by the leader and arrives here as a command.
+//! Commands name the version, incarnation or epoch that they were
 //! decided for, so one that is overtaken by another has no effect.
 
 mod agents;
 mod cluster;
 mod command;
+mod exits;
 mod failures;
 mod feed;
 mod finished;
@@ -26,16 +28,19 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::codec::DecodeError;
 use tuplelog_protocol::control::{ControlResponse, FeedUpdate};
-use tuplelog_protocol::ids::{FeedVersion, JobId, ProcessId, SpaceId};
+use tuplelog_protocol::ids::{FeedVersion, ProcessId, SpaceId};
 use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_protocol::version::CONTROL_FORMAT_VERSION;
 
-pub use self::agents::Agent;
 use self::agents::Agents;
+pub use self::agents::{Agent, SlotKind};
 pub use self::cluster::{Cluster, PlacementRecord, Server};
 pub use self::command::{
-    ClusterCommand, ControlCommand, ControlEvent, ControlOutput, LeaseExpiry, PlacementChange,
+    ClusterCommand, ControlCommand, ControlEvent, ControlOutput, FailureAction, LeaseExpiry,
+    PlacementChange, ProcessPlacement, Relocation,
 };
+pub use self::exits::FailureHistory;
+pub use self::failures::FailureCount;
 use self::feed::Feed;
 use self::finished::FinishedTable;
 pub use self::format1::Format1Command;
@@ -99,14 +104,16 @@ impl ControlState {
                 self.apply_format_1(command);
                 return Ok(Response::Done);
             }
-            Command::ReportExit(report) => ControlResponse::Restart(self.report_exit(report)),
+            Command::ReportExit(report, action) => {
+                ControlResponse::Restart(self.report_exit(report, action))
+            }
             Command::SubmitJob { token, spec } => {
                 let job = self.submit_job(token, spec)?;
-                self.schedule_and_summarize(job)?
+                ControlResponse::Job(self.summarize_job(job)?)
             }
             Command::ChangeJob { job, revision, change } => {
                 self.change_job(job, revision, change)?;
-                self.schedule_and_summarize(job)?
+                ControlResponse::Job(self.summarize_job(job)?)
             }
             Command::CreateSpace { name, version, .. }
                 if self.tables.spaces.may_have_deleted(&name, version) =>
@@ -147,17 +154,39 @@ impl ControlState {
                 self.tables.agents.register(descriptor);
                 return Ok(Response::Done);
             }
+            Command::ChangeAgent { agent, change } => {
+                return respond_with_done(self.tables.agents.change_agent(agent, change));
+            }
+            Command::RestartProcess { process, epoch } => {
+                self.restart_process(process, epoch);
+                return Ok(Response::Done);
+            }
+            Command::HandleFailures { process, epoch, action } => {
+                self.handle_failures(process, epoch, action);
+                return Ok(Response::Done);
+            }
+            Command::AssignProcesses(placements) => {
+                placements.into_iter().for_each(|placement| self.place_process(placement));
+                return Ok(Response::Done);
+            }
+            Command::MoveProcesses(relocation) => {
+                self.move_processes(relocation);
+                return Ok(Response::Done);
+            }
+            Command::ReleaseAgent { agent, quarantine_count } => {
+                self.tables.agents.release_agent(agent, quarantine_count);
+                return Ok(Response::Done);
+            }
+            Command::ResetQuarantineCount(agent) => {
+                self.tables.agents.reset_quarantine_count(agent);
+                return Ok(Response::Done);
+            }
             Command::ExpireLeases(expiry) => {
                 self.expire_leases(expiry);
                 return Ok(Response::Done);
             }
         };
         Ok(response.into())
-    }
-
-    fn schedule_and_summarize(&mut self, job: JobId) -> Result<ControlResponse, Refusal> {
-        self.assign_pending_processes();
-        self.summarize_job(job).map(ControlResponse::Job)
     }
 }
 
@@ -172,8 +201,9 @@ impl StateMachine for ControlState {
     fn apply(&mut self, command: ControlCommand, _: &mut Vec<PayloadChange>) -> ControlOutput {
         let event = command.describe_event();
         let result = self.execute_command(command);
-        self.assign_pending_processes();
-        ControlOutput { result, event, changed_agents: self.tables.agents.take_changed() }
+        let agents = &mut self.tables.agents;
+        let needs_scheduling = std::mem::take(&mut agents.needs_scheduling);
+        ControlOutput { result, event, changed_agents: agents.take_changed(), needs_scheduling }
     }
 
     fn capture_snapshot(&self) -> Box<dyn StateSnapshot> {

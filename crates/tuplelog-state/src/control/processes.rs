@@ -249,7 +249,9 @@ impl ControlState {
                 // A report that arrives after the exit says nothing about that exit.
                 if process.replay.replace(progress).is_none() && process.is_open() {
                     process.failures.record_frontier(frontier);
-                    self.enforce_failure_limit(id);
+                    if self.is_applying_format_1 {
+                        self.enforce_failure_limit(id);
+                    }
                 }
             }
         }

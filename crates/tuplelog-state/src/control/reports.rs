@@ -5,7 +5,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use tuplelog_protocol::cluster::ClusterMap;
-use tuplelog_protocol::ids::{AgentId, JobId, ProcessId};
+use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, JobId, ProcessId};
 use tuplelog_protocol::inspect::{
     JobSummary, ProcessFilter, ProcessState, ProcessSummary, ServerState,
 };
@@ -14,7 +14,7 @@ use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::space::Space;
 
 use super::spaces::iterate_ids;
-use super::{Agent, ControlState};
+use super::{Agent, ControlState, SlotKind};
 
 /// The most processes in one page. Each may carry 4 KiB of output.
 const PROCESS_PAGE_LENGTH: usize = 1024;
@@ -23,6 +23,27 @@ impl ControlState {
     /// Returns the registered agents.
     pub fn agents(&self) -> &BTreeMap<AgentId, Agent> {
         &self.tables.agents.records
+    }
+
+    /// Iterates over the jobs that have a process without a slot, oldest first.
+    pub fn waiting_jobs(&self) -> impl Iterator<Item = JobId> {
+        let find_first = |kind, job: JobId| {
+            let range = (kind, job, ProcessId(0))..(kind, JobId(u64::MAX), ProcessId(0));
+            self.tables.agents.queue.range(range).next().map(|(_, job, _)| *job)
+        };
+        let find_next = move |job: &JobId| {
+            [SlotKind::Ordinary, SlotKind::Spare]
+                .into_iter()
+                .filter_map(|kind| find_first(kind, job.next()))
+                .min()
+        };
+        std::iter::successors(find_next(&JobId(0)), find_next)
+    }
+
+    /// Iterates over the waiting processes of `job` for which `kind` is the last usable kind of slot.
+    pub fn waiting_processes(&self, job: JobId, kind: SlotKind) -> impl Iterator<Item = ProcessId> {
+        let range = (kind, job, ProcessId(0))..(kind, job.next(), ProcessId(0));
+        self.tables.agents.queue.range(range).map(|(.., process)| *process)
     }
 
     /// Returns everything that is assigned to `agent`.
@@ -130,6 +151,7 @@ impl ControlState {
             state: process.state,
             incarnation: process.incarnation,
             agent: process.agent,
+            epoch: process.epoch,
             checkpoint: process.checkpoint,
             held_checkpoint: None,
             replay: process.replay,
@@ -148,6 +170,7 @@ impl ControlState {
             state: ProcessState::Finished,
             incarnation: process.incarnation,
             agent: None,
+            epoch: AssignmentEpoch::default(),
             checkpoint: None,
             held_checkpoint: None,
             replay: None,

@@ -1,12 +1,12 @@
 //! Assigns processes to agents, and ends assignments.
 
-use tuplelog_protocol::ids::{AgentId, ProcessId};
+use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
 use tuplelog_protocol::inspect::ProcessState;
-use tuplelog_protocol::job::{Assignment, ExitCause, ExitReport};
+use tuplelog_protocol::job::Assignment;
 
 use super::agents::SlotKind;
 use super::jobs::LaunchSource;
-use super::{ControlState, LeaseExpiry};
+use super::{Agent, ControlState, LeaseExpiry, ProcessPlacement, Relocation};
 
 impl ControlState {
     /// Gives a waiting process to `agent`, under a new epoch.
@@ -57,40 +57,50 @@ impl ControlState {
         }
     }
 
-    /// Ends the assignment in `report`, and returns the one that follows it on the same agent.
-    pub(super) fn report_exit(&mut self, report: ExitReport) -> Option<Assignment> {
-        let ExitReport { process: id, epoch, cause, output_tail } = report;
-        let process = self.tables.processes.get_mut(&id)?;
-        let agent = process.agent?;
-        if process.epoch != epoch {
-            let is_repeated = process.restarted_epoch == Some(epoch) && !process.is_finished();
-            return self.build_assignment(id).filter(|_| is_repeated);
+    pub(super) fn place_process(&mut self, placement: ProcessPlacement) {
+        let ProcessPlacement { process: id, epoch, agent, assignment_bytes } = placement;
+        let Some(process) = self.get_process(id).filter(|row| !row.is_finished()) else { return };
+        let needs_agent = match process.agent {
+            Some(current) => self.agents()[&current].is_draining,
+            None => process.job.is_some_and(|job| self.tables.agents.is_waiting(job, id)),
+        };
+        let has_slot = self.agents().get(&agent).is_some_and(Agent::has_free_slot);
+        if needs_agent && has_slot && process.epoch.next() == epoch {
+            self.assign_process(id, agent, assignment_bytes);
         }
-        // A pipeline, a signal handler or a Fortran `stop` turns a crash into exit code 0, and
-        // finishing frees the checkpoint and the log. So code 0 finishes only a process without either.
-        let needs_finish = process.open_token.is_some() && !process.is_finished();
-        let failure = (needs_finish || cause != ExitCause::Code(0)).then_some((cause, output_tail));
-        match failure {
-            Some(failure) if process.is_open() => {
-                process.failures.count_failure_after_open(failure)
-            }
-            Some(failure) if !process.is_finished() => {
-                process.failures.count_failure_before_open(failure);
-            }
-            _ => {
-                // An adopted worker always ends with `Unknown`, which is no evidence of a failure.
-                let late_failure = failure.filter(|(cause, _)| *cause != ExitCause::Unknown);
-                self.finish_process(id);
-                self.retire_process(id, late_failure);
-                return None;
-            }
-        }
+    }
+
+    /// Returns the agent of an unfinished process, if `epoch` is its current assignment.
+    pub fn get_assigned_agent(&self, id: ProcessId, epoch: AssignmentEpoch) -> Option<AgentId> {
+        self.get_process(id).filter(|row| row.epoch == epoch && !row.is_finished())?.agent
+    }
+
+    /// Starts the next assignment on the same agent, which kills the worker if it still runs.
+    pub(super) fn restart_process(&mut self, id: ProcessId, epoch: AssignmentEpoch) {
+        let Some(agent) = self.get_assigned_agent(id, epoch) else { return };
+        let process = self.tables.processes.get_mut(&id).expect("an assigned process exists");
         process.restarted_epoch = Some(epoch);
         process.epoch = epoch.next();
         process.state = ProcessState::Starting;
         self.tables.agents.advance_list_version(agent);
-        self.enforce_failure_limit(id);
-        self.build_assignment(id)
+    }
+
+    pub(super) fn move_processes(&mut self, relocation: Relocation) {
+        let Relocation { agent, assignments, quarantine_reason } = relocation;
+        if let Some(reason) = quarantine_reason {
+            self.tables.agents.quarantine_agent(agent, None, reason);
+        }
+        for (id, epoch) in assignments {
+            if self.get_assigned_agent(id, epoch) == Some(agent) {
+                self.displace_process(id);
+            }
+        }
+    }
+
+    /// Ends the assignment of a process, and lets it wait for any kind of slot.
+    pub(super) fn displace_process(&mut self, id: ProcessId) {
+        self.tables.processes.get_mut(&id).expect("an assigned process exists").is_displaced = true;
+        self.requeue_process(id);
     }
 
     pub(super) fn expire_leases(&mut self, expiry: LeaseExpiry) {
@@ -104,8 +114,7 @@ impl ControlState {
             if process.is_finished() {
                 self.retire_process(id, None);
             } else {
-                process.is_displaced = true;
-                self.requeue_process(id);
+                self.displace_process(id);
             }
         }
         expiry.forgotten_agents.into_iter().for_each(|id| self.tables.agents.forget_if_idle(id));

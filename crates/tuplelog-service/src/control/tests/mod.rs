@@ -3,6 +3,7 @@
 mod admission;
 mod leases;
 mod requests;
+mod scheduler;
 mod servers;
 
 use std::collections::{BTreeSet, VecDeque};

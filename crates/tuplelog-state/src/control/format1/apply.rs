@@ -11,7 +11,7 @@ use super::commands::{Command, Format1Command};
 use super::migration::Migrate;
 use super::tables::FreeSlot;
 use crate::control::agents::SlotKind;
-use crate::control::{Agent, ControlCommand, ControlState, Process};
+use crate::control::{Agent, ControlCommand, ControlState, FailureAction, Process};
 
 /// An agent got no further process once its assignments had this encoded length.
 const MAX_LIST_BYTES: usize = 24 << 20;
@@ -75,7 +75,19 @@ impl ControlState {
         if report.cause == ExitCause::Code(0) {
             self.finish_process(report.process);
         }
-        self.report_exit(report);
+        let id = report.process;
+        self.report_exit(report, FailureAction::Restart);
+        self.enforce_failure_limit(id);
+    }
+
+    /// A job failed at its limit, whichever agents the failures had happened on.
+    pub(in crate::control) fn enforce_failure_limit(&mut self, id: ProcessId) {
+        if let Some(process) = self.get_process(id).filter(|process| process.agent.is_some())
+            && let Some(job) = self.get_job_of(process)
+            && process.failures.has_reached(job.max_failure_count)
+        {
+            self.fail_job(id);
+        }
     }
 
     /// Every replica gave free slots to waiting processes after every command.

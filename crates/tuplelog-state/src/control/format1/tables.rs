@@ -94,7 +94,7 @@ define_frozen_structs! {
         settled_weight: u64,
         provisional_weight: u64,
         last_failure: Option<Box<Failure>>,
-    }
+    } + { settled_counts: BTreeMap::new(), provisional_agent: None }
     FinishedTable => finished::FinishedTable {
         pages: BTreeMap<u64, Arc<Vec<FinishedProcess>>>,
         length: usize,
@@ -138,7 +138,7 @@ define_frozen_structs! {
         processes: BTreeMap<ProcessId, usize>,
         list_bytes: usize,
         index_in_rack: u64,
-    }
+    } + { is_draining: false, quarantine_reasons: BTreeMap::new(), quarantine_count: 0 }
     Feed => feed::Feed {
         version: FeedVersion,
         changes: BTreeMap<FeedVersion, Change>,

@@ -17,35 +17,6 @@ fn start_job(process_count: u32) -> (ControlState, Vec<Assignment>) {
     (state, assignments)
 }
 
-fn count_assignments(state: &ControlState) -> Vec<usize> {
-    state.agents().values().map(|agent| agent.processes().len()).collect()
-}
-
-#[test]
-fn job_spreads_over_racks_and_then_agents() {
-    let mut state = create_state();
-    for agent in 0..6 {
-        state.add_agent(agent, agent / 3, 8);
-    }
-    state.submit_spec(1, build_job("a", 2)).unwrap();
-    assert_eq!(count_assignments(&state), [1, 0, 0, 1, 0, 0]);
-    state.submit_spec(2, build_job("b", 10)).unwrap();
-    assert_eq!(count_assignments(&state), [2; 6]);
-}
-
-#[test]
-fn only_processes_of_lost_agents_use_spare_slots() {
-    let mut state = create_state();
-    (1..=2).for_each(|agent| state.add_agent(agent, agent, 2));
-    state.submit_spec(1, build_job("worker", 5)).unwrap();
-    assert_eq!((count_assignments(&state), state.get_job().pending_count), (vec![2, 2], 1));
-
-    state.lose_agent(1);
-    assert_eq!((count_assignments(&state), state.get_job().pending_count), (vec![0, 3], 2));
-    state.add_agent(3, 3, 1);
-    assert_eq!((count_assignments(&state), state.get_job().pending_count), (vec![0, 3, 2], 0));
-}
-
 #[test]
 fn repeated_submission_returns_same_job_and_reused_names_are_refused() {
     let (mut state, _) = start_job(2);
@@ -120,61 +91,6 @@ fn spawned_process_inherits_environment_and_directory() {
     state.run_command(build_spawn(workers[0].process, 1, 1, "child")).unwrap();
     let expected = Launch { command: vec!["child".into()], ..workers[0].launch.clone() };
     assert_eq!(state.list_assignments(2)[0].launch, expected);
-}
-
-#[test]
-fn failures_before_open_fail_job_and_keep_output() {
-    let (mut state, workers) = start_job(2);
-    let restarts =
-        std::iter::successors(Some(workers[0].clone()), |worker| state.exit_worker(worker, CRASH));
-    assert_eq!(restarts.count(), 3);
-    assert_eq!((state.get_job().state, state.list_assignments(1)), (JobState::Failed, Vec::new()));
-    let summary = state.get_summary(workers[0].process);
-    assert_eq!(summary.state, ProcessState::Failed);
-    assert_eq!(summary.last_failure, Some((CRASH, "last line".into())));
-
-    state.change_first_job(JobChange::Resume).unwrap();
-    let worker = state.list_assignments(1).remove(0);
-    assert!(state.exit_worker(&worker, CRASH).is_some());
-}
-
-/// Ends a worker with `cause` at each of `sequences`, and returns how many failures the job took.
-fn count_failures_until_job_fails(cause: ExitCause, sequences: &[u64]) -> Option<usize> {
-    let (mut state, mut workers) = start_job(1);
-    let mut worker = workers.remove(0);
-    state.open_worker(&worker).unwrap();
-    let position = sequences.iter().position(|&sequence| {
-        worker = state.exit_worker(&worker, cause.clone()).unwrap();
-        let opened = state.open_worker(&worker).unwrap();
-        state.report_frontier(&opened, sequence);
-        state.get_job().state == JobState::Failed
-    });
-    position.map(|index| index + 1)
-}
-
-#[test]
-fn only_failures_at_one_sequence_number_add_up() {
-    assert_eq!(count_failures_until_job_fails(CRASH, &[7, 7, 7, 7]), Some(3));
-    assert_eq!(count_failures_until_job_fails(CRASH, &[7, 7, 8, 8, 9, 9, 10]), None);
-    assert_eq!(count_failures_until_job_fails(CRASH, &[7, 7, 8, 8, 8]), Some(5));
-}
-
-#[test]
-fn external_kills_count_far_less_than_crashes() {
-    for cause in [ExitCause::Signal(9), ExitCause::Code(143), ExitCause::Unknown] {
-        assert_eq!(count_failures_until_job_fails(cause, &[7; 200]), Some(150));
-    }
-    assert_eq!(count_failures_until_job_fails(ExitCause::Signal(11), &[7; 200]), Some(3));
-}
-
-#[test]
-fn failures_without_recovery_reports_also_fail_job() {
-    let (mut state, workers) = start_job(1);
-    let restarts = std::iter::successors(Some(workers[0].clone()), |worker| {
-        state.open_worker(worker).unwrap();
-        state.exit_worker(worker, CRASH)
-    });
-    assert_eq!(restarts.count(), 4);
 }
 
 #[test]

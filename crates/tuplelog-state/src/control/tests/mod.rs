@@ -14,7 +14,7 @@ use tuplelog_protocol::control::{
     JobChange, Open, OpenGuard, Opened, RecoveryProgress, SpaceTableVersion,
 };
 use tuplelog_protocol::ids::{
-    AgentId, AssignmentEpoch, CallHash, CheckpointId, Digest, Incarnation, PlacementVersion,
+    AgentId, AssignmentEpoch, CallHash, CheckpointId, Digest, Incarnation, JobId, PlacementVersion,
     Sequence, ShardId, StoreId,
 };
 use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessSummary};
@@ -113,7 +113,15 @@ fn create_state() -> ControlState {
 
 impl ControlState {
     fn run_command(&mut self, command: ControlCommand) -> Result<Response, Refusal> {
-        self.apply(command, &mut Vec::new()).result
+        self.apply_and_schedule(command).result
+    }
+
+    /// The scheduler of format 1 stands in for the leader.
+    fn apply_and_schedule(&mut self, command: ControlCommand) -> ControlOutput {
+        let output = self.apply(command, &mut Vec::new());
+        self.assign_pending_processes();
+        self.apply(ControlCommand::AssignProcesses(Vec::new()), &mut Vec::new());
+        output
     }
 
     fn send_request(&mut self, command: ControlCommand) -> Result<ControlResponse, Refusal> {
@@ -175,7 +183,7 @@ impl ControlState {
     fn exit_worker(&mut self, assignment: &Assignment, cause: ExitCause) -> Option<Assignment> {
         let Assignment { process, epoch, .. } = *assignment;
         let report = ExitReport { process, epoch, cause, output_tail: "last line".into() };
-        match self.send_request(ControlCommand::ReportExit(report)) {
+        match self.send_request(ControlCommand::ReportExit(report, FailureAction::Restart)) {
             Ok(ControlResponse::Restart(next)) => next,
             other => panic!("expected `Restart`, got {other:?}"),
         }

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use proptest::prelude::*;
+use tuplelog_protocol::control::AgentChange;
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::JobState;
 
@@ -11,6 +12,10 @@ fn build_command((kind, first, second, third): (u8, u64, u64, u64)) -> ControlCo
     let (process, job, name) = (ProcessId(first), JobId(first % 3), format!("worker-{first}"));
     let (incarnation, epoch) = (Incarnation(second), AssignmentEpoch(second));
     let changes = [JobChange::Suspend { timeout: Duration::MAX }, JobChange::Resume];
+    let actions =
+        [FailureAction::Restart, FailureAction::Move(name.clone()), FailureAction::FailJob];
+    let action = actions[usize::from(kind) % 3].clone();
+    let agent = AgentId(third);
     match kind {
         0..3 => {
             let assignment = (third > 0).then_some(AssignmentEpoch(third));
@@ -24,7 +29,10 @@ fn build_command((kind, first, second, third): (u8, u64, u64, u64)) -> ControlCo
         5 => ControlCommand::Finish { process, incarnation },
         6..9 => {
             let cause = ExitCause::Code(third as i32);
-            ControlCommand::ReportExit(ExitReport { process, epoch, cause, output_tail: name })
+            ControlCommand::ReportExit(
+                ExitReport { process, epoch, cause, output_tail: name },
+                action,
+            )
         }
         9 => {
             let spec = build_job(["worker", "other"][third as usize % 2], first as u32 + 1);
@@ -49,6 +57,23 @@ fn build_command((kind, first, second, third): (u8, u64, u64, u64)) -> ControlCo
                 RecoveryProgress::Replaying { frontier: Sequence(third), replay_bytes: 0 };
             ControlCommand::ReportRecovery { process, incarnation, progress }
         }
+        17..20 => ControlCommand::HandleFailures { process, epoch, action },
+        20 => ControlCommand::AssignProcesses(vec![ProcessPlacement {
+            process,
+            epoch,
+            agent,
+            assignment_bytes: 1,
+        }]),
+        21 => ControlCommand::MoveProcesses(Relocation {
+            agent,
+            assignments: vec![(process, epoch)],
+            quarantine_reason: Some(name),
+        }),
+        22 => ControlCommand::ReleaseAgent { agent, quarantine_count: second as u32 },
+        23 => ControlCommand::ResetQuarantineCount(agent),
+        24 => ControlCommand::ChangeAgent { agent, change: AgentChange::Drain },
+        25 => ControlCommand::ChangeAgent { agent, change: AgentChange::Activate },
+        26 => ControlCommand::RestartProcess { process, epoch },
         _ => ControlCommand::DeleteSpace { space: SpaceId(first + second) },
     }
 }
@@ -83,15 +108,15 @@ fn check_invariants(state: &ControlState) {
 proptest! {
     #[test]
     fn any_commands_keep_invariants_and_restored_replica_agrees(
-        steps in prop::collection::vec((0..18u8, 0..6u64, 0..4u64, 0..4u64), 1..300),
+        steps in prop::collection::vec((0..28u8, 0..6u64, 0..4u64, 0..4u64), 1..300),
     ) {
         let (mut state, mut replica) = (create_state(), create_state());
         for (index, step) in steps.into_iter().enumerate() {
             if index % 16 == 0 {
                 replica = ControlState::restore_snapshot(&replica.encode_snapshot()).unwrap();
             }
-            let output = state.apply(build_command(step), &mut Vec::new());
-            prop_assert_eq!(output, replica.apply(build_command(step), &mut Vec::new()));
+            let output = state.apply_and_schedule(build_command(step));
+            prop_assert_eq!(output, replica.apply_and_schedule(build_command(step)));
             check_invariants(&state);
         }
         prop_assert_eq!(state.encode_snapshot(), replica.encode_snapshot());

@@ -1,0 +1,301 @@
+use tuplelog_protocol::control::{AgentChange, JobChange, RecoveryProgress};
+use tuplelog_protocol::ids::{ProcessId, Sequence};
+use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState};
+use tuplelog_protocol::job::{ExitCause, ExitReport, JobState};
+
+use super::*;
+
+const CRASH: ExitCause = ExitCause::Code(1);
+const SUCCESS: ExitCause = ExitCause::Code(0);
+
+fn build_machine_fault() -> ExitCause {
+    ExitCause::MachineFault("stale file handle".into())
+}
+
+/// Returns a job with a limit of 3 failures, on agents that have 8 slots and 1 spare slot each.
+pub(super) fn start_job(agent_count: u64, process_count: u32) -> Harness {
+    let mut harness = Harness::start(1);
+    (0..agent_count).for_each(|agent| harness.start_agent(agent));
+    harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(process_count) });
+    harness
+}
+
+impl Harness {
+    fn register_agent(&mut self, agent: AgentDescriptor) {
+        self.live_holders.insert(LeaseHolder::Agent(agent.id));
+        self.call_control(ControlRequest::PollAssignments { agent, known_version: None });
+    }
+
+    fn get_job(&self) -> JobSummary {
+        self.leader.state.list_jobs().remove(0)
+    }
+
+    fn count_assignments(&self) -> Vec<usize> {
+        self.leader.state.agents().values().map(|agent| agent.processes().len()).collect()
+    }
+
+    pub(super) fn list_workers(&self) -> Vec<(u64, Assignment)> {
+        let agents = self.leader.state.agents().keys();
+        agents
+            .flat_map(|id| self.list_assignments(id.0).into_iter().map(|row| (id.0, row)))
+            .collect()
+    }
+
+    fn list_quarantined_agents(&mut self) -> Vec<u64> {
+        let agents = self.get_status().agents.into_iter();
+        agents
+            .filter(|row| row.quarantine_reason.is_some())
+            .map(|row| row.descriptor.id.0)
+            .collect()
+    }
+
+    fn exit_worker(&mut self, assignment: &Assignment, cause: ExitCause) {
+        let Assignment { process, epoch, .. } = *assignment;
+        let report = ExitReport { process, epoch, cause, output_tail: "last line".into() };
+        self.call_control(ControlRequest::ReportExit(report));
+    }
+
+    /// Opens the next incarnation of the first assigned process, which reports `frontier`.
+    fn recover_worker(&mut self, frontier: Option<u64>) -> Assignment {
+        let (_, worker) = self.list_workers().remove(0);
+        let open = Open {
+            expected_incarnation: worker.incarnation,
+            token: worker.epoch.0,
+            ..build_open(&worker.name, Some(worker.epoch))
+        };
+        self.call_control(ControlRequest::Open(open, GUARD));
+        if let Some(frontier) = frontier.map(Sequence) {
+            let (process, incarnation) = (worker.process, worker.incarnation.next());
+            let progress = RecoveryProgress::Replaying { frontier, replay_bytes: 0 };
+            self.call(ControlRequest::ReportRecovery { process, incarnation, progress }).unwrap();
+        }
+        worker
+    }
+
+    /// Ends workers with the cause that `choose_exit` has for their agent, until it has none for any
+    /// worker. Returns the agent of each exit.
+    fn run_workers(&mut self, choose_exit: impl Fn(u64) -> Option<ExitCause>) -> Vec<u64> {
+        let mut agents = Vec::new();
+        for _ in 0..1000 {
+            let exit_count = agents.len();
+            for (agent, worker) in self.list_workers() {
+                if let Some(cause) = choose_exit(agent) {
+                    self.exit_worker(&worker, cause);
+                    agents.push(agent);
+                }
+            }
+            if agents.len() == exit_count {
+                return agents;
+            }
+        }
+        panic!("workers are restarted without end");
+    }
+}
+
+#[test]
+fn job_spreads_over_racks_and_then_agents() {
+    let mut harness = Harness::start(1);
+    for id in 0..6 {
+        harness.register_agent(AgentDescriptor {
+            rack: format!("rack-{}", id / 3),
+            ..build_agent(id)
+        });
+    }
+    harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(2) });
+    assert_eq!(harness.count_assignments(), [1, 0, 0, 1, 0, 0]);
+    let spec = JobSpec { space: "other".into(), ..build_job(10) };
+    harness.call_control(ControlRequest::SubmitJob { token: 2, spec });
+    assert_eq!(harness.count_assignments(), [2; 6]);
+}
+
+#[test]
+fn only_displaced_processes_use_spare_slots() {
+    let mut harness = start_job(2, 17);
+    assert_eq!((harness.count_assignments(), harness.get_job().pending_count), (vec![8, 8], 1));
+    harness.live_holders.remove(&LeaseHolder::Agent(AgentId(0)));
+    harness.run_for_seconds(11.0);
+    assert_eq!((harness.count_assignments(), harness.get_job().pending_count), (vec![0, 9], 8));
+    harness.register_agent(AgentDescriptor { slot_count: 7, ..build_agent(2) });
+    assert_eq!((harness.count_assignments(), harness.get_job().pending_count), (vec![0, 9, 8], 0));
+}
+
+#[test]
+fn new_leader_assigns_what_its_predecessor_left_waiting() {
+    let mut harness = Harness::start(1);
+    harness.start_agent(0);
+    let submission = ControlCommand::SubmitJob { token: 1, spec: build_job(2) };
+    harness.leader.state.apply(submission, &mut Vec::new());
+    harness.change_leader();
+    harness.run_for_seconds(0.1);
+    assert_eq!(harness.count_assignments(), [2]);
+}
+
+#[test]
+fn failures_before_open_fail_job_and_keep_output() {
+    let mut harness = start_job(1, 1);
+    assert_eq!(harness.run_workers(|_| Some(CRASH)).len(), 3);
+    assert_eq!(harness.get_job().state, JobState::Failed);
+    let processes = harness.leader.state.list_processes(&ProcessFilter::Unfinished, ProcessId(0));
+    let summary = processes.unwrap().remove(0);
+    assert_eq!(summary.state, ProcessState::Failed);
+    assert_eq!(summary.last_failure, Some((CRASH, "last line".into())));
+
+    let change = JobChange::Resume;
+    harness.call_control(ControlRequest::ChangeJob { job: JobId(1), revision: 0, change });
+    assert_eq!(harness.run_workers(|_| Some(CRASH)).len(), 3);
+}
+
+/// Ends a worker with `cause` at each of `sequences`, and returns how many failures the job took.
+fn count_failures_until_job_fails(
+    agent_count: u64,
+    cause: ExitCause,
+    sequences: &[u64],
+) -> Option<usize> {
+    let mut harness = start_job(agent_count, 1);
+    let mut worker = harness.recover_worker(None);
+    for (index, &sequence) in sequences.iter().enumerate() {
+        harness.exit_worker(&worker, cause.clone());
+        while harness.list_workers().first().is_some_and(|(_, next)| next.epoch > worker.epoch) {
+            worker = harness.recover_worker(Some(sequence));
+        }
+        if harness.get_job().state == JobState::Failed {
+            return Some(index + 1);
+        }
+    }
+    None
+}
+
+#[test]
+fn only_failures_at_one_sequence_number_add_up() {
+    assert_eq!(count_failures_until_job_fails(1, CRASH, &[7, 7, 7, 7]), Some(3));
+    assert_eq!(count_failures_until_job_fails(1, CRASH, &[7, 7, 8, 8, 9, 9, 10]), None);
+    assert_eq!(count_failures_until_job_fails(1, CRASH, &[7, 7, 8, 8, 8]), Some(5));
+    assert_eq!(count_failures_until_job_fails(1, SUCCESS, &[7; 9]), Some(3));
+    assert_eq!(count_failures_until_job_fails(40, CRASH, &[7; 20]), Some(9));
+}
+
+#[test]
+fn external_kills_count_far_less_than_crashes() {
+    for cause in [ExitCause::Signal(9), ExitCause::Code(143), ExitCause::Unknown] {
+        assert_eq!(count_failures_until_job_fails(1, cause.clone(), &[7; 200]), Some(150));
+        assert_eq!(count_failures_until_job_fails(40, cause, &[7; 200]), Some(150));
+    }
+    assert_eq!(count_failures_until_job_fails(1, ExitCause::Signal(11), &[7; 200]), Some(3));
+}
+
+#[test]
+fn failures_without_recovery_reports_also_fail_job() {
+    let mut harness = start_job(1, 1);
+    for _ in 0..4 {
+        let worker = harness.recover_worker(None);
+        harness.exit_worker(&worker, CRASH);
+    }
+    assert_eq!(harness.get_job().state, JobState::Failed);
+}
+
+#[test]
+fn job_finishes_although_half_of_its_agents_are_broken() {
+    for cause in [CRASH, build_machine_fault(), ExitCause::Signal(9)] {
+        let mut harness = start_job(40, 1000);
+        let exits = harness.run_workers(|agent| (agent % 2 == 0).then(|| cause.clone()));
+        assert!(exits.len() >= 160);
+        harness.run_workers(|agent| Some(if agent % 2 == 0 { cause.clone() } else { SUCCESS }));
+        assert_eq!(harness.get_job().state, JobState::Finished, "{cause}");
+        assert!(harness.list_quarantined_agents().into_iter().eq((0..40).step_by(2)));
+    }
+}
+
+#[test]
+fn broken_program_fails_job_after_few_starts_and_leaves_no_quarantine() {
+    for cause in [CRASH, build_machine_fault()] {
+        for (agent_count, process_count, max_start_count) in
+            [(2, 1, 4), (40, 1, 9), (2, 1000, 16 * 8), (40, 1000, 320 * 12)]
+        {
+            let mut harness = start_job(agent_count, process_count);
+            let start_count = harness.run_workers(|_| Some(cause.clone())).len();
+            assert!(start_count <= max_start_count, "{start_count} starts on {agent_count} agents");
+            assert_eq!(harness.get_job().state, JobState::Failed);
+            assert!(
+                harness.leader.state.agents().values().all(|agent| agent.quarantine_count == 0)
+            );
+        }
+    }
+}
+
+#[test]
+fn retry_leaves_broken_rack() {
+    let mut harness = Harness::start(1);
+    for id in 0..30 {
+        let rack = format!("rack-{}", id / 29);
+        harness.register_agent(AgentDescriptor { rack, ..build_agent(id) });
+    }
+    harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(2) });
+    assert_eq!(harness.run_workers(|agent| (agent < 29).then_some(CRASH)), [0, 0]);
+    assert_eq!(harness.list_assignments(29).len(), 2);
+}
+
+#[test]
+fn fault_of_every_machine_does_not_fail_job_that_has_run() {
+    for agent_count in [1, 3] {
+        let mut harness = start_job(agent_count, 1);
+        let worker = harness.recover_worker(None);
+        harness.exit_worker(&worker, CRASH);
+        for _ in 0..200 {
+            harness.exit_worker(&harness.list_workers()[0].1, build_machine_fault());
+        }
+        harness.recover_worker(Some(7));
+        assert_eq!(harness.get_job().state, JobState::Running);
+    }
+}
+
+#[test]
+fn quarantine_doubles_while_agent_fails_and_is_forgotten_afterward() {
+    let mut harness = start_job(2, 16);
+    for seconds in [30.0, 60.0, 120.0] {
+        harness.run_workers(|agent| (agent == 0).then_some(CRASH));
+        harness.run_for_seconds(seconds - 0.5);
+        assert_eq!(
+            (harness.count_assignments(), harness.list_quarantined_agents()),
+            (vec![0, 9], vec![0])
+        );
+        harness.run_for_seconds(1.0);
+        assert_eq!(
+            (harness.count_assignments(), harness.list_quarantined_agents()),
+            (vec![7, 9], vec![])
+        );
+    }
+    harness.run_for_seconds(3601.0);
+    assert_eq!(harness.leader.state.agents()[&AgentId(0)].quarantine_count, 0);
+}
+
+#[test]
+fn draining_agent_keeps_the_processes_that_have_no_other_slot() {
+    let mut harness = start_job(2, 12);
+    harness
+        .call(ControlRequest::ChangeAgent { agent: AgentId(0), change: AgentChange::Drain })
+        .unwrap();
+    harness.run_for_seconds(1.0);
+    assert_eq!(harness.count_assignments(), [3, 9]);
+    assert!(harness.list_assignments(0).iter().all(|row| row.epoch == AssignmentEpoch(1)));
+    harness.start_agent(2);
+    harness.run_for_seconds(1.0);
+    assert_eq!(harness.count_assignments(), [0, 9, 3]);
+}
+
+#[test]
+fn evacuation_moves_only_the_named_processes_and_counts_no_failure() {
+    let mut harness = start_job(2, 4);
+    let process = harness.list_assignments(0)[0].process;
+    ControlService::evacuate_processes(
+        &mut harness.leader,
+        AgentId(0),
+        [process],
+        "cut off".into(),
+    );
+    harness.commit_proposals();
+    assert_eq!(
+        (harness.count_assignments(), harness.list_quarantined_agents()),
+        (vec![1, 3], vec![0])
+    );
+    assert!(harness.leader.state.get_failure_history(process).is_none());
+}
