@@ -76,4 +76,6 @@ with no healed network and no deadline for evidence. `trust-disk-after-reboot` f
   restored one, nothing shows it.
 - A replica that is created after a move has no mark of the moved store until they exchange a message.
 - A salvaged tail is kept in memory only. After another restart of that server the shard needs an operator.
-- A disk that is restored with the bootstrap token or its claim founds a second control shard.
+- A disk that is restored from the first seconds of the cluster, with its claim to the bootstrap token, founds a second control
+  shard. A restored token used to do so too, which any configuration manager can cause. Now only a new store claims it, after
+  another server has answered and none has said that it has joined.

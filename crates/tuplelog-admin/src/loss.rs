@@ -6,17 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use futures_util::future::join_all;
 use tuplelog_protocol::cluster::Member;
-use tuplelog_protocol::codec;
 use tuplelog_protocol::control::{ControlRequest, ServerChange};
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::inspect::{ClusterStatus, ServerState};
-use tuplelog_protocol::message::{
-    Channel, ClientMessage, ClientMessageBody, RequestId, Response, ServerMessage, ServerRequest,
-};
+use tuplelog_protocol::message::{Response, ServerRequest};
 use tuplelog_protocol::verification::{LossDeclaration, LossScope, VerificationReport};
-use tuplelog_transport::{Purpose, RequestError};
+use tuplelog_transport::RequestError;
 
 use crate::{Admin, AdminError};
 
@@ -146,25 +142,8 @@ impl Admin {
         &self,
         request: ServerRequest,
     ) -> Result<Vec<(StoreId, Response)>, AdminError> {
-        let id = RequestId { handle: 0, number: 0 };
-        let message = ClientMessage { id, body: ClientMessageBody::Server(request) };
-        let request_server = async |store| {
-            let purpose = Purpose::Requests(Channel::Interactive);
-            let mut connection = self.dialer.connect(store, purpose).await.ok()?;
-            connection.queue(&message).ok()?;
-            connection.flush().await.ok()?;
-            loop {
-                let frame = connection.receive().await.ok()?;
-                if let ServerMessage::Reply { result, .. } = codec::decode(&frame).ok()? {
-                    return Some((store, result.ok()?));
-                }
-            }
-        };
-        let stores = self.dialer.discover_stores().await;
-        let stores = stores.map_err(|cause| RequestError::Connect(cause.into()))?.into_iter();
-        let requests =
-            stores.map(|store| tokio::time::timeout(self.timeout, request_server(store)));
-        Ok(join_all(requests).await.into_iter().flatten().flatten().collect())
+        let responses = self.dialer.request_each_server(request, self.timeout).await;
+        Ok(responses.map_err(|cause| RequestError::Connect(cause.into()))?)
     }
 }
 

@@ -10,7 +10,7 @@ use tuplelog_protocol::cluster::{ClusterMap, Pressure, ShardRoute};
 use tuplelog_protocol::codec::{self, DecodeError};
 use tuplelog_protocol::ids::ShardKind;
 use tuplelog_protocol::message::{
-    Channel, ClientMessage, ClientMessageBody, ForwardedCall, Refusal, Request, Role,
+    BusyCause, Channel, ClientMessage, ClientMessageBody, ForwardedCall, Refusal, Request, Role,
     ServerMessage, ServerRequest,
 };
 use tuplelog_service::{ConnectionId, Origin};
@@ -108,7 +108,13 @@ impl Dispatcher {
         origin: Origin,
         request: ServerRequest,
     ) {
-        let result = Ok(coordinator.handle_request(now, request));
+        let is_premature = request == ServerRequest::HasJoined
+            && !self.layout.engines().all(|engine| coordinator.has_report(engine));
+        let result = if is_premature {
+            Err(Refusal::Busy(BusyCause::Initializing))
+        } else {
+            Ok(coordinator.handle_request(now, request))
+        };
         let reply = ServerMessage::Reply { id: origin.request, pressure: Pressure::Normal, result };
         self.deliveries.push_back(Delivery::Reply(origin.connection, reply));
     }

@@ -12,6 +12,7 @@
 mod address_book;
 mod agent_verifier;
 mod backoff;
+mod broadcast;
 mod cluster_client;
 mod cluster_file;
 pub mod config_value;

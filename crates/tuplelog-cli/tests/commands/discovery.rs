@@ -151,3 +151,20 @@ fn cluster_is_found_through_seeds_alone_even_when_one_is_down() {
 
     assert_eq!(get_json("tuple take --timeout 120 found int"), json!(["found", 1]));
 }
+
+#[test]
+fn new_store_with_a_restored_bootstrap_token_joins_the_existing_cluster() {
+    let mut cluster = TestCluster::start(0);
+    cluster.get_json("tuple put answer 42");
+    cluster.0.stop().unwrap();
+    fs::remove_dir_all(&cluster.0.get_node("server-0").unwrap().data_dir).unwrap();
+    let token_path = cluster.0.directory().join("bootstrap-token");
+    fs::write(&token_path, "").unwrap();
+
+    cluster.0.spawn_node("server-0").unwrap();
+    assert_eq!(cluster.get_json("status --timeout 2")["serving"], false);
+    cluster.0.start_stopped_nodes().unwrap();
+
+    assert_eq!(cluster.get_json("tuple read answer int")[1], 42);
+    assert!(token_path.exists());
+}

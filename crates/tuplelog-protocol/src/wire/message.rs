@@ -91,6 +91,8 @@ pub struct ForwardedCall {
 pub enum ServerRequest {
     /// Returns the `Routes` of these shards, or of all shards if the list is empty.
     GetRoutes(Vec<ShardId>),
+    /// The response is `HasJoined`.
+    HasJoined,
     /// Reports a broken link; the server forwards this to the control leader. The response is
     /// `Done` or `ServerDown`.
     ReportOutage(OutageReport),
@@ -302,6 +304,8 @@ pub enum Response {
     Control(Box<ControlResponse>),
     /// The routes that the server knows.
     Routes(Vec<ShardRoute>),
+    /// Whether the data directory of the server has ever been part of a running cluster.
+    HasJoined(bool),
     /// The server that was reported as unreachable is down for the control shard too.
     ServerDown(StoreId),
     /// What the replicas of the server wait for.

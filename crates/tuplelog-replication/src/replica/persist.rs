@@ -69,8 +69,14 @@ impl<M: StateMachine, T> Replica<M, T> {
             self.write_entries(resources, ready.take_entries());
         }
         if let Some(leadership) = &mut self.leadership {
+            // A sole voter confirms itself, and cannot pass the leadership on if its disk hangs. It
+            // waits for its own log instead, so that clients with a deadline notice the hang.
+            let raft = &self.node.raft;
+            let min_index = if raft.prs().is_singleton() { raft.raft_log.last_index() } else { 0 };
             for read_state in ready.take_read_states() {
-                leadership.confirmations.finish_round(&read_state.request_ctx, read_state.index);
+                leadership
+                    .confirmations
+                    .finish_round(&read_state.request_ctx, read_state.index.max(min_index));
             }
         }
         for message in ready.take_messages().into_iter().chain(ready.take_persisted_messages()) {

@@ -122,6 +122,14 @@ impl Coordinator {
             ServerRequest::GetRoutes(shards) => {
                 Response::Routes(self.directory.get_routes(now, shards))
             }
+            ServerRequest::HasJoined => {
+                let has_replica = |report: &EngineReport| {
+                    !report.replicas.is_empty() || !report.failed_replicas.is_empty()
+                };
+                Response::HasJoined(
+                    !self.map.placements.is_empty() || self.reports.values().any(has_replica),
+                )
+            }
             ServerRequest::ReportOutage(report) => self.handle_outage(report),
             ServerRequest::Echo(payload) => Response::Payloads(vec![Some(payload)]),
             ServerRequest::GetVerification => {
@@ -144,6 +152,11 @@ impl Coordinator {
                 Response::LeaseRenewed { suspension_revision: revision.copied() }
             }
         }
+    }
+
+    /// Returns whether `engine` has reported its replicas.
+    pub fn has_report(&self, engine: EngineId) -> bool {
+        self.reports.contains_key(&engine)
     }
 
     fn handle_outage(&mut self, report: OutageReport) -> Response {

@@ -1,9 +1,7 @@
 //! The coordinator's thread. It also accepts connections, founds the cluster and handles signals.
 
-use std::future::poll_fn;
-use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::PathBuf;
+use std::future::{pending, poll_fn};
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -16,6 +14,7 @@ use tuplelog_router::Endpoint;
 use tuplelog_transport::{Dialer, Driver, Listener, Publication};
 
 use super::ServerError;
+use super::bootstrap::{claim_bootstrap_token, get_claim_path};
 use super::data_directory::DataDirectory;
 use super::mail::{CoordinatorMail, EngineMessage, Mailboxes, NetworkMail};
 use super::metrics::Metrics;
@@ -52,8 +51,13 @@ impl Coordination<'_> {
             .map_err(ServerError::from_io("publish the address"))?;
         tracing::info!(name, rack, %store, %address, %memory_limit, "serving");
         tokio::task::spawn_local(accept_connections(listener, Arc::clone(&self.mailboxes)));
-        self.bootstrap_cluster_if_first(address)
-            .map_err(ServerError::from_io("claim the bootstrap token"))?;
+        let mut bootstrap = pin!(async {
+            let claim = claim_bootstrap_token(&self.dialer, store, address).await;
+            if claim.map_err(ServerError::from_io("claim the bootstrap token"))? {
+                self.bootstrap_cluster()?;
+            }
+            pending().await
+        });
 
         let server = self.config.describe_server(store);
         let coordinator =
@@ -72,6 +76,7 @@ impl Coordination<'_> {
             let discovered = tokio::select! {
                 discovered = discovery => discovered,
                 () = coordination => break,
+                failure = &mut bootstrap => return failure,
                 _ = terminate.recv() => break,
                 _ = interrupt.recv() => break,
             };
@@ -140,10 +145,19 @@ impl Coordination<'_> {
             }
             Delivery::Founded => {
                 // Only the founder has a claim to remove.
-                let claim_path = self.get_claim_path();
+                let claim_path = get_claim_path(self.dialer.cluster(), self.directory.store());
                 tokio::task::spawn_blocking(move || std::fs::remove_file(claim_path));
             }
         }
+        Ok(())
+    }
+
+    fn bootstrap_cluster(&self) -> Result<(), ServerError> {
+        self.directory.commit_store()?;
+        tracing::info!("founding the cluster");
+        let map = EngineInput::Map(create_bootstrap_map(self.directory.store()));
+        let index = self.mailboxes.layout.get_index(ShardId::CONTROL);
+        self.mailboxes.send_to_engine(index, EngineMessage::Input(map));
         Ok(())
     }
 
@@ -154,49 +168,6 @@ impl Coordination<'_> {
                 tracing::warn!(%cause, "cannot delete a retired store");
             }
         });
-    }
-
-    /// Renaming is atomic, so exactly one store ever holds the claim, across its own crashes too.
-    fn bootstrap_cluster_if_first(&self, address: SocketAddr) -> io::Result<()> {
-        let (token_path, claim_path) =
-            (self.dialer.cluster().get_bootstrap_token_path(), self.get_claim_path());
-        if token_path.try_exists()? && self.may_claim_token(address)? {
-            std::fs::rename(&token_path, &claim_path).or_else(|cause| match cause.kind() {
-                io::ErrorKind::NotFound => Ok(()),
-                _ => Err(cause),
-            })?;
-        }
-        if claim_path.try_exists()? {
-            token_path
-                .parent()
-                .map_or(Ok(()), |directory| std::fs::File::open(directory)?.sync_all())?;
-            self.directory.commit_store().map_err(io::Error::other)?;
-            tracing::info!("founding the cluster");
-            let map = EngineInput::Map(create_bootstrap_map(self.directory.store()));
-            self.mailboxes.send_to_engine(
-                self.mailboxes.layout.get_index(ShardId::CONTROL),
-                EngineMessage::Input(map),
-            );
-        }
-        Ok(())
-    }
-
-    /// A cluster with seeds may have a copy of its directory, and so of the token, on each machine.
-    /// Several founders would split it, so only the first seed may be one.
-    fn may_claim_token(&self, address: SocketAddr) -> io::Result<bool> {
-        let Some(first_seed) = self.dialer.cluster().seeds().first() else { return Ok(true) };
-        let is_first_seed = first_seed.to_socket_addrs()?.any(|seed| seed == address);
-        if !is_first_seed {
-            tracing::info!(first_seed, "the server at the first seed founds the cluster");
-        }
-        Ok(is_first_seed)
-    }
-
-    fn get_claim_path(&self) -> PathBuf {
-        self.dialer
-            .cluster()
-            .get_bootstrap_token_path()
-            .with_extension(self.directory.store().to_string())
     }
 }
 

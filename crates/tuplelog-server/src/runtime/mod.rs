@@ -5,6 +5,7 @@
 //! writer, which an idle tuple engine bypasses. Reads and background disk jobs run on two shared
 //! pools. One thread forwards calls to other servers.
 
+mod bootstrap;
 mod clients;
 mod coordination;
 mod data_directory;

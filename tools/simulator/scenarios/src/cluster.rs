@@ -237,7 +237,9 @@ impl Cluster {
                 Response::Done
             }
             ClientMessageBody::Server(
-                ServerRequest::GetVerification | ServerRequest::DeclareLoss(_),
+                ServerRequest::HasJoined
+                | ServerRequest::GetVerification
+                | ServerRequest::DeclareLoss(_),
             ) => unreachable!("only an operator sends this"),
             ClientMessageBody::Server(ServerRequest::RenewLease(..)) => {
                 Response::LeaseRenewed { suspension_revision: None }

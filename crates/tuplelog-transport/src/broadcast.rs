@@ -1,0 +1,39 @@
+//! One request to every server, which needs no leader.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tuplelog_protocol::codec;
+use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::message::{
+    Channel, ClientMessage, ClientMessageBody, RequestId, Response, ServerMessage, ServerRequest,
+};
+
+use crate::{ConnectError, Dialer, Purpose};
+
+impl Dialer {
+    /// Returns the responses of the servers that answer `request` within `timeout`.
+    pub async fn request_each_server(
+        &self,
+        request: ServerRequest,
+        timeout: Duration,
+    ) -> Result<Vec<(StoreId, Response)>, ConnectError> {
+        let id = RequestId { handle: 0, number: 0 };
+        let message = ClientMessage { id, body: ClientMessageBody::Server(request) };
+        let request_server = async |store| {
+            let purpose = Purpose::Requests(Channel::Interactive);
+            let mut connection = self.connect(store, purpose).await.ok()?;
+            connection.queue(&message).ok()?;
+            connection.flush().await.ok()?;
+            loop {
+                let frame = connection.receive().await.ok()?;
+                if let ServerMessage::Reply { result, .. } = codec::decode(&frame).ok()? {
+                    return Some((store, result.ok()?));
+                }
+            }
+        };
+        let stores = self.discover_stores().await?.into_iter();
+        let requests = stores.map(|store| tokio::time::timeout(timeout, request_server(store)));
+        Ok(join_all(requests).await.into_iter().flatten().flatten().collect())
+    }
+}
