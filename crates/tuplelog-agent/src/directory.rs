@@ -97,6 +97,11 @@ impl DataDirectory {
         self.path.join("isolated")
     }
 
+    /// Returns the path of the socket on which workers save and restore peer checkpoints.
+    pub(crate) fn get_socket_path(&self) -> PathBuf {
+        self.path.join(FIFOS_DIRECTORY).join("checkpoints")
+    }
+
     pub(crate) fn remove_record(&self, process: ProcessId) {
         let _ = fs::remove_file(self.get_fifo_path(process));
         let _ = fs::remove_file(self.get_record_path(process));

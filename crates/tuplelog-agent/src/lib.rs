@@ -3,9 +3,11 @@
 //!
 //! [`core`] makes every decision and does no I/O. `runtime` connects it to sockets, signals and
 //! shims. A shim is the parent process of one worker, and outlives the agent.
+//! [`checkpoint_store`] is a second state machine, for the peer checkpoints of the machine.
 //!
 //! This crate depends on `tuplelog-protocol`, `tuplelog-router` and `tuplelog-transport`.
 
+pub mod checkpoint_store;
 pub mod core;
 mod directory;
 mod error;

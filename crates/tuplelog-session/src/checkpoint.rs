@@ -1,172 +1,262 @@
-//! Uploads and commits checkpoints in the background, one at a time.
+//! Keeps the newest checkpoint, and decides when it goes to the agent and when to the servers.
 //!
-//! An upload is never abandoned for a newer checkpoint, or a process that checkpoints faster than
-//! it uploads would never commit one. The newest checkpoint is queued instead.
+//! Without an agent, each checkpoint is flushed as soon as the last flush has ended. With one, a
+//! holder bounds the replay, and a flush is needed only to trim the log (R18), when no holder takes
+//! the checkpoint, and before the job stops.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tuplelog_protocol::call::{CheckpointMark, LastCall};
-use tuplelog_protocol::chunk::{CheckpointManifest, ChunkOwner, ChunkedValue};
-use tuplelog_protocol::control::{ControlRequest, Opened};
-use tuplelog_protocol::ids::{CheckpointId, ProcessId};
-use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
+use tuplelog_protocol::call::LastCall;
+use tuplelog_protocol::control::Opened;
+use tuplelog_protocol::ids::{CheckpointId, Digest};
+use tuplelog_protocol::peer::{CheckpointCopy, CheckpointLabel};
 
-use crate::assembly::DigestBuilder;
-use crate::context::{CheckpointRequest, Context, Purpose};
+use crate::agent::AgentEvent;
+use crate::context::{CheckpointRequest, Context};
 use crate::error::Error;
 use crate::event::Event;
+use crate::flush::Flusher;
 use crate::schedule::{CheckpointSchedule, Usage};
-use crate::upload::Upload;
+use crate::sharing::Sharing;
 
-/// Returns where the chunks of a checkpoint are.
-pub(crate) fn locate_checkpoint(
-    process: ProcessId,
-    id: CheckpointId,
-    length: u64,
-    shard_count: u32,
-) -> ChunkedValue {
-    ChunkedValue { process, owner: ChunkOwner::Checkpoint(id), length, shard_count }
+/// Whether the program waits for a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Durability {
+    /// It does not. The checkpoint, or a newer one, is flushed in the background.
+    Eventual,
+    /// It waits for the commit. No peer has a copy before that (R19).
+    Immediate,
 }
 
-struct PendingCheckpoint {
-    id: CheckpointId,
-    last_call: LastCall,
-    length: u64,
+#[derive(Clone)]
+pub(crate) struct SavedCheckpoint {
+    pub label: CheckpointLabel,
+    pub data: Bytes,
+    /// Known once the data has been hashed for the agent.
+    pub digest: Option<Digest>,
+    pub saved_at: Instant,
+    /// Whether its flush may have been put off since before a suspension began.
+    pub is_deferred: bool,
+    durability: Durability,
     usage: Usage,
-    started_at: Instant,
-    upload: Upload,
-    digest: DigestBuilder,
-}
-
-impl PendingCheckpoint {
-    /// Sends more chunks, or the manifest once every chunk is stored.
-    fn continue_upload(&mut self, context: &mut Context) {
-        self.upload.fill_window(context, |chunk| {
-            self.digest.update(chunk);
-            Purpose::Checkpoint(CheckpointRequest::Chunk { length: chunk.len() })
-        });
-        if self.upload.is_complete() {
-            let manifest = CheckpointManifest {
-                mark: CheckpointMark { id: self.id, sequence: self.last_call.sequence },
-                call_hash: self.last_call.call_hash,
-                length: self.length,
-                digest: self.digest.finish(),
-            };
-            let request = ControlRequest::CommitCheckpoint { process: context.process, manifest };
-            context.send_control(request, Purpose::Checkpoint(CheckpointRequest::Commit));
-        }
-    }
 }
 
 pub(crate) struct Checkpointer {
     pub schedule: CheckpointSchedule,
-    chunk_shard_count: u32,
+    flusher: Flusher,
+    /// `None` without an agent.
+    sharing: Option<Sharing>,
+    /// A peer checkpoint of an earlier incarnation, until the frontier call has been checked.
+    restored: Option<(CheckpointCopy, Usage)>,
+    newest: Option<SavedCheckpoint>,
     last_counter: u64,
+    committed_counter: u64,
+    /// The checkpoints up to this counter are flushed without delay.
+    requested_counter: u64,
+    /// The program or a suspension waits for the checkpoints up to this counter.
+    urgent_counter: u64,
     /// A suspension with a lower job revision has ended, or has been seen already.
     min_suspension_revision: u64,
     /// Whether no checkpoint has started since the last suspension was seen.
     is_due_for_suspension: bool,
-    uploading: Option<PendingCheckpoint>,
-    waiting: Option<PendingCheckpoint>,
 }
 
 impl Checkpointer {
     pub fn new(context: &mut Context, opened: &Opened) -> Self {
         let length = opened.checkpoint.map_or(0, |manifest| manifest.length);
-        let limits = opened.space.settings.limits;
         Self {
-            schedule: CheckpointSchedule::new(context.now, limits, length, &mut context.random),
-            chunk_shard_count: opened.space.chunk_shard_count,
+            schedule: CheckpointSchedule::new(context, opened.space.settings.limits, length),
+            flusher: Flusher::new(context.now, opened.space.chunk_shard_count),
+            sharing: context.options.peer_checkpoints.map(|_| Sharing::default()),
+            restored: None,
+            newest: None,
             last_counter: 0,
+            committed_counter: 0,
+            requested_counter: 0,
+            urgent_counter: 0,
             min_suspension_revision: opened.job_revision,
             is_due_for_suspension: false,
-            uploading: None,
-            waiting: None,
         }
+    }
+
+    /// Learns that the replay starts from `copy`, which is newer than the durable checkpoint.
+    pub fn record_restored(&mut self, copy: CheckpointCopy) {
+        let usage = self.schedule.record_restore(&copy.header);
+        self.restored = Some((copy, usage));
+    }
+
+    /// Makes the restored peer checkpoint the first of this incarnation, and flushes it (R18). The
+    /// frontier call must have been checked, so that a divergent replay replaces nothing (R8).
+    pub fn adopt_restored(&mut self, context: &Context) {
+        let Some((CheckpointCopy { header, data }, usage)) = self.restored.take() else { return };
+        let checkpoint = self.add_checkpoint(context, header.label.last_call, data, usage);
+        checkpoint.digest = Some(header.digest);
+        self.requested_counter = self.last_counter;
     }
 
     pub fn start(
         &mut self,
         context: &mut Context,
         last_call: LastCall,
-        data: &Bytes,
+        data: Bytes,
+        durability: Durability,
     ) -> CheckpointId {
-        self.last_counter += 1;
-        self.is_due_for_suspension = false;
-        let id = CheckpointId { incarnation: context.incarnation, counter: self.last_counter };
-        let length = data.len() as u64;
-        let value = locate_checkpoint(context.process, id, length, self.chunk_shard_count);
-        let mut upload = Upload::for_checkpoint();
-        upload.add_value(context.create_header(last_call), &value, data);
-        self.waiting = Some(PendingCheckpoint {
-            id,
-            last_call,
-            length,
-            usage: self.schedule.record_checkpoint_start(context.now),
-            started_at: context.now,
-            upload,
-            digest: DigestBuilder::default(),
-        });
-        self.start_waiting_checkpoint(context);
+        assert!(self.restored.is_none(), "a live process has adopted its restored checkpoint");
+        let is_urgent =
+            std::mem::take(&mut self.is_due_for_suspension) || durability == Durability::Immediate;
+        let usage = self.schedule.record_checkpoint_start(context.now, data.len() as u64);
+        let checkpoint = self.add_checkpoint(context, last_call, data, usage);
+        checkpoint.durability = durability;
+        checkpoint.is_deferred &= !is_urgent;
+        let id = checkpoint.label.id;
+        if is_urgent {
+            self.urgent_counter = id.counter;
+        }
+        self.advance(context);
         id
     }
 
-    fn start_waiting_checkpoint(&mut self, context: &mut Context) {
-        let Some(checkpoint) = self.waiting.take_if(|_| self.uploading.is_none()) else { return };
-        let checkpoint = self.uploading.insert(checkpoint);
-        if checkpoint.length <= SMALL_CHECKPOINT_BYTES {
-            return checkpoint.continue_upload(context);
+    fn add_checkpoint(
+        &mut self,
+        context: &Context,
+        last_call: LastCall,
+        data: Bytes,
+        usage: Usage,
+    ) -> &mut SavedCheckpoint {
+        // It takes over the role of an unflushed checkpoint that it replaces.
+        let is_deferred = self.sharing.is_some()
+            && self.get_unflushed().is_none_or(|checkpoint| checkpoint.is_deferred);
+        self.last_counter += 1;
+        match &mut self.sharing {
+            Some(sharing) => sharing.record_checkpoint(context.now),
+            None => self.requested_counter = self.last_counter,
         }
-        let request = ControlRequest::AdmitCheckpoint {
+        let label = CheckpointLabel {
+            space: context.space,
             process: context.process,
-            length: checkpoint.length,
-            retained_bytes: self.schedule.get_retained_bytes(),
-            deadline: std::time::Duration::ZERO,
+            id: CheckpointId { incarnation: context.incarnation, counter: self.last_counter },
+            last_call,
+            untrimmed_log: self.schedule.measure_untrimmed_log(usage),
         };
-        context.send_control(request, Purpose::Checkpoint(CheckpointRequest::Admit));
+        self.newest.insert(SavedCheckpoint {
+            label,
+            data,
+            digest: None,
+            saved_at: context.now,
+            is_deferred,
+            durability: Durability::Eventual,
+            usage,
+        })
+    }
+
+    fn get_unflushed(&self) -> Option<&SavedCheckpoint> {
+        self.newest.as_ref().filter(|_| self.last_counter > self.committed_counter)
+    }
+
+    /// Offers the newest checkpoint to the agent, and starts its flush, if either is due.
+    pub fn advance(&mut self, context: &mut Context) {
+        let is_flushed = self.last_counter == self.committed_counter;
+        if let Some(sharing) = &mut self.sharing {
+            let may_share =
+                |newest: &&SavedCheckpoint| is_flushed || newest.durability == Durability::Eventual;
+            sharing.offer_checkpoint(context, self.newest.as_ref().filter(may_share));
+        }
+        if let Some(newest) = self.newest.as_ref().filter(|_| !is_flushed)
+            && let Some(deadline) = self.get_flush_deadline(context)
+        {
+            let retained_bytes = self.schedule.get_retained_bytes();
+            self.flusher.request_flush(context, newest, retained_bytes, deadline);
+        }
+    }
+
+    /// Returns the time in which the newest checkpoint should be durable, if its flush is due.
+    fn get_flush_deadline(&self, context: &Context) -> Option<Duration> {
+        let (now, schedule) = (context.now, &self.schedule);
+        if self.urgent_counter > self.committed_counter
+            || schedule.is_trim_due(now, context.router.get_pressure(now))
+        {
+            Some(Duration::ZERO)
+        } else if self.requested_counter > self.committed_counter
+            || self.get_holder_timeout().is_some_and(|timeout_at| timeout_at <= now)
+        {
+            Some(schedule.get_remaining_budget(now))
+        } else {
+            (schedule.idle_flush_at() <= now).then(|| schedule.get_idle_flush_interval())
+        }
+    }
+
+    /// Returns when the process stops waiting for a holder, and flushes instead.
+    fn get_holder_timeout(&self) -> Option<Instant> {
+        Some(self.sharing.as_ref()?.unreplicated_since()? + self.schedule.get_holder_timeout())
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let sharing = self.sharing.as_ref()?;
+        let flush_times = [self.get_holder_timeout(), Some(self.schedule.idle_flush_at())];
+        let can_flush = self.get_unflushed().is_some() && self.flusher.is_idle();
+        flush_times.into_iter().flatten().filter(|_| can_flush).chain(sharing.poll_timeout()).min()
+    }
+
+    pub fn is_awaiting_agent(&self) -> bool {
+        self.sharing.as_ref().is_some_and(Sharing::is_awaiting_answer)
+    }
+
+    pub fn handle_agent_event(&mut self, context: &Context, event: AgentEvent) {
+        if let (Some(sharing), Some(newest)) = (&mut self.sharing, &mut self.newest)
+            && let Some(transfer_time) = sharing.handle_event(context, event, newest)
+        {
+            self.schedule.record_transfer(transfer_time);
+        }
     }
 
     pub fn handle_acknowledgement(&mut self, context: &mut Context, request: CheckpointRequest) {
-        let checkpoint = self.uploading.as_mut().expect("only an upload sends requests");
-        match request {
-            CheckpointRequest::Admit => checkpoint.continue_upload(context),
-            CheckpointRequest::Chunk { length } => {
-                checkpoint.upload.acknowledge(length);
-                checkpoint.continue_upload(context);
-            }
-            CheckpointRequest::Commit => {
-                let PendingCheckpoint { id, usage, started_at, length, .. } = *checkpoint;
-                let Context { now, ref mut random, .. } = *context;
-                self.schedule.record_commit(now, usage, now - started_at, length, random);
-                context.events.push_back(Event::CheckpointCommitted(id));
-                self.uploading = None;
-                self.start_waiting_checkpoint(context);
-            }
+        let newest = self.newest.as_ref().expect("a checkpoint is kept until it has committed");
+        let Some((committed, flush_time)) =
+            self.flusher.handle_acknowledgement(context, request, newest)
+        else {
+            return;
+        };
+        let id = committed.label.id;
+        self.committed_counter = id.counter;
+        self.schedule.record_commit(context, committed.usage, flush_time);
+        context.events.push_back(Event::CheckpointCommitted(id));
+        if let Some(sharing) = &mut self.sharing {
+            sharing.record_replication(context.now, id, newest);
         }
+        self.advance(context);
+        self.newest.take_if(|newest| newest.label.id == id && self.sharing.is_none());
     }
 
-    /// Makes one checkpoint due per suspension, however often and late the servers report it.
+    /// Makes one checkpoint due per suspension, however often and late the servers report it. The
+    /// newest is flushed meanwhile, because the program may never save another.
     pub fn handle_suspension(&mut self, job_revision: u64) {
         if job_revision >= self.min_suspension_revision {
             self.min_suspension_revision = job_revision.saturating_add(1);
             self.is_due_for_suspension = true;
+            self.urgent_counter = self.last_counter;
         }
     }
 
     pub fn is_due(&self, context: &Context, now: Instant) -> bool {
-        let pressure = context.router.get_pressure(now);
-        self.is_due_for_suspension
-            || self.schedule.is_urgent()
-            || (self.uploading.is_none() && self.schedule.is_due(now, pressure))
+        let (schedule, is_flushing) = (&self.schedule, !self.flusher.is_idle());
+        let is_due = self.is_due_for_suspension
+            || schedule.is_due_for_retention()
+            || ((self.sharing.is_some() || !is_flushing) && schedule.is_due_for_replay(now))
+            || (!is_flushing && schedule.could_free_space(now, context.router.get_pressure(now)));
+        if is_due {
+            schedule.record_due_answer(now);
+        }
+        is_due
     }
 
     /// Returns whether the process may log more determinants. At the retention limit it must wait
-    /// for the checkpoint in progress; without one, waiting would never end.
+    /// for a flush (R18); without a checkpoint to flush, waiting would never end.
     pub fn has_retention_capacity(&self, context: &Context) -> Result<bool, Error> {
         let retained_bytes = self.schedule.get_retained_bytes();
         let limit_bytes = self.schedule.get_retention_limit_bytes();
-        if retained_bytes > limit_bytes && self.uploading.is_none() {
+        if retained_bytes > limit_bytes && self.get_unflushed().is_none() && self.restored.is_none()
+        {
             let process = context.get_name();
             return Err(Error::RetentionLimit { process, retained_bytes, limit_bytes });
         }

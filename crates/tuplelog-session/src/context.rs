@@ -10,6 +10,7 @@ use tuplelog_protocol::ids::{Incarnation, ProcessId, ShardId, SpaceId};
 use tuplelog_protocol::message::{BusyCause, Refusal, Request, RequestId, Response, ServerRequest};
 use tuplelog_router::{Router, Stall};
 
+use crate::agent::AgentRequest;
 use crate::backpressure::Backpressure;
 use crate::error::{DivergenceCause, Error};
 use crate::event::Event;
@@ -67,6 +68,7 @@ pub(crate) struct Reply {
 pub(crate) struct Context {
     /// The time of the input that is being handled.
     pub now: Instant,
+    pub created_at: Instant,
     pub options: SessionOptions,
     pub space: SpaceId,
     pub process: ProcessId,
@@ -75,6 +77,7 @@ pub(crate) struct Context {
     pub backpressure: Backpressure,
     pub random: fastrand::Rng,
     pub events: VecDeque<Event>,
+    pub agent_requests: VecDeque<AgentRequest>,
     pending: FxHashMap<RequestId, PendingRequest>,
     /// When a shard last answered a part of a transfer, behind which other requests may be queued.
     last_progress_at: Instant,
@@ -92,6 +95,7 @@ impl Context {
         let mut random = fastrand::Rng::with_seed(options.seed);
         Self {
             now,
+            created_at: now,
             space: SpaceId::default(),
             process: ProcessId::default(),
             incarnation: Incarnation::default(),
@@ -100,6 +104,7 @@ impl Context {
             options,
             random,
             events: VecDeque::new(),
+            agent_requests: VecDeque::new(),
             pending: FxHashMap::default(),
             last_progress_at: now,
         }

@@ -11,7 +11,7 @@ use crate::error::Error;
 pub enum Event {
     /// The process is open, and calls may start.
     Opened {
-        /// The last committed checkpoint of an earlier incarnation.
+        /// The newest usable checkpoint of an earlier incarnation.
         restored_checkpoint: Option<Bytes>,
     },
     /// The outstanding call has completed.

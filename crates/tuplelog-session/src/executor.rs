@@ -50,24 +50,14 @@ pub(crate) struct Executor {
 
 impl Executor {
     pub fn new(opened: &Opened) -> Self {
-        let last_call = opened.checkpoint.map_or_else(LastCall::default, |manifest| LastCall {
-            sequence: manifest.mark.sequence,
-            call_hash: manifest.call_hash,
-        });
-        let statistics = RecoveryStatistics {
-            checkpoint_bytes: opened.checkpoint.map_or(0, |manifest| manifest.length),
-            checkpoint_sequence: last_call.sequence,
-            frontier: last_call.sequence,
-            ..RecoveryStatistics::default()
-        };
         Self {
             fetcher: Fetcher::default(),
             watches: Watches::default(),
             log: ReplayLog::default(),
-            statistics,
+            statistics: RecoveryStatistics::default(),
             space: opened.space.clone(),
             planner: Planner::new(&opened.space),
-            last_call,
+            last_call: LastCall::default(),
             current: None,
             later_steps: VecDeque::new(),
             output_shape: OutputShape::Done,
@@ -78,6 +68,8 @@ impl Executor {
 
     /// Installs the log, and starts to prefetch its payloads.
     pub fn start_replay(&mut self, context: &mut Context, log: GatheredLog) {
+        self.last_call = log.restore_point;
+        self.statistics.checkpoint_sequence = log.restore_point.sequence;
         self.log = ReplayLog::new(log, &mut self.fetcher);
         self.statistics.frontier = self.log.frontier();
         self.fetcher.fill_window(context);

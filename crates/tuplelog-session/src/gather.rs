@@ -19,7 +19,8 @@ const END_OF_LOG: DeterminantPosition =
 
 /// Everything that the shards have logged for a process after its checkpoint.
 pub(crate) struct GatheredLog {
-    pub checkpoint: CheckpointMark,
+    /// The last call that the restored checkpoint includes.
+    pub restore_point: LastCall,
     /// The last call on each shard, the control shard included (R15).
     pub rows: Vec<LastCall>,
     pub determinants: Vec<(ShardId, Determinant)>,
@@ -27,7 +28,7 @@ pub(crate) struct GatheredLog {
 
 impl GatheredLog {
     pub fn get_frontier(&self) -> Sequence {
-        self.rows.iter().map(|row| row.sequence).fold(self.checkpoint.sequence, Sequence::max)
+        self.rows.iter().map(|row| row.sequence).fold(self.restore_point.sequence, Sequence::max)
     }
 
     /// Returns the encoded length of the matches, counting only the first page of each determinant.
@@ -50,6 +51,8 @@ enum Round {
 
 pub(crate) struct Gather {
     log: GatheredLog,
+    /// The durable checkpoint. A fence trims, so it never carries a peer checkpoint (R18).
+    trim_point: CheckpointMark,
     round: Round,
     /// The shards that the second round of a read-only replay reads.
     tuple_shards: Vec<ShardId>,
@@ -58,10 +61,15 @@ pub(crate) struct Gather {
 }
 
 impl Gather {
-    pub fn start(context: &mut Context, opened: &Opened) -> Self {
-        let checkpoint = opened.checkpoint.map(|manifest| manifest.mark).unwrap_or_default();
+    pub fn start(context: &mut Context, opened: &Opened, restore_point: LastCall) -> Self {
+        let trim_point = opened.checkpoint.map(|manifest| manifest.mark).unwrap_or_default();
         let mut gather = Self {
-            log: GatheredLog { checkpoint, rows: vec![opened.last_call], determinants: Vec::new() },
+            log: GatheredLog {
+                restore_point,
+                rows: vec![opened.last_call],
+                determinants: Vec::new(),
+            },
+            trim_point,
             round: if context.is_read_only() { Round::ReadRows } else { Round::Fence },
             tuple_shards: Vec::new(),
             pending_count: 0,
@@ -70,7 +78,9 @@ impl Gather {
         let Context { space, process, incarnation, .. } = *context;
         let request = match gather.round {
             Round::Fence if incarnation == Incarnation(1) => return gather,
-            Round::Fence => Request::Fence(Fence { space, process, incarnation, checkpoint }),
+            Round::Fence => {
+                Request::Fence(Fence { space, process, incarnation, checkpoint: trim_point })
+            }
             _ => Request::Gather { process, start: END_OF_LOG },
         };
         for shard in opened.space.shards() {
@@ -82,6 +92,20 @@ impl Gather {
 
     pub fn is_complete(&self) -> bool {
         self.pending_count == 0
+    }
+
+    /// Returns whether the restore point is in the history that the shards have. It is not if they
+    /// were restored from a backup that is older than a peer checkpoint (R19).
+    pub fn contains_restore_point(&self) -> bool {
+        let GatheredLog { restore_point, rows, .. } = &self.log;
+        let sequences = rows.iter().map(|row| row.sequence);
+        let frontier = sequences.fold(self.trim_point.sequence, Sequence::max);
+        (self.trim_point.sequence..=frontier).contains(&restore_point.sequence)
+            && rows.iter().all(|row| row.sequence != restore_point.sequence || row == restore_point)
+    }
+
+    fn get_first_position(&self) -> DeterminantPosition {
+        DeterminantPosition { sequence: self.log.restore_point.sequence.next(), index: 0 }
     }
 
     pub fn into_log(self) -> GatheredLog {
@@ -121,7 +145,7 @@ impl Gather {
             Round::Fence if page.incarnation < context.incarnation => {
                 Err(context.convert_refusal(Refusal::Finished))
             }
-            _ if page.checkpoint.sequence > self.log.checkpoint.sequence => {
+            _ if page.checkpoint.sequence > self.log.restore_point.sequence => {
                 Err(Error::LogTrimmed { process: context.get_name() })
             }
             _ => Ok(()),
@@ -135,16 +159,14 @@ impl Gather {
         }
         if self.is_complete() {
             self.round = Round::ReadDeterminants { frontier: self.log.get_frontier() };
-            let start =
-                DeterminantPosition { sequence: self.log.checkpoint.sequence.next(), index: 0 };
             for shard in std::mem::take(&mut self.tuple_shards) {
-                self.request_page(context, shard, start);
+                self.request_page(context, shard, self.get_first_position());
             }
         }
     }
 
     fn add_page(&mut self, context: &mut Context, shard: ShardId, page: Gathered, last: Sequence) {
-        let sequences = self.log.checkpoint.sequence.next()..=last;
+        let sequences = self.log.restore_point.sequence.next()..=last;
         let keeps_payloads = self.kept_payload_bytes < MAX_KEPT_PAYLOAD_BYTES;
         for mut determinant in page.determinants {
             if !sequences.contains(&determinant.sequence) {
@@ -161,7 +183,8 @@ impl Gather {
             self.log.determinants.push((shard, determinant));
         }
         if let Some(start) = page.next_page.filter(|start| start.sequence <= last) {
-            self.request_page(context, shard, start);
+            // The first page of a fence starts at the trim point, which may be much earlier.
+            self.request_page(context, shard, start.max(self.get_first_position()));
         }
     }
 

@@ -6,6 +6,7 @@
 //!
 //! This crate depends on `tuplelog-protocol` and `tuplelog-router`.
 
+mod agent;
 mod assembly;
 mod backpressure;
 mod call;
@@ -15,24 +16,30 @@ mod error;
 mod event;
 mod executor;
 mod fetch;
+mod flush;
 mod gather;
 mod live;
 mod long_strings;
 mod open;
 mod options;
+mod period;
 mod plan;
 mod process;
 mod replay;
+mod restore;
 mod scatter;
 mod schedule;
 mod session;
+mod sharing;
 mod stall;
 mod step;
 mod supervision;
 mod upload;
 mod watches;
 
+pub use agent::{AgentEvent, AgentRequest, PeerCheckpointConfig};
 pub use call::{Call, CallOutput};
+pub use checkpoint::Durability;
 pub use error::{DivergenceCause, Error};
 pub use event::{Event, RecoveryStatistics};
 pub use options::{OpenMode, SessionOptions};

@@ -5,6 +5,8 @@ use std::time::Duration;
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::space::SpaceSettings;
 
+use crate::agent::PeerCheckpointConfig;
+
 /// Whether a session becomes the process, or only reads its log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum OpenMode {
@@ -26,6 +28,8 @@ pub struct SessionOptions {
     pub space_settings: SpaceSettings,
     /// The assignment of a worker that an agent started.
     pub assignment: Option<AssignmentId>,
+    /// Present if the driver can reach an agent, which keeps peer checkpoints.
+    pub peer_checkpoints: Option<PeerCheckpointConfig>,
     /// Whether to become the process.
     pub mode: OpenMode,
     /// How long an unavailable or full cluster may hold up the open, a call or a checkpoint before the session
@@ -51,6 +55,7 @@ impl SessionOptions {
             name: name.into(),
             space_settings: SpaceSettings::default(),
             assignment: None,
+            peer_checkpoints: None,
             mode: OpenMode::default(),
             deadline: None,
             min_idle_takers_per_shard: 4,

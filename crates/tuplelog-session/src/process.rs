@@ -3,19 +3,19 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened, RecoveryProgress};
 use tuplelog_protocol::ids::{CheckpointId, ShardId};
 use tuplelog_protocol::message::{Refusal, Response};
 
+use crate::agent::AgentEvent;
 use crate::call::{Call, CallOutput};
-use crate::checkpoint::{Checkpointer, locate_checkpoint};
+use crate::checkpoint::{Checkpointer, Durability};
 use crate::context::{Context, Purpose, Reply, expect_control, expect_done, reject_response};
 use crate::error::Error;
 use crate::event::Event;
 use crate::executor::Executor;
-use crate::gather::Gather;
 use crate::long_strings::LongStringReporter;
+use crate::restore::{Restore, Source};
 use crate::supervision::Supervision;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,31 +35,27 @@ pub(crate) struct Process {
     checkpointer: Checkpointer,
     supervision: Supervision,
     long_strings: LongStringReporter,
-    gather: Option<Gather>,
-    manifest: Option<CheckpointManifest>,
-    restored_checkpoint: Option<Bytes>,
+    /// Present in the stage `Restoring`.
+    restore: Option<Box<Restore>>,
+    /// The durable checkpoint at the open, or the peer checkpoint that was restored instead.
+    restored_id: Option<CheckpointId>,
     has_reported_live: bool,
 }
 
 impl Process {
-    /// Starts the fences and the download of the checkpoint together.
     pub fn start(context: &mut Context, opened: &Opened) -> Self {
         context.adopt_identity(opened);
         let mut executor = Executor::new(opened);
-        if let Some(CheckpointManifest { mark, length, digest, .. }) = opened.checkpoint {
-            let shard_count = opened.space.chunk_shard_count;
-            let value = locate_checkpoint(opened.process, mark.id, length, shard_count);
-            executor.fetcher.push_chunked(&value, digest);
-        }
+        let supervision = Supervision::start(context, opened.job);
+        let restore = Restore::start(context, &mut executor.fetcher, opened);
         Self {
             stage: Stage::Restoring,
             executor,
             checkpointer: Checkpointer::new(context, opened),
-            supervision: Supervision::start(context, opened.job),
+            supervision,
             long_strings: LongStringReporter::default(),
-            gather: Some(Gather::start(context, opened)),
-            manifest: opened.checkpoint,
-            restored_checkpoint: None,
+            restore: Some(Box::new(restore)),
+            restored_id: opened.checkpoint.map(|manifest| manifest.mark.id),
             has_reported_live: false,
         }
     }
@@ -97,10 +93,12 @@ impl Process {
     pub fn start_checkpoint(
         &mut self,
         context: &mut Context,
-        data: &Bytes,
+        data: Bytes,
+        durability: Durability,
     ) -> Option<CheckpointId> {
         let last_call = self.executor.last_call();
-        (!self.is_replaying(context)).then(|| self.checkpointer.start(context, last_call, data))
+        (!self.is_replaying(context))
+            .then(|| self.checkpointer.start(context, last_call, data, durability))
     }
 
     pub fn is_checkpoint_due(&self, context: &Context, now: Instant) -> bool {
@@ -109,14 +107,26 @@ impl Process {
             && self.checkpointer.is_due(context, now)
     }
 
+    pub fn is_awaiting_agent(&self) -> bool {
+        self.checkpointer.is_awaiting_agent()
+    }
+
+    pub fn handle_agent_event(&mut self, context: &mut Context, event: AgentEvent) {
+        let Some(restore) = &mut self.restore else {
+            return self.checkpointer.handle_agent_event(context, event);
+        };
+        let copy = if let AgentEvent::Restored(copy) = event { copy } else { None };
+        restore.handle_copy(context, &mut self.executor.fetcher, copy);
+    }
+
     pub fn handle_reply(&mut self, context: &mut Context, reply: Reply) -> Result<(), Error> {
         let Reply { shard, purpose, response } = reply;
         match purpose {
             Purpose::Open => unreachable!("the open has completed"),
             Purpose::Revoke => unreachable!("only a failed session revokes its incarnation"),
             Purpose::Gather => {
-                let gather = self.gather.as_mut().expect("a gather ends with its last response");
-                gather.handle_response(context, shard, response)?;
+                let restore = self.restore.as_mut().expect("a restore ends with its last response");
+                restore.handle_response(context, shard, response)?;
             }
             Purpose::Step(request) => self.executor.handle_response(shard, request, response)?,
             Purpose::Watch { slot } => {
@@ -161,12 +171,12 @@ impl Process {
         let ControlResponse::Opened(current) = expect_control(response)? else {
             return Err(reject_response(ShardId::CONTROL, "a description of the process"));
         };
-        let get_id = |manifest: Option<CheckpointManifest>| manifest.map(|entry| entry.mark.id);
+        let durable_id = current.checkpoint.map(|manifest| manifest.mark.id);
         if current.process != context.process {
             Err(context.convert_refusal(Refusal::Finished))
         } else if !context.is_read_only() && current.incarnation > context.incarnation {
             Err(context.convert_refusal(Refusal::Fenced { current: current.incarnation }))
-        } else if context.is_read_only() && get_id(current.checkpoint) > get_id(self.manifest) {
+        } else if context.is_read_only() && durable_id > self.restored_id {
             Err(Error::LogTrimmed { process: context.get_name() })
         } else {
             Ok(())
@@ -185,6 +195,8 @@ impl Process {
             executor.poll_timeout(),
             executor.fetcher.poll_timeout(),
             supervision.poll_timeout(),
+            self.restore.as_ref().and_then(|restore| restore.poll_timeout()),
+            self.checkpointer.poll_timeout().filter(|_| self.stage != Stage::Finishing),
             self.long_strings.poll_timeout(),
         ];
         timeouts.into_iter().flatten().min()
@@ -198,7 +210,8 @@ impl Process {
                 let output = self.executor.poll_output(context, &mut self.checkpointer)?;
                 output.map(Event::CallCompleted)
             }
-            Stage::Idle | Stage::Finishing | Stage::Finished => return Ok(()),
+            Stage::Idle => None,
+            Stage::Finishing | Stage::Finished => return Ok(()),
         };
         if let Some(event) = event {
             context.events.push_back(event);
@@ -211,25 +224,36 @@ impl Process {
         {
             self.has_reported_live = true;
             self.supervision.report_progress(context, RecoveryProgress::Live);
+            if !context.is_read_only() {
+                self.checkpointer.adopt_restored(context);
+            }
         }
+        self.checkpointer.advance(context);
         Ok(())
     }
 
     fn poll_restore(&mut self, context: &mut Context) -> Result<Option<Event>, Error> {
-        if let Some(gather) = self.gather.take_if(|gather| gather.is_complete()) {
-            let log = gather.into_log();
-            let (frontier, replay_bytes) = (log.get_frontier(), log.measure_match_bytes());
-            self.executor.start_replay(context, log);
-            let progress = RecoveryProgress::Replaying { frontier, replay_bytes };
-            self.supervision.report_progress(context, progress);
-        }
-        if self.manifest.is_some() && self.restored_checkpoint.is_none() {
-            self.restored_checkpoint = self.executor.fetcher.poll_payload(context)?;
-        }
-        if self.gather.is_some() || self.manifest.is_some() != self.restored_checkpoint.is_some() {
+        let restore = self.restore.as_mut().expect("the stage is `Restoring`");
+        let Some((source, log)) = restore.poll_result(context, &mut self.executor.fetcher)? else {
             return Ok(None);
-        }
-        self.executor.fetcher.fill_window(context);
-        Ok(Some(Event::Opened { restored_checkpoint: self.restored_checkpoint.take() }))
+        };
+        self.restore = None;
+        let restored_checkpoint = match source {
+            Source::Durable(data) => data,
+            Source::Peer(copy) => {
+                let (id, data) = (copy.header.label.id, copy.data.clone());
+                if self.restored_id.replace(id) != Some(id) {
+                    self.checkpointer.record_restored(copy);
+                }
+                Some(data)
+            }
+        };
+        let length = restored_checkpoint.as_ref().map_or(0, Bytes::len);
+        self.executor.statistics.checkpoint_bytes = length as u64;
+        let (frontier, replay_bytes) = (log.get_frontier(), log.measure_match_bytes());
+        self.executor.start_replay(context, log);
+        let progress = RecoveryProgress::Replaying { frontier, replay_bytes };
+        self.supervision.report_progress(context, progress);
+        Ok(Some(Event::Opened { restored_checkpoint }))
     }
 }

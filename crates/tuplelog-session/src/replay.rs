@@ -44,8 +44,8 @@ impl ReplayLog {
     /// Orders the gathered log, and queues its payloads in `fetcher`.
     pub fn new(log: GatheredLog, fetcher: &mut Fetcher) -> Self {
         let frontier = log.get_frontier();
-        let GatheredLog { checkpoint, mut rows, mut determinants } = log;
-        rows.retain(|row| row.sequence > checkpoint.sequence);
+        let GatheredLog { restore_point, mut rows, mut determinants } = log;
+        rows.retain(|row| row.sequence > restore_point.sequence);
         rows.sort_by_key(|row| row.sequence);
         determinants.sort_by_key(|(_, determinant)| (determinant.sequence, determinant.index));
         let outcomes = determinants
@@ -59,7 +59,7 @@ impl ReplayLog {
         let completed_count = determinants.partition_point(|(_, entry)| entry.sequence < frontier);
         let frontier_determinants = determinants.split_off(completed_count);
         fetcher.push_determinants(determinants);
-        let verified_sequence = checkpoint.sequence;
+        let verified_sequence = restore_point.sequence;
         Self { frontier, verified_sequence, rows: rows.into(), outcomes, frontier_determinants }
     }
 

@@ -1,10 +1,15 @@
 //! Decides when a checkpoint is due, from what a replay since the last one would cost.
 
+use std::cell::Cell;
 use std::ops::Sub;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::peer::{CopyHeader, LogSize};
 use tuplelog_protocol::space::SpaceLimits;
+
+use crate::context::Context;
+use crate::period::CheckpointPeriod;
 
 /// What a determinant or a match retains besides payload. It makes the retention limit bound the
 /// memory of the shards and of a replay, even for a process that only polls an empty space.
@@ -22,6 +27,13 @@ pub(crate) const PRESSURE_RETAINED_BYTES: u64 = 1 << 20;
 /// A checkpoint is due at a random fraction of each limit, so that processes drift apart.
 const MIN_DUE_FRACTION: f64 = 0.7;
 const MAX_DUE_FRACTION: f64 = 0.95;
+/// The assumed rate of serialization, for a checkpoint whose pause could not be timed.
+const COPY_BYTES_PER_SECOND: f64 = 1e9;
+/// A process that mostly waits skips a period that is this many times its replay.
+const MAX_PERIOD_PER_REPLAY: u32 = 8;
+/// However large a checkpoint is, one is flushed within this many replay budgets.
+const MAX_BUDGETS_PER_FLUSH: u32 = 10;
+const HOLDER_TIMEOUTS_PER_BUDGET: u32 = 3;
 
 /// What a process has done since it was opened.
 #[derive(Clone, Copy, Default)]
@@ -30,6 +42,14 @@ pub(crate) struct Usage {
     call_count: u64,
     determinant_count: u64,
     retained_bytes: u64,
+}
+
+impl Usage {
+    fn estimate_replay_time(self) -> Duration {
+        self.compute_time
+            + estimate_fetch_time(self.retained_bytes)
+            + Duration::from_secs_f64(self.call_count as f64 * REPLAY_SECONDS_PER_CALL)
+    }
 }
 
 impl Sub for Usage {
@@ -50,36 +70,44 @@ pub(crate) struct CheckpointSchedule {
     usage: Usage,
     /// Since when the program has been computing; `None` while it waits for the session.
     computing_since: Option<Instant>,
+    /// When the program was last told that a checkpoint is due, if it has made no call since.
+    due_answered_at: Cell<Option<Instant>>,
     /// The usage that the newest checkpoint covers, committed or not.
     started_usage: Usage,
-    /// The usage that the last committed checkpoint covers.
+    /// The usage that the last committed checkpoint covers. Retention counts from here (R18).
     committed_usage: Usage,
     committed_at: Instant,
-    /// How long the next checkpoint is expected to take to commit, and then to download.
-    transfer_time: Duration,
-    /// The length of the last committed checkpoint.
+    /// How long the last flush took.
+    flush_time: Duration,
+    /// When age alone makes a flush due.
+    idle_flush_at: Instant,
+    /// The length of the newest checkpoint.
     checkpoint_bytes: u64,
     due_fraction: f64,
+    /// `None` without an agent.
+    period: Option<CheckpointPeriod>,
 }
 
 impl CheckpointSchedule {
-    pub fn new(
-        now: Instant,
-        limits: SpaceLimits,
-        checkpoint_bytes: u64,
-        random: &mut fastrand::Rng,
-    ) -> Self {
-        Self {
+    pub fn new(context: &mut Context, limits: SpaceLimits, checkpoint_bytes: u64) -> Self {
+        let Context { now, created_at, .. } = *context;
+        let peer_config = context.options.peer_checkpoints;
+        let mut schedule = Self {
             limits,
             usage: Usage::default(),
             computing_since: None,
+            due_answered_at: Cell::new(None),
             started_usage: Usage::default(),
             committed_usage: Usage::default(),
             committed_at: now,
-            transfer_time: 2 * estimate_fetch_time(checkpoint_bytes),
+            flush_time: Duration::ZERO,
+            idle_flush_at: now,
             checkpoint_bytes,
-            due_fraction: draw_due_fraction(random),
-        }
+            due_fraction: MAX_DUE_FRACTION,
+            period: peer_config.map(|config| CheckpointPeriod::new(config, created_at, now)),
+        };
+        schedule.record_commit(context, Usage::default(), estimate_fetch_time(checkpoint_bytes));
+        schedule
     }
 
     pub fn start_computing(&mut self, now: Instant) {
@@ -90,6 +118,7 @@ impl CheckpointSchedule {
     pub fn stop_computing(&mut self, now: Instant) {
         self.usage = self.get_usage(now);
         self.computing_since = None;
+        self.due_answered_at.set(None);
     }
 
     pub fn record_call(&mut self, determinant_count: usize) {
@@ -102,59 +131,153 @@ impl CheckpointSchedule {
         self.usage.retained_bytes += length as u64 + RECORD_OVERHEAD_BYTES;
     }
 
+    /// Counts the log before the restored peer checkpoint of `header`, and returns that usage.
+    pub fn record_restore(&mut self, header: &CopyHeader) -> Usage {
+        let LogSize { determinant_count, retained_bytes } = header.label.untrimmed_log;
+        self.usage = Usage { determinant_count, retained_bytes, ..Usage::default() };
+        self.started_usage = self.usage;
+        self.checkpoint_bytes = header.length;
+        self.usage
+    }
+
+    /// Starts to time the serialization of a checkpoint.
+    pub fn record_due_answer(&self, now: Instant) {
+        self.due_answered_at.set(Some(now));
+    }
+
     /// Returns the usage that a checkpoint of the current state covers.
-    pub fn record_checkpoint_start(&mut self, now: Instant) -> Usage {
+    pub fn record_checkpoint_start(&mut self, now: Instant, length: u64) -> Usage {
         self.started_usage = self.get_usage(now);
+        self.checkpoint_bytes = length;
+        if let Some(period) = &mut self.period {
+            let copy_time = Duration::from_secs_f64(length as f64 / COPY_BYTES_PER_SECOND);
+            let pause = self.due_answered_at.take().map_or(copy_time, |time| now - time);
+            period.record_checkpoint(now, pause);
+        }
+        self.update_timers();
         self.started_usage
     }
 
-    pub fn record_commit(
-        &mut self,
-        now: Instant,
-        usage: Usage,
-        upload_time: Duration,
-        length: u64,
-        random: &mut fastrand::Rng,
-    ) {
+    /// Learns how long a checkpoint took to reach a holder.
+    pub fn record_transfer(&mut self, transfer_time: Duration) {
+        if let Some(period) = &mut self.period {
+            period.record_transfer(transfer_time);
+        }
+        self.update_timers();
+    }
+
+    pub fn record_commit(&mut self, context: &mut Context, usage: Usage, flush_time: Duration) {
         self.committed_usage = usage;
-        self.committed_at = now;
-        self.transfer_time = upload_time + estimate_fetch_time(length);
-        self.checkpoint_bytes = length;
-        self.due_fraction = draw_due_fraction(random);
+        self.committed_at = context.now;
+        self.flush_time = flush_time;
+        self.due_fraction = draw_due_fraction(&mut context.random);
+        self.update_timers();
+    }
+
+    fn update_timers(&mut self) {
+        self.idle_flush_at =
+            self.committed_at + self.get_idle_flush_interval().mul_f64(self.due_fraction);
+        let max_period =
+            self.limits.replay_budget.mul_f64(MAX_DUE_FRACTION) - self.estimate_transfer_time();
+        if let Some(period) = &mut self.period {
+            period.update_duration(max_period);
+        }
     }
 
     pub fn get_retained_bytes(&self) -> u64 {
-        (self.usage - self.committed_usage).retained_bytes
+        self.measure_untrimmed_log(self.usage).retained_bytes
+    }
+
+    /// Returns the size of the log between the last committed checkpoint and `usage`.
+    pub fn measure_untrimmed_log(&self, usage: Usage) -> LogSize {
+        let Usage { determinant_count, retained_bytes, .. } = usage - self.committed_usage;
+        LogSize { determinant_count, retained_bytes }
     }
 
     pub fn get_retention_limit_bytes(&self) -> u64 {
         self.limits.retention_limit_bytes
     }
 
-    /// Returns whether a checkpoint is due even if one is uploading. Otherwise a program that
-    /// follows the schedule could reach the retention limit with nothing to wait for.
-    pub fn is_urgent(&self) -> bool {
-        // The other half of the limit is for the calls that are made during the upload.
-        let retained_bytes = (self.usage - self.started_usage).retained_bytes;
-        self.is_near(retained_bytes as f64, self.limits.retention_limit_bytes as f64 / 2.0)
+    pub fn idle_flush_at(&self) -> Instant {
+        self.idle_flush_at
     }
 
-    /// Returns whether a checkpoint is due, provided that none is uploading.
-    pub fn is_due(&self, now: Instant, pressure: Pressure) -> bool {
-        let unsaved = self.get_usage(now) - self.committed_usage;
+    /// Returns how old the durable checkpoint gets while holders have newer ones.
+    pub fn get_idle_flush_interval(&self) -> Duration {
         let budget = self.limits.replay_budget;
-        // Without the cap, a large checkpoint would be due again as soon as it has committed.
-        let transfer_time = self.transfer_time.min(budget / 2);
-        let replay_seconds = unsaved.compute_time.as_secs_f64()
-            + estimate_fetch_time(unsaved.retained_bytes).as_secs_f64()
-            + unsaved.call_count as f64 * REPLAY_SECONDS_PER_CALL
-            + transfer_time.as_secs_f64();
+        let Some(period) = &self.period else { return budget };
+        let seconds = self.checkpoint_bytes / period.config.idle_flush_bytes_per_second;
+        Duration::from_secs(seconds).clamp(budget, budget * MAX_BUDGETS_PER_FLUSH)
+    }
+
+    /// Returns how long a checkpoint may take to reach a holder before it is flushed.
+    pub fn get_holder_timeout(&self) -> Duration {
+        self.limits.replay_budget / HOLDER_TIMEOUTS_PER_BUDGET
+    }
+
+    /// Returns the time until a replay from the durable checkpoint could exceed the budget.
+    pub fn get_remaining_budget(&self, now: Instant) -> Duration {
+        let replay_time = (self.get_usage(now) - self.committed_usage).estimate_replay_time();
+        let recovery_time = replay_time + estimate_fetch_time(self.checkpoint_bytes);
+        self.limits.replay_budget.saturating_sub(recovery_time)
+    }
+
+    /// Returns whether a checkpoint is due even if one is uploading. Otherwise a program that
+    /// follows the schedule could reach the retention limit with nothing to wait for.
+    pub fn is_due_for_retention(&self) -> bool {
+        self.is_near_retention_limit(self.usage - self.started_usage)
+    }
+
+    /// Returns whether a checkpoint is due in order to shorten the replay.
+    pub fn is_due_for_replay(&self, now: Instant) -> bool {
+        let unsaved = self.get_usage(now) - self.started_usage;
+        let replay_time = unsaved.estimate_replay_time();
+        let has_period_ended = self.period.as_ref().is_some_and(|period| {
+            now >= period.ends_at() && replay_time >= period.duration() / MAX_PERIOD_PER_REPLAY
+        });
+        let due_fraction = if self.period.is_some() { MAX_DUE_FRACTION } else { self.due_fraction };
+        has_period_ended
+            || replay_time + self.estimate_transfer_time()
+                >= self.limits.replay_budget.mul_f64(due_fraction)
+            || self.is_near_determinant_limit(unsaved)
+    }
+
+    /// Returns whether the shards need a durable checkpoint in order to trim the log.
+    pub fn is_trim_due(&self, now: Instant, pressure: Pressure) -> bool {
+        let untrimmed = self.usage - self.committed_usage;
+        self.is_near_retention_limit(untrimmed)
+            || self.is_near_determinant_limit(untrimmed)
+            || self.could_free_space(now, pressure)
+    }
+
+    /// Returns whether a disk is short of space, and a durable checkpoint would free some.
+    pub fn could_free_space(&self, now: Instant, pressure: Pressure) -> bool {
+        let untrimmed = self.usage - self.committed_usage;
         // A consumer can empty a full space within the delay and then block, and pin all of it.
-        let could_free_space = (unsaved.call_count > 0 && now >= self.committed_at + TRIM_DELAY)
-            || unsaved.retained_bytes >= PRESSURE_RETAINED_BYTES.max(2 * self.checkpoint_bytes);
-        self.is_near(replay_seconds, budget.as_secs_f64())
-            || self.is_near(unsaved.determinant_count as f64, MAX_DETERMINANT_COUNT as f64)
-            || (pressure >= Pressure::High && could_free_space)
+        pressure >= Pressure::High
+            && ((untrimmed.call_count > 0 && now >= self.committed_at + TRIM_DELAY)
+                || untrimmed.retained_bytes
+                    >= PRESSURE_RETAINED_BYTES.max(2 * self.checkpoint_bytes))
+    }
+
+    /// Returns how long the next checkpoint should take to leave this machine, and then to download.
+    fn estimate_transfer_time(&self) -> Duration {
+        let time = match &self.period {
+            // A download from a holder is no slower than the paced transfer to it.
+            Some(period) if !period.transfer_time().is_zero() => 2 * period.transfer_time(),
+            _ => self.flush_time + estimate_fetch_time(self.checkpoint_bytes),
+        };
+        // Without the cap, a large checkpoint would be due again as soon as it has arrived.
+        time.min(self.limits.replay_budget / 2)
+    }
+
+    /// The other half of the limit is for the calls that are made during the flush.
+    fn is_near_retention_limit(&self, usage: Usage) -> bool {
+        self.is_near(usage.retained_bytes as f64, self.limits.retention_limit_bytes as f64 / 2.0)
+    }
+
+    fn is_near_determinant_limit(&self, usage: Usage) -> bool {
+        self.is_near(usage.determinant_count as f64, MAX_DETERMINANT_COUNT as f64)
     }
 
     fn is_near(&self, amount: f64, limit: f64) -> bool {

@@ -10,7 +10,9 @@ use tuplelog_protocol::message::{Channel, Refusal, ServerMessage};
 use tuplelog_protocol::tuple::{ArgumentError, validate_name};
 use tuplelog_router::{Endpoint, Transmit};
 
+use crate::agent::{AgentEvent, AgentRequest};
 use crate::call::{Call, CallOutput};
+use crate::checkpoint::Durability;
 use crate::context::{Context, Purpose};
 use crate::error::Error;
 use crate::event::{Event, RecoveryStatistics};
@@ -66,16 +68,17 @@ impl Session {
     /// Starts to store `data` as the state after the last call, and returns the id of the
     /// checkpoint. During replay it does nothing and returns `None` (R8).
     ///
-    /// If an upload is in progress, this checkpoint follows it, and replaces any other that is
-    /// waiting to. It is safe once [`Event::CheckpointCommitted`] names this id or a higher one.
+    /// It replaces any checkpoint whose upload has not started. It is durable once
+    /// [`Event::CheckpointCommitted`] names this id or a higher one.
     pub fn start_checkpoint(
         &mut self,
         now: Instant,
         data: Bytes,
+        durability: Durability,
     ) -> Result<Option<CheckpointId>, Error> {
         let (process, context) = self.get_idle_process(now)?;
         check_length("checkpoint", data.len(), MAX_CHECKPOINT_BYTES)?;
-        let id = process.start_checkpoint(context, &data);
+        let id = process.start_checkpoint(context, data, durability);
         self.stall_monitor.start_checking(now);
         Ok(id)
     }
@@ -95,6 +98,23 @@ impl Session {
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.context.events.pop_front()
+    }
+
+    /// Returns the next request to the agent. There are none without
+    /// [`SessionOptions::peer_checkpoints`].
+    pub fn poll_agent_request(&mut self) -> Option<AgentRequest> {
+        self.context.agent_requests.pop_front()
+    }
+
+    /// Handles an answer or a notification from the agent.
+    pub fn handle_agent_event(&mut self, now: Instant, event: AgentEvent) {
+        self.context.now = now;
+        if self.is_active()
+            && let Some(process) = &mut self.process
+        {
+            process.handle_agent_event(&mut self.context, event);
+            self.advance(now, |_| {});
+        }
     }
 
     /// Returns a message for the user when a fault has held up the program for 5 s, and then every
@@ -155,11 +175,13 @@ impl Session {
     /// checkpoint upload, a prefetch, a standing watch, a report or a withdrawal. Lease renewals,
     /// which are due at [`Endpoint::poll_timeout`], need one too.
     pub fn has_background_work(&self) -> bool {
-        let is_retrying = |process: &Process| process.executor.fetcher.poll_timeout().is_some();
+        let is_waiting = |process: &Process| {
+            process.executor.fetcher.poll_timeout().is_some() || process.is_awaiting_agent()
+        };
         self.is_withdrawing()
             || self.is_active()
                 && (self.context.has_pending(|purpose| !matches!(purpose, Purpose::Step(_)))
-                    || self.process.as_ref().is_some_and(is_retrying))
+                    || self.process.as_ref().is_some_and(is_waiting))
     }
 
     /// Returns what the recovery has cost so far.
@@ -205,6 +227,10 @@ impl Session {
         apply_input(&mut self.context);
         if let Err(error) = self.dispatch_replies() {
             self.fail(error);
+        }
+        // The checks stop while a restore waits for the agent alone.
+        if self.get_stage() == Stage::Restoring {
+            self.stall_monitor.start_checking(now);
         }
         if self.get_stage() == Stage::Idle && !self.has_background_work() {
             self.stall_monitor.stop_checking();

@@ -72,6 +72,21 @@ impl Dialer {
         Ok(self.book().list_stores())
     }
 
+    /// Returns the source address, or else waits until a server is known and returns the address from
+    /// which this machine reaches it.
+    pub async fn find_local_ip(&self) -> IpAddr {
+        let mut backoff = crate::Backoff::default();
+        loop {
+            let mut addresses = self.book().list_addresses().into_iter();
+            let find_ip =
+                || addresses.find_map(|(_, address)| socket::find_source_ip(address).ok());
+            match self.0.source_ip.or_else(find_ip) {
+                Some(ip) => return ip,
+                None => sleep(backoff.next_delay()).await,
+            }
+        }
+    }
+
     /// Makes one attempt to connect to `store`, with timeouts. The address is resolved first if it
     /// is unknown or failed last time. The caller retries, after a [`Backoff`](crate::Backoff).
     pub async fn connect(

@@ -5,6 +5,7 @@
 //! - A [`Dialer`] finds a store and opens a [`Connection`] to it; a [`Listener`] accepts one.
 //! - A [`Driver`] runs a sans-IO client on such connections, and a [`ClusterClient`] is the
 //!   simplest such client.
+//! - A [`LocalSocket`] passes [`SealedMemory`] between a worker and its agent.
 //!
 //! This crate depends on `tuplelog-protocol` and `tuplelog-router`, and needs a tokio runtime with
 //! I/O and timers.
@@ -26,8 +27,10 @@ mod error;
 mod frame;
 mod handshake;
 mod listener;
+mod local_socket;
 mod publication;
 mod rendezvous;
+mod sealed_memory;
 mod socket;
 mod tls;
 
@@ -41,4 +44,6 @@ pub use driver::Driver;
 pub use error::{ClusterFileError, ConnectError, ConnectionError};
 pub use handshake::{NodeId, Purpose};
 pub use listener::{Accepted, Incoming, Listener};
+pub use local_socket::{LocalListener, LocalSocket};
 pub use publication::Publication;
+pub use sealed_memory::{MemoryWriter, SealedMemory};

@@ -1,10 +1,10 @@
 //! TCP sockets and their options.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use socket2::{SockRef, TcpKeepalive};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// The kernel lowers this to `net.core.somaxconn`.
@@ -52,6 +52,13 @@ pub(crate) async fn connect(
         socket.bind(SocketAddr::new(source, 0))?;
     }
     socket.connect(address).await
+}
+
+/// Asks the routing table which local address reaches `address`. Nothing is sent.
+pub(crate) fn find_source_ip(address: SocketAddr) -> io::Result<IpAddr> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    socket.connect(&address.into())?;
+    Ok(UdpSocket::from(socket).local_addr()?.ip())
 }
 
 fn create_socket(

@@ -5,12 +5,12 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId};
-use tuplelog_session::{Call, CallOutput, Session, SessionOptions};
+use tuplelog_session::{Call, CallOutput, Durability, Session, SessionOptions};
 use tuplelog_transport::Dialer;
 
 use crate::Result;
 use crate::fork::ProcessLocal;
-use crate::options::GroupPosition;
+use crate::options::{GroupPosition, WorkerEnvironment};
 use crate::session_driver::{Progress, SessionDriver};
 
 /// One incarnation of a logical process, for tokio. [`OpenOptions::open_async`] returns it.
@@ -55,10 +55,11 @@ impl AsyncProcess {
     pub(crate) async fn open(
         dialer: Dialer,
         options: SessionOptions,
-        group_position: Option<GroupPosition>,
+        WorkerEnvironment { group_position, agent_socket }: WorkerEnvironment,
     ) -> Result<Self> {
         let (space, name) = (options.space.clone(), options.name.clone());
-        let driver = SessionDriver::start(dialer, Session::new(options, Instant::now())?);
+        let driver =
+            SessionDriver::start(dialer, agent_socket, Session::new(options, Instant::now())?);
         let restored_checkpoint =
             driver.run(|_| Ok(()), |_, progress| progress.opened.take()).await?;
         let (id, incarnation) = {
@@ -93,15 +94,17 @@ impl AsyncProcess {
         Ok(convert(output).expect("a session completes each call with the documented output"))
     }
 
-    /// Starts a checkpoint, and waits until `is_done` accepts its id and the highest committed id.
+    /// Starts a checkpoint, and waits for its commit if `durability` says so.
     pub(crate) async fn run_checkpoint(
         &mut self,
         data: Bytes,
-        is_done: fn(CheckpointId, CheckpointId) -> bool,
+        durability: Durability,
     ) -> Result<()> {
-        let start = |session: &mut Session| session.start_checkpoint(Instant::now(), data);
+        let start =
+            |session: &mut Session| session.start_checkpoint(Instant::now(), data, durability);
         let get_result = |id: &Option<CheckpointId>, progress: &mut Progress| {
-            id.is_none_or(|id| is_done(id, progress.committed_checkpoint)).then_some(())
+            let is_committed = id.is_none_or(|id| id <= progress.committed_checkpoint);
+            (is_committed || durability == Durability::Eventual).then_some(())
         };
         self.driver.get()?.run(start, get_result).await
     }

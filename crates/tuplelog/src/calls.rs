@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};
 use tuplelog_protocol::tuple::{Template, Tuple};
 use tuplelog_protocol::value::Value;
-use tuplelog_session::{Call, CallOutput, RecoveryStatistics, Session};
+use tuplelog_session::{Call, CallOutput, Durability, RecoveryStatistics, Session};
 
 use crate::{AsyncProcess, Process, Result};
 
@@ -121,12 +121,12 @@ define_calls! {
     /// Starts to store `data` as the state after the last call, and returns without waiting for the
     /// upload. During replay it does nothing.
     fn checkpoint(data: impl Into<Bytes>) -> () {
-        process.run_checkpoint(data.into(), |_, _| true)
+        process.run_checkpoint(data.into(), Durability::Eventual)
     }
 
     /// Like [`checkpoint`](Self::checkpoint), but returns once the checkpoint is committed.
     fn checkpoint_and_wait(data: impl Into<Bytes>) -> () {
-        process.run_checkpoint(data.into(), |id, committed| committed >= id)
+        process.run_checkpoint(data.into(), Durability::Immediate)
     }
 
     /// Ends the logical process, and frees its log and checkpoints. Its name cannot be opened again.
@@ -138,7 +138,7 @@ define_calls! {
 macro_rules! define_accessors {
     ($($handle:ty),*) => {$(
         impl $handle {
-            /// The last committed checkpoint of an earlier incarnation. The program resumes from it.
+            /// The newest surviving checkpoint of an earlier incarnation. The program resumes from it.
             pub fn restored_checkpoint(&self) -> Option<&[u8]> {
                 self.as_async().identity.restored_checkpoint.as_deref()
             }

@@ -5,12 +5,12 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{env, fmt};
 
 use tuplelog_protocol::job::environment;
 use tuplelog_protocol::space::SpaceSettings;
-use tuplelog_session::{OpenMode, SessionOptions};
+use tuplelog_session::{OpenMode, PeerCheckpointConfig, SessionOptions};
 use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer};
 
 use crate::fork::ProcessLocal;
@@ -20,6 +20,13 @@ use crate::{AsyncProcess, Error, Process, Result};
 pub(crate) struct GroupPosition {
     pub rank: u32,
     pub size: u32,
+}
+
+/// What an agent has told the worker that it started for this process.
+#[derive(Debug)]
+pub(crate) struct WorkerEnvironment {
+    pub group_position: Option<GroupPosition>,
+    pub agent_socket: Option<PathBuf>,
 }
 
 /// Returns whether a blocked call must stop.
@@ -116,16 +123,16 @@ impl OpenOptions {
     ///
     /// If called from async code, which must use [`open_async`](Self::open_async).
     pub fn open(&self) -> Result<Process> {
-        let (options, position) = self.resolve_session(&read_environment)?;
+        let (options, worker) = self.resolve_session(&read_environment)?;
         // A blocking handle is idle at times, so it must not hold the lock of a shared dialer.
         let dialer = self.create_dialer(self.get_shared_dialer()?.cluster().clone())?;
-        Process::open(AsyncProcess::open(dialer, options, position), self.interrupt_hook.clone())
+        Process::open(AsyncProcess::open(dialer, options, worker), self.interrupt_hook.clone())
     }
 
     /// Opens the process on the current tokio runtime. This fences its earlier incarnations.
     pub async fn open_async(&self) -> Result<AsyncProcess> {
-        let (options, position) = self.resolve_session(&read_environment)?;
-        AsyncProcess::open(self.get_shared_dialer()?, options, position).await
+        let (options, worker) = self.resolve_session(&read_environment)?;
+        AsyncProcess::open(self.get_shared_dialer()?, options, worker).await
     }
 
     fn get_shared_dialer(&self) -> Result<Dialer> {
@@ -150,7 +157,7 @@ impl OpenOptions {
     fn resolve_session(
         &self,
         variables: &Variables<'_>,
-    ) -> Result<(SessionOptions, Option<GroupPosition>)> {
+    ) -> Result<(SessionOptions, WorkerEnvironment)> {
         let (default_space, default_name) =
             (variables(environment::SPACE), variables(environment::PROCESS));
         let space = self.space.as_ref().or(default_space.as_ref());
@@ -164,10 +171,13 @@ impl OpenOptions {
         let seed = getrandom::u64().map_err(|cause| Error::Configuration(cause.to_string()))?;
         let default_mode =
             variables(environment::READ_ONLY_REPLAY).map(|_| OpenMode::ReadOnlyReplay);
+        let agent_socket = own_variables(environment::AGENT_SOCKET).map(PathBuf::from);
+        let peer_config = PeerCheckpointConfig::new(UNIX_EPOCH.elapsed().unwrap_or_default());
         let options = SessionOptions {
             space_settings: self.space_settings.clone(),
             assignment: parse_variable(&own_variables, environment::ASSIGNMENT)?,
             mode: self.mode.or(default_mode).unwrap_or_default(),
+            peer_checkpoints: agent_socket.is_some().then_some(peer_config),
             deadline: self.deadline,
             ..SessionOptions::new(
                 space.ok_or_else(|| describe_missing("space", environment::SPACE))?,
@@ -175,7 +185,8 @@ impl OpenOptions {
                 seed,
             )
         };
-        Ok((options, rank.zip(size).map(|(rank, size)| GroupPosition { rank, size })))
+        let group_position = rank.zip(size).map(|(rank, size)| GroupPosition { rank, size });
+        Ok((options, WorkerEnvironment { group_position, agent_socket }))
     }
 }
 
@@ -232,14 +243,14 @@ mod tests {
     #[test]
     fn assignment_and_rank_apply_only_to_the_process_that_the_environment_names() {
         for options in [OpenOptions::new(), OpenOptions::new().space("ocean").name("worker-7")] {
-            let (session, position) = options.resolve_session(&read_worker_variable).unwrap();
+            let (session, worker) = options.resolve_session(&read_worker_variable).unwrap();
             assert_eq!((&*session.space, &*session.name), ("ocean", "worker-7"));
             assert_eq!(session.assignment.map(|id| (id.process.0, id.epoch.0)), Some((7, 3)));
-            assert_eq!(position, Some(GroupPosition { rank: 7, size: 8 }));
+            assert_eq!(worker.group_position, Some(GroupPosition { rank: 7, size: 8 }));
         }
         for options in [OpenOptions::new().name("observer"), OpenOptions::new().space("other")] {
-            let (session, position) = options.resolve_session(&read_worker_variable).unwrap();
-            assert_eq!((session.assignment, position), (None, None));
+            let (session, worker) = options.resolve_session(&read_worker_variable).unwrap();
+            assert_eq!((session.assignment, worker.group_position), (None, None));
         }
     }
 

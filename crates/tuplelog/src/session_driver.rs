@@ -4,6 +4,7 @@ use std::fs::File;
 use std::future::poll_fn;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -16,6 +17,7 @@ use tuplelog_protocol::job::environment;
 use tuplelog_session::{CallOutput, Event, Session};
 use tuplelog_transport::{ConnectError, Dialer, Driver};
 
+use crate::agent_link::AgentLink;
 use crate::replay_result::append_replay_result;
 use crate::{Error, Result};
 
@@ -35,6 +37,7 @@ pub(crate) struct Progress {
 
 pub(crate) struct State {
     driver: Driver<Session>,
+    agent_link: Option<AgentLink>,
     progress: Progress,
     is_caller_polling: bool,
     background_waker: Option<Waker>,
@@ -46,8 +49,14 @@ impl State {
     }
 
     fn poll(&mut self, context: &mut Context<'_>) {
+        if let Some(link) = &mut self.agent_link {
+            link.deliver_events(&mut self.driver);
+        }
         let outcome = self.driver.poll(context);
         let session = self.driver.endpoint_mut();
+        if let Some(link) = &self.agent_link {
+            link.send_requests(session);
+        }
         match outcome {
             Ok(()) => {}
             Err(ConnectError::Authentication(cause)) => session.fail(Error::Authentication(cause)),
@@ -103,9 +112,10 @@ pub(crate) struct SessionDriver {
 
 impl SessionDriver {
     /// Must be called within a tokio runtime, which then runs the work between calls.
-    pub fn start(dialer: Dialer, session: Session) -> Self {
+    pub fn start(dialer: Dialer, agent_socket: Option<PathBuf>, session: Session) -> Self {
         let state = Arc::new(Mutex::new(State {
             driver: Driver::new(dialer, session),
+            agent_link: agent_socket.map(AgentLink::start),
             progress: Progress::default(),
             is_caller_polling: false,
             background_waker: None,

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tuplelog_checker::history::Event as HistoryEvent;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation};
 use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause};
-use tuplelog_session::{Call, Error, Event as SessionEvent, Session, SessionOptions};
+use tuplelog_session::{Call, Durability, Error, Event as SessionEvent, Session, SessionOptions};
 
 use crate::environment::{Address, Environment, Event, Node};
 use crate::finish::FinishHistory;
@@ -229,7 +229,7 @@ impl Job {
             let bytes = program.encode_checkpoint(random, scenario);
             let checkpoint = describe_checkpoint(program.call_count, &bytes);
             self.history.record_event(now, index, HistoryEvent::Checkpoint(checkpoint));
-            let started = session.start_checkpoint(now, bytes);
+            let started = session.start_checkpoint(now, bytes, Durability::Eventual);
             execution
                 .checkpoint_call_counts
                 .extend(started.ok().flatten().map(|id| (id, program.call_count)));

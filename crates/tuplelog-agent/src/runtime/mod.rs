@@ -2,6 +2,7 @@
 
 mod launch;
 mod options;
+mod store;
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -21,6 +22,7 @@ use tuplelog_transport::{ClusterFile, Dialer, Driver, RequestError};
 
 use self::launch::Launcher;
 pub use self::options::AgentOptions;
+use self::store::StoreRuntime;
 use crate::core::{Action, Agent, AgentConfig, StopSignal, WorkerExit};
 use crate::directory::{DataDirectory, WorkerMetadata, list_workers};
 use crate::error::AgentError;
@@ -30,13 +32,25 @@ const ISOLATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Runs an agent until SIGTERM or SIGINT, which also stop its workers. If the agent is killed
 /// instead, its workers continue, and the next agent with the same data directory adopts them.
-pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), AgentError> {
+/// `memory_bytes` is the memory of the machine or the cgroup.
+pub fn run_agent(
+    cluster_file: &Path,
+    options: &AgentOptions,
+    memory_bytes: u64,
+) -> Result<(), AgentError> {
     let cluster_file = ClusterFile::load_for_role(cluster_file, Role::Agent)?;
     let directory = Arc::new(DataDirectory::lock(&options.data_dir)?);
     let descriptor = options.build_descriptor(directory.load_agent_id()?)?;
     let records = list_workers(&options.data_dir)?;
     let client_file = cluster_file.get_client_file_path();
-    let launcher = Launcher { directory, client_file, source_ip: options.source_ip };
+    let dialer = Dialer::new(cluster_file, options.source_ip);
+    let start_store = |options| {
+        StoreRuntime::start(dialer.clone(), descriptor.id, directory.get_socket_path(), options)
+    };
+    let store =
+        options.build_store_options(&descriptor, memory_bytes).map(start_store).transpose()?;
+    let socket_path = store.as_ref().map(|_| directory.get_socket_path());
+    let launcher = Launcher { directory, client_file, source_ip: options.source_ip, socket_path };
     let executor = tokio::runtime::Builder::new_current_thread().enable_all().build();
     executor.map_err(AgentError::Runtime)?.block_on(async {
         info!(?descriptor, "the agent has started");
@@ -44,7 +58,7 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
         let (config, seed) = (AgentConfig::default(), fastrand::u64(..));
         let agent = Agent::new(Instant::now(), config, descriptor, workers, seed);
         let mut runtime = Runtime {
-            driver: Driver::new(Dialer::new(cluster_file, options.source_ip), agent),
+            driver: Driver::new(dialer, agent),
             launcher,
             signal_senders: HashMap::new(),
             workers: JoinSet::new(),

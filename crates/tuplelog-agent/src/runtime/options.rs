@@ -4,11 +4,19 @@ use std::net::IpAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
 
+use bytesize::ByteSize;
 use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::job::AgentDescriptor;
 use tuplelog_protocol::tuple::validate_name;
 
+use super::store::StoreOptions;
+use crate::checkpoint_store::StoreConfig;
 use crate::error::AgentError;
+
+const MIN_CHECKPOINT_RATE: ByteSize = ByteSize::mb(1);
+/// With 8 slots this is half of a 10 Gbit/s link. Machines with more cores have faster links.
+const CHECKPOINT_RATE_PER_SLOT: ByteSize = ByteSize::mb(75);
+const MIN_RATE_SLOT_COUNT: u32 = 8;
 
 /// The options of `tuplelog agent`.
 #[derive(Clone, Debug, clap::Args)]
@@ -28,12 +36,44 @@ pub struct AgentOptions {
     /// The number of further processes to take from lost agents
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     pub spare_slots: u32,
-    /// The local address that the agent and its workers connect from
+    /// The local address that the agent and its workers connect from, and that other agents connect to
+    /// [default: the one that reaches the servers]
     #[arg(long, value_name = "IP")]
     pub source_ip: Option<IpAddr>,
+    /// The most memory for the checkpoints of other machines; 0 turns peer checkpoints off on this
+    /// one [default: a quarter of the memory of the machine or the cgroup]
+    #[arg(long, value_name = "SIZE")]
+    pub checkpoint_memory: Option<ByteSize>,
+    /// The most checkpoint bytes that this machine sends to others in a second [default: 75MB for
+    /// each slot, and at least 600MB]
+    #[arg(long, value_name = "SIZE", value_parser = parse_rate)]
+    pub checkpoint_rate: Option<ByteSize>,
+    /// The TCP port that other agents connect to [default: any free port]
+    #[arg(long, value_name = "PORT")]
+    pub checkpoint_port: Option<u16>,
+}
+
+fn parse_rate(text: &str) -> Result<ByteSize, String> {
+    let rate = Some(text.parse()?).filter(|rate| *rate >= MIN_CHECKPOINT_RATE);
+    rate.ok_or_else(|| format!("the minimum is {}", MIN_CHECKPOINT_RATE.display().si()))
 }
 
 impl AgentOptions {
+    /// Returns `None` if peer checkpoints are turned off.
+    pub(super) fn build_store_options(
+        &self,
+        agent: &AgentDescriptor,
+        memory_bytes: u64,
+    ) -> Option<StoreOptions> {
+        let quota_bytes = self.checkpoint_memory.map_or(memory_bytes / 4, |size| size.0);
+        let default_rate = CHECKPOINT_RATE_PER_SLOT * agent.slot_count.max(MIN_RATE_SLOT_COUNT);
+        (quota_bytes > 0).then(|| StoreOptions {
+            config: StoreConfig::new(quota_bytes),
+            bytes_per_second: self.checkpoint_rate.unwrap_or(default_rate).0,
+            port: self.checkpoint_port.unwrap_or(0),
+        })
+    }
+
     pub(super) fn build_descriptor(&self, id: AgentId) -> Result<AgentDescriptor, AgentError> {
         let get_host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
         let name = self.name.clone().unwrap_or_else(get_host_name);

@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::codec::Payload;
 use crate::ids::{CallHash, CheckpointId, Digest, ProcessId, Sequence, ShardId};
 use crate::limits::CHUNK_BYTES;
-use crate::stored::call::{CallHeader, CheckpointMark};
+use crate::stored::call::{CallHeader, CheckpointMark, LastCall};
 
 /// What a chunk is a part of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -106,4 +106,11 @@ pub struct CheckpointManifest {
     pub length: u64,
     /// The digest of the checkpoint.
     pub digest: Digest,
+}
+
+impl CheckpointManifest {
+    /// Returns the last call that the checkpoint includes.
+    pub fn get_last_call(&self) -> LastCall {
+        LastCall { sequence: self.mark.sequence, call_hash: self.call_hash }
+    }
 }

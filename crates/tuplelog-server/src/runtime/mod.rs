@@ -40,7 +40,7 @@ use self::engine_thread::EngineThread;
 use self::mail::Mailboxes;
 use self::metrics::{Metrics, serve_metrics};
 use self::options::ServerConfig;
-pub use self::options::ServerOptions;
+pub use self::options::{ServerOptions, get_memory_bytes};
 use self::scheduling::{Slice, request_slice};
 use crate::engine::{Engine, EngineConfig, EngineId, TupleLimits, open_engine};
 

@@ -12,13 +12,13 @@ use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::tuple::ANY;
 use tuplelog_protocol::{template, tuple};
-use tuplelog_session::{Error, Event};
+use tuplelog_session::{Durability, Error, Event};
 
 use crate::payloads::{Chunks, accept_chunks, create_bytes, serve_chunks};
 use crate::script::{Script, create_opened, create_options, create_take, inline};
 
 fn start_checkpoint(script: &mut Script, data: impl Into<Bytes>) -> CheckpointId {
-    script.session.start_checkpoint(script.now, data.into()).unwrap().unwrap()
+    script.session.start_checkpoint(script.now, data.into(), Durability::Eventual).unwrap().unwrap()
 }
 
 fn commit_checkpoint(script: &mut Script) -> (CheckpointManifest, Chunks) {

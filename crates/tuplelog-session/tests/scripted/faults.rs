@@ -8,7 +8,7 @@ use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_protocol::tuple::ANY;
 use tuplelog_protocol::{template, tuple};
-use tuplelog_session::{Call, Endpoint, Error, Session, SessionOptions};
+use tuplelog_session::{Call, Durability, Endpoint, Error, Session, SessionOptions};
 
 use crate::script::{Script, Sent, create_opened, create_options, create_take};
 
@@ -46,7 +46,10 @@ fn fenced_session_refuses_everything_and_goes_silent() {
     let error = script.take_failure();
     assert_eq!(error, Error::Fenced { process: "worker".into(), current: Incarnation(2) });
     assert_eq!(script.session.start_call(script.now, Call::Finish), Err(error.clone()));
-    assert_eq!(script.session.start_checkpoint(script.now, "state".into()), Err(error));
+    assert_eq!(
+        script.session.start_checkpoint(script.now, "state".into(), Durability::Eventual),
+        Err(error)
+    );
     assert_eq!(script.session.poll_timeout(), None);
 }
 

@@ -13,7 +13,9 @@ use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::tuple::ANY;
 use tuplelog_protocol::value::Value;
 use tuplelog_protocol::{template, tuple};
-use tuplelog_session::{Call, CallOutput, DivergenceCause, Error, Event, OpenMode, SessionOptions};
+use tuplelog_session::{
+    Call, CallOutput, DivergenceCause, Durability, Error, Event, OpenMode, SessionOptions,
+};
 
 use crate::payloads::stored;
 use crate::script::{
@@ -119,7 +121,10 @@ fn calls_before_the_frontier_are_local_and_a_frontier_put_is_sent_again() {
     }
     script.advance_time(Duration::from_secs(100));
     assert!(!script.session.is_checkpoint_due(script.now));
-    assert_eq!(script.session.start_checkpoint(script.now, "state".into()), Ok(None));
+    assert_eq!(
+        script.session.start_checkpoint(script.now, "state".into(), Durability::Eventual),
+        Ok(None)
+    );
     script.assert_no_request();
     script.start_call(put(2));
     let frontier_put = script.take_request();
@@ -262,7 +267,10 @@ fn read_only_replay_stops_at_the_frontier_of_its_first_round() {
     assert_eq!(script.take_output(), CallOutput::Tuple(Some(tuple!["cell", 5])));
     script.start_call(put(1));
     assert_eq!(script.take_events(), [Event::CallCompleted(CallOutput::Done)]);
-    assert_eq!(script.session.start_checkpoint(script.now, "state".into()), Ok(None));
+    assert_eq!(
+        script.session.start_checkpoint(script.now, "state".into(), Durability::Eventual),
+        Ok(None)
+    );
     assert!(script.take_matching(|_| true).is_empty());
     script.start_call(take());
     let expected = Error::ReplayComplete { process: "worker".into(), call_count: 2 };

@@ -113,6 +113,11 @@ impl<E: Endpoint> Driver<E> {
         self.permanent_error.take().map_or(Ok(()), Err)
     }
 
+    /// Wakes the task that the next event of the driver would, whichever that is by then.
+    pub fn waker(&self) -> &Waker {
+        &self.timer_waker
+    }
+
     /// Makes the next event wake `task` instead of the task that polled last.
     pub fn register_task(&self, task: &Waker) {
         self.ready_list.register_task(task);

@@ -4,7 +4,9 @@ use bytes::Bytes;
 use tuplelog_protocol::ids::CheckpointId;
 use tuplelog_protocol::tuple::{Template, Tuple};
 use tuplelog_service::ConnectionId;
-use tuplelog_session::{Call, CallOutput, Endpoint, Error, Event, Session, SessionOptions};
+use tuplelog_session::{
+    Call, CallOutput, Durability, Endpoint, Error, Event, Session, SessionOptions,
+};
 
 use crate::cluster::{Cluster, SPACE_NAME};
 use crate::shard::STORE;
@@ -108,7 +110,7 @@ impl Cluster {
     /// Starts a checkpoint, and returns its id unless the session skips it.
     pub fn start_checkpoint(&mut self, client: Client, data: &str) -> Option<CheckpointId> {
         let (now, data) = (self.now, Bytes::from(data.to_owned()));
-        let result = self.get_session(client).start_checkpoint(now, data);
+        let result = self.get_session(client).start_checkpoint(now, data, Durability::Eventual);
         self.run_until_idle();
         result.expect("the session accepts a checkpoint")
     }

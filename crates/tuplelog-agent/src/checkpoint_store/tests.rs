@@ -1,0 +1,1 @@
+//! The quota, the choice among holders, and the search for a copy.

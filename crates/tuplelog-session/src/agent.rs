@@ -1,0 +1,66 @@
+//! What a session and the agent of its machine tell each other, through the driver.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tuplelog_protocol::ids::CheckpointId;
+use tuplelog_protocol::peer::{CheckpointCopy, CheckpointLabel, CopyQuery};
+
+/// A request to the agent. The driver answers each with one [`AgentEvent`], in order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AgentRequest {
+    /// Hash the data and give it to the agent. The answer is `Saved`, `Refused` or `Disconnected`.
+    Save(CheckpointLabel, Bytes),
+    /// Get the newest match. The answer is `Restored` or `Disconnected`.
+    Restore(CopyQuery),
+}
+
+/// An answer or a notification from the agent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AgentEvent {
+    /// The agent has the checkpoint. This is its memory, which replaces that of the request.
+    Saved(CheckpointCopy),
+    /// The checkpoint does not fit the memory of the agent.
+    Refused,
+    /// The match, which has not been verified.
+    Restored(Option<CheckpointCopy>),
+    /// An agent on another machine has this checkpoint.
+    Held(CheckpointId),
+    /// The agent is not running, and has lost its copies. This may also come without a request.
+    Disconnected,
+}
+
+/// The tuning of peer checkpoints.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PeerCheckpointConfig {
+    /// The time since the Unix epoch when the session is created. Checkpoints are due at multiples
+    /// of their period on that clock, so that coupled processes pause together.
+    pub unix_time: Duration,
+    /// The shortest period. Every other is this one times a power of two.
+    pub min_period: Duration,
+    /// The period is about this many times the pause that a checkpoint causes.
+    pub period_per_pause: u32,
+    /// The period is about this many times the delay until a holder has a checkpoint, or longer.
+    pub period_per_transfer: u32,
+    /// The mean rate at which a process flushes when nothing but age requires it.
+    pub idle_flush_bytes_per_second: u64,
+    /// How long a recovery waits for the agent before it uses the durable checkpoint.
+    pub restore_timeout: Duration,
+    /// The delay before the newest checkpoint is offered again to an agent that was not running.
+    pub reconnect_delay: Duration,
+}
+
+impl PeerCheckpointConfig {
+    /// Returns the default tuning.
+    pub fn new(unix_time: Duration) -> Self {
+        Self {
+            unix_time,
+            min_period: Duration::from_secs(2),
+            period_per_pause: 100,
+            period_per_transfer: 2,
+            idle_flush_bytes_per_second: 1_000_000,
+            restore_timeout: Duration::from_secs(20),
+            reconnect_delay: Duration::from_secs(1),
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Chooses the checkpoint that an incarnation resumes from, and gathers the log after it.
+//!
+//! The newest peer checkpoint is tried first, then each older one, and last the durable one. So a
+//! copy that is lost, stale or corrupt costs only time (R19).
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use tuplelog_protocol::chunk::CheckpointManifest;
+use tuplelog_protocol::control::Opened;
+use tuplelog_protocol::ids::{CheckpointId, ShardId};
+use tuplelog_protocol::message::Response;
+use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader, CopyQuery};
+
+use crate::agent::AgentRequest;
+use crate::context::Context;
+use crate::error::Error;
+use crate::fetch::Fetcher;
+use crate::flush::locate_checkpoint;
+use crate::gather::{Gather, GatheredLog};
+
+/// The checkpoint that is being restored.
+pub(crate) enum Source {
+    Peer(CheckpointCopy),
+    /// `None` during the download, or if the process has no durable checkpoint.
+    Durable(Option<Bytes>),
+}
+
+enum Step {
+    AwaitingCopy { timeout_at: Instant },
+    Gathering(Box<(Gather, Source)>),
+}
+
+pub(crate) struct Restore {
+    opened: Opened,
+    /// The peer checkpoints that have not been ruled out.
+    query: CopyQuery,
+    /// `None` once the restore has completed.
+    step: Option<Step>,
+}
+
+impl Restore {
+    pub fn start(context: &mut Context, fetcher: &mut Fetcher, opened: &Opened) -> Self {
+        // Without a fence, the current incarnation is also an earlier one.
+        let incarnation =
+            if context.is_read_only() { opened.incarnation.next() } else { opened.incarnation };
+        let query = CopyQuery {
+            space: opened.space.id,
+            process: opened.process,
+            min_id: opened.min_peer_checkpoint,
+            end_id: CheckpointId { incarnation, counter: 0 },
+        };
+        let mut restore = Self { opened: opened.clone(), query, step: None };
+        restore.request_copy(context, fetcher);
+        restore
+    }
+
+    fn request_copy(&mut self, context: &mut Context, fetcher: &mut Fetcher) {
+        match context.options.peer_checkpoints {
+            Some(config) if self.query.min_id < self.query.end_id => {
+                context.agent_requests.push_back(AgentRequest::Restore(self.query));
+                let timeout_at = context.now + config.restore_timeout;
+                self.step = Some(Step::AwaitingCopy { timeout_at });
+            }
+            _ => self.start_download(context, fetcher),
+        }
+    }
+
+    /// Starts the fences and the download of the durable checkpoint together.
+    fn start_download(&mut self, context: &mut Context, fetcher: &mut Fetcher) {
+        let opened = &self.opened;
+        if let Some(CheckpointManifest { mark, length, digest, .. }) = opened.checkpoint {
+            let shard_count = opened.space.chunk_shard_count;
+            let value = locate_checkpoint(opened.process, mark.id, length, shard_count);
+            fetcher.push_chunked(&value, digest);
+        }
+        let restore_point = opened.checkpoint.map(|manifest| manifest.get_last_call());
+        let gather = Gather::start(context, opened, restore_point.unwrap_or_default());
+        self.step = Some(Step::Gathering(Box::new((gather, Source::Durable(None)))));
+    }
+
+    /// Handles the answer of the agent, unless that has timed out.
+    pub fn handle_copy(
+        &mut self,
+        context: &mut Context,
+        fetcher: &mut Fetcher,
+        copy: Option<CheckpointCopy>,
+    ) {
+        if !matches!(self.step, Some(Step::AwaitingCopy { .. })) {
+            return;
+        }
+        let Some(copy) = copy.filter(|copy| self.query.matches(&copy.header.label)) else {
+            return self.start_download(context, fetcher);
+        };
+        let label = copy.header.label;
+        self.query.end_id = label.id;
+        if CopyHeader::compute(label, &copy.data) != copy.header {
+            return self.request_copy(context, fetcher);
+        }
+        let gather = Gather::start(context, &self.opened, label.last_call);
+        self.step = Some(Step::Gathering(Box::new((gather, Source::Peer(copy)))));
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        shard: ShardId,
+        response: Response,
+    ) -> Result<(), Error> {
+        let Some(Step::Gathering(gathering)) = &mut self.step else {
+            unreachable!("a gather ends with its last response");
+        };
+        gathering.0.handle_response(context, shard, response)
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        match self.step {
+            Some(Step::AwaitingCopy { timeout_at }) => Some(timeout_at),
+            _ => None,
+        }
+    }
+
+    /// Returns the checkpoint and the log after it, once both have arrived.
+    pub fn poll_result(
+        &mut self,
+        context: &mut Context,
+        fetcher: &mut Fetcher,
+    ) -> Result<Option<(Source, GatheredLog)>, Error> {
+        if self.poll_timeout().is_some_and(|timeout_at| timeout_at <= context.now) {
+            self.start_download(context, fetcher);
+        }
+        let Some(Step::Gathering(gathering)) = &mut self.step else { return Ok(None) };
+        let (gather, source) = &mut **gathering;
+        if let Source::Durable(data @ None) = source
+            && self.opened.checkpoint.is_some()
+        {
+            *data = fetcher.poll_payload(context)?;
+            if data.is_none() {
+                return Ok(None);
+            }
+        }
+        let is_complete = gather.is_complete();
+        let Some(Step::Gathering(gathering)) = self.step.take_if(|_| is_complete) else {
+            return Ok(None);
+        };
+        let (gather, source) = *gathering;
+        if matches!(source, Source::Peer(_)) && !gather.contains_restore_point() {
+            self.request_copy(context, fetcher);
+            return self.poll_result(context, fetcher);
+        }
+        Ok(Some((source, gather.into_log())))
+    }
+}

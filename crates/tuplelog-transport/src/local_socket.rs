@@ -1,0 +1,112 @@
+//! The Unix socket between a worker and its agent. A message may carry a [`SealedMemory`].
+//!
+//! The permissions of the directory of the socket decide who may connect.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd};
+use std::path::Path;
+
+use bytes::Bytes;
+use rustix::fs::{Mode, OFlags};
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
+};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use socket2::{Domain, SockAddr, Socket, Type};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tuplelog_protocol::codec;
+
+use crate::sealed_memory::SealedMemory;
+
+const MAX_MESSAGE_BYTES: usize = 512;
+
+/// One end of a connection.
+#[derive(Debug)]
+pub struct LocalSocket(AsyncFd<Socket>);
+
+/// The listening socket.
+#[derive(Debug)]
+pub struct LocalListener(AsyncFd<Socket>);
+
+/// Creates a socket, and passes it to `attach` with an address for `path`. An address holds only 107
+/// bytes, so it names the directory by a descriptor.
+fn create_socket(
+    path: &Path,
+    attach: impl FnOnce(&Socket, &SockAddr) -> io::Result<()>,
+) -> io::Result<AsyncFd<Socket>> {
+    let (parent, name) = path.parent().zip(path.file_name()).ok_or(io::ErrorKind::InvalidInput)?;
+    let directory = rustix::fs::open(parent, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    let short_path = Path::new("/proc/self/fd").join(directory.as_raw_fd().to_string()).join(name);
+    let socket = Socket::new(Domain::UNIX, Type::SEQPACKET.nonblocking(), None)?;
+    attach(&socket, &SockAddr::unix(short_path)?)?;
+    register_socket(socket)
+}
+
+fn register_socket(socket: Socket) -> io::Result<AsyncFd<Socket>> {
+    // SAFETY: `socket` owns its descriptor, and nothing replaces it while it is registered.
+    Ok(unsafe { AsyncFd::register(socket) }?)
+}
+
+impl LocalListener {
+    /// Listens at `path`, replacing any file there. Must be called within a tokio runtime.
+    pub fn bind(path: &Path) -> io::Result<Self> {
+        let _ = std::fs::remove_file(path);
+        create_socket(path, |socket, address| socket.bind(address).and(socket.listen(i32::MAX)))
+            .map(Self)
+    }
+
+    /// Waits for a connection.
+    pub async fn accept(&self) -> io::Result<LocalSocket> {
+        let (socket, _) = self.0.async_io(Interest::READABLE, Socket::accept).await?;
+        socket.set_nonblocking(true)?;
+        register_socket(socket).map(LocalSocket)
+    }
+}
+
+impl LocalSocket {
+    /// Connects to the listener at `path`. Must be called within a tokio runtime.
+    pub fn connect(path: &Path) -> io::Result<Self> {
+        create_socket(path, Socket::connect).map(Self)
+    }
+
+    /// Sends `message`, and shares `memory` with the receiver.
+    pub async fn send(
+        &self,
+        message: &impl Serialize,
+        memory: Option<&SealedMemory>,
+    ) -> io::Result<()> {
+        let (encoded, descriptor) = (codec::encode(message), memory.map(AsFd::as_fd));
+        let send = |socket: &Socket| {
+            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+            let mut control = SendAncillaryBuffer::new(&mut space);
+            control.push(SendAncillaryMessage::ScmRights(descriptor.as_slice()));
+            Ok(sendmsg(socket, &[IoSlice::new(&encoded)], &mut control, SendFlags::NOSIGNAL)?)
+        };
+        self.0.async_io(Interest::WRITABLE, send).await.map(drop)
+    }
+
+    /// Waits for a message. Fails once the peer has closed the connection. Cancel-safe.
+    pub async fn receive<T: DeserializeOwned>(&self) -> io::Result<(T, Option<SealedMemory>)> {
+        let receive = |socket: &Socket| {
+            let mut buffer = [0; MAX_MESSAGE_BYTES];
+            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+            let mut control = RecvAncillaryBuffer::new(&mut space);
+            let buffers = &mut [IoSliceMut::new(&mut buffer)];
+            let length = recvmsg(socket, buffers, &mut control, RecvFlags::CMSG_CLOEXEC)?.bytes;
+            if length == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            let descriptor = control.drain().find_map(|message| match message {
+                RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+                _ => None,
+            });
+            let message = codec::decode(&Bytes::copy_from_slice(&buffer[..length]));
+            Ok((message.map_err(io::Error::other)?, descriptor.map(TryInto::try_into).transpose()?))
+        };
+        self.0.async_io(Interest::READABLE, receive).await
+    }
+}
