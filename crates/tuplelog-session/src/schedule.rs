@@ -27,7 +27,7 @@ pub(crate) const PRESSURE_RETAINED_BYTES: u64 = 1 << 20;
 /// A checkpoint is due at a random fraction of each limit, so that processes drift apart.
 const MIN_DUE_FRACTION: f64 = 0.7;
 const MAX_DUE_FRACTION: f64 = 0.95;
-/// The assumed rate of serialization, for a checkpoint whose pause could not be timed.
+/// A pause counts as at least one copy at this rate, because sharing the checkpoint costs as much.
 const COPY_BYTES_PER_SECOND: f64 = 1e9;
 /// A process that mostly waits skips a period that is this many times its replay.
 const MAX_PERIOD_PER_REPLAY: u32 = 8;
@@ -151,7 +151,8 @@ impl CheckpointSchedule {
         self.checkpoint_bytes = length;
         if let Some(period) = &mut self.period {
             let copy_time = Duration::from_secs_f64(length as f64 / COPY_BYTES_PER_SECOND);
-            let pause = self.due_answered_at.take().map_or(copy_time, |time| now - time);
+            let pause =
+                self.due_answered_at.take().map_or(copy_time, |time| copy_time.max(now - time));
             period.record_checkpoint(now, pause);
         }
         self.update_timers();

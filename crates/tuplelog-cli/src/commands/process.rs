@@ -68,6 +68,7 @@ struct ProcessRow<'a> {
     agent: Option<&'a str>,
     checkpoint_sequence: Option<u64>,
     checkpoint_bytes: Option<u64>,
+    held_checkpoint_sequence: Option<u64>,
     last_failure: Option<String>,
 }
 
@@ -83,6 +84,9 @@ impl<'a> ProcessRow<'a> {
             agent: agents.find(|agent| Some(agent.id) == process.agent).map(|agent| &*agent.name),
             checkpoint_sequence: process.checkpoint.map(|manifest| manifest.mark.sequence.0),
             checkpoint_bytes: process.checkpoint.map(|manifest| manifest.length),
+            held_checkpoint_sequence: process
+                .held_checkpoint
+                .map(|held| held.label.last_call.sequence.0),
             last_failure: process.last_failure.as_ref().map(|(cause, _)| cause.to_string()),
         }
     }

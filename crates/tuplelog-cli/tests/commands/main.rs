@@ -24,6 +24,7 @@ mod network;
 mod old_copies;
 mod operations;
 mod output;
+mod peer_checkpoints;
 mod placement;
 mod supervision;
 mod support;

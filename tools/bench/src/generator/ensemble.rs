@@ -32,7 +32,8 @@ impl Worker {
                 model_state.regenerate_bytes(step_seed);
             }
             self.simulate_computation(started_at).await;
-            if is_checkpoint_due {
+            // The client times the serialization from the last answer, as a model would get it.
+            if is_checkpoint_due && self.process.is_checkpoint_due() {
                 self.process.checkpoint(model_state.encode_checkpoint(self.state)?).await?;
             }
             self.exchange_halos().await?;

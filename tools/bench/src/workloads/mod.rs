@@ -113,6 +113,18 @@ impl Workload {
         }
     }
 
+    fn plan_agents(&self) -> LocalOptions {
+        match (self, self.get_options()) {
+            (_, (common, Some(job))) => job.plan_agents(common),
+            (Self::CheckpointStorm(storm), (common, _)) if common.on_agents => {
+                storm.own.plan_agents(common)
+            }
+            (_, (common, None)) => {
+                LocalOptions { agent_count: common.on_agents.into(), ..LocalOptions::default() }
+            }
+        }
+    }
+
     /// Returns whether the workload compares the time before a disturbance with the time after it.
     fn has_disturbance(&self) -> bool {
         self.get_options().1.is_some()
@@ -189,7 +201,7 @@ impl Workload {
         }
         let target = match cluster_path {
             Some(path) => Target::connect(path, settings).await?,
-            None => start_local_target(options, job, settings).await?,
+            None => start_local_target(options, self.plan_agents(), settings).await?,
         };
         let uses_agents = options.on_agents || job.is_some();
         Ok(Bench { target, options: options.clone(), uses_agents })
@@ -198,13 +210,9 @@ impl Workload {
 
 async fn start_local_target(
     options: &CommonOptions,
-    job: Option<&JobOptions>,
+    agents: LocalOptions,
     settings: SpaceSettings,
 ) -> Result<Target> {
-    let agents = job.map(|job| job.plan_agents(options)).unwrap_or_else(|| LocalOptions {
-        agent_count: options.on_agents.into(),
-        ..LocalOptions::default()
-    });
     let defaults = ClusterSettings::new(options.servers);
     let cluster_settings = ClusterSettings {
         tuple_shard_count: options.shards.unwrap_or(defaults.tuple_shard_count),

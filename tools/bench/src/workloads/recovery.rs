@@ -45,23 +45,26 @@ pub struct JobOptions {
     use_processor: bool,
 }
 
+/// Returns agents for `process_count` workers, with enough spare slots for the loss of one rack.
+pub fn plan_racks(process_count: u32, processes_per_agent: u32, rack_count: u32) -> LocalOptions {
+    let agent_count = process_count.div_ceil(processes_per_agent).next_multiple_of(rack_count);
+    let slot_count = process_count.div_ceil(agent_count);
+    LocalOptions {
+        agent_count,
+        rack_count: Some(rack_count),
+        slot_count,
+        spare_slot_count: slot_count.div_ceil((rack_count - 1).max(1)),
+        // With huge pages an agent or a worker occupies 9 MB instead of 2 MB.
+        agent_environment: vec![("MIMALLOC_ALLOW_THP".into(), "0".into())],
+        core_assignment: CoreAssignment::Split,
+        ..LocalOptions::default()
+    }
+}
+
 impl JobOptions {
-    /// Returns agents for the workers, with enough spare slots for the loss of one rack.
+    /// Returns the agents of a local cluster.
     pub fn plan_agents(&self, common: &CommonOptions) -> LocalOptions {
-        let rack_count = self.racks.unwrap_or(common.servers);
-        let agent_count =
-            common.processes.div_ceil(self.processes_per_agent).next_multiple_of(rack_count);
-        let slot_count = common.processes.div_ceil(agent_count);
-        LocalOptions {
-            agent_count,
-            rack_count: Some(rack_count),
-            slot_count,
-            spare_slot_count: slot_count.div_ceil((rack_count - 1).max(1)),
-            // With huge pages an agent or a worker occupies 9 MB instead of 2 MB.
-            agent_environment: vec![("MIMALLOC_ALLOW_THP".into(), "0".into())],
-            core_assignment: CoreAssignment::Split,
-            ..LocalOptions::default()
-        }
+        plan_racks(common.processes, self.processes_per_agent, self.racks.unwrap_or(common.servers))
     }
 
     /// Returns the workers of the job.

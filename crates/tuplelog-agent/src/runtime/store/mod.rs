@@ -30,7 +30,9 @@ const PIECE_BYTES: usize = 512 << 10;
 const WINDOW_PIECE_COUNT: usize = 4;
 /// A transfer fails after this long without a message.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_THREAD_COUNT: usize = 8;
+/// About what one thread can send while it receives as much.
+const BYTES_PER_THREAD_SECOND: u64 = 300_000_000;
+const MAX_THREAD_COUNT: u64 = 8;
 
 /// The arguments of [`StoreRuntime::start`].
 pub struct StoreOptions {
@@ -52,9 +54,10 @@ impl StoreRuntime {
         socket_path: PathBuf,
         options: StoreOptions,
     ) -> Result<Self, AgentError> {
-        let core_count = std::thread::available_parallelism().map_or(1, Into::into);
+        let thread_count =
+            (options.bytes_per_second / BYTES_PER_THREAD_SECOND).clamp(2, MAX_THREAD_COUNT);
         let executor = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(core_count.min(MAX_THREAD_COUNT))
+            .worker_threads(thread_count as usize)
             .thread_name("checkpoints")
             .enable_all()
             .build()
