@@ -175,6 +175,21 @@ impl Injector<'_> {
                 self.network.cut_links(&all_addresses, &[server.ip])?;
                 format!("to {}", server.name)
             }
+            Fault::CutClientLinks => {
+                let agent_addresses = Vec::from_iter(agents.iter().map(|node| node.ip));
+                effects.record.is_outage = true;
+                effects.impaired_machines.extend(&agent_addresses);
+                self.partition_nodes(&agent_addresses, &[server.ip])?;
+                server.name.clone()
+            }
+            Fault::DropLargePackets => {
+                self.network.drop_packets(server.ip, "ip length > 1500")?;
+                server.name.clone()
+            }
+            Fault::DropRandomPackets => {
+                self.network.drop_packets(server.ip, "numgen random mod 5 == 0")?;
+                server.name.clone()
+            }
             Fault::IsolateMachine => {
                 effects.record.is_outage = true;
                 effects.record.suspected_machines.push(agent.ip.to_string());

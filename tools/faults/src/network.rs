@@ -39,6 +39,13 @@ impl PrivateNetwork {
         ))
     }
 
+    /// Silently drops the packets to `destination` that match the nftables `expression`.
+    pub fn drop_packets(&self, destination: Ipv4Addr, expression: &str) -> Result<()> {
+        self.run_nft(&format!(
+            "add rule ip faults input ip daddr {destination} {expression} drop\n"
+        ))
+    }
+
     pub fn heal_links(&self) -> Result<()> {
         self.run_nft(
             "add table ip faults\n\

@@ -43,6 +43,12 @@ pub enum Fault {
     IsolateMachine,
     /// Cuts an agent and its workers off from one server.
     CutMachineLink,
+    /// Cuts every agent and worker off from one server, which its peers still reach.
+    CutClientLinks,
+    /// Drops the packets of over 1,500 bytes to one server.
+    DropLargePackets,
+    /// Drops a fifth of the packets to one server, which makes it slow.
+    DropRandomPackets,
 }
 
 const EXCLUSIVE_FAULTS: &[ExclusiveFault] = {
@@ -79,6 +85,9 @@ const FAULTS: &[Fault] = {
         CutServerOneWay,
         IsolateMachine,
         CutMachineLink,
+        CutClientLinks,
+        DropLargePackets,
+        DropRandomPackets,
     ]
 };
 

@@ -57,11 +57,13 @@ fn count_steps() -> u64 {
     std::fs::metadata(std::env::temp_dir().join("steps")).map_or(0, |metadata| metadata.len())
 }
 
+/// Returns the mean time of a step.
 #[track_caller]
-fn wait_for_steps(description: &str) {
+fn wait_for_steps(description: &str) -> Duration {
     let (start, target) = (Instant::now(), count_steps() + STEP_COUNT);
     wait_until(description, || (count_steps() >= target).then_some(()));
     println!("{description}: {STEP_COUNT} steps in {:.2?}", start.elapsed());
+    start.elapsed() / STEP_COUNT as u32
 }
 
 /// Five servers, and three agents with one worker each.
@@ -69,6 +71,7 @@ struct RingJob {
     _run: Background,
     cluster: TestCluster,
     victim: Node,
+    normal_step_time: Duration,
     worker_pids: BTreeSet<u32>,
 }
 
@@ -83,12 +86,18 @@ impl RingJob {
         let run =
             Background::spawn(command.args(["--exact", "health::run_ring_worker", "--ignored"]));
         wait_for_steps("the job starts");
-        wait_for_steps("the job runs before the fault");
+        let normal_step_time = wait_for_steps("the job runs before the fault");
         let status = wait_for_status(&cluster, "the cluster is healthy", |status| {
             status.healthy && status.servers.iter().all(|server| server.leader_count > 1)
         });
         let victim = cluster.0.get_node(status.shards[0].leader.as_ref().unwrap()).unwrap().clone();
-        Self { _run: run, victim, worker_pids: list_worker_pids(&cluster), cluster }
+        Self {
+            _run: run,
+            normal_step_time,
+            victim,
+            worker_pids: list_worker_pids(&cluster),
+            cluster,
+        }
     }
 
     fn get_agent_ip(&self) -> Ipv4Addr {
@@ -98,16 +107,16 @@ impl RingJob {
     /// Waits until the victim leads nothing and the job runs, and `status` has reported `problem`.
     #[track_caller]
     fn expect_eviction(&self, problem: &str) {
-        let start = Instant::now();
-        thread::scope(|scope| {
-            scope.spawn(|| wait_for_steps("the job passes the start of the fault"));
-            wait_for_status(&self.cluster, problem, |status| {
-                let mut leaders = status.shards.iter().map(|shard| shard.leader.as_ref());
-                has_problem(status, problem)
-                    && leaders.all(|leader| leader.is_some_and(|name| *name != self.victim.name))
-            });
-            println!("status shows the eviction after {:.2?}", start.elapsed());
+        let (start, first_step) = (Instant::now(), count_steps());
+        wait_for_status(&self.cluster, problem, |status| {
+            let mut leaders = status.shards.iter().map(|shard| shard.leader.as_ref());
+            has_problem(status, problem)
+                && leaders.all(|leader| leader.is_some_and(|name| *name != self.victim.name))
         });
+        println!("status shows the eviction after {:.2?}", start.elapsed());
+        wait_for_steps("the job finds the new leaders");
+        let useful_time = self.normal_step_time * (count_steps() - first_step) as u32;
+        println!("the job lost {:.2?}", start.elapsed().saturating_sub(useful_time));
         wait_for_steps("the job runs during the fault");
         assert_eq!(list_worker_pids(&self.cluster), self.worker_pids);
     }

@@ -26,6 +26,7 @@ mod operations;
 mod output;
 mod peer_checkpoints;
 mod placement;
+mod slow_disks;
 mod supervision;
 mod support;
 mod template_shapes;
