@@ -53,6 +53,7 @@ pub async fn get_status(admin: &Admin) -> Result<StatusReport, RequestError> {
         removed_servers: removed_servers.map(|server| server.name.clone()).collect(),
         agents: cluster.as_ref().map(describe_agents).unwrap_or_default(),
         shards,
+        idle_time: cluster.as_ref().map(|cluster| cluster.idle_time).unwrap_or_default(),
         time,
     })
 }

@@ -1,6 +1,6 @@
 //! The health, redundancy and counters of a cluster.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use tuplelog_protocol::ids::ShardId;
@@ -30,6 +30,9 @@ pub struct StatusReport {
     pub agents: Vec<AgentRow>,
     /// Every shard.
     pub shards: Vec<ShardRow>,
+    /// For how long no operation is known to have completed.
+    #[serde(skip)]
+    pub idle_time: Duration,
     /// When the shards were asked.
     #[serde(skip)]
     pub time: Instant,

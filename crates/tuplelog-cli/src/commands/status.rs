@@ -17,6 +17,8 @@ use crate::report::format_table;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 /// The text shows this many rows of a list; the JSON has all.
 const MAX_ROW_COUNT: usize = 20;
+/// A broken link is reported within this time.
+const FAULT_DETECTION_TIME: Duration = Duration::from_secs(12);
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -163,7 +165,8 @@ fn list_warnings(
     // The shards answer at different times, so a busy space can have every process in some answer.
     let is_idle = rates.is_some_and(|rates| rates.operations_per_second == 0);
     // A process that is cut off can still have a waiter, so a fault looks like a deadlock.
-    let blocked = activity.blocked_spaces.iter().filter(|_| is_idle && status.healthy).map(|space| {
+    let has_no_fault = status.healthy && status.idle_time >= FAULT_DETECTION_TIME;
+    let blocked = activity.blocked_spaces.iter().filter(|_| is_idle && has_no_fault).map(|space| {
         format!("every process in space {space:?} is blocked on a template; if this lasts, it is a deadlock")
     });
     let failed = activity.process_counts.get("failed").map(|count| {

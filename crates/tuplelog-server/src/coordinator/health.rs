@@ -66,7 +66,8 @@ impl LocalHealth {
         let elapsed = now - self.rate_window_start;
         if elapsed >= RATE_WINDOW {
             let operation_count = std::mem::take(&mut self.operation_count);
-            self.operations_per_second = (operation_count as f64 / elapsed.as_secs_f64()) as u64;
+            self.operations_per_second =
+                (operation_count as f64 / elapsed.as_secs_f64()).ceil() as u64;
             self.rate_window_start = now;
         }
         HealthReport {

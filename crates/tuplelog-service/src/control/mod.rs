@@ -453,6 +453,7 @@ impl ControlService {
             is_initialized: cluster.is_initialized(),
             servers: self.servers.summarize_servers(cluster, now),
             broken_links: self.servers.health.list_broken_links(state),
+            idle_time: self.servers.health.get_idle_time(now),
             removed_servers: cluster.removed_servers().cloned().collect(),
             agents: self.leases.summarize_agents(state, now),
             shards: self.servers.summarize_shards(cluster, now),

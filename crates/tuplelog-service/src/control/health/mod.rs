@@ -12,6 +12,7 @@ mod outages;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tuplelog_protocol::cluster::{LeaseHolder, Pressure};
 use tuplelog_protocol::health::{
@@ -53,6 +54,7 @@ pub(super) struct HealthMonitor {
     servers: Observations,
     outages: Outages,
     evictions: Evictions,
+    last_operation_at: Uptime,
 }
 
 impl HealthMonitor {
@@ -77,6 +79,9 @@ impl HealthMonitor {
         let observation =
             Observation { links, operations_per_second, pressure, received_at: now, up_since };
         self.servers.insert(store, observation);
+        if operations_per_second > 0 {
+            self.last_operation_at = now;
+        }
         for &outage in &report.outages {
             if !matches!(outage, OutageReport::Unreachable { store, .. } if !self.is_continuously_up(store, now))
             {
@@ -109,6 +114,10 @@ impl HealthMonitor {
 
     pub fn get_eviction(&self, store: StoreId) -> Option<Eviction> {
         self.evictions.get_eviction(store)
+    }
+
+    pub fn get_idle_time(&self, now: Uptime) -> Duration {
+        now - self.last_operation_at
     }
 
     /// See [`Outages::list_isolated_holders`].

@@ -1,7 +1,5 @@
 //! The verdicts of the health monitor, on five servers with scripted measurements.
 
-use std::time::Duration;
-
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
 use tuplelog_protocol::ids::{Incarnation, ProcessId};
 use tuplelog_state::control::ClusterCommand;
