@@ -51,6 +51,15 @@ pub enum LinkQuality {
     Unreachable,
 }
 
+/// The work that a server does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// On the shards that it leads.
+    pub operations_per_second: u64,
+    /// Written to its logs, or fetched from them.
+    pub bytes_per_second: u64,
+}
+
 /// The measurements in the heartbeat of a server.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HealthReport {
@@ -58,8 +67,8 @@ pub struct HealthReport {
     pub links: Vec<(StoreId, LinkQuality)>,
     /// What clients have reported to the sender since its last heartbeat.
     pub outages: Vec<OutageReport>,
-    /// The recent rate of operations on the shards that the sender leads.
-    pub operations_per_second: u64,
+    /// The recent load on the sender.
+    pub load: Load,
     /// The eviction in the last reply to the sender, from which a new control leader learns it.
     pub eviction: Option<Eviction>,
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::health::{Eviction, EvictionCause, HealthReport, OutageReport};
+use tuplelog_protocol::health::{Eviction, EvictionCause, HealthReport, Load, OutageReport};
 
 use super::probes::{ProbeConfig, Prober};
 use crate::engine::EngineReport;
@@ -12,7 +12,7 @@ use crate::engine::EngineReport;
 const MAX_OUTAGE_COUNT: usize = 1 << 12;
 /// An eviction outlasts an election of the control shard, but not its outage.
 const EVICTION_LIFETIME: Duration = Duration::from_secs(10);
-/// The least time over which the rate of operations is measured.
+/// The least time over which the load is measured.
 const RATE_WINDOW: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
@@ -25,9 +25,10 @@ pub(super) struct LocalHealth {
     announced_cause: Option<EvictionCause>,
     outages: BTreeSet<OutageReport>,
     rate_window_start: Instant,
-    /// The operations since `rate_window_start`.
+    /// The operations and the bytes since `rate_window_start`.
     operation_count: u64,
-    operations_per_second: u64,
+    transferred_bytes: u64,
+    load: Load,
 }
 
 impl LocalHealth {
@@ -40,7 +41,8 @@ impl LocalHealth {
             outages: BTreeSet::new(),
             rate_window_start: now,
             operation_count: 0,
-            operations_per_second: 0,
+            transferred_bytes: 0,
+            load: Load::default(),
         }
     }
 
@@ -54,26 +56,30 @@ impl LocalHealth {
         }
     }
 
-    /// Counts the operations between two reports of one engine, on the shards that it led in both.
-    pub fn count_operations(&mut self, previous: &EngineReport, current: &EngineReport) {
+    /// Counts the work between two reports of one engine.
+    pub fn record_load(&mut self, previous: &EngineReport, current: &EngineReport) {
         let increases = current.statistics.iter().filter_map(|(shard, statistics)| {
             statistics.operation_count.checked_sub(previous.statistics.get(shard)?.operation_count)
         });
         self.operation_count += increases.sum::<u64>();
+        self.transferred_bytes += current.transferred_bytes - previous.transferred_bytes;
     }
 
     pub fn take_report(&mut self, now: Instant) -> HealthReport {
         let elapsed = now - self.rate_window_start;
         if elapsed >= RATE_WINDOW {
-            let operation_count = std::mem::take(&mut self.operation_count);
-            self.operations_per_second =
-                (operation_count as f64 / elapsed.as_secs_f64()).ceil() as u64;
+            let take_rate =
+                |count| (std::mem::take::<u64>(count) as f64 / elapsed.as_secs_f64()).ceil() as u64;
+            self.load = Load {
+                operations_per_second: take_rate(&mut self.operation_count),
+                bytes_per_second: take_rate(&mut self.transferred_bytes),
+            };
             self.rate_window_start = now;
         }
         HealthReport {
             links: self.prober.list_links(),
             outages: std::mem::take(&mut self.outages).into_iter().collect(),
-            operations_per_second: self.operations_per_second,
+            load: self.load,
             eviction: self.eviction,
         }
     }

@@ -178,7 +178,7 @@ impl Coordinator {
             self.router.handle_routes(now, self.server.store, routes);
         }
         if let Some(previous) = &previous {
-            self.health.count_operations(previous, &report);
+            self.health.record_load(previous, &report);
         }
         let previous_replicas = previous.map_or_else(Vec::new, |previous| previous.replicas);
         let announcements =

@@ -79,6 +79,8 @@ pub struct EngineReport {
     pub backlogs: Vec<(ShardId, Backlog)>,
     /// The counters of the same shards.
     pub statistics: BTreeMap<ShardId, ShardStatistics>,
+    /// The bytes that it has written to its log or returned to fetches since it opened.
+    pub transferred_bytes: u64,
     /// The bytes that its log occupies.
     pub disk_used_bytes: u64,
     /// The bytes by which its log may still grow.

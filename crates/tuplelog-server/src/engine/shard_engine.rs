@@ -39,6 +39,7 @@ pub(super) struct ShardEngine<S: Service> {
     services: BTreeMap<ShardId, S>,
     fetches: BTreeMap<u64, PendingFetch>,
     fetch_count: u64,
+    fetched_bytes: u64,
     processed_at: Instant,
     next_report_at: Instant,
     reported_disk_bytes: u64,
@@ -61,6 +62,7 @@ impl<S: Service> ShardEngine<S> {
             services: BTreeMap::new(),
             fetches: BTreeMap::new(),
             fetch_count: 0,
+            fetched_bytes: 0,
             processed_at: now,
             next_report_at: now,
             reported_disk_bytes: 0,
@@ -96,7 +98,7 @@ impl<S: Service> ShardEngine<S> {
             .filter_map(|(index, id)| Some((index, (*id)?)))
             .collect();
         if unread.is_empty() {
-            return self.replicas.reply(shard, origin, Ok(Response::Payloads(payloads)));
+            return self.answer_fetch(shard, origin, payloads);
         }
         if self.fetches.len() >= MAX_PENDING_FETCH_COUNT {
             return self.replicas.reply(shard, origin, Err(Refusal::Busy(BusyCause::Overloaded)));
@@ -123,8 +125,14 @@ impl<S: Service> ShardEngine<S> {
         if fetch.unread_count == 0
             && let Some(fetch) = self.fetches.remove(&fetch_number)
         {
-            self.replicas.reply(shard, fetch.origin, Ok(Response::Payloads(fetch.payloads)));
+            self.answer_fetch(shard, fetch.origin, fetch.payloads);
         }
+    }
+
+    fn answer_fetch(&mut self, shard: ShardId, origin: Origin, payloads: Vec<Option<Payload>>) {
+        self.fetched_bytes +=
+            payloads.iter().flatten().map(|payload| payload.0.len() as u64).sum::<u64>();
+        self.replicas.reply(shard, origin, Ok(Response::Payloads(payloads)));
     }
 
     fn handle_map(&mut self, map: &ClusterMap) {
@@ -227,6 +235,7 @@ impl<S: Service> ShardEngine<S> {
             },
             backlogs: self.services.keys().filter_map(get_backlog).collect(),
             statistics: self.services.keys().filter_map(get_statistics).collect(),
+            transferred_bytes: usage.written_bytes + self.fetched_bytes,
             disk_used_bytes: usage.used_bytes,
             disk_available_bytes: usage.available_bytes,
             pressure: host.get_local_pressure(),

@@ -11,6 +11,8 @@ pub struct HealthConfig {
     /// Load explains the latency of a server from this rate on, since a hot key would make its next
     /// leader just as slow.
     pub min_busy_operations_per_second: u64,
+    /// The same for large values.
+    pub min_busy_bytes_per_second: u64,
     /// The rate must also be this many times the median of the other servers.
     pub load_ratio: f64,
     /// How long a server must be slow before it is evicted.
@@ -37,6 +39,7 @@ impl Default for HealthConfig {
             min_slow_latency: Duration::from_millis(20),
             slowness_ratio: 5,
             min_busy_operations_per_second: 2_000,
+            min_busy_bytes_per_second: 16 << 20,
             load_ratio: 2.0,
             confirmation_time: Duration::from_secs(3),
             min_hold_time: Duration::from_secs(10),

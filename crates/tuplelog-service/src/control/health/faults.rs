@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use tuplelog_protocol::cluster::Pressure;
-use tuplelog_protocol::health::{EvictionCause, LinkQuality};
+use tuplelog_protocol::health::{EvictionCause, LinkQuality, Load};
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_state::control::Cluster;
 
@@ -68,11 +68,15 @@ fn is_slow(
 }
 
 fn is_busy(config: &HealthConfig, servers: &Observations, store: StoreId) -> bool {
-    let rate = servers[&store].operations_per_second;
-    let others = servers.iter().filter(|(other, _)| **other != store);
-    rate >= config.min_busy_operations_per_second
-        && find_lower_median(others.map(|(_, server)| server.operations_per_second))
-            .is_some_and(|median| rate as f64 >= config.load_ratio * median as f64)
+    let is_outlier = |min_rate, get_rate: fn(Load) -> u64| {
+        let rate = get_rate(servers[&store].load);
+        let others = servers.iter().filter(|(other, _)| **other != store);
+        rate >= min_rate
+            && find_lower_median(others.map(|(_, server)| get_rate(server.load)))
+                .is_some_and(|median| rate as f64 >= config.load_ratio * median as f64)
+    };
+    is_outlier(config.min_busy_operations_per_second, |load| load.operations_per_second)
+        || is_outlier(config.min_busy_bytes_per_second, |load| load.bytes_per_second)
 }
 
 /// Returns whether enough servers have room for the replicas of `store`, and each of its shards has

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use tuplelog_protocol::cluster::{LeaseHolder, Pressure};
 use tuplelog_protocol::health::{
-    BrokenLink, Eviction, EvictionCause, HealthReport, LinkQuality, OutageReport,
+    BrokenLink, Eviction, EvictionCause, HealthReport, LinkQuality, Load, OutageReport,
 };
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_state::control::{Cluster, ControlState};
@@ -31,7 +31,7 @@ use super::servers::HEARTBEAT_TIMEOUT;
 struct Observation {
     /// What it measured of its peers.
     links: Vec<(StoreId, LinkQuality)>,
-    operations_per_second: u64,
+    load: Load,
     pressure: Pressure,
     received_at: Uptime,
     /// The end of the last gap in its heartbeats, if this leader has seen one.
@@ -75,11 +75,10 @@ impl HealthMonitor {
             None if report.eviction.is_some() => None,
             _ => Some(now),
         };
-        let (links, operations_per_second) = (report.links.clone(), report.operations_per_second);
-        let observation =
-            Observation { links, operations_per_second, pressure, received_at: now, up_since };
+        let (links, load) = (report.links.clone(), report.load);
+        let observation = Observation { links, load, pressure, received_at: now, up_since };
         self.servers.insert(store, observation);
-        if operations_per_second > 0 {
+        if load.operations_per_second > 0 {
             self.last_operation_at = now;
         }
         for &outage in &report.outages {

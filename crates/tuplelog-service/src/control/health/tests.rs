@@ -13,7 +13,7 @@ struct Model {
     now: Uptime,
     /// A link is as slow as the slower of its ends.
     latencies_ms: [u64; 5],
-    rates: [u64; 5],
+    loads: [Load; 5],
     pressures: [Pressure; 5],
     silent_server: Option<usize>,
     outages: Vec<OutageReport>,
@@ -46,7 +46,7 @@ impl Model {
                 let report = HealthReport {
                     links: (0..5).filter(|&peer| peer != index).map(measure_link).collect(),
                     outages: self.outages.clone(),
-                    operations_per_second: self.rates[index],
+                    load: self.loads[index],
                     eviction: None,
                 };
                 self.monitor.handle_report(
@@ -91,9 +91,12 @@ fn uniform_overload_evicts_no_server() {
 }
 
 #[test]
-fn server_that_a_hot_key_slows_is_not_evicted() {
-    let mut model = Model { rates: [5_000, 5_000, 40_000, 5_000, 5_000], ..Model::new() };
-    model.latencies_ms[2] = 200;
+fn server_that_a_hot_key_or_chunk_slows_is_not_evicted() {
+    let load = Load { operations_per_second: 5_000, bytes_per_second: 15 << 20 };
+    let mut model = Model { loads: [load; 5], ..Model::new() };
+    model.loads[2].operations_per_second *= 8;
+    model.loads[3].bytes_per_second *= 8;
+    model.latencies_ms[2..4].fill(200);
     assert_eq!(model.run_for(30), []);
 }
 
