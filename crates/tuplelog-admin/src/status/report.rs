@@ -30,7 +30,7 @@ pub struct StatusReport {
     pub agents: Vec<AgentRow>,
     /// Every shard.
     pub shards: Vec<ShardRow>,
-    /// For how long no operation is known to have completed.
+    /// For how long every server is known to have been idle.
     #[serde(skip)]
     pub idle_time: Duration,
     /// When the shards were asked.

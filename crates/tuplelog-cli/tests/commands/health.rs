@@ -270,7 +270,11 @@ fn worker_that_is_cut_off_from_all_servers_moves_although_its_agent_is_not() {
         thread::scope(|scope| {
             scope.spawn(|| wait_for_steps("the job passes the start of the fault"));
             let problem = "workers of agent-1 cannot reach any server";
-            wait_for_status(cluster, problem, |status| has_problem(status, problem));
+            wait_until(problem, || {
+                let (text, _) = cluster.expect_exit("status", 0);
+                assert!(!text.contains("deadlock"), "{text}");
+                text.contains(problem).then_some(())
+            });
         });
         assert_eq!(&job.worker_pids - &list_worker_pids(cluster), [isolated_pid].into());
     });

@@ -32,7 +32,7 @@ pub struct ClusterStatus {
     pub removed_servers: Vec<ServerDescriptor>,
     /// The links that clients or servers report as broken, in order.
     pub broken_links: Vec<BrokenLink>,
-    /// For how long this control leader has heard of no operation.
+    /// For how long this control leader has known every server to be idle.
     pub idle_time: Duration,
     /// Every agent.
     pub agents: Vec<AgentSummary>,

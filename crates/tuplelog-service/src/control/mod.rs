@@ -422,14 +422,8 @@ impl ControlService {
         let is_expired = |process| self.leases.is_process_expired(process, lease, now);
         for (agent, processes) in evacuation::plan_evacuations(state, holders, is_expired) {
             tracing::warn!(%agent, ?processes, "moving workers that cannot reach the servers");
-            let get_assignment = |id| Some((id, leader.state().get_process(id)?.epoch()));
-            let lost_assignments = processes.into_iter().filter_map(get_assignment).collect();
-            let expiry = tuplelog_state::control::LeaseExpiry {
-                lost_agents: vec![agent],
-                lost_assignments,
-                forgotten_agents: vec![],
-            };
-            leader.propose(ControlCommand::ExpireLeases(expiry), None);
+            let reason = "its workers cannot reach the servers".to_owned();
+            Self::evacuate_processes(leader, agent, processes, reason);
         }
     }
 

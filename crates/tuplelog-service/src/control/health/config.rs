@@ -15,6 +15,8 @@ pub struct HealthConfig {
     pub min_busy_bytes_per_second: u64,
     /// The rate must also be this many times the median of the other servers.
     pub load_ratio: f64,
+    /// A server counts as idle up to this rate, which a blocked program causes by renewing a timeout.
+    pub max_idle_operations_per_second: u64,
     /// How long a server must be slow before it is evicted.
     pub confirmation_time: Duration,
     /// How long a first eviction outlasts its fault. It doubles with each relapse.
@@ -41,6 +43,7 @@ impl Default for HealthConfig {
             min_busy_operations_per_second: 2_000,
             min_busy_bytes_per_second: 16 << 20,
             load_ratio: 2.0,
+            max_idle_operations_per_second: 2,
             confirmation_time: Duration::from_secs(3),
             min_hold_time: Duration::from_secs(10),
             max_hold_time: Duration::from_secs(3600),

@@ -78,7 +78,7 @@ impl HealthMonitor {
         let (links, load) = (report.links.clone(), report.load);
         let observation = Observation { links, load, pressure, received_at: now, up_since };
         self.servers.insert(store, observation);
-        if load.operations_per_second > 0 {
+        if load.operations_per_second > self.config.max_idle_operations_per_second {
             self.last_operation_at = now;
         }
         for &outage in &report.outages {
