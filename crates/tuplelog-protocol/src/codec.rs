@@ -128,6 +128,14 @@ pub fn decode<T: DeserializeOwned>(source: &Bytes) -> Result<T, DecodeError> {
     DECODE_SOURCE.set(source, || postcard::from_bytes_exact(source)).map_err(DecodeError::new::<T>)
 }
 
+/// Decodes the start of `source`, and returns the bytes that follow the value.
+pub fn decode_prefix<T: DeserializeOwned>(source: &Bytes) -> Result<(T, Bytes), DecodeError> {
+    let mut deserializer = postcard::Deserializer::from_flavor(Slice::new(source));
+    let value = DECODE_SOURCE.set(source, || T::deserialize(&mut deserializer));
+    let remainder = deserializer.finalize().map_err(DecodeError::new::<T>)?;
+    Ok((value.map_err(DecodeError::new::<T>)?, source.slice_ref(remainder)))
+}
+
 /// Like [`decode`], for a message from a client or an agent. A list element of one byte can occupy
 /// dozens in memory, so this fails once it has read [`MAX_STRUCTURE_BYTES`].
 pub fn decode_bounded<T: DeserializeOwned>(source: &Bytes) -> Result<T, DecodeError> {

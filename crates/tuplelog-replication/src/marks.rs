@@ -8,6 +8,11 @@ use tuplelog_protocol::codec::{self, DecodeError};
 use tuplelog_protocol::ids::{ReplicaId, StoreId};
 use tuplelog_storage::LogMark;
 
+/// Precedes the version of a record. A record without a version starts with a length in LEB128, and
+/// this is no shortest encoding of one.
+const VERSION_PREFIX: [u8; 2] = [0x80, 0x00];
+const RECORD_VERSION: u8 = 2;
+
 /// The highest mark of the newest replica on each store.
 #[derive(Default)]
 pub(crate) struct PeerMarks {
@@ -17,18 +22,31 @@ pub(crate) struct PeerMarks {
 }
 
 impl PeerMarks {
-    /// Decodes a lazy record: nothing, the marks alone, or the marks and then their senders.
+    /// Decodes a lazy record, which is empty until it is first written.
     pub fn decode(record: &Bytes) -> Result<Self, DecodeError> {
-        if record.is_empty() {
-            return Ok(Self::default());
+        match record.strip_prefix(&VERSION_PREFIX) {
+            Some([RECORD_VERSION, contents @ ..]) => {
+                let (marks, senders) = codec::decode(&record.slice_ref(contents))?;
+                Ok(Self { marks, senders })
+            }
+            Some([version, ..]) => Err(DecodeError::new::<Self>(format_args!(
+                "the record has version {version}; this build reads version {RECORD_VERSION}"
+            ))),
+            _ if record.is_empty() => Ok(Self::default()),
+            _ => Self::decode_unversioned(record),
         }
-        let (marks, senders) = codec::decode(record)
-            .or_else(|_| codec::decode(record).map(|marks| (marks, BTreeMap::new())))?;
+    }
+
+    /// Release 0.1 wrote the marks, and after them their senders or nothing.
+    fn decode_unversioned(record: &Bytes) -> Result<Self, DecodeError> {
+        let (marks, remainder) = codec::decode_prefix(record)?;
+        let senders =
+            if remainder.is_empty() { BTreeMap::new() } else { codec::decode(&remainder)? };
         Ok(Self { marks, senders })
     }
 
     pub fn encode(&self) -> Bytes {
-        codec::encode(&(&self.marks, &self.senders))
+        codec::encode(&(VERSION_PREFIX, RECORD_VERSION, &self.marks, &self.senders))
     }
 
     pub fn record_mark(&mut self, sender: Member, mark: LogMark) {
@@ -74,6 +92,19 @@ mod tests {
         let record = codec::encode(&BTreeMap::from([(STORE, build_mark(5))]));
         let marks = PeerMarks::decode(&record).unwrap();
         assert_eq!(marks.get_highest_mark(build_member(9)), Some(build_mark(5)));
+    }
+
+    #[test]
+    fn unversioned_record_is_migrated_and_unknown_version_is_refused() {
+        let unversioned = [1, 7, 5, 1, 1, 1, 7, 3];
+        let marks = PeerMarks::decode(&unversioned.to_vec().into()).unwrap();
+        assert_eq!(
+            [3, 4].map(|id| marks.get_highest_mark(build_member(id))),
+            [Some(build_mark(5)), None]
+        );
+        assert_eq!(marks.encode(), [&[0x80, 0, 2], &unversioned[..]].concat());
+        let error = PeerMarks::decode(&Bytes::from_static(&[0x80, 0, 3, 0, 0])).err().unwrap();
+        assert!(error.to_string().contains("version 3"), "{error}");
     }
 
     #[test]
