@@ -44,6 +44,9 @@ pub fn list_kept_job_settings(stored: &JobSpec, requested: &JobSpec) -> BTreeSet
     let mut settings: BTreeSet<String> = pair_launches(stored, requested)
         .flat_map(|(stored, requested)| list_changed_variables(stored, requested).cloned())
         .collect();
+    if stored.progress_timeout != requested.progress_timeout {
+        settings.insert("progress_timeout".into());
+    }
     if stored.max_failure_count != requested.max_failure_count {
         settings.insert("max_failure_count".into());
     }

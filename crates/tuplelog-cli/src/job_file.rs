@@ -27,6 +27,8 @@ pub struct JobFile {
     pub output_directory: Option<PathBuf>,
     pub max_failure_count: Option<NonZeroU32>,
     #[serde(default, with = "config_value::duration")]
+    pub progress_timeout: Option<Duration>,
+    #[serde(default, with = "config_value::duration")]
     pub replay_budget: Option<Duration>,
     pub retention_limit: Option<ByteSize>,
     pub chunk_threshold: Option<ByteSize>,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tuplelog_protocol::cluster::WorkerLocation;
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::space::SpaceSettings;
 
@@ -30,6 +31,8 @@ pub struct SessionOptions {
     pub assignment: Option<AssignmentId>,
     /// Present if the driver can reach an agent, which keeps peer checkpoints.
     pub peer_checkpoints: Option<PeerCheckpointConfig>,
+    /// Where the program runs, for `status`.
+    pub location: WorkerLocation,
     /// Whether to become the process.
     pub mode: OpenMode,
     /// How long an unavailable or full cluster may hold up the open, a call or a checkpoint before the session
@@ -56,6 +59,7 @@ impl SessionOptions {
             space_settings: SpaceSettings::default(),
             assignment: None,
             peer_checkpoints: None,
+            location: WorkerLocation::default(),
             mode: OpenMode::default(),
             deadline: None,
             min_idle_takers_per_shard: 4,

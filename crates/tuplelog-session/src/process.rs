@@ -83,6 +83,7 @@ impl Process {
     /// Cancels everything else, because the shards will refuse it once the finish has committed.
     fn start_finish(&mut self, context: &mut Context) -> Result<(), Error> {
         self.executor.check_finish(context)?;
+        self.supervision.handle_call_start(context);
         context.cancel(|_| true);
         let Context { process, incarnation, .. } = *context;
         context.send_control(ControlRequest::Finish { process, incarnation }, Purpose::Finish);
@@ -96,6 +97,7 @@ impl Process {
         data: Bytes,
         durability: Durability,
     ) -> Option<CheckpointId> {
+        self.supervision.handle_call_end(context.now);
         let last_call = self.executor.last_call();
         (!self.is_replaying(context))
             .then(|| self.checkpointer.start(context, last_call, data, durability))
@@ -217,6 +219,7 @@ impl Process {
             context.events.push_back(event);
             self.checkpointer.schedule.start_computing(context.now);
             self.stage = Stage::Idle;
+            self.supervision.handle_call_end(context.now);
         }
         if !self.has_reported_live
             && self.stage != Stage::Restoring

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::cluster::LeaseHolder;
+use tuplelog_protocol::cluster::{LeaseHolder, WorkerActivity};
 use tuplelog_protocol::control::{ControlRequest, RecoveryProgress};
 use tuplelog_protocol::ids::{Incarnation, JobId};
 use tuplelog_protocol::message::ServerRequest;
@@ -21,6 +21,8 @@ pub(crate) struct Supervision {
     job: Option<JobId>,
     /// `None` for a process that no agent supervises.
     renew_at: Option<Instant>,
+    /// When the program last got control back, or `None` during the open or a call.
+    call_ended_at: Option<Instant>,
     /// The first report is in flight. They go one at a time so that they apply in order.
     reports: VecDeque<RecoveryProgress>,
 }
@@ -30,7 +32,7 @@ impl Supervision {
         context.router.set_reporter(LeaseHolder::Process(context.process, context.incarnation));
         let is_supervised = job.is_some() || context.options.assignment.is_some();
         let renew_at = (is_supervised && !context.is_read_only()).then_some(context.now);
-        let mut supervision = Self { job, renew_at, reports: VecDeque::new() };
+        let mut supervision = Self { job, renew_at, call_ended_at: None, reports: VecDeque::new() };
         supervision.handle_timeout(context);
         supervision
     }
@@ -44,7 +46,12 @@ impl Supervision {
     }
 
     pub fn handle_call_start(&mut self, context: &mut Context) {
+        self.call_ended_at = None;
         self.renew_lease_due_by(context, context.now + EARLY_RENEWAL_WINDOW);
+    }
+
+    pub fn handle_call_end(&mut self, now: Instant) {
+        self.call_ended_at = Some(now);
     }
 
     fn renew_lease_due_by(&mut self, context: &mut Context, deadline: Instant) {
@@ -53,7 +60,11 @@ impl Supervision {
         self.renew_at = Some(due_at.max(context.now) + MIN_RENEWAL_INTERVAL + jitter);
         context.cancel(|purpose| matches!(purpose, Purpose::Lease));
         let holder = LeaseHolder::Process(context.process, context.incarnation);
-        context.send_to_any_server(ServerRequest::RenewLease(holder, self.job), Purpose::Lease);
+        let time_since_call = context.now - self.call_ended_at.unwrap_or(context.now);
+        let activity =
+            WorkerActivity { location: context.options.location.clone(), time_since_call };
+        let request = ServerRequest::RenewLease(holder, self.job, Some(activity));
+        context.send_to_any_server(request, Purpose::Lease);
     }
 
     pub fn report_progress(&mut self, context: &mut Context, progress: RecoveryProgress) {

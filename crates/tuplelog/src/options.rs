@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{env, fmt};
 
+use tuplelog_protocol::cluster::WorkerLocation;
 use tuplelog_protocol::job::environment;
 use tuplelog_protocol::space::SpaceSettings;
 use tuplelog_session::{OpenMode, PeerCheckpointConfig, SessionOptions};
@@ -173,7 +174,9 @@ impl OpenOptions {
             variables(environment::READ_ONLY_REPLAY).map(|_| OpenMode::ReadOnlyReplay);
         let agent_socket = own_variables(environment::AGENT_SOCKET).map(PathBuf::from);
         let peer_config = PeerCheckpointConfig::new(UNIX_EPOCH.elapsed().unwrap_or_default());
+        let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let options = SessionOptions {
+            location: WorkerLocation { host, pid: std::process::id() },
             space_settings: self.space_settings.clone(),
             assignment: parse_variable(&own_variables, environment::ASSIGNMENT)?,
             mode: self.mode.or(default_mode).unwrap_or_default(),

@@ -77,6 +77,7 @@ impl Target {
             groups,
             output_directory: None,
             max_failure_count: MAX_FAILURE_COUNT,
+            progress_timeout: None,
         };
         self.admin.submit_job(spec).await?;
         Ok(())

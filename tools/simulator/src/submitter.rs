@@ -188,5 +188,6 @@ fn build_spec(worker_count: u32) -> JobSpec {
         output_directory: None,
         // Faults are so frequent that a process can be killed many times without progress.
         max_failure_count: 1000,
+        progress_timeout: None,
     }
 }

@@ -15,6 +15,7 @@ use tuplelog_protocol::key::{FieldKey, StringTable, TemplateKey};
 use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 
 use super::report::StatusReport;
+use super::stragglers::{StragglerRow, list_stragglers};
 use super::{declaration, format_variant, inspect_shards};
 use crate::client::{Admin, AdminError};
 
@@ -36,6 +37,8 @@ pub struct ActivityReport {
     pub recoveries: Vec<RecoveryRow>,
     /// The templates that processes wait for, those with the most processes first.
     pub blocked: Vec<BlockedRow>,
+    /// The processes that the blocked ones may be waiting for, the longest without a call first.
+    pub stragglers: Vec<StragglerRow>,
     /// The processes that pin the most bytes.
     pub retention: Vec<RetentionRow>,
     /// The busiest routing keys.
@@ -211,6 +214,7 @@ fn summarize_activity(names: &Names, activity: &ShardActivity) -> ActivityReport
             .count(),
         recoveries: processes.filter_map(|process| describe_recovery(names, process)).collect(),
         blocked: group_blocked_calls(names, activity),
+        stragglers: list_stragglers(names.processes.values(), &activity.blocked),
         retention: rank_retention(names, activity),
         hot_keys,
         scatters: rank_keys(names, &activity.scatters, declaration::suggest_for_scatter),

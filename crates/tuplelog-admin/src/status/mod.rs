@@ -5,11 +5,13 @@ mod declaration;
 mod health;
 mod links;
 mod report;
+mod stragglers;
 
 pub use activity::{ActivityReport, BlockedRow, KeyRow, RecoveryRow, RetentionRow, get_activity};
 use futures_util::future::join_all;
 pub use health::{describe_agents, describe_servers, get_status};
 pub use report::{AgentRow, Rates, ServerRow, ShardRow, StatusReport};
+pub use stragglers::StragglerRow;
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::inspect::{Inspection, Report};
 

@@ -58,7 +58,7 @@ impl Registration {
             }
             let holder = LeaseHolder::Agent(self.descriptor.id);
             context.router.set_reporter(holder);
-            let request = ServerRequest::RenewLease(holder, None);
+            let request = ServerRequest::RenewLease(holder, None, None);
             self.renewal = Some(context.router.send_to_any_server(context.now, request));
         }
     }

@@ -163,6 +163,7 @@ async fn submit_job(admin: &Admin, display: &Display) -> Result<JobId> {
         groups: vec![ProcessGroup { name: SPACE.to_owned(), count, launch }],
         output_directory: None,
         max_failure_count: 3,
+        progress_timeout: None,
     };
     Ok(admin.submit_job(spec).await?.id)
 }

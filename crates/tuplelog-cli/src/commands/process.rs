@@ -105,6 +105,11 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         Arguments::Inspect(reference) => {
             let process = reference.find_process(&admin).await?;
             let mut record = json!(ProcessRow::new(&process, &admin.get_cluster_status().await?));
+            let activity = process.activity.as_ref();
+            record["host"] = json!(activity.map(|activity| &activity.location.host));
+            record["pid"] = json!(activity.map(|activity| activity.location.pid));
+            record["seconds_since_call"] =
+                json!(activity.map(|activity| activity.time_since_call.as_secs()));
             record["last_failure_output"] = json!(process.last_failure.map(|(_, output)| output));
             global.print_record(&record)?;
         }

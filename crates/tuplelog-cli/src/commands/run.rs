@@ -60,6 +60,9 @@ pub struct Arguments {
     /// Fail the job when a process fails this often without progress [default: 5]
     #[arg(long, value_name = "COUNT")]
     max_failures: Option<NonZeroU32>,
+    /// Restart a worker that makes no call for this long, as a failure; a blocked call does not count [default: never]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    progress_timeout: Option<Duration>,
     /// If the space has this job, continue it; it is an error if it has only other jobs
     #[arg(long)]
     resume: bool,
@@ -180,6 +183,7 @@ impl Arguments {
             groups: file.build_groups(&resolve_variables(&self.environment)?)?,
             output_directory: output_directory.map(|path| convert_path(path)).transpose()?,
             max_failure_count: max_failure_count.map_or(DEFAULT_MAX_FAILURE_COUNT, NonZeroU32::get),
+            progress_timeout: self.progress_timeout.or(file.progress_timeout),
         };
         let named_variables = (self.environment.iter())
             .map(|argument| argument.split_once('=').map_or(&**argument, |(name, _)| name).into())

@@ -89,6 +89,7 @@ impl Overview {
             format_section("Recoveries in progress", &activity.recoveries),
             format_section("Servers", &status.servers),
             format_section("Agents", &shown_agents.collect::<Vec<_>>()),
+            format_section("Stragglers", &activity.stragglers),
             format_section("Blocked calls", &activity.blocked),
             format_section("Log retention", &activity.retention),
             format_section("Hot keys", &activity.hot_keys),
@@ -169,6 +170,13 @@ fn list_warnings(
     let blocked = activity.blocked_spaces.iter().filter(|_| is_idle && has_no_fault).map(|space| {
         format!("every process in space {space:?} is blocked on a template; if this lasts, it is a deadlock")
     });
+    let straggler = activity.stragglers.first().and_then(|row| {
+        Some(format!(
+            "{} blocked processes in space {:?} may be waiting for {} (host {}, pid {}), whose last \
+             call was {} s ago; if it hangs, use `tuplelog process restart`",
+            row.blocked_process_count, row.space, row.process, row.host.as_ref()?, row.pid?, row.seconds_since_call?
+        ))
+    });
     let failed = activity.process_counts.get("failed").map(|count| {
         format!("{count} processes have failed; `tuplelog process inspect NAME` shows their output")
     });
@@ -182,6 +190,7 @@ fn list_warnings(
     let nearly_full =
         nearly_full.map(|server| format!("{} is near its disk or memory limit", server.name));
     blocked
+        .chain(straggler)
         .chain(failed)
         .chain(unassigned)
         .chain(quarantined.take(MAX_ROW_COUNT))

@@ -14,6 +14,7 @@ mod exits;
 mod fencing;
 mod health;
 mod hung_disk;
+mod hung_workers;
 mod job_files;
 mod jobs;
 mod limits;

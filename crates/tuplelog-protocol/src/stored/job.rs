@@ -1,6 +1,7 @@
 //! Jobs, agents and exits, as the control shard stores them.
 
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +44,8 @@ pub struct JobSpec {
     /// A process is not restarted after this many consecutive failures at one sequence number, and
     /// its job fails. A kill from outside counts as one fiftieth of a failure. At least 1.
     pub max_failure_count: u32,
+    /// A worker that is outside of any call for this long has failed.
+    pub progress_timeout: Option<Duration>,
 }
 
 /// The state of a job.
@@ -90,6 +93,8 @@ pub enum ExitCause {
     Unknown,
     /// The agent could not start it for this reason, which is probably a fault of its machine.
     MachineFault(String),
+    /// It made no call within this `progress_timeout`, so the control leader ended its assignment.
+    ProgressTimeout(Duration),
 }
 
 impl ExitCause {
@@ -102,7 +107,7 @@ impl ExitCause {
         match *self {
             Self::Signal(signal) => EXTERNAL_SIGNALS.contains(&signal),
             Self::Code(code) => EXTERNAL_SIGNALS.contains(&code.wrapping_sub(SHELL_SIGNAL_BASE)),
-            Self::LaunchFailed(_) | Self::MachineFault(_) => false,
+            Self::LaunchFailed(_) | Self::MachineFault(_) | Self::ProgressTimeout(_) => false,
             Self::Unknown => true,
         }
     }
@@ -115,6 +120,9 @@ impl fmt::Display for ExitCause {
             Self::Code(code) => write!(formatter, "exit code {code}"),
             Self::Signal(signal) => write!(formatter, "killed by signal {signal}"),
             Self::LaunchFailed(reason) | Self::MachineFault(reason) => formatter.write_str(reason),
+            Self::ProgressTimeout(timeout) => {
+                write!(formatter, "no call within the progress_timeout of {timeout:?}")
+            }
             Self::Unknown => formatter.write_str("its agent did not see the exit status"),
         }
     }

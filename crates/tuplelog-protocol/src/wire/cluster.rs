@@ -1,6 +1,7 @@
 //! Servers, and the placement of replicas on them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -101,6 +102,24 @@ pub enum LeaseHolder {
     Process(ProcessId, Incarnation),
 }
 
+/// Where a worker runs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerLocation {
+    /// The name of its machine.
+    pub host: String,
+    /// Its process id there.
+    pub pid: u32,
+}
+
+/// What a worker says about itself when it renews its lease.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerActivity {
+    /// Where it runs.
+    pub location: WorkerLocation,
+    /// The time since its last call or checkpoint returned, or zero during a call.
+    pub time_since_call: Duration,
+}
+
 /// What a server sends to the control shard twice a second. The first one registers the server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerHeartbeat {
@@ -115,7 +134,7 @@ pub struct ServerHeartbeat {
     /// The replicas on the sender that have lost data or keep stopping, and should be replaced.
     pub failed_replicas: Vec<(ShardId, ReplicaId)>,
     /// The holders that renewed their lease at the sender since its last acknowledged heartbeat.
-    pub renewals: Vec<LeaseHolder>,
+    pub renewals: Vec<(LeaseHolder, Option<WorkerActivity>)>,
     /// The bytes that the store occupies.
     pub disk_used_bytes: u64,
     /// The bytes that the store may occupy.

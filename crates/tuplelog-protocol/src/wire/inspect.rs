@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::{Access, CheckpointMark, Match};
 use crate::chunk::CheckpointManifest;
-use crate::cluster::{ClusterSettings, Pressure, ServerDescriptor, ShardPlacement};
+use crate::cluster::{ClusterSettings, Pressure, ServerDescriptor, ShardPlacement, WorkerActivity};
 use crate::control::RecoveryProgress;
 use crate::health::{BrokenLink, EvictionCause};
 use crate::ids::{
@@ -153,6 +153,8 @@ pub struct ProcessSummary {
     /// How its last failed worker ended, and the end of its output. For a finished process, only a
     /// failure after `finish` is kept.
     pub last_failure: Option<(ExitCause, String)>,
+    /// What its worker last reported, plus the time since. Only the workers of jobs report.
+    pub activity: Option<WorkerActivity>,
 }
 
 /// A question to the leader of a tuple or chunk shard. A quorum confirms the answer.

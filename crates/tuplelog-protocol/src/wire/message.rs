@@ -8,7 +8,7 @@ use crate::call::{
 };
 use crate::chunk::{ChunkId, ReleaseBatch, StoreChunk};
 use crate::claim::{Claim, Demand, DemandQuery, PutPart};
-use crate::cluster::{LeaseHolder, Pressure, ShardRoute};
+use crate::cluster::{LeaseHolder, Pressure, ShardRoute, WorkerActivity};
 use crate::codec::Payload;
 use crate::control::{ControlRequest, ControlResponse, FeedUpdate};
 use crate::health::OutageReport;
@@ -100,7 +100,7 @@ pub enum ServerRequest {
     Echo(Payload),
     /// Renews a lease; the server forwards this to the control leader. The response is
     /// `LeaseRenewed`.
-    RenewLease(LeaseHolder, Option<JobId>),
+    RenewLease(LeaseHolder, Option<JobId>, Option<WorkerActivity>),
     /// The response is `Verification`.
     GetVerification,
     /// Ends the wait of the unverified replicas of the server for a peer. The response is `Done`.

@@ -16,11 +16,12 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::{
     ClusterMap, ClusterSettings, HeartbeatReply, LeaseHolder, Pressure, ReplicaStatus,
-    ServerDescriptor, ServerHeartbeat, ShardRoute,
+    ServerDescriptor, ServerHeartbeat, ShardRoute, WorkerActivity,
 };
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::health::{EvictionCause, OutageReport};
 use tuplelog_protocol::ids::{ShardId, ShardKind, StoreId};
+use tuplelog_protocol::limits::MAX_NAME_BYTES;
 use tuplelog_protocol::message::{Channel, RequestId, Response, ServerMessage, ServerRequest};
 use tuplelog_protocol::verification::{LossDeclaration, VerificationReport};
 use tuplelog_router::{Completion, Endpoint, Router, RouterConfig, Transmit};
@@ -70,7 +71,7 @@ pub struct Coordinator {
     stores: BTreeSet<StoreId>,
     reports: BTreeMap<EngineId, EngineReport>,
     directory: RouteDirectory,
-    renewals: BTreeSet<LeaseHolder>,
+    renewals: BTreeMap<LeaseHolder, Option<WorkerActivity>>,
     is_founded: bool,
     pending_heartbeat: Option<RequestId>,
     last_heartbeat_at: Option<Instant>,
@@ -103,7 +104,7 @@ impl Coordinator {
             map: Arc::default(),
             stores: BTreeSet::new(),
             reports: BTreeMap::new(),
-            renewals: BTreeSet::new(),
+            renewals: BTreeMap::new(),
             is_founded: false,
             pending_heartbeat: None,
             last_heartbeat_at: None,
@@ -144,9 +145,10 @@ impl Coordinator {
                 self.events.push_back(CoordinatorEvent::LossDeclared(declaration));
                 Response::Done
             }
-            ServerRequest::RenewLease(holder, job) => {
+            ServerRequest::RenewLease(holder, job, activity) => {
                 if self.renewals.len() < MAX_RENEWAL_COUNT {
-                    self.renewals.insert(holder);
+                    let activity = activity.filter(|row| row.location.host.len() <= MAX_NAME_BYTES);
+                    self.renewals.insert(holder, activity);
                 }
                 let revision = job.and_then(|job| self.map.suspending_jobs.get(&job));
                 Response::LeaseRenewed { suspension_revision: revision.copied() }

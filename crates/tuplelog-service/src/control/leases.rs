@@ -54,7 +54,7 @@ impl Leases {
         self.agents.insert(agent, now);
     }
 
-    fn measure_silence(&self, agent: &Agent, now: Uptime) -> Duration {
+    pub fn measure_silence(&self, agent: &Agent, now: Uptime) -> Duration {
         now - self.agents.get(&agent.descriptor.id).copied().unwrap_or_default()
     }
 

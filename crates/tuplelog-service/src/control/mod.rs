@@ -14,6 +14,7 @@ mod leases;
 mod long_strings;
 mod planner;
 mod polls;
+mod progress;
 mod replacements;
 mod scheduler;
 mod servers;
@@ -41,6 +42,7 @@ use self::holders::Holders;
 use self::leases::Leases;
 use self::long_strings::LongStringCache;
 use self::polls::Polls;
+use self::progress::ProgressMonitor;
 use self::scheduler::Scheduler;
 use self::servers::ServerMonitor;
 use crate::{ConnectionId, Leader, Origin, Service};
@@ -58,6 +60,7 @@ pub struct ControlService {
     next_planning: Uptime,
     servers: ServerMonitor,
     leases: Leases,
+    progress: ProgressMonitor,
     polls: Polls,
     long_strings: LongStringCache,
     holders: Holders,
@@ -85,6 +88,7 @@ impl Service for ControlService {
             next_planning: Uptime::ZERO,
             servers: ServerMonitor::default(),
             leases: Leases::default(),
+            progress: ProgressMonitor::default(),
             polls: Polls::default(),
             long_strings: LongStringCache::default(),
             holders: Holders::default(),
@@ -166,12 +170,13 @@ impl Service for ControlService {
             ControlRequest::Describe { space, name } => {
                 state.describe_process(&space, &name).map(ControlResponse::Opened)
             }
-            ControlRequest::ListProcesses { filter, after } => {
-                state.list_processes(&filter, after).map(|mut processes| {
+            ControlRequest::ListProcesses { filter, after } => state
+                .list_processes(&filter, after)
+                .map(|page| self.progress.add_activities(page, self.clock.now()))
+                .map(|mut processes| {
                     self.holders.add_held_checkpoints(&mut processes, self.clock.now());
                     ControlResponse::Processes(processes)
-                })
-            }
+                }),
             ControlRequest::ListJobs => Ok(ControlResponse::Jobs(state.list_jobs())),
             ControlRequest::GetJobSpec { job } => {
                 state.get_job_spec(job).map(ControlResponse::JobSpec)
@@ -200,6 +205,9 @@ impl Service for ControlService {
         self.admit_uploads(leader);
         self.check_leases(leader);
         self.check_suspensions(leader);
+        for report in self.progress.find_hung_workers(leader.state(), &self.leases, now) {
+            leader.propose(self.scheduler.judge_exit(leader.state(), report), None);
+        }
         self.scheduler.handle_tick(leader, now);
         if now >= self.next_planning {
             self.plan_placement(leader);
@@ -310,7 +318,10 @@ impl ControlService {
         heartbeat: ServerHeartbeat,
     ) {
         let now = self.clock.now();
-        for &holder in &heartbeat.renewals {
+        for &(holder, ref activity) in &heartbeat.renewals {
+            if let Some(activity) = activity {
+                self.progress.record_activity(leader.state(), holder, activity, now);
+            }
             self.leases.renew_lease(leader.state(), holder, now);
         }
         let cluster = leader.state().cluster();

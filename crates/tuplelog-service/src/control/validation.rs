@@ -141,6 +141,9 @@ fn validate_job(spec: &JobSpec) -> Result<(), Refusal> {
     let job_bytes = codec::measure_encoded_length(spec);
     require_range("the size of the job in bytes", job_bytes, 0..=MAX_JOB_BYTES)?;
     require_range("max_failure_count", spec.max_failure_count, 1..=u32::MAX)?;
+    if let Some(timeout) = spec.progress_timeout {
+        require_range("progress_timeout", timeout, Duration::from_secs(1)..=MAX_DURATION)?;
+    }
     let process_count = spec.groups.iter().map(|group| u64::from(group.count)).sum();
     require_range("the number of processes", process_count, 1..=MAX_JOB_PROCESS_COUNT)?;
     if let Some(path) = &spec.output_directory {

@@ -35,6 +35,7 @@ pub(super) struct Job {
     pub groups: Arc<[ProcessGroup]>,
     pub output_directory: Option<String>,
     pub max_failure_count: u32,
+    pub progress_timeout: Option<Duration>,
     pub process_ids: RangeSet<u64>,
     /// The processes that have not finished, or whose worker has not yet exited.
     pub remaining: BTreeSet<ProcessId>,
@@ -91,6 +92,7 @@ impl Job {
             groups: Arc::default(),
             output_directory: None,
             max_failure_count: IMPLICIT_MAX_FAILURE_COUNT,
+            progress_timeout: None,
             process_ids: RangeSet::new(),
             remaining: BTreeSet::new(),
             process_count: 0,
@@ -151,6 +153,7 @@ impl ControlState {
             groups: Arc::clone(&groups),
             output_directory: spec.output_directory,
             max_failure_count: spec.max_failure_count,
+            progress_timeout: spec.progress_timeout,
             ..Job::new(space)
         });
         self.tables.jobs.ids_by_token.insert(token, job);

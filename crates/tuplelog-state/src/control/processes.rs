@@ -73,7 +73,8 @@ impl Process {
         self.checkpoint.map_or(first_id, |manifest| manifest.mark.id.max(first_id))
     }
 
-    pub(super) fn is_open(&self) -> bool {
+    /// Returns whether its current worker has opened it.
+    pub fn is_open(&self) -> bool {
         matches!(self.state, ProcessState::Recovering | ProcessState::Running)
     }
 

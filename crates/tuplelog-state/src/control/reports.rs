@@ -72,6 +72,18 @@ impl ControlState {
         })
     }
 
+    /// Iterates over the assigned and unfinished processes whose job has a `progress_timeout`, each
+    /// with its agent and that timeout.
+    pub fn progress_timeouts(&self) -> impl Iterator<Item = (ProcessId, AgentId, Duration)> {
+        let jobs = self.tables.jobs.records.values();
+        let jobs = jobs.filter_map(|job| Some((&job.remaining, job.progress_timeout?)));
+        jobs.flat_map(move |(processes, timeout)| {
+            processes.iter().filter_map(move |&id| {
+                Some((id, self.get_process(id).filter(|row| !row.is_finished())?.agent?, timeout))
+            })
+        })
+    }
+
     /// Returns every space.
     pub fn list_spaces(&self) -> Vec<Space> {
         self.tables.spaces.iter().cloned().collect()
@@ -92,6 +104,7 @@ impl ControlState {
             groups: job.groups.to_vec(),
             output_directory: job.output_directory.clone(),
             max_failure_count: job.max_failure_count,
+            progress_timeout: job.progress_timeout,
         })
     }
 
@@ -156,6 +169,7 @@ impl ControlState {
             held_checkpoint: None,
             replay: process.replay,
             last_failure: last_failure.filter(|_| !process.is_finished()).cloned(),
+            activity: None,
         })
     }
 
@@ -175,6 +189,7 @@ impl ControlState {
             held_checkpoint: None,
             replay: None,
             last_failure: process.late_failure.as_deref().cloned(),
+            activity: None,
         })
     }
 }

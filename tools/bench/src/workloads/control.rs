@@ -213,7 +213,7 @@ async fn renew_lease(client: ClusterClient, holder: LeaseHolder, job: Option<Job
     let interval = job.map_or(AGENT_RENEWAL_INTERVAL, |_| PROCESS_RENEWAL_INTERVAL);
     sleep(interval.mul_f64(fastrand::f64())).await;
     loop {
-        let renewal = client.request_any_server(ServerRequest::RenewLease(holder, job));
+        let renewal = client.request_any_server(ServerRequest::RenewLease(holder, job, None));
         let _ = tokio::join!(timeout(interval, renewal), sleep(interval));
     }
 }

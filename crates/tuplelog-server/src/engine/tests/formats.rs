@@ -191,6 +191,7 @@ impl TestStore {
             groups: vec![ProcessGroup { name: "worker".into(), count: 2, launch: build_launch() }],
             output_directory: None,
             max_failure_count: 3,
+            progress_timeout: None,
         };
         self.query_control(ControlRequest::SubmitJob { token: run.0, spec });
         let open = Open {

@@ -101,6 +101,7 @@ fn build_job(count: u32) -> JobSpec {
         groups: vec![ProcessGroup { name: "worker".into(), count, launch }],
         output_directory: None,
         max_failure_count: 3,
+        progress_timeout: None,
     }
 }
 
@@ -258,6 +259,7 @@ impl Harness {
     }
 
     fn send_heartbeat(&mut self, server: ServerDescriptor, renewals: Vec<LeaseHolder>) {
+        let renewals = renewals.into_iter().map(|holder| (holder, None)).collect();
         let heartbeat = ServerHeartbeat { renewals, ..self.build_heartbeat(server) };
         self.call_control(ControlRequest::ServerHeartbeat(heartbeat));
     }

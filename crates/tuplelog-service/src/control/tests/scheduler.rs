@@ -13,7 +13,7 @@ fn build_machine_fault() -> ExitCause {
 }
 
 /// Returns a job with a limit of 3 failures, on agents that have 8 slots and 1 spare slot each.
-pub(super) fn start_job(agent_count: u64, process_count: u32) -> Harness {
+fn start_job(agent_count: u64, process_count: u32) -> Harness {
     let mut harness = Harness::start(1);
     (0..agent_count).for_each(|agent| harness.start_agent(agent));
     harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(process_count) });
@@ -34,7 +34,7 @@ impl Harness {
         self.leader.state.agents().values().map(|agent| agent.processes().len()).collect()
     }
 
-    pub(super) fn list_workers(&self) -> Vec<(u64, Assignment)> {
+    fn list_workers(&self) -> Vec<(u64, Assignment)> {
         let agents = self.leader.state.agents().keys();
         agents
             .flat_map(|id| self.list_assignments(id.0).into_iter().map(|row| (id.0, row)))
@@ -298,4 +298,17 @@ fn evacuation_moves_only_the_named_processes_and_counts_no_failure() {
         (vec![1, 3], vec![0])
     );
     assert!(harness.leader.state.get_failure_history(process).is_none());
+}
+
+#[test]
+fn progress_timeout_fails_silent_worker_only_while_its_agent_is_heard() {
+    let mut harness = Harness::start(1);
+    (0..2).for_each(|agent| harness.start_agent(agent));
+    let spec = JobSpec { progress_timeout: Some(Duration::from_secs(5)), ..build_job(2) };
+    harness.call_control(ControlRequest::SubmitJob { token: 1, spec });
+    let [hung, lost] = [0, 1].map(|agent| harness.list_assignments(agent)[0].process);
+    harness.live_holders.remove(&LeaseHolder::Agent(AgentId(1)));
+    harness.run_for_seconds(12.0);
+    let have_failed = [hung, lost].map(|id| harness.leader.state.get_failure_history(id).is_some());
+    assert_eq!((have_failed, harness.count_assignments()), ([true, false], vec![2, 0]));
 }

@@ -126,7 +126,7 @@ define_frozen_structs! {
         finished_count: u64,
         pending_count: u64,
         restart_count: u64,
-    }
+    } + { progress_timeout: None }
     Suspension => jobs::Suspension {
         timeout: Duration,
         awaited: BTreeSet<ProcessId>,

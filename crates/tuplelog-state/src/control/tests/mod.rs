@@ -77,6 +77,7 @@ fn build_job(group: &str, count: u32) -> JobSpec {
         groups: vec![ProcessGroup { name: group.into(), count, launch }],
         output_directory: None,
         max_failure_count: 3,
+        progress_timeout: None,
     }
 }
 

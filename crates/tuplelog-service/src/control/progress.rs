@@ -1,0 +1,114 @@
+//! The time since each worker's last call, for status and for the `progress_timeout` of jobs. It
+//! arrives with the lease renewals, and exists only in the memory of the leader.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tuplelog_protocol::cluster::{LeaseHolder, WorkerActivity};
+use tuplelog_protocol::ids::{AssignmentEpoch, Incarnation, ProcessId};
+use tuplelog_protocol::inspect::{ProcessState, ProcessSummary};
+use tuplelog_protocol::job::{ExitCause, ExitReport};
+use tuplelog_state::control::ControlState;
+
+use super::clock::Uptime;
+use super::leases::{Leases, get_lease};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Changes whenever another worker starts or opens the process.
+type WorkerId = (AssignmentEpoch, Incarnation);
+
+struct Observation {
+    worker: WorkerId,
+    /// When `activity` arrived, or when this leader first saw the worker.
+    time: Uptime,
+    activity: Option<WorkerActivity>,
+}
+
+#[derive(Default)]
+pub(super) struct ProgressMonitor {
+    observations: FxHashMap<ProcessId, Observation>,
+    next_check: Uptime,
+}
+
+fn get_worker(state: &ControlState, id: ProcessId) -> Option<WorkerId> {
+    state.get_process(id).map(|process| (process.epoch(), process.incarnation()))
+}
+
+impl ProgressMonitor {
+    pub fn record_activity(
+        &mut self,
+        state: &ControlState,
+        holder: LeaseHolder,
+        activity: &WorkerActivity,
+        now: Uptime,
+    ) {
+        // A replaced worker has the current incarnation until its successor opens.
+        if let LeaseHolder::Process(id, incarnation) = holder
+            && state.get_process(id).is_some_and(|process| process.is_open())
+            && let Some(worker) = get_worker(state, id).filter(|worker| worker.1 == incarnation)
+        {
+            self.observations
+                .insert(id, Observation { worker, time: now, activity: Some(activity.clone()) });
+        }
+    }
+
+    /// Fills in the `activity` of the open processes in `page`.
+    pub fn add_activities(
+        &self,
+        mut page: Vec<ProcessSummary>,
+        now: Uptime,
+    ) -> Vec<ProcessSummary> {
+        for row in &mut page {
+            if let Some(Observation { worker, time, activity: Some(activity) }) =
+                self.observations.get(&row.id)
+                && *worker == (row.epoch, row.incarnation)
+                && matches!(row.state, ProcessState::Recovering | ProcessState::Running)
+            {
+                let time_since_call = activity.time_since_call.saturating_add(now - *time);
+                row.activity = Some(WorkerActivity { time_since_call, ..activity.clone() });
+            }
+        }
+        page
+    }
+
+    /// Returns a report for each worker that has exceeded the `progress_timeout` of its job.
+    pub fn find_hung_workers(
+        &mut self,
+        state: &ControlState,
+        leases: &Leases,
+        now: Uptime,
+    ) -> Vec<ExitReport> {
+        let Some(lease) = get_lease(state).filter(|_| now >= self.next_check) else {
+            return Vec::new();
+        };
+        self.next_check = now + CHECK_INTERVAL;
+        self.observations.retain(|&id, row| get_worker(state, id) == Some(row.worker));
+        let mut reports = Vec::new();
+        for (process, agent, timeout) in state.progress_timeouts() {
+            let worker = get_worker(state, process).expect("an assigned process exists");
+            let unobserved = Observation { worker, time: now, activity: None };
+            // While the agent is silent too, the fault is that of the machine or the network.
+            if leases.measure_silence(&state.agents()[&agent], now) >= lease / 2 {
+                self.observations.entry(process).or_insert(unobserved).time = now;
+                continue;
+            }
+            let observation = self.observations.entry(process).or_insert(unobserved);
+            let reported =
+                observation.activity.as_ref().map_or(Duration::ZERO, |row| row.time_since_call);
+            // A stopped worker reports nothing. A shorter silence may be a few lost renewals.
+            let silence = Some(now - observation.time).filter(|silence| *silence >= lease);
+            if reported.saturating_add(silence.unwrap_or_default()) >= timeout {
+                let cause = ExitCause::ProgressTimeout(timeout);
+                tracing::warn!(%process, %cause, "replacing a hung worker");
+                reports.push(ExitReport {
+                    process,
+                    epoch: worker.0,
+                    cause,
+                    output_tail: String::new(),
+                });
+            }
+        }
+        reports
+    }
+}
