@@ -31,5 +31,6 @@ mod slow_disks;
 mod supervision;
 mod support;
 mod template_shapes;
+mod upgrade;
 mod user_quota;
 mod withdrawal;

@@ -1,0 +1,36 @@
+# Stored formats
+
+## Problem
+
+Release 0.1 logged its wire types and serialized its live structs, in postcard, which stores no names. One new field in `JobSpec`
+would have made every control log unreadable. The scheduler also ran inside apply and measured the wire length of `Assignment`, so
+a change of policy or of a message changed what old entries did. The only guard was one data directory with a few commands.
+
+The requirement is stronger than "old data decodes". Replicas take snapshots at different indexes, so after an upgrade one migrates
+a snapshot while another applies the entries that it covers. Both must reach the same bytes, or they diverge later.
+
+## Options
+
+| Option | Judgement |
+|---|---|
+| A self-describing encoding | Not tried. Format 1 needs a decoder anyway, tuple commands would grow, and it does nothing for apply. |
+| A stored twin of every wire type | Not tried. Each call would be converted on the data path, for types that are equal. |
+| A frozen copy of the whole control state machine | The safest, but about 1,900 lines twice. |
+| One more variant for each changed command | Used for the new meaning of exit code 0, and replaced: it cannot change a snapshot. |
+| Frozen structs, shared apply code and recorded logs | Chosen. |
+
+A macro defines each frozen struct with its migration, so a new field is a compile error until it has a value for old data. Only
+what differs is kept: the old scheduler, exit code 0 and the old failure limit. Format 1 has no version in its commands, so format 2
+is its 18th variant, at one byte for each control command.
+
+Shared apply code can drift. So release 0.1 generated 5,200 random commands of every kind, applied them, and wrote a snapshot after
+each 100 (155 KB). The test applies them again and compares bytes, in 0.1 s. It caught the very next change: counting failures by
+agent also filled the new field for old entries, while the migration left it empty. The 87 other tests of the control shard passed.
+
+## Smaller decisions
+
+- Chunk placement hashed a postcard encoding. It now builds the same bytes itself; ten shard numbers from the release pin it.
+  The digest of an array in a match key still hashes postcard bytes, and is pinned in the same way.
+- Peer marks had no room for a version, because they start with a length. `80 00` is a zero that no encoder writes, and marks one.
+- The release takes a snapshot only after 128 MiB of entries. Refused submissions of 2 MB are logged and leave no state, and they
+  compress a thousandfold, so a data directory with a real control snapshot fits in 170 KB.
