@@ -43,6 +43,10 @@ pub trait StateMachine: Default + Send + 'static {
     /// to `snapshot`.
     fn restore_snapshot(snapshot: &Bytes) -> Result<Self, DecodeError>;
 
+    /// Panics if a counter or a cross-reference is wrong. It visits the whole state, so it is for
+    /// simulations and tests.
+    fn assert_invariants(&self) {}
+
     /// Estimates the memory that the state occupies, without visiting its tuples.
     fn estimate_memory_bytes(&self) -> u64;
 

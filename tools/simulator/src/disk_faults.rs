@@ -19,7 +19,7 @@ use crate::server::Server;
 use crate::world::World;
 
 /// Longer than any delayed message, so that a status cannot predate the last loss of data.
-const SETTLING_TIME: Duration = Duration::from_secs(4);
+pub(crate) const SETTLING_TIME: Duration = Duration::from_secs(4);
 /// The operator reacts to one in this many reports of a blocked log, which come every 100 ms.
 const REPORTS_PER_DECLARATION: u32 = 30;
 

@@ -13,6 +13,8 @@ use tuplelog_protocol::verification::LossScope;
 use tuplelog_replication::{DiskCompletion, DiskJob};
 use tuplelog_router::{Endpoint, Transmit};
 
+use crate::lasting_faults::LastingFault;
+use crate::replica_states::ReplicaStates;
 use crate::scenario::Scenario;
 
 const MAX_DELAY: Duration = Duration::from_secs(3);
@@ -82,8 +84,16 @@ impl EndpointEvent {
 
 pub(crate) enum Event {
     Server(ServerEvent),
-    Endpoint { boot_count: u32, event: EndpointEvent },
-    WorkerExit { execution: usize, cause: ExitCause },
+    Endpoint {
+        boot_count: u32,
+        event: EndpointEvent,
+    },
+    WorkerExit {
+        execution: usize,
+        cause: ExitCause,
+    },
+    /// A worker tells its agent that it reaches no server.
+    WorkerIsolated,
     Timer,
 }
 
@@ -99,6 +109,10 @@ pub(crate) struct Environment {
     pub stores: BTreeMap<StoreId, usize>,
     /// The data that faults have destroyed, which the operator may declare lost.
     pub losses: BTreeMap<StoreId, LossScope>,
+    pub lasting_fault: Option<LastingFault>,
+    /// The machine of each execution that an agent started.
+    pub worker_machines: BTreeMap<usize, usize>,
+    pub replica_states: ReplicaStates,
     pub counts: BTreeMap<&'static str, u64>,
     events: BTreeMap<(Instant, u64), (Node, Event)>,
     event_count: u64,
@@ -116,6 +130,9 @@ impl Environment {
             cut_links: BTreeSet::new(),
             stores: BTreeMap::new(),
             losses: BTreeMap::new(),
+            lasting_fault: None,
+            worker_machines: BTreeMap::new(),
+            replica_states: ReplicaStates::default(),
             counts: BTreeMap::new(),
             events: BTreeMap::new(),
             event_count: 0,
@@ -179,12 +196,23 @@ impl Environment {
         self.is_faulty && self.random.f64() < probability
     }
 
+    fn is_link_cut(&self, from: Node, to: Node) -> bool {
+        self.cut_links.contains(&(from, to))
+            || self
+                .lasting_fault
+                .is_some_and(|fault| fault.cuts_link(from, to, &self.worker_machines))
+    }
+
     /// Delivers zero, one or two copies of an event, in no particular order with other events.
     pub fn transmit(&mut self, from: Node, to: Node, create_event: impl Fn() -> Event) {
-        if self.cut_links.contains(&(from, to)) || self.draw_fault(self.scenario.loss_probability) {
+        if self.is_link_cut(from, to) || self.draw_fault(self.scenario.loss_probability) {
             return;
         }
-        let time = self.draw_completion_time(self.scenario.network_latency);
+        let draw_delay = |fault: LastingFault| fault.draw_link_delay(from, to, &mut self.random);
+        let Some(delay) = self.lasting_fault.map_or(Some(Duration::ZERO), draw_delay) else {
+            return;
+        };
+        let time = self.draw_completion_time(self.scenario.network_latency) + delay;
         self.schedule(time, to, create_event());
         if self.draw_fault(self.scenario.duplicate_probability) {
             let time = self.now + MAX_DELAY.mul_f64(self.random.f64().powi(3));
@@ -231,7 +259,7 @@ impl Environment {
             };
             let server = Node::Server(self.stores[&store]);
             self.transmit(from.node, server, create_event);
-            if self.cut_links.contains(&(from.node, server)) {
+            if self.is_link_cut(from.node, server) {
                 let event = EndpointEvent::Disconnect(store, channel);
                 let event = Event::Endpoint { boot_count: from.boot_count, event };
                 self.schedule(self.now + CONNECT_TIMEOUT, from.node, event);

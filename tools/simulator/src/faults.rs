@@ -120,23 +120,6 @@ impl World {
             others.flat_map(|node| [(server, node), (node, server)]).collect();
     }
 
-    /// In some runs, cuts all workers and agents off from one server, which its peers still reach.
-    /// The job must finish while that lasts.
-    pub fn inject_lasting_fault(&mut self) {
-        let environment = &mut self.environment;
-        let server_count = self.servers.iter().filter(|server| !server.is_destroyed).count();
-        if environment.scenario.settings.replica_count < 3
-            || server_count < 3
-            || environment.random.u8(..4) != 0
-        {
-            return;
-        }
-        environment.increment_count("fault: server unreachable for workers until the job ends");
-        let server = Node::Server(environment.random.usize(..self.servers.len()));
-        let clients = self.list_nodes().into_iter().filter(|node| !matches!(node, Node::Server(_)));
-        self.environment.cut_links = clients.map(|client| (client, server)).collect();
-    }
-
     /// Ends every fault that can end.
     pub fn heal_faults(&mut self) {
         self.environment.is_faulty = false;

@@ -2,7 +2,8 @@
 //!
 //! It runs the production agent, session, router, coordinator, engine, replication and storage code
 //! in virtual time, over a faulty network and faulty disks. A run has three phases: a job runs under
-//! faults, the faults are healed and the job must finish, and then nothing may be left in the space.
+//! faults, the faults are healed and the job must finish, possibly under one lasting fault, and then
+//! nothing may be left in the space.
 //! A seed decides everything, so it reproduces its run.
 //!
 //! Nothing depends on this crate.
@@ -13,10 +14,12 @@ mod environment;
 mod faults;
 mod finish;
 mod history;
+mod lasting_faults;
 mod machine;
 mod operator;
 mod program;
 mod replayer;
+mod replica_states;
 mod scenario;
 mod script;
 mod server;

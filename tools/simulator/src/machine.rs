@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use tuplelog_agent::core::{Action, Agent, AgentConfig, StopSignal};
+use tuplelog_agent::core::{Action, Agent, StopSignal};
 use tuplelog_protocol::ids::{AgentId, ProcessId};
 use tuplelog_protocol::job::{AgentDescriptor, Assignment, AssignmentId, ExitCause};
 
@@ -123,6 +123,7 @@ impl Machine {
                     record.exit = Some(cause);
                 }
             }
+            (Event::WorkerIsolated, Some(agent)) => agent.handle_isolated_worker(now),
             (Event::Endpoint { boot_count, event }, Some(agent))
                 if boot_count == self.boot_count =>
             {
@@ -155,13 +156,12 @@ impl Machine {
             id: self.agent_id,
             name: format!("agent-{}", self.index),
             rack: format!("rack-{}", self.index % scenario.rack_count),
-            // The additional slot is for spawned processes.
-            slot_count: scenario.worker_count.div_ceil(scenario.agent_count as u32) + 1,
+            slot_count: scenario.slot_count,
             spare_slot_count: scenario.spare_slot_count,
         };
         self.records.values_mut().for_each(|record| record.is_exit_delivered = false);
         let workers = self.records.values().map(|record| record.worker);
-        let (config, seed) = (AgentConfig::default(), environment.random.u64(..));
+        let (config, seed) = (scenario.agent.clone(), environment.random.u64(..));
         self.agent = Some(Agent::new(environment.now, config, descriptor, workers, seed));
         self.boot_count += 1;
         self.known_store_count = 0;
@@ -219,6 +219,7 @@ impl Machine {
         self.remove_record(worker.process)?;
         let is_broken = environment.is_faulty && environment.now < self.broken_until;
         let execution = (!is_broken).then(|| job.start_assigned_execution(environment, assignment));
+        environment.worker_machines.extend(execution.map(|execution| (execution, self.index)));
         job.supervision.record_start(worker, self.index, execution)?;
         let exit = is_broken.then(|| ExitCause::MachineFault("stale file handle".into()));
         let record = Record { worker, execution, exit, is_exit_delivered: false };

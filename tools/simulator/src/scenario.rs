@@ -4,12 +4,14 @@
 use std::time::Duration;
 
 use fastrand::Rng;
+use tuplelog_agent::core::AgentConfig;
 use tuplelog_protocol::cluster::ClusterSettings;
 use tuplelog_replication::HostConfig;
 use tuplelog_server::engine::TupleLimits;
 use tuplelog_storage::Options;
 
 use crate::faults::FaultKind;
+use crate::lasting_faults::LastingFaultKind;
 use crate::submitter::Abort;
 
 /// The parameters of one run.
@@ -19,9 +21,13 @@ pub struct Scenario {
     pub(crate) settings: ClusterSettings,
     pub(crate) rack_count: usize,
     pub(crate) host: HostConfig,
+    /// The disk quota of a server, divided by the number of its tuple and chunk logs.
+    pub(crate) quota_bytes_per_log: Option<u64>,
     pub(crate) tuple_limits: TupleLimits,
     /// With 0, workers are started by hand, and restarted at once.
     pub(crate) agent_count: usize,
+    pub(crate) agent: AgentConfig,
+    pub(crate) slot_count: u32,
     pub(crate) spare_slot_count: u32,
     /// How and when the job is ended early. Only a job that agents run can be.
     pub(crate) abort: Option<(Abort, Duration)>,
@@ -40,6 +46,7 @@ pub struct Scenario {
     /// The probability that a message or a disk job takes up to seconds.
     pub(crate) delay_probability: f64,
     pub(crate) fault_kinds: Vec<FaultKind>,
+    pub(crate) lasting_fault: Option<LastingFaultKind>,
     pub(crate) fault_interval: Duration,
     pub(crate) fault_phase_duration: Duration,
 }
@@ -63,6 +70,16 @@ impl Scenario {
             choose(random, [Abort::CancelAndDelete, Abort::Delete]),
             Duration::from_millis(random.u64(..15_000)),
         );
+        let worker_count = random.u32(2..=6);
+        let server_faults = LastingFaultKind::OF_SERVERS.into_iter().filter(|_| replica_count > 1);
+        let machine_faults = LastingFaultKind::OF_MACHINES.into_iter().filter(|_| agent_count > 1);
+        let lasting_faults: Vec<_> = server_faults.chain(machine_faults).collect();
+        let lasting_fault = random.choice(lasting_faults).filter(|_| random.u8(..3) == 0);
+        let loses_machine =
+            lasting_fault.is_some_and(|kind| LastingFaultKind::OF_MACHINES.contains(&kind));
+        let usable_agent_count = agent_count.max(1) as u32 - u32::from(loses_machine);
+        // A lasting fault needs a job that the earlier phase has not finished.
+        let fault_phase_seconds = if lasting_fault.is_some() { [0, 4, 10] } else { [10, 30, 60] };
         Self {
             seed,
             settings: ClusterSettings {
@@ -81,13 +98,23 @@ impl Scenario {
                 } else {
                     choose(random, [256, 4 << 10, 1 << 20])
                 },
+                pipeline_entry_count: choose(random, [1, 2, 8]),
+                uncommitted_limit_bytes: choose(random, [16 << 10, 64 << 20]),
+                transfer_bytes_per_second: choose(random, [1 << 20, 128 << 20]),
                 replica_count,
                 ..HostConfig::default()
             },
             agent_count,
+            agent: AgentConfig {
+                immediate_restart_count: choose(random, [0, 3]),
+                termination_timeout: Duration::from_millis(choose(random, [100, 5000])),
+                ..AgentConfig::default()
+            },
+            // The additional slot is for spawned processes.
+            slot_count: worker_count.div_ceil(usable_agent_count) + 1,
             spare_slot_count: random.u32(0..=2),
             abort: (agent_count > 0 && random.u8(..5) == 0).then_some(abort),
-            worker_count: random.u32(2..=6),
+            worker_count,
             round_count: random.u32(10..=40),
             compute_time: Duration::from_millis(choose(random, [5, 40, 150])),
             checkpoint_probability: choose(random, [0.0, 0.03, 0.2, 0.8]),
@@ -101,8 +128,11 @@ impl Scenario {
                 .into_iter()
                 .filter(|_| random.f64() < fault_density)
                 .collect(),
+            lasting_fault,
             fault_interval: Duration::from_millis(choose(random, [150, 600, 2000])),
-            fault_phase_duration: Duration::from_secs(choose(random, [10, 30, 60])),
+            fault_phase_duration: Duration::from_secs(choose(random, fault_phase_seconds)),
+            quota_bytes_per_log: choose(random, [None, None, Some(512 << 10), Some(1 << 20)])
+                .filter(|_| !has_large_values),
             tuple_limits: choose(random, [TupleLimits::PRODUCTION, TupleLimits::TINY]),
         }
     }

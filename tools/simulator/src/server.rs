@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tuplelog_protocol::cluster::{Pressure, ServerDescriptor};
 use tuplelog_protocol::codec;
-use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::ids::{LogIndex, ShardId, ShardKind, StoreId};
 use tuplelog_protocol::message::{Channel, ServerMessage, ServerRequest};
 use tuplelog_protocol::verification::LossScope;
 use tuplelog_replication::{PeerMessage, RecoveryAction, StoreFailure};
@@ -19,7 +19,7 @@ use tuplelog_server::dispatch::{
     Delivery, Destination, Dispatcher, dispatch_frame, raise_pressure,
 };
 use tuplelog_server::engine::{
-    Engine, EngineConfig, EngineInput, EngineLayout, EngineOutput, create_bootstrap_map,
+    Engine, EngineConfig, EngineId, EngineInput, EngineLayout, EngineOutput, create_bootstrap_map,
     open_engine,
 };
 use tuplelog_service::{ConnectionId, Origin};
@@ -37,6 +37,7 @@ struct EngineSlot {
     requests: VecDeque<EngineInput>,
     has_input: bool,
     payload_bytes: u64,
+    checked_indexes: BTreeMap<ShardId, LogIndex>,
 }
 
 /// A running server process.
@@ -176,7 +177,9 @@ impl Server {
                 }
             }
             Event::Timer => return self.run_process(environment),
-            Event::WorkerExit { .. } => unreachable!("a server has no workers"),
+            Event::WorkerExit { .. } | Event::WorkerIsolated => {
+                unreachable!("a server has no workers")
+            }
         }
         // The delay lets several inputs share one batch.
         let time = environment.now + environment.draw_duration(Duration::from_micros(50));
@@ -189,8 +192,12 @@ impl Server {
             return Ok(());
         }
         let (now, store, layout) = (environment.now, self.disk.store, self.layout);
-        let open = |(id, log): (_, &MemoryFileSystem)| {
-            let host = environment.scenario.host.clone();
+        let data_log_count = layout.engines().count() as u64 - 1;
+        let quota_bytes =
+            environment.scenario.quota_bytes_per_log.map(|bytes| bytes * data_log_count);
+        let open = |(id, log): (EngineId, &MemoryFileSystem)| {
+            let mut host = environment.scenario.host.clone();
+            host.storage.quota_bytes = quota_bytes.filter(|_| id.kind != ShardKind::Control);
             let engine = open_engine(
                 now,
                 log,
@@ -203,7 +210,13 @@ impl Server {
                     seed: environment.random.u64(..),
                 },
             )?;
-            Ok(EngineSlot { engine, requests: VecDeque::new(), has_input: true, payload_bytes: 0 })
+            Ok(EngineSlot {
+                engine,
+                requests: VecDeque::new(),
+                has_input: true,
+                payload_bytes: 0,
+                checked_indexes: BTreeMap::new(),
+            })
         };
         let mut engines: Vec<_> = match layout.engines().zip(&self.disk.logs).map(open).collect() {
             Ok(engines) => engines,
@@ -228,7 +241,7 @@ impl Server {
         self.process = Some(Process {
             engines,
             coordinator,
-            dispatcher: Dispatcher::new(layout, None),
+            dispatcher: Dispatcher::new(layout, quota_bytes),
             pressure: Pressure::Normal,
             forwarder: Forwarder::new(now, u64::from(self.boot_count) << 32),
             known_store_count: 0,
@@ -464,7 +477,10 @@ impl Server {
             }
             EngineOutput::Peer(to, message) => self.send_to_peer(environment, to, &message),
             EngineOutput::Disk(job) => {
-                let time = environment.draw_completion_time(environment.scenario.disk_latency);
+                let time = environment.draw_completion_time(environment.scenario.disk_latency)
+                    + environment
+                        .lasting_fault
+                        .map_or(Duration::ZERO, |fault| fault.get_disk_delay(node));
                 environment.schedule(
                     time,
                     node,
@@ -481,7 +497,11 @@ impl Server {
                     let request = ServerRequest::DeclareLoss(declaration);
                     process.coordinator.handle_request(environment.now, request);
                 }
-                process.coordinator.handle_report(environment.now, report);
+                let EngineSlot { engine, checked_indexes, .. } = &mut process.engines[engine_index];
+                for _ in 0..environment.replica_states.check_engine(&**engine, checked_indexes)? {
+                    environment.increment_count("replica states compared");
+                }
+                process.dispatcher.handle_report(environment.now, &mut process.coordinator, report);
             }
             EngineOutput::Failed(failure) => self.handle_failure(environment, &failure)?,
         }
@@ -530,7 +550,12 @@ impl Server {
                         self.send_message(environment, connection, message.clone());
                     }
                 }
-                Delivery::Pressure(pressure) => process.pressure = pressure,
+                Delivery::Pressure(pressure) => {
+                    if process.pressure < Pressure::Full && Pressure::Full <= pressure {
+                        environment.increment_count("server became full");
+                    }
+                    process.pressure = pressure;
+                }
                 Delivery::Map(map) => self.disk.record_map(&map),
                 Delivery::Founded => self.founding_store = None,
             }

@@ -1,7 +1,8 @@
 //! Checks that each assignment epoch starts at most once, and that no survivor restarts (P6).
 //!
-//! The cluster may kill or fence a worker only if the operator has stopped its job, or if its lease
-//! may have expired. The check derives that from the injected faults alone, not from the servers.
+//! The cluster may kill or fence a worker only if the operator has stopped its job, its lease may have
+//! expired, or its machine has lost links for good. The check derives that from the injected faults
+//! alone, not from the servers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -149,14 +150,18 @@ impl SupervisionHistory {
         let lease = environment.scenario.settings.lease;
         // A renewal passes through any server, so any cut link may lose it.
         let is_silent = |node| !environment.cut_links.is_empty() || is_halted(node);
+        let is_impaired =
+            |index| environment.lasting_fault.is_some_and(|fault| fault.impairs_machine(index));
         for (index, machine) in self.machines.iter_mut().enumerate() {
             let is_silent = is_silent(Node::Agent(index));
-            machine.may_have_been_lost |= machine.silence.add_sample(is_silent, elapsed, lease);
+            machine.may_have_been_lost |=
+                machine.silence.add_sample(is_silent, elapsed, lease) || is_impaired(index);
         }
         for (&execution, worker) in &mut self.workers {
             let is_silent = is_silent(Node::Agent(worker.machine_index))
                 && (worker.phase != WorkerPhase::Open || is_silent(Node::Worker(execution)));
-            worker.may_be_replaced |= worker.silence.add_sample(is_silent, elapsed, lease);
+            worker.may_be_replaced |= worker.silence.add_sample(is_silent, elapsed, lease)
+                || is_impaired(worker.machine_index);
         }
     }
 

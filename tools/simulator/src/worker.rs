@@ -89,6 +89,10 @@ impl Job {
         histories.try_for_each(|history| history.record_refusal(Incarnation(0)))
     }
 
+    pub fn count_completed_calls(&self) -> usize {
+        self.processes.iter().map(|process| process.states.len() - 1).sum()
+    }
+
     pub fn list_executions(&self) -> Vec<usize> {
         self.executions.keys().copied().collect()
     }
@@ -206,6 +210,15 @@ impl Job {
         if let Some(execution) = self.executions.get_mut(&index) {
             let node = Node::Worker(index);
             environment.flush_endpoint(Address { node, boot_count: 0 }, &mut execution.session);
+            if execution.session.poll_isolation()
+                && let Some(&machine_index) = environment.worker_machines.get(&index)
+            {
+                environment.schedule(
+                    environment.now,
+                    Node::Agent(machine_index),
+                    Event::WorkerIsolated,
+                );
+            }
             // Discovery has no timer of its own.
             let idle_time = environment.now + Duration::from_secs(1);
             environment.set_timer(node, execution.next_call_at.unwrap_or(idle_time));

@@ -73,9 +73,10 @@ impl World {
         self.run_fault_phase()?;
         tracing::debug!("healing");
         self.heal_faults();
-        self.inject_lasting_fault();
+        if let Some(kind) = self.environment.scenario.lasting_fault {
+            self.run_under_lasting_fault(kind)?;
+        }
         self.run_until_clear(Self::describe_running_job)?;
-        self.environment.cut_links.clear();
         if self.job.is_aborted { Ok(()) } else { self.job.check_reported_finish() }
     }
 
@@ -96,7 +97,7 @@ impl World {
     }
 
     /// Describes the job, unless it has ended.
-    fn describe_running_job(&self) -> Option<String> {
+    pub fn describe_running_job(&self) -> Option<String> {
         let problem = match &self.submitter {
             Some(submitter) => submitter.find_remainder()?,
             None if self.job.is_finished() => return None,
@@ -122,7 +123,7 @@ impl World {
     }
 
     /// Runs until `find_problem` finds none, or reports its last finding.
-    fn run_until_clear(
+    pub fn run_until_clear(
         &mut self,
         find_problem: impl Fn(&Self) -> Option<String>,
     ) -> Result<(), Violation> {

@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use tuplelog_protocol::cluster::{ClusterMap, Member, Pressure, ReplicaStatus, ShardPlacement};
 use tuplelog_protocol::health::EvictionCause;
-use tuplelog_protocol::ids::{PlacementVersion, ReplicaId, ShardId, ShardKind, StoreId};
+use tuplelog_protocol::ids::{LogIndex, PlacementVersion, ReplicaId, ShardId, ShardKind, StoreId};
 use tuplelog_protocol::inspect::ShardStatistics;
 use tuplelog_protocol::message::{Request, ServerMessage};
 use tuplelog_protocol::verification::{LossDeclaration, VerificationReport};
@@ -112,6 +112,13 @@ pub trait Engine: Send {
 
     /// Returns whether the driver should hold back requests. It must still deliver other inputs.
     fn is_saturated(&self) -> bool;
+
+    /// Lists the replicas that have a state, each with the index of the last entry in it.
+    fn list_applied_indexes(&self) -> Vec<(ShardId, LogIndex)>;
+
+    /// Asserts the invariants of the state of one of those replicas, and returns its snapshot. This
+    /// takes time in proportion to the state, so only simulations call it.
+    fn audit_state(&self, shard: ShardId) -> Vec<u8>;
 }
 
 /// What an engine is opened with.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::codec::Payload;
-use tuplelog_protocol::ids::{PayloadId, ShardId};
+use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardId};
 use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
 use tuplelog_protocol::verification::VerificationReport;
 use tuplelog_replication::{Event, ReplicaHost, StoreFailure};
@@ -306,6 +306,22 @@ impl<S: Service> Engine for ShardEngine<S> {
         }
         let own_timeout = self.replicas.host.poll_timeout().min(self.next_report_at);
         self.services.values().filter_map(S::poll_timeout).fold(own_timeout, Instant::min)
+    }
+
+    fn list_applied_indexes(&self) -> Vec<(ShardId, LogIndex)> {
+        let host = &self.replicas.host;
+        let shards = host.get_replica_statuses().into_iter().map(|status| status.route.shard);
+        (shards.filter(|shard| host.get_state(*shard).is_some()))
+            .filter_map(|shard| Some((shard, host.get_applied_index(shard)?)))
+            .collect()
+    }
+
+    fn audit_state(&self, shard: ShardId) -> Vec<u8> {
+        let state = self.replicas.host.get_state(shard).expect("the replica has a state");
+        state.assert_invariants();
+        let mut snapshot = Vec::new();
+        state.capture_snapshot().write_to(&mut snapshot).expect("a vector accepts every write");
+        snapshot
     }
 
     fn is_saturated(&self) -> bool {

@@ -263,6 +263,15 @@ impl StateMachine for ChunkState {
         decode_snapshot(snapshot, CHUNK_FORMAT_VERSION)
     }
 
+    fn assert_invariants(&self) {
+        let checkpoint_chunks = self
+            .chunks
+            .iter()
+            .filter(|(chunk, _)| matches!(chunk.owner, ChunkOwner::Checkpoint(_)));
+        let checkpoint_bytes: u64 = checkpoint_chunks.map(|(_, record)| record.length).sum();
+        assert_eq!(self.checkpoint_bytes, checkpoint_bytes);
+    }
+
     fn estimate_memory_bytes(&self) -> u64 {
         self.chunks.estimate_memory_bytes() + self.sessions.len() as u64 * SESSION_BYTES
     }

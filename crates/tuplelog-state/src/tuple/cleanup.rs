@@ -23,7 +23,7 @@ pub(super) struct Garbage {
     /// The processes that have determinants up to their checkpoint.
     untrimmed_processes: BTreeSet<ProcessId>,
     /// The logs of finished processes.
-    finished_logs: VecDeque<DeterminantLog>,
+    pub finished_logs: VecDeque<DeterminantLog>,
     /// Deleted spaces may have live tuples from this one on.
     sweep_cursor: Option<TupleId>,
 }

@@ -77,6 +77,22 @@ impl DeterminantLog {
         self.pinned_bytes
     }
 
+    pub fn row_count(&self) -> u64 {
+        self.rows.len() as u64
+    }
+
+    /// Iterates over the tuples that the log pins, once for each pin.
+    pub fn iter_pins(&self) -> impl Iterator<Item = TupleId> {
+        self.rows.iter().map(|(_, row)| row.tuple).filter(|tuple| *tuple != NO_TUPLE)
+    }
+
+    pub fn assert_counters(&self, store: &TupleStore) {
+        let first_rows = self.rows.iter().filter(|(key, _)| key.offset == 0);
+        assert_eq!(self.determinant_count, first_rows.count() as u64);
+        let pinned_bytes: u64 = self.iter_pins().map(|tuple| store.get_length(tuple)).sum();
+        assert_eq!(self.pinned_bytes, pinned_bytes);
+    }
+
     /// Returns whether the log has a determinant of call `sequence` or of an earlier one.
     pub fn has_calls_through(&self, sequence: Sequence) -> bool {
         self.rows.get_first().is_some_and(|(key, _)| key.sequence <= sequence)

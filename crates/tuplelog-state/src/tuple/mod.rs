@@ -5,6 +5,7 @@ mod cleanup;
 mod determinants;
 mod index;
 mod index_entries;
+mod invariants;
 mod limits;
 mod queries;
 mod queues;
@@ -208,6 +209,11 @@ impl StateMachine for TupleState {
         state.indexes.rebuild(&state.store, &state.limits);
         state.waiters.rebuild();
         Ok(state)
+    }
+
+    fn assert_invariants(&self) {
+        self.assert_pins_and_counters();
+        self.assert_waiters();
     }
 
     fn estimate_memory_bytes(&self) -> u64 {

@@ -289,6 +289,28 @@ impl TupleStore {
             + self.key_heap_bytes
     }
 
+    /// Returns the encoded length of tuple `id`, which must exist.
+    pub fn get_length(&self, id: TupleId) -> u64 {
+        self.measure_tuple(id, self.get(id).expect("the tuple exists").payload_length)
+    }
+
+    /// Panics unless the counters agree with the records, and the pins with `pin_counts`.
+    pub fn assert_invariants(&self, pin_counts: &BTreeMap<TupleId, u32>) {
+        let (mut live_count, mut live_bytes, mut retained_bytes) = (0, 0, 0);
+        for (id, record) in self.iter_from(TupleId::default()) {
+            assert_eq!(record.pin_count, pin_counts.get(&id).copied().unwrap_or(0), "pins of {id}");
+            if record.key.is_some() {
+                live_count += 1;
+                live_bytes += self.get_length(id);
+            } else {
+                assert!(record.pin_count > 0, "I4: tuple {id} is neither live nor pinned");
+                retained_bytes += self.get_length(id);
+            }
+        }
+        assert_eq!((self.live_count, self.live_bytes), (live_count, live_bytes));
+        assert_eq!(self.retained_bytes, retained_bytes);
+    }
+
     fn measure_tuple(&self, id: TupleId, payload_length: u32) -> u64 {
         if payload_length > 0 {
             return payload_length.into();

@@ -1,0 +1,193 @@
+//! Faults of one machine that nobody repairs. The job must make progress, and finish, while one lasts.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+use tuplelog_protocol::cluster::Member;
+
+use crate::disk_faults::SETTLING_TIME;
+use crate::environment::Node;
+use crate::world::World;
+use crate::{Violation, ensure};
+
+/// The longest time in which no process may complete a new call.
+const MAX_STALL_DURATION: Duration = Duration::from_secs(60);
+const STUTTER_PERIOD: Duration = Duration::from_millis(500);
+const STUTTER_DURATION: Duration = Duration::from_millis(450);
+const SLOW_LINK_DELAY: Duration = Duration::from_millis(50);
+const SLOW_LINK_LOSS_PROBABILITY: f64 = 0.03;
+const SLOW_DISK_DELAY: Duration = Duration::from_millis(1100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LastingFaultKind {
+    FrozenServer,
+    StutteringServer,
+    IsolatedServer,
+    SlowNetwork,
+    SlowDisk,
+    /// Its replicas need another server to move to. Without one, puts wait for free space.
+    FullDisk,
+    /// Between one server and the next, in one direction.
+    BrokenPeerLink,
+    /// Its peers reach the server, and no worker or agent does.
+    UnreachableServer,
+    /// Between one worker machine and one server.
+    BrokenMachineLink,
+    /// The agent of the workers is not cut off.
+    IsolatedWorkers,
+    IsolatedMachine,
+}
+
+impl LastingFaultKind {
+    pub const OF_SERVERS: [Self; 8] = [
+        Self::FrozenServer,
+        Self::StutteringServer,
+        Self::IsolatedServer,
+        Self::SlowNetwork,
+        Self::SlowDisk,
+        Self::FullDisk,
+        Self::BrokenPeerLink,
+        Self::UnreachableServer,
+    ];
+    pub const OF_MACHINES: [Self; 3] =
+        [Self::BrokenMachineLink, Self::IsolatedWorkers, Self::IsolatedMachine];
+
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::FrozenServer => "lasting fault: server frozen",
+            Self::StutteringServer => "lasting fault: server stopped 90% of the time",
+            Self::IsolatedServer => "lasting fault: server cut off",
+            Self::SlowNetwork => "lasting fault: server with delay and loss",
+            Self::SlowDisk => "lasting fault: slow disk",
+            Self::FullDisk => "lasting fault: full disk",
+            Self::BrokenPeerLink => "lasting fault: link between two servers",
+            Self::UnreachableServer => "lasting fault: server unreachable for workers",
+            Self::BrokenMachineLink => "lasting fault: link between a machine and a server",
+            Self::IsolatedWorkers => "lasting fault: workers cut off without their agent",
+            Self::IsolatedMachine => "lasting fault: worker machine cut off",
+        }
+    }
+}
+
+/// The fault in effect. Its kind says whether it hits the server, the machine or both.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LastingFault {
+    kind: LastingFaultKind,
+    server: Node,
+    peer: Node,
+    machine_index: Option<usize>,
+}
+
+impl LastingFault {
+    /// `worker_machines` has the machine of each execution.
+    pub fn cuts_link(
+        &self,
+        from: Node,
+        to: Node,
+        worker_machines: &BTreeMap<usize, usize>,
+    ) -> bool {
+        let has_end = |is_selected: &dyn Fn(Node) -> bool| is_selected(from) || is_selected(to);
+        let has_server = has_end(&|node| node == self.server);
+        let has_agent = has_end(&|node| Some(node) == self.machine_index.map(Node::Agent));
+        let has_worker = has_end(
+            &|node| matches!(node, Node::Worker(index) if worker_machines.get(&index) == self.machine_index.as_ref()),
+        );
+        // The operator and the submitter observe the run, and keep all their links.
+        let has_observer = has_end(&|node| matches!(node, Node::Operator | Node::Submitter));
+        match self.kind {
+            LastingFaultKind::IsolatedServer => has_server && !has_observer,
+            LastingFaultKind::BrokenPeerLink => (from, to) == (self.server, self.peer),
+            LastingFaultKind::UnreachableServer => {
+                has_server && has_end(&|node| matches!(node, Node::Worker(_) | Node::Agent(_)))
+            }
+            LastingFaultKind::BrokenMachineLink => has_server && (has_agent || has_worker),
+            LastingFaultKind::IsolatedWorkers => has_worker,
+            LastingFaultKind::IsolatedMachine => has_agent || has_worker,
+            _ => false,
+        }
+    }
+
+    /// Returns the additional delay of a message, or `None` if it is lost.
+    pub fn draw_link_delay(&self, from: Node, to: Node, random: &mut Rng) -> Option<Duration> {
+        if self.kind == LastingFaultKind::SlowNetwork
+            && (from == self.server) != (to == self.server)
+        {
+            return (random.f64() >= SLOW_LINK_LOSS_PROBABILITY).then_some(SLOW_LINK_DELAY);
+        }
+        Some(Duration::ZERO)
+    }
+
+    /// Returns the additional duration of a disk job of `server`.
+    pub fn get_disk_delay(&self, server: Node) -> Duration {
+        let is_slow = self.kind == LastingFaultKind::SlowDisk && server == self.server;
+        if is_slow { SLOW_DISK_DELAY } else { Duration::ZERO }
+    }
+
+    /// Returns whether the cluster may have to move the workers of a machine.
+    pub fn impairs_machine(&self, machine_index: usize) -> bool {
+        LastingFaultKind::OF_MACHINES.contains(&self.kind)
+            && self.machine_index == Some(machine_index)
+    }
+}
+
+impl World {
+    /// Runs the rest of the job under a fault of `kind`, once the cluster has no other fault.
+    pub fn run_under_lasting_fault(&mut self, kind: LastingFaultKind) -> Result<(), Violation> {
+        let healed_at = self.environment.now;
+        self.run_until_clear(|world| world.find_earlier_fault(healed_at))?;
+        if self.describe_running_job().is_none()
+            || (kind == LastingFaultKind::FullDisk && !self.operator.has_spare_server())
+        {
+            return Ok(());
+        }
+        let fault = self.inject_lasting_fault(kind);
+        let mut progress = (self.job.count_completed_calls(), self.environment.now);
+        while let Some(job) = self.describe_running_job() {
+            let (call_count, now) = (self.job.count_completed_calls(), self.environment.now);
+            if call_count > progress.0 {
+                progress = (call_count, now);
+            }
+            ensure!(now - progress.1 <= MAX_STALL_DURATION, "stalled under {fault:?}: {job}");
+            let pause_duration = match kind {
+                LastingFaultKind::FrozenServer => 2 * STUTTER_PERIOD,
+                LastingFaultKind::StutteringServer => STUTTER_DURATION,
+                _ => Duration::ZERO,
+            };
+            self.faults.paused_until.insert(fault.server, now + pause_duration);
+            self.run_for(STUTTER_PERIOD)?;
+        }
+        self.environment.lasting_fault = None;
+        self.heal_faults();
+        Ok(())
+    }
+
+    fn find_earlier_fault(&self, healed_at: Instant) -> Option<String> {
+        let now = self.environment.now;
+        let is_running = |_, member: Member| self.find_running_server(member.store).is_some();
+        let settled_at = self.faults.data_lost_at.map_or(healed_at, |_| healed_at + SETTLING_TIME);
+        let is_healthy = self.operator.is_fully_replicated(settled_at, is_running)
+            && self.faults.paused_until.values().all(|time| *time <= now)
+            && self.machines.iter().all(|machine| machine.has_registered_agent());
+        (!is_healthy).then(|| format!("the cluster did not recover: {:#?}", self.operator.status))
+    }
+
+    fn inject_lasting_fault(&mut self, kind: LastingFaultKind) -> LastingFault {
+        let random = &mut self.environment.random;
+        let index = random.usize(..self.servers.len());
+        let fault = LastingFault {
+            kind,
+            server: Node::Server(index),
+            peer: Node::Server((index + 1) % self.servers.len()),
+            machine_index: random.choice(0..self.machines.len()),
+        };
+        if kind == LastingFaultKind::FullDisk {
+            let server = &mut self.servers[index];
+            server.expects_io_error = true;
+            server.disk.logs.iter().for_each(|log| log.set_capacity_bytes(log.get_used_bytes()));
+        }
+        tracing::debug!(?fault, "lasting fault");
+        self.environment.increment_count(kind.get_name());
+        *self.environment.lasting_fault.insert(fault)
+    }
+}
