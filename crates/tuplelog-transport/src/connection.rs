@@ -168,6 +168,11 @@ impl Connection {
         .await
     }
 
+    /// Returns the address of the other end.
+    pub fn get_peer_address(&self) -> io::Result<std::net::SocketAddr> {
+        self.socket.peer_addr()
+    }
+
     pub(crate) fn socket(&self) -> &TcpStream {
         &self.socket
     }

@@ -40,7 +40,7 @@ pub use cluster_file::{ClusterFile, ClusterPaths, create_cluster_files};
 pub use connection::Connection;
 pub use credential_files::renew_credentials;
 pub use dialer::Dialer;
-pub use driver::Driver;
+pub use driver::{Driver, ReadyList};
 pub use error::{ClusterFileError, ConnectError, ConnectionError};
 pub use handshake::{NodeId, Purpose};
 pub use listener::{Accepted, Incoming, Listener};

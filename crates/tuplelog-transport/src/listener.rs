@@ -132,8 +132,14 @@ impl Incoming {
             self.socket_permit,
         ));
         let peer = tokio::time::timeout(HANDSHAKE_TIMEOUT, answer).await??;
-        if let Some((_, Purpose::Requests(Channel::Bulk))) = peer {
-            socket::limit_upload_buffer(connection.socket())?;
+        match peer {
+            Some((_, Purpose::Requests(Channel::Bulk))) => {
+                socket::limit_upload_buffer(connection.socket())?
+            }
+            Some((_, Purpose::Replication { .. })) => {
+                socket::shorten_user_timeout(connection.socket())?
+            }
+            _ => {}
         }
         Ok(peer.map(|(role, purpose)| Accepted { connection, role, purpose }))
     }

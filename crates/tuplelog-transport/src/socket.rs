@@ -32,6 +32,13 @@ pub(crate) fn limit_upload_buffer(socket: &TcpStream) -> io::Result<()> {
     SockRef::from(socket).set_recv_buffer_size(UPLOAD_BUFFER_BYTES)
 }
 
+/// Gives an accepted socket the timeout of a dialed one, for an owner that reconnects too.
+pub(crate) fn shorten_user_timeout(socket: &TcpStream) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    SockRef::from(socket).set_tcp_user_timeout(Some(DIALER_USER_TIMEOUT))?;
+    Ok(())
+}
+
 /// Accepted sockets inherit the options of the listener.
 pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = create_socket(address, LISTENER_TIMEOUT, LISTENER_TIMEOUT)?;

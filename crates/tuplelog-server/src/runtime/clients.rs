@@ -1,301 +1,231 @@
-//! A network thread: it reads requests from client connections and writes their replies.
+//! The client connections of one thread.
 //!
-//! Each connection has a task that reads. Requests are handed to an engine in one batch after all
-//! ready connections have been read, and replies are written without waking any task.
+//! A pass reads the connections that are ready, hands their requests to the engines in one batch
+//! each, and writes the replies with one system call for each connection.
 
-use std::cell::{Cell, RefCell};
-use std::future::poll_fn;
-use std::rc::Rc;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use prometheus_client::metrics::gauge::Gauge;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::sync::{Notify, SemaphorePermit};
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::message::{Channel, Role, ServerMessage};
 use tuplelog_service::ConnectionId;
-use tuplelog_transport::{Accepted, Connection, ConnectionError, Incoming, Purpose};
+use tuplelog_transport::{Connection, ConnectionError, ReadyList};
 
-use super::ServerError;
-use super::mail::{CoordinatorMail, EngineMessage, Mailboxes, NetworkMail, RequestBatch};
-use super::moderation::Moderator;
-use super::peers::decode_lane;
-use crate::dispatch::{Destination, dispatch_frame, raise_pressure};
-use crate::engine::EngineInput;
+use super::event_loop::Progress;
+use super::handshakes::admit_connection;
+use super::intake::{Intake, Submission};
+use super::mail::{Mailboxes, NetworkMail};
+use super::pacing::Pacer;
+use super::upload::Upload;
+use crate::dispatch::raise_pressure;
 
-/// What a request costs an engine's budget besides its frame.
-const REQUEST_OVERHEAD_BYTES: usize = 512;
 /// A connection is not read while it has this many bytes of unsent replies.
 const READ_PAUSE_BYTES: usize = 8 << 20;
 /// A connection with this many bytes of unsent replies is closed. Its client repeats its requests.
 const MAX_UNSENT_BYTES: usize = 256 << 20;
-/// After this long an incomplete frame returns its upload budget, so a paused sender blocks no other.
-const UPLOAD_TIMEOUT: Duration = Duration::from_secs(1);
+/// The connections that one pass reads, so that commits and replies are not starved.
+const PASS_CONNECTION_COUNT: usize = 128;
+/// The bytes that one pass takes from a connection, so that the others are not starved.
+const PASS_CONNECTION_BYTES: usize = 256 << 10;
+
+/// Messages, each with the connection to send it on.
+pub(super) type Replies = Vec<(ConnectionId, ServerMessage)>;
 
 struct Client {
     connection: Connection,
+    role: Role,
     channel: Channel,
-    /// The task that reads the connection, and finishes the writes that the socket did not take.
-    task: Waker,
+    /// Adds the connection to the ready list.
+    waker: Waker,
+    upload: Upload,
+    /// A request that waits for room at its destination. The connection is not read meanwhile.
+    blocked_request: Option<BoxFuture<'static, ()>>,
     has_new_replies: bool,
 }
 
-impl Client {
-    /// Writes replies, and returns the connection unless too many are still unsent.
-    fn poll_readable(
-        &mut self,
-        context: &mut Context<'_>,
-    ) -> Poll<Result<&mut Connection, ConnectionError>> {
-        self.task.clone_from(context.waker());
-        let _ = self.connection.poll_flush(context)?;
-        if self.connection.queued_bytes() >= READ_PAUSE_BYTES {
-            return Poll::Pending;
-        }
-        Poll::Ready(Ok(&mut self.connection))
-    }
-}
-
-struct NetworkThread {
-    mailboxes: Arc<Mailboxes>,
-    clients: RefCell<FxHashMap<ConnectionId, Client>>,
-    /// The requests that are not yet handed over, for each engine.
-    batches: RefCell<Vec<RequestBatch>>,
-    batches_ready: Notify,
-    /// Shared by all network threads.
-    connection_count: Gauge,
-    server_pressure: Cell<Pressure>,
-}
-
-/// Runs network thread `index`.
-pub(super) async fn serve_clients(
+pub(super) struct Clients {
     index: usize,
-    mut inbox: UnboundedReceiver<NetworkMail>,
+    inbox: UnboundedReceiver<NetworkMail>,
     mailboxes: Arc<Mailboxes>,
+    intake: Intake,
+    clients: FxHashMap<ConnectionId, Client>,
+    next_id: ConnectionId,
+    ready_list: ReadyList<ConnectionId>,
+    /// Taken from `ready_list` and not yet read.
+    ready_ids: VecDeque<ConnectionId>,
+    /// What the next [`Self::send_replies`] sends.
+    replies: Replies,
+    /// Shared by all threads.
     connection_count: Gauge,
-) -> Result<(), ServerError> {
-    let mut connection_ids =
-        (index as u64..).step_by(mailboxes.count_network_threads()).map(ConnectionId);
-    let thread = Rc::new(NetworkThread {
-        batches: RefCell::new(mailboxes.engines.iter().map(|_| RequestBatch::default()).collect()),
-        mailboxes,
-        clients: RefCell::default(),
-        batches_ready: Notify::new(),
-        connection_count,
-        server_pressure: Cell::default(),
-    });
-    tokio::task::spawn_local(Rc::clone(&thread).hand_over_batches());
-    while let Some(mail) = inbox.recv().await {
-        match mail {
-            NetworkMail::Accepted(incoming) => {
-                let id = connection_ids.next().expect("connection ids do not run out");
-                tokio::task::spawn_local(Rc::clone(&thread).serve_connection(id, incoming));
-            }
-            NetworkMail::Replies(replies) => thread.send_replies(replies),
-            NetworkMail::Pressure(pressure) => thread.server_pressure.set(pressure),
-            NetworkMail::Announcement(channel, message) => {
-                thread.send_announcement(channel, &message)
-            }
-        }
-    }
-    Ok(())
+    server_pressure: Pressure,
 }
 
-impl NetworkThread {
-    async fn serve_connection(self: Rc<Self>, id: ConnectionId, incoming: Incoming) {
-        let address = incoming.peer_address();
-        let Accepted { connection, role, purpose } = match incoming.handshake().await {
-            Ok(Some(accepted)) => accepted,
-            Ok(None) => return,
-            Err(cause) if cause.is_permanent() => {
-                return tracing::warn!(%address, %cause, "refused a connection");
-            }
-            Err(cause) => return tracing::debug!(%address, %cause, "a handshake failed"),
-        };
-        let channel = match purpose {
-            Purpose::PeerCheckpoints => {
-                unreachable!("the listener of a store refuses this purpose")
-            }
-            Purpose::Requests(channel) => channel,
-            Purpose::Replication { from, lane } => {
-                let engine_index = self.mailboxes.layout.get_index(decode_lane(lane));
-                return self
-                    .mailboxes
-                    .send_to_engine(engine_index, EngineMessage::Peer(from, connection));
-            }
-        };
-        let client =
-            Client { connection, channel, task: Waker::noop().clone(), has_new_replies: false };
-        self.clients.borrow_mut().insert(id, client);
-        self.connection_count.inc();
-        match self.read_requests(id, role, channel).await {
-            Err(cause @ (ConnectionError::Decode(_) | ConnectionError::FrameTooLarge { .. })) => {
-                tracing::warn!(%address, %cause, "closing a connection after an invalid frame");
-            }
-            result => tracing::trace!(%address, ?result, "a connection ended"),
-        }
-        self.clients.borrow_mut().remove(&id);
-        self.connection_count.dec();
-        for engine_index in 0..self.mailboxes.engines.len() {
-            self.add_to_batch(engine_index, EngineInput::Disconnected(id), 0);
+impl Clients {
+    pub fn new(
+        index: usize,
+        inbox: UnboundedReceiver<NetworkMail>,
+        mailboxes: Arc<Mailboxes>,
+        connection_count: Gauge,
+    ) -> Self {
+        Self {
+            index,
+            inbox,
+            intake: Intake::new(Arc::clone(&mailboxes)),
+            mailboxes,
+            clients: FxHashMap::default(),
+            next_id: ConnectionId(index as u64),
+            ready_list: ReadyList::default(),
+            ready_ids: VecDeque::new(),
+            replies: Vec::new(),
+            connection_count,
+            server_pressure: Pressure::default(),
         }
     }
 
-    /// Writes the replies of `connection` until `poll` is ready.
-    async fn poll_connection<T>(
-        &self,
-        connection: ConnectionId,
-        mut poll: impl FnMut(&mut Connection, &mut Context<'_>) -> Poll<Result<T, ConnectionError>>,
-    ) -> Result<T, ConnectionError> {
-        poll_fn(|context| match self.clients.borrow_mut().get_mut(&connection) {
-            Some(client) => poll(ready!(client.poll_readable(context))?, context),
-            None => Poll::Ready(Err(ConnectionError::Closed)),
-        })
-        .await
-    }
-
-    /// Receives a frame once the upload budget has room for it. Otherwise every connection would
-    /// hold a whole chunk in memory.
-    async fn receive_upload(
-        &self,
-        connection: ConnectionId,
-    ) -> Result<(Bytes, Option<SemaphorePermit<'_>>), ConnectionError> {
-        let missing_bytes =
-            self.poll_connection(connection, Connection::poll_missing_bytes).await?;
-        let receive = || self.poll_connection(connection, Connection::poll_receive);
-        if missing_bytes == 0 {
-            return Ok((receive().await?, None));
+    pub fn read_requests(&mut self, now: Instant, pacer: &mut Pacer) {
+        if self.ready_ids.is_empty() {
+            let mut ids = Vec::from(std::mem::take(&mut self.ready_ids));
+            self.ready_list.take_sources(&mut ids);
+            self.ready_ids = ids.into();
         }
-        let permit = tokio::select! {
-            biased;
-            permit = self.mailboxes.upload_budget.acquire_many(missing_bytes as u32) => permit,
-            result = self.poll_connection(connection, |_, _| Poll::Pending) => return result,
-        };
-        if let Ok(frame) = tokio::time::timeout(UPLOAD_TIMEOUT, receive()).await {
-            return Ok((frame?, permit.ok()));
-        }
-        drop(permit);
-        Ok((receive().await?, None))
-    }
-
-    async fn read_requests(
-        &self,
-        connection: ConnectionId,
-        role: Role,
-        channel: Channel,
-    ) -> Result<(), ConnectionError> {
-        loop {
-            // The permit lasts until the budget of an engine covers the frame.
-            let (frame, _permit) = match channel {
-                Channel::Bulk => self.receive_upload(connection).await?,
-                Channel::Interactive => {
-                    (self.poll_connection(connection, Connection::poll_receive).await?, None)
-                }
-            };
-            match dispatch_frame(self.mailboxes.layout, connection, role, &frame)? {
-                Destination::Fetch(engine_index, input) => {
-                    let engine = &self.mailboxes.engines[engine_index];
-                    let permit = Arc::clone(&engine.fetch_budget).acquire_owned().await;
-                    let permit = permit.expect("budgets are never closed");
-                    let _ = engine.mail.send(EngineMessage::Fetch(input, permit));
-                }
-                Destination::Engine(engine_index, input) => {
-                    let budget_bytes = frame.len() + REQUEST_OVERHEAD_BYTES;
-                    let budget = &self.mailboxes.engines[engine_index].request_budget;
-                    budget
-                        .acquire_many(budget_bytes as u32)
-                        .await
-                        .expect("budgets are never closed")
-                        .forget();
-                    self.add_to_batch(engine_index, input, budget_bytes);
-                }
-                Destination::Refused(reply) => self.send_replies(vec![(connection, reply)]),
-                // Without room the call is dropped, and its client sends it to the leader. Waiting
-                // would let a dead leader stop this connection.
-                Destination::Forwarder(origin, call) => {
-                    let budget = Arc::clone(&self.mailboxes.forward_budget);
-                    let budget_bytes = (frame.len() + REQUEST_OVERHEAD_BYTES) as u32;
-                    if let Ok(permit) = budget.try_acquire_many_owned(budget_bytes) {
-                        let _ = self.mailboxes.forwarder.send((call, (origin, permit)));
-                    }
-                }
-                Destination::Coordinator(origin, request) => {
-                    let permit =
-                        Arc::clone(&self.mailboxes.coordinator_budget).acquire_owned().await;
-                    let permit = permit.expect("budgets are never closed");
-                    self.mailboxes
-                        .send_to_coordinator(CoordinatorMail::Request(origin, request, permit));
-                }
+        for _ in 0..PASS_CONNECTION_COUNT {
+            let Some(id) = self.ready_ids.pop_front() else { break };
+            if let Poll::Ready(Err(cause)) = self.poll_client(id) {
+                self.close_connection(id, &cause);
             }
         }
+        self.intake.hand_over_batches(now, pacer);
     }
 
-    fn add_to_batch(&self, engine_index: usize, input: EngineInput, budget_bytes: usize) {
-        let batch = &mut self.batches.borrow_mut()[engine_index];
-        if batch.inputs.is_empty() {
-            self.batches_ready.notify_one();
-        }
-        batch.inputs.push(input);
-        batch.budget_bytes += budget_bytes;
+    /// Takes those of `replies`, which are grouped by thread, that are for this thread.
+    pub fn take_own_replies(&mut self, replies: &mut [Replies]) {
+        self.replies.append(&mut replies[self.index]);
     }
 
-    /// Being woken puts this task behind every connection that is ready, which forms the batches.
-    async fn hand_over_batches(self: Rc<Self>) {
-        let mut moderator = Moderator::new(Instant::now());
-        loop {
-            self.batches_ready.notified().await;
-            let mut request_count = 0;
-            for (batch, engine) in self.batches.borrow_mut().iter_mut().zip(&self.mailboxes.engines)
-            {
-                if !batch.inputs.is_empty() {
-                    request_count += batch.inputs.len() as u32;
-                    let _ = engine.requests.send(std::mem::take(batch));
-                }
-            }
-            // This blocks the event loop on purpose: while it waits for sockets, they wake it.
-            std::thread::sleep(moderator.end_round(Instant::now(), request_count));
-        }
-    }
-
-    /// Queues all of `replies` and then flushes, so that each connection gets one write.
-    fn send_replies(&self, mut replies: Vec<(ConnectionId, ServerMessage)>) {
-        let mut clients = self.clients.borrow_mut();
+    /// Ends a pass. It queues all replies and then flushes, so that each connection gets one write.
+    pub fn send_replies(&mut self, context: &mut Context<'_>) -> Progress {
+        self.receive_mail(context);
+        let mut replies = std::mem::take(&mut self.replies);
         for (id, message) in &mut replies {
-            raise_pressure(message, self.server_pressure.get());
-            let Some(client) = clients.get_mut(id) else { continue };
+            raise_pressure(message, self.server_pressure);
+            let Some(client) = self.clients.get_mut(id) else { continue };
             client.has_new_replies = true;
             if client.connection.queued_bytes() > MAX_UNSENT_BYTES
                 || client.connection.queue(message).is_err()
             {
                 tracing::warn!("closing a connection whose replies exceed the size limit");
-                client.task.wake_by_ref();
-                clients.remove(id);
+                // The next pass hands over the disconnect.
+                client.waker.wake_by_ref();
+                self.close_connection(*id, &ConnectionError::Closed);
             }
         }
-        for (id, _) in &replies {
-            let Some(client) = clients.get_mut(id).filter(|client| client.has_new_replies) else {
-                continue;
-            };
-            client.has_new_replies = false;
-            let was_paused = client.connection.queued_bytes() >= READ_PAUSE_BYTES;
-            let Client { connection, task, .. } = client;
-            // Without `unconstrained`, tokio would refuse writes after 128 in one poll of this task.
-            let flush = tokio::task::unconstrained(connection.flush());
-            let result = std::pin::pin!(flush).poll(&mut Context::from_waker(task));
-            if was_paused || matches!(result, Poll::Ready(Err(_))) {
-                task.wake_by_ref();
+        for (id, _) in replies.drain(..) {
+            if let Some(client) = self.clients.get_mut(&id)
+                && std::mem::take(&mut client.has_new_replies)
+            {
+                let was_paused = client.connection.queued_bytes() >= READ_PAUSE_BYTES;
+                let result = client.connection.poll_flush(&mut Context::from_waker(&client.waker));
+                if was_paused || matches!(result, Poll::Ready(Err(_))) {
+                    client.waker.wake_by_ref();
+                }
+            }
+        }
+        self.replies = replies;
+        self.ready_list.register_task(context.waker());
+        if self.ready_ids.is_empty() { Progress::Idle } else { Progress::Busy }
+    }
+
+    fn receive_mail(&mut self, context: &mut Context<'_>) {
+        while let Poll::Ready(Some(mail)) = self.inbox.poll_recv(context) {
+            match mail {
+                NetworkMail::Accepted(incoming) => {
+                    tokio::spawn(admit_connection(incoming, Arc::clone(&self.mailboxes)));
+                }
+                NetworkMail::Client(connection, role, channel) => {
+                    self.adopt_connection(connection, role, channel)
+                }
+                NetworkMail::Replies(mut replies) => self.replies.append(&mut replies),
+                NetworkMail::Pressure(pressure) => self.server_pressure = pressure,
+                NetworkMail::Announcement(channel, message) => {
+                    let clients =
+                        self.clients.iter().filter(|(_, client)| client.channel == channel);
+                    self.replies.extend(clients.map(|(&id, _)| (id, message.clone())));
+                }
             }
         }
     }
 
-    fn send_announcement(&self, channel: Channel, message: &ServerMessage) {
-        let replies = (self.clients.borrow().iter())
-            .filter(|(_, client)| client.channel == channel)
-            .map(|(&id, _)| (id, message.clone()))
-            .collect();
-        self.send_replies(replies);
+    fn adopt_connection(&mut self, connection: Connection, role: Role, channel: Channel) {
+        let connection = match connection.move_to_current_runtime() {
+            Ok(connection) => connection,
+            Err(cause) => return tracing::warn!(%cause, "cannot serve a client connection"),
+        };
+        let id = self.next_id;
+        self.next_id.0 += self.mailboxes.count_network_threads() as u64;
+        let client = Client {
+            connection,
+            role,
+            channel,
+            waker: self.ready_list.create_waker(id),
+            upload: Upload::default(),
+            blocked_request: None,
+            has_new_replies: false,
+        };
+        self.clients.insert(id, client);
+        self.ready_ids.push_back(id);
+        self.connection_count.inc();
+    }
+
+    fn close_connection(&mut self, id: ConnectionId, cause: &ConnectionError) {
+        let Some(Client { connection, .. }) = self.clients.remove(&id) else { return };
+        if matches!(cause, ConnectionError::Decode(_) | ConnectionError::FrameTooLarge { .. }) {
+            let address = connection.get_peer_address().ok().map(tracing::field::display);
+            tracing::warn!(address, %cause, "closing a connection after an invalid frame");
+        } else {
+            tracing::trace!(?connection, %cause, "a connection ended");
+        }
+        self.connection_count.dec();
+        self.intake.submit_disconnect(id);
+    }
+
+    /// Finishes the writes that the socket of `id` did not take, and submits its requests.
+    fn poll_client(&mut self, id: ConnectionId) -> Poll<Result<(), ConnectionError>> {
+        let Some(client) = self.clients.get_mut(&id) else { return Poll::Ready(Ok(())) };
+        let Client { connection, upload, blocked_request, .. } = client;
+        let context = &mut Context::from_waker(&client.waker);
+        let _ = connection.poll_flush(context)?;
+        if let Some(request) = blocked_request {
+            ready!(request.poll_unpin(context));
+            *blocked_request = None;
+        }
+        if connection.queued_bytes() >= READ_PAUSE_BYTES {
+            return Poll::Pending;
+        }
+        let mut received_bytes = 0;
+        while received_bytes < PASS_CONNECTION_BYTES && blocked_request.is_none() {
+            let (frame, upload_permit) = match client.channel {
+                Channel::Interactive => (ready!(connection.poll_receive(context))?, None),
+                Channel::Bulk => {
+                    ready!(upload.poll_receive(context, connection, &self.mailboxes.upload_budget))?
+                }
+            };
+            received_bytes += frame.len();
+            match self.intake.submit_frame(id, client.role, &frame)? {
+                Submission::Submitted => {}
+                Submission::Refused(reply) => self.replies.push((id, reply)),
+                Submission::Blocked(request) => {
+                    *blocked_request = Some(request.map(|()| drop(upload_permit)).boxed());
+                }
+            }
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
     }
 }

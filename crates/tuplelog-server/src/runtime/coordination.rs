@@ -10,6 +10,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::ids::ShardId;
+use tuplelog_protocol::message::Channel;
 use tuplelog_router::Endpoint;
 use tuplelog_transport::{Dialer, Driver, Listener, Publication};
 
@@ -172,7 +173,7 @@ impl Coordination<'_> {
 }
 
 async fn accept_connections(listener: Listener, mailboxes: Arc<Mailboxes>) {
-    for index in (0..mailboxes.count_network_threads()).cycle() {
+    for index in mailboxes.get_network_indexes(Channel::Bulk).cycle() {
         mailboxes.send_to_network(index, NetworkMail::Accepted(listener.accept().await));
     }
 }

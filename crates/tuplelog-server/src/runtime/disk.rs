@@ -10,17 +10,15 @@ use tuplelog_replication::{DiskCompletion, DiskJob};
 use tuplelog_storage::JobQueue;
 use tuplelog_storage::fs::RealFileSystem;
 
-use super::engine_thread::Progress;
+use super::event_loop::Wait;
 use super::mail::{EngineMessage, Mailboxes};
-use super::scheduling::{Slice, request_slice};
-use super::spawn_thread;
+use super::options::ServerConfig;
+use super::scheduling::request_slice;
+use super::threads::spawn_thread;
 use crate::engine::EngineId;
 
 const READ_THREAD_COUNT: usize = 8;
 const BACKGROUND_THREAD_COUNT: usize = 4;
-/// After a slower write, the next one goes to the writer thread, so a slow disk blocks its engine
-/// for one write only.
-const MAX_INLINE_WRITE_DURATION: Duration = Duration::from_millis(1);
 
 /// A job that has run.
 pub(super) struct FinishedJob {
@@ -29,16 +27,21 @@ pub(super) struct FinishedJob {
     duration: Duration,
 }
 
-fn run_job(job: DiskJob, file_system: &RealFileSystem) -> FinishedJob {
-    let (queue, started_at) = (job.queue(), Instant::now());
-    let completion = job.run(file_system);
-    FinishedJob { completion, queue, duration: started_at.elapsed() }
-}
-
-struct Task {
+/// A job, and the engine that waits for it.
+pub(super) struct Task {
     job: DiskJob,
     file_system: Arc<RealFileSystem>,
     engine_index: usize,
+}
+
+impl Task {
+    /// Blocks until the job has ended, and sends its completion to the engine.
+    pub fn run(self, mailboxes: &Mailboxes) {
+        let (queue, started_at) = (self.job.queue(), Instant::now());
+        let completion = self.job.run(&*self.file_system);
+        let job = FinishedJob { completion, queue, duration: started_at.elapsed() };
+        mailboxes.send_to_engine(self.engine_index, EngineMessage::Disk(job));
+    }
 }
 
 /// The pools that all logs share. Their threads end when every sender is dropped.
@@ -49,33 +52,32 @@ pub(super) struct DiskPools {
 }
 
 /// Where one engine sends its jobs.
-///
-/// An idle tuple engine writes its log itself, which saves two wakeups in each commit. To its peers,
-/// an engine that is blocked in such a write looks like a paused server.
 pub(super) struct DiskQueues {
     pools: DiskPools,
     writer: Sender<Task>,
     file_system: Arc<RealFileSystem>,
     engine_index: usize,
-    kind: ShardKind,
-    /// The write of this iteration, until [`Self::start_write`].
-    pending_write: Option<DiskJob>,
+    /// The write of this pass, until [`Self::start_write`].
+    pending_write: Option<Task>,
+    /// After a write that took this long, the next one goes to the writer thread.
+    max_inline_write_duration: Duration,
     last_write_duration: Duration,
-    /// Whether a write has completed in this iteration. If so, the records of `pending_write`
-    /// arrived during that write, and more are likely to arrive during the next.
+    /// Whether a write has completed in this pass. If so, the records of `pending_write` arrived
+    /// during that write, and more are likely to arrive during the next.
     has_completed_write: bool,
+    is_writing_inline: bool,
 }
 
 impl DiskPools {
     pub fn start<'scope>(scope: &'scope Scope<'scope, '_>, mailboxes: &Arc<Mailboxes>) -> Self {
         Self {
-            reads: start_pool(scope, mailboxes, "disk-read", READ_THREAD_COUNT, Slice::Default),
+            reads: start_pool(scope, mailboxes, "disk-read", READ_THREAD_COUNT, Duration::ZERO),
             background: start_pool(
                 scope,
                 mailboxes,
                 "disk-background",
                 BACKGROUND_THREAD_COUNT,
-                Slice::Default,
+                Duration::ZERO,
             ),
         }
     }
@@ -85,48 +87,69 @@ impl DiskPools {
         &self,
         scope: &'scope Scope<'scope, '_>,
         mailboxes: &Arc<Mailboxes>,
+        config: &ServerConfig,
         engine: EngineId,
         engine_index: usize,
         file_system: Arc<RealFileSystem>,
     ) -> DiskQueues {
-        let writer =
-            start_pool(scope, mailboxes, &format!("write-{engine}"), 1, engine.kind.into());
+        let (slice, max_inline_write_duration) = match engine.kind {
+            ShardKind::Tuple => (config.time_slice, config.max_inline_write_duration),
+            ShardKind::Control | ShardKind::Chunk => (Duration::ZERO, Duration::ZERO),
+        };
         DiskQueues {
             pools: self.clone(),
-            writer,
+            writer: start_pool(scope, mailboxes, &format!("write-{engine}"), 1, slice),
             file_system,
             engine_index,
-            kind: engine.kind,
             pending_write: None,
+            max_inline_write_duration,
             last_write_duration: Duration::MAX,
             has_completed_write: false,
+            is_writing_inline: false,
         }
     }
 }
 
 impl DiskQueues {
-    /// Starts `job`, or keeps it for [`Self::start_write`]. A log has one write at a time.
-    pub fn submit(&mut self, job: DiskJob) {
-        let is_inline = job.queue() == JobQueue::Writer
-            && self.kind == ShardKind::Tuple
-            && !self.has_completed_write
-            && self.last_write_duration <= MAX_INLINE_WRITE_DURATION;
-        if is_inline {
-            self.pending_write = Some(job);
-        } else {
-            self.send_to_pool(job);
-        }
+    pub fn may_write_inline(&self) -> bool {
+        !self.max_inline_write_duration.is_zero()
     }
 
-    /// Ends an iteration, whose messages must have been sent so that followers write in parallel.
-    /// Returns the write if the calling thread has run it.
-    pub fn start_write(&mut self, progress: Progress) -> Option<FinishedJob> {
-        self.has_completed_write = false;
-        let job = self.pending_write.take()?;
-        if progress == Progress::Idle {
-            return Some(run_job(job, &self.file_system));
+    /// Returns whether a write from [`Self::start_write`] has yet to complete.
+    pub fn is_writing_inline(&self) -> bool {
+        self.is_writing_inline
+    }
+
+    /// Starts `job`, or keeps it for [`Self::start_write`]. A log has one write at a time.
+    pub fn submit(&mut self, job: DiskJob) {
+        let (queue, file_system) = (job.queue(), Arc::clone(&self.file_system));
+        let task = Task { job, file_system, engine_index: self.engine_index };
+        let pool = match queue {
+            JobQueue::Writer if self.last_write_duration < self.max_inline_write_duration => {
+                let previous = self.pending_write.replace(task);
+                return assert!(previous.is_none(), "a log has one write at a time");
+            }
+            JobQueue::Writer => &self.writer,
+            JobQueue::Read => &self.pools.reads,
+            JobQueue::Background => &self.pools.background,
+        };
+        let _ = pool.send(task);
+    }
+
+    /// Ends a pass, whose messages must have been sent so that followers write in parallel.
+    /// Returns the write if the calling thread should run it instead of `wait`.
+    pub fn start_write(&mut self, wait: Wait) -> Option<Task> {
+        let has_completed_write = std::mem::take(&mut self.has_completed_write);
+        let task = self.pending_write.take()?;
+        let has_spare_time = match wait {
+            Wait::Input => !has_completed_write,
+            Wait::Sleep(duration) => duration >= self.last_write_duration,
+        };
+        if has_spare_time {
+            self.is_writing_inline = true;
+            return Some(task);
         }
-        self.send_to_pool(job);
+        let _ = self.writer.send(task);
         None
     }
 
@@ -134,21 +157,9 @@ impl DiskQueues {
     pub fn record_completion(&mut self, job: FinishedJob) -> DiskCompletion {
         if job.queue == JobQueue::Writer {
             (self.has_completed_write, self.last_write_duration) = (true, job.duration);
+            self.is_writing_inline = false;
         }
         job.completion
-    }
-
-    fn send_to_pool(&self, job: DiskJob) {
-        let queue = match job.queue() {
-            JobQueue::Writer => &self.writer,
-            JobQueue::Read => &self.pools.reads,
-            JobQueue::Background => &self.pools.background,
-        };
-        let _ = queue.send(Task {
-            job,
-            file_system: Arc::clone(&self.file_system),
-            engine_index: self.engine_index,
-        });
     }
 }
 
@@ -157,17 +168,14 @@ fn start_pool<'scope>(
     mailboxes: &Arc<Mailboxes>,
     name: &str,
     thread_count: usize,
-    slice: Slice,
+    slice: Duration,
 ) -> Sender<Task> {
     let (sender, receiver) = unbounded();
     for _ in 0..thread_count {
         let (receiver, thread_mailboxes) = (receiver.clone(), Arc::clone(mailboxes));
         spawn_thread(scope, mailboxes, name.to_owned(), move || {
             request_slice(slice);
-            for Task { job, file_system, engine_index } in receiver {
-                let job = run_job(job, &file_system);
-                thread_mailboxes.send_to_engine(engine_index, EngineMessage::Disk(job));
-            }
+            receiver.into_iter().for_each(|task: Task| task.run(&thread_mailboxes));
             Ok(())
         });
     }

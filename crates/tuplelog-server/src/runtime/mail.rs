@@ -1,7 +1,8 @@
 //! The queues between the threads of a server.
 
-use std::num::NonZeroU32;
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -9,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::limits::MAX_FRAME_BYTES;
-use tuplelog_protocol::message::{Channel, ForwardedCall, ServerMessage, ServerRequest};
+use tuplelog_protocol::message::{Channel, ForwardedCall, Role, ServerMessage, ServerRequest};
 use tuplelog_service::{ConnectionId, Origin};
 use tuplelog_transport::{Connection, Incoming};
 
@@ -33,7 +34,11 @@ pub(super) enum EngineMessage {
     Fetch(EngineInput, OwnedSemaphorePermit),
     Disk(FinishedJob),
     /// An accepted replication connection.
-    Peer(StoreId, Connection),
+    Peer {
+        from: StoreId,
+        lane: u32,
+        connection: Connection,
+    },
 }
 
 /// Requests and disconnects, in the order in which one network thread read them.
@@ -45,7 +50,10 @@ pub(super) struct RequestBatch {
 }
 
 pub(super) enum NetworkMail {
+    /// A connection for a bulk thread to authenticate.
     Accepted(Incoming),
+    /// An authenticated connection for this thread to serve.
+    Client(Connection, Role, Channel),
     Replies(Vec<(ConnectionId, ServerMessage)>),
     Announcement(Channel, ServerMessage),
     /// The highest pressure among the engines has changed.
@@ -61,7 +69,7 @@ pub(super) struct EngineMailbox {
     pub mail: UnboundedSender<EngineMessage>,
     /// Separate from `mail`, so that a saturated engine can leave its requests waiting.
     pub requests: UnboundedSender<RequestBatch>,
-    pub request_budget: Semaphore,
+    pub request_budget: Arc<Semaphore>,
     pub fetch_budget: Arc<Semaphore>,
 }
 
@@ -83,11 +91,15 @@ pub(super) struct Mailboxes {
     pub layout: EngineLayout,
     /// In the order of `layout.engines()`.
     pub engines: Vec<EngineMailbox>,
+    /// One for each thread that serves client connections: the data threads, then the bulk threads.
     networks: Vec<UnboundedSender<NetworkMail>>,
+    data_thread_count: usize,
+    /// The number of connections so far, indexed by `Channel`.
+    assigned_counts: [AtomicUsize; 2],
     coordinator: UnboundedSender<CoordinatorMail>,
     /// The number of requests that may wait for the coordinator.
     pub coordinator_budget: Arc<Semaphore>,
-    pub upload_budget: Semaphore,
+    pub upload_budget: Arc<Semaphore>,
     pub forwarder: UnboundedSender<(ForwardedCall, Sender)>,
     pub forward_budget: Arc<Semaphore>,
     is_stopped: watch::Sender<bool>,
@@ -95,14 +107,18 @@ pub(super) struct Mailboxes {
 }
 
 impl Mailboxes {
-    pub fn new(layout: EngineLayout, network_thread_count: NonZeroU32) -> (Arc<Self>, Inboxes) {
+    pub fn new(
+        layout: EngineLayout,
+        data_thread_count: usize,
+        bulk_thread_count: usize,
+    ) -> (Arc<Self>, Inboxes) {
         let create_engine_queues = |(index, _)| {
             let (mail, mail_receiver) = unbounded_channel();
             let (requests, request_receiver) = unbounded_channel();
             let mailbox = EngineMailbox {
                 mail,
                 requests,
-                request_budget: Semaphore::new(REQUEST_BUDGET_BYTES),
+                request_budget: Arc::new(Semaphore::new(REQUEST_BUDGET_BYTES)),
                 fetch_budget: Arc::new(Semaphore::new(MAX_QUEUED_FETCH_COUNT)),
             };
             (mailbox, EngineInbox { index, mail: mail_receiver, requests: request_receiver })
@@ -110,16 +126,18 @@ impl Mailboxes {
         let (engines, engine_inboxes) =
             layout.engines().enumerate().map(create_engine_queues).unzip();
         let (networks, network_inboxes) =
-            (0..network_thread_count.get()).map(|_| unbounded_channel()).unzip();
+            (0..data_thread_count + bulk_thread_count).map(|_| unbounded_channel()).unzip();
         let (coordinator, coordinator_inbox) = unbounded_channel();
         let (forwarder, forwarder_inbox) = unbounded_channel();
         let mailboxes = Self {
             layout,
             engines,
             networks,
+            data_thread_count,
+            assigned_counts: Default::default(),
             coordinator,
             coordinator_budget: Arc::new(Semaphore::new(1024)),
-            upload_budget: Semaphore::new(UPLOAD_BUDGET_BYTES),
+            upload_budget: Arc::new(Semaphore::new(UPLOAD_BUDGET_BYTES)),
             forwarder,
             forward_budget: Arc::new(Semaphore::new(FORWARD_BUDGET_BYTES)),
             is_stopped: watch::Sender::new(false),
@@ -140,7 +158,23 @@ impl Mailboxes {
         self.networks.len()
     }
 
-    /// Returns the network thread that serves `connection`.
+    /// Returns the indexes of the threads that serve the connections of `channel`.
+    pub fn get_network_indexes(&self, channel: Channel) -> Range<usize> {
+        match channel {
+            Channel::Interactive => 0..self.data_thread_count,
+            Channel::Bulk => self.data_thread_count..self.networks.len(),
+        }
+    }
+
+    /// Gives `connection` to the next thread of its `channel`, in round-robin order.
+    pub fn assign_client(&self, connection: Connection, role: Role, channel: Channel) {
+        let indexes = self.get_network_indexes(channel);
+        let count = self.assigned_counts[channel as usize].fetch_add(1, Ordering::Relaxed);
+        let index = indexes.start + count % indexes.len();
+        self.send_to_network(index, NetworkMail::Client(connection, role, channel));
+    }
+
+    /// Returns the thread that serves `connection`.
     pub fn get_network_index(&self, connection: ConnectionId) -> usize {
         (connection.0 % self.networks.len() as u64) as usize
     }
@@ -165,6 +199,10 @@ impl Mailboxes {
     pub fn stop(&self, result: Result<(), ServerError>) {
         self.result.lock().get_or_insert(result);
         self.is_stopped.send_replace(true);
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        *self.is_stopped.borrow()
     }
 
     pub async fn wait_until_stopped(&self) {

@@ -1,47 +1,55 @@
 //! The threads, sockets and files of a server.
 //!
-//! The main thread accepts connections and runs the coordinator. Network threads serve client
-//! connections. Each engine has a thread, which also serves its replication connections, and a log
-//! writer, which an idle tuple engine bypasses. Reads and background disk jobs run on two shared
-//! pools. One thread forwards calls to other servers.
+//! A data thread serves a share of the interactive connections, and runs a tuple engine with its
+//! replication connections. Bulk threads serve the chunk connections and run all TLS handshakes.
+//! The other engines, the coordinator and the forwarder have a thread each. Each log has a writer
+//! thread; reads and background disk jobs run on two shared pools.
 
 mod bootstrap;
 mod clients;
 mod coordination;
 mod data_directory;
 mod disk;
-mod engine_thread;
+mod engine_driver;
+mod event_loop;
 mod forwarding;
+mod handshakes;
+mod intake;
 mod mail;
 mod metrics;
-mod moderation;
 mod options;
+mod pacing;
 mod peers;
 mod scheduling;
+mod threads;
+mod upload;
 
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::thread::{self, Scope};
-use std::time::Instant;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use tuplelog_protocol::ids::ShardKind;
-use tuplelog_protocol::message::Role;
+use tuplelog_protocol::message::{Channel, Role};
 use tuplelog_protocol::tuple::ArgumentError;
 use tuplelog_replication::{RecoveryAction, StoreFailure};
 use tuplelog_storage::OpenError;
 use tuplelog_storage::fs::{Ballast, BulkQueue, LogTraffic, RealFileSystem};
 use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer};
 
+use self::clients::Clients;
 use self::coordination::Coordination;
 use self::data_directory::DataDirectory;
 use self::disk::DiskPools;
-use self::engine_thread::EngineThread;
+use self::engine_driver::EngineDriver;
+use self::event_loop::EventLoop;
 use self::mail::Mailboxes;
 use self::metrics::{Metrics, serve_metrics};
 use self::options::ServerConfig;
 pub use self::options::{ServerOptions, get_memory_bytes};
-use self::scheduling::{Slice, request_slice};
+use self::pacing::PacingConfig;
+use self::threads::{spawn_async_thread, spawn_event_loop};
 use crate::engine::{Engine, EngineConfig, EngineId, TupleLimits, open_engine};
 
 /// Why a server cannot start or continue.
@@ -129,27 +137,43 @@ fn run_store(
     }
     let (store, layout) = (directory.store(), directory.layout());
     let dialer = Dialer::new(cluster.clone(), Some(config.listen_address.ip()));
-    let (mailboxes, inboxes) = Mailboxes::new(layout, config.network_thread_count);
+    let bulk_thread_count = config.network_thread_count.get() as usize;
+    let data_thread_count = bulk_thread_count.max(layout.tuple_engine_count.get() as usize);
+    let (mailboxes, inboxes) = Mailboxes::new(layout, data_thread_count, bulk_thread_count);
     let metrics = Arc::new(Metrics::default());
     thread::scope(|scope| {
         let disk_pools = DiskPools::start(scope, &mailboxes);
-        for (index, ((id, engine, file_system), inbox)) in
-            engines.into_iter().zip(inboxes.engines).enumerate()
-        {
-            let disk = disk_pools.attach_log(scope, &mailboxes, id, index, file_system);
+        let spawn_unpaced_loop = |name, clients, engine| {
+            let pacing = PacingConfig::new(Duration::ZERO);
+            let event_loop = EventLoop::new(clients, engine, pacing);
+            spawn_event_loop(scope, &mailboxes, name, Duration::ZERO, event_loop);
+        };
+        let mut tuple_engines = Vec::new();
+        for ((id, engine, file_system), inbox) in engines.into_iter().zip(inboxes.engines) {
+            let disk =
+                disk_pools.attach_log(scope, &mailboxes, config, id, inbox.index, file_system);
             let (dialer, mailboxes) = (dialer.clone(), Arc::clone(&mailboxes));
-            spawn_async_thread(scope, &mailboxes.clone(), id.to_string(), move || {
-                request_slice(id.kind.into());
-                EngineThread::new(id, store, engine, inbox, disk, dialer, mailboxes).run()
-            });
+            let driver = EngineDriver::new(id, store, engine, inbox, disk, dialer, mailboxes);
+            match id.kind {
+                ShardKind::Tuple => tuple_engines.push(driver),
+                _ => spawn_unpaced_loop(id.to_string(), None, Some(driver)),
+            }
         }
+        let mut tuple_engines = tuple_engines.into_iter();
         for (index, inbox) in inboxes.networks.into_iter().enumerate() {
-            let thread_mailboxes = Arc::clone(&mailboxes);
             let connection_count = metrics.connection_count.clone();
-            spawn_async_thread(scope, &mailboxes, format!("network-{index}"), move || {
-                request_slice(Slice::Short);
-                clients::serve_clients(index, inbox, thread_mailboxes, connection_count)
-            });
+            let clients = Clients::new(index, inbox, Arc::clone(&mailboxes), connection_count);
+            if mailboxes.get_network_indexes(Channel::Interactive).contains(&index) {
+                let event_loop = EventLoop::new(Some(clients), tuple_engines.next(), config.pacing);
+                let name = format!("data-{index}");
+                spawn_event_loop(scope, &mailboxes, name, config.time_slice, event_loop);
+            } else {
+                spawn_unpaced_loop(
+                    format!("bulk-{}", index - data_thread_count),
+                    Some(clients),
+                    None,
+                );
+            }
         }
         let (forwarder_dialer, forwarder_mailboxes) = (dialer.clone(), Arc::clone(&mailboxes));
         spawn_async_thread(scope, &mailboxes, "forwarder".into(), move || {
@@ -215,46 +239,4 @@ fn open_engines(
         };
         threads.into_iter().map(join).collect()
     })
-}
-
-/// Starts a thread whose error or panic stops the server.
-fn spawn_thread<'scope>(
-    scope: &'scope Scope<'scope, '_>,
-    mailboxes: &Arc<Mailboxes>,
-    name: String,
-    work: impl FnOnce() -> Result<(), ServerError> + Send + 'scope,
-) {
-    let thread_mailboxes = Arc::clone(mailboxes);
-    let spawned = thread::Builder::new().name(name.clone()).spawn_scoped(scope, move || {
-        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(work));
-        if let Err(error) = result.unwrap_or(Err(ServerError::Panic(name))) {
-            thread_mailboxes.stop(Err(error));
-        }
-    });
-    if let Err(cause) = spawned {
-        mailboxes.stop(Err(ServerError::from_io("start a thread")(cause)));
-    }
-}
-
-/// Starts a thread that runs one future, and its local tasks, until the server stops.
-fn spawn_async_thread<'scope, F: Future<Output = Result<(), ServerError>>>(
-    scope: &'scope Scope<'scope, '_>,
-    mailboxes: &Arc<Mailboxes>,
-    name: String,
-    create_future: impl FnOnce() -> F + Send + 'scope,
-) {
-    let thread_mailboxes = Arc::clone(mailboxes);
-    spawn_thread(scope, mailboxes, name, move || {
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build_local(tokio::runtime::LocalOptions::default())
-            .map_err(ServerError::from_io("create an event loop"))?;
-        runtime.block_on(async {
-            tokio::select! {
-                biased;
-                () = thread_mailboxes.wait_until_stopped() => Ok(()),
-                result = create_future() => result,
-            }
-        })
-    });
 }

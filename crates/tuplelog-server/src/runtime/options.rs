@@ -14,6 +14,7 @@ use tuplelog_replication::HostConfig;
 use tuplelog_transport::ClusterFile;
 
 use super::ServerError;
+use super::pacing::PacingConfig;
 use crate::engine::EngineLayout;
 
 /// Below this, the reserves of a log leave no room for data.
@@ -23,6 +24,8 @@ const MIN_SEGMENT_COUNT: u64 = 32;
 /// Connections cost about twice the processor time of tuple shards, so one thread cannot saturate
 /// an engine.
 const MIN_NETWORK_THREAD_COUNT: NonZeroU32 = NonZeroU32::new(2).unwrap();
+/// Limits the options that delay a thread to half of the heartbeat interval of Raft.
+const MAX_THREAD_DELAY: Duration = Duration::from_millis(50);
 
 /// The options of `tuplelog server`.
 #[derive(Clone, Debug, clap::Args)]
@@ -69,6 +72,18 @@ pub struct ServerOptions {
     /// [default: all]
     #[arg(long = "threads", value_name = "COUNT")]
     pub thread_count: Option<NonZeroU32>,
+    /// The longest time for which a busy server collects calls into one commit; 0s commits each
+    /// call at once, which costs more packets, syncs and processor time
+    #[arg(long = "max-round", value_name = "DURATION", default_value = "4ms", value_parser = tuplelog_transport::config_value::parse_duration)]
+    pub max_round_duration: Duration,
+    /// The scheduler time slice of the threads that serve small calls (Linux 6.12 or later); 0s
+    /// keeps the default of the kernel
+    #[arg(long, value_name = "DURATION", default_value = "200us", value_parser = tuplelog_transport::config_value::parse_duration)]
+    pub time_slice: Duration,
+    /// A thread with spare time writes its log itself while writes take at most this long, which
+    /// saves two wakeups; 0s leaves every write to a writer thread
+    #[arg(long = "max-inline-write", value_name = "DURATION", default_value = "1ms", value_parser = tuplelog_transport::config_value::parse_duration)]
+    pub max_inline_write_duration: Duration,
 }
 
 fn parse_address(text: &str) -> Result<SocketAddr, AddrParseError> {
@@ -85,7 +100,11 @@ pub(super) struct ServerConfig {
     pub rack: String,
     pub listen_address: SocketAddr,
     pub metrics_address: Option<SocketAddr>,
+    /// The number of threads for each channel. A layout with more tuple engines adds data threads.
     pub network_thread_count: NonZeroU32,
+    pub pacing: PacingConfig,
+    pub time_slice: Duration,
+    pub max_inline_write_duration: Duration,
     /// The layout that a new store gets.
     pub initial_layout: EngineLayout,
     pub disk_quota: Option<ByteSize>,
@@ -106,6 +125,17 @@ impl ServerConfig {
             let message = format!("--disk-quota is {quota}; the minimum is {MIN_DISK_QUOTA}");
             return Err(ArgumentError::Other(message).into());
         }
+        for (option, duration) in [
+            ("--max-round", options.max_round_duration),
+            ("--time-slice", options.time_slice),
+            ("--max-inline-write", options.max_inline_write_duration),
+        ] {
+            if duration > MAX_THREAD_DELAY {
+                let message =
+                    format!("{option} is {duration:?}; the maximum is {MAX_THREAD_DELAY:?}");
+                return Err(ArgumentError::Other(message).into());
+            }
+        }
         let thread_count = options.thread_count.unwrap_or_else(count_cores);
         Ok(Self {
             settings: cluster.settings().expect("a server file has settings").clone(),
@@ -117,6 +147,9 @@ impl ServerConfig {
             rack,
             network_thread_count: divide_threads(thread_count, 2, 16)
                 .max(thread_count.min(MIN_NETWORK_THREAD_COUNT)),
+            pacing: PacingConfig::new(options.max_round_duration),
+            time_slice: options.time_slice,
+            max_inline_write_duration: options.max_inline_write_duration,
             initial_layout: EngineLayout {
                 tuple_engine_count: divide_threads(thread_count, 3, 8),
                 chunk_engine_count: divide_threads(thread_count, 5, 4),

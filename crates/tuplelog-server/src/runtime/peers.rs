@@ -1,11 +1,15 @@
-//! The replication connections of one engine. Each carries messages in one direction.
+//! The replication connections of one engine.
+//!
+//! Two engines with the same number share one connection for both directions, so that a response
+//! carries the TCP acknowledgement of its request. Either opens it. If both do, that of the lower
+//! store id stays.
 
 use std::collections::BTreeMap;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
-use futures_util::future::LocalBoxFuture;
+use futures_util::future::BoxFuture;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{ShardId, ShardKind, StoreId};
 use tuplelog_replication::PeerMessage;
@@ -22,81 +26,109 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// The bytes that one connection may deliver before the engine processes them.
 const RECEIVE_BATCH_BYTES: usize = 1 << 20;
 
-fn encode_lane(engine: EngineId) -> u32 {
-    engine.number * ShardKind::ALL.len() as u32 + engine.kind as u32
+fn encode_lane(engine: EngineId, is_bulk: bool) -> u32 {
+    (engine.number * ShardKind::ALL.len() as u32 + engine.kind as u32) << 1 | u32::from(is_bulk)
 }
 
 /// Returns one of the shards of the engine that opened `lane`. If both stores have the same layout,
 /// the local engine of that shard is the receiver of every message on the connection.
 pub(super) fn decode_lane(lane: u32) -> ShardId {
+    let engine_code = lane >> 1;
     ShardId {
-        kind: ShardKind::ALL[lane as usize % ShardKind::ALL.len()],
-        number: lane / ShardKind::ALL.len() as u32,
+        kind: ShardKind::ALL[engine_code as usize % ShardKind::ALL.len()],
+        number: engine_code / ShardKind::ALL.len() as u32,
     }
 }
 
 enum Link {
     Connecting {
-        attempt: LocalBoxFuture<'static, Result<Connection, ConnectError>>,
+        attempt: BoxFuture<'static, Result<Connection, ConnectError>>,
         waiting_messages: Vec<PeerMessage>,
     },
-    Connected(Connection),
+    Connected {
+        connection: Connection,
+        /// The store that opened the connection.
+        dialer: StoreId,
+    },
+    /// Reading has failed. The next flush reports that.
+    Closed,
     Failed {
         retry_at: Instant,
     },
 }
 
 impl Link {
-    fn poll(&mut self, context: &mut Context<'_>) -> Result<(), ConnectError> {
-        if let Self::Connecting { attempt, waiting_messages } = self
+    /// Replaces the link by `connection`, which also takes the messages that waited for one.
+    fn set_connection(&mut self, mut connection: Connection, dialer: StoreId) {
+        if let Self::Connecting { waiting_messages, .. } = self {
+            waiting_messages.iter().for_each(|message| queue_message(&mut connection, message));
+        }
+        *self = Self::Connected { connection, dialer };
+    }
+
+    fn flush(&mut self, context: &mut Context<'_>, own_store: StoreId) -> Result<(), ConnectError> {
+        if let Self::Connecting { attempt, .. } = self
             && let Poll::Ready(connection) = attempt.poll_unpin(context)
         {
-            let mut connection = connection?;
-            waiting_messages.iter().try_for_each(|message| connection.queue(message))?;
-            *self = Self::Connected(connection);
+            self.set_connection(connection?, own_store);
         }
-        if let Self::Connected(connection) = self {
-            let _ = connection.poll_flush(context)?;
-            // The peer sends nothing; reading notices at once that it closed the connection.
-            let _ = connection.poll_receive(context)?;
+        match self {
+            Self::Connected { connection, .. } => drop(connection.poll_flush(context)?),
+            Self::Closed => return Err(ConnectionError::Closed.into()),
+            Self::Connecting { .. } | Self::Failed { .. } => {}
         }
         Ok(())
     }
 }
 
+fn queue_message(connection: &mut Connection, message: &PeerMessage) {
+    if let Err(cause) = connection.queue(message) {
+        tracing::error!(shard = %message.get_shard(), %cause, "cannot send a replication message");
+    }
+}
+
 pub(super) struct Peers {
     dialer: Dialer,
-    purpose: Purpose,
+    store: StoreId,
+    engine: EngineId,
     /// Keyed by the store and by whether the link carries snapshot transfers.
-    outgoing: BTreeMap<(StoreId, bool), Link>,
-    incoming: Vec<(StoreId, Connection)>,
+    links: BTreeMap<(StoreId, bool), Link>,
+    /// Duplicates that their dialer will close, and connections of engines with another number.
+    receive_only: Vec<(StoreId, Connection)>,
 }
 
 impl Peers {
     pub fn new(dialer: Dialer, store: StoreId, engine: EngineId) -> Self {
-        let purpose = Purpose::Replication { from: store, lane: encode_lane(engine) };
-        Self { dialer, purpose, outgoing: BTreeMap::new(), incoming: Vec::new() }
+        Self { dialer, store, engine, links: BTreeMap::new(), receive_only: Vec::new() }
     }
 
     /// Takes over a connection that another thread accepted.
-    pub fn adopt_connection(&mut self, from: StoreId, connection: Connection) {
-        match connection.move_to_current_runtime() {
-            Ok(connection) => self.incoming.push((from, connection)),
-            Err(cause) => tracing::warn!(%from, %cause, "cannot serve a replication connection"),
+    pub fn adopt_connection(&mut self, from: StoreId, lane: u32, connection: Connection) {
+        let connection = match connection.move_to_current_runtime() {
+            Ok(connection) => connection,
+            Err(cause) => {
+                return tracing::warn!(%from, %cause, "cannot serve a replication connection");
+            }
+        };
+        let is_bulk = lane & 1 == 1;
+        let has_dialed = match self.links.get(&(from, is_bulk)) {
+            Some(Link::Connecting { .. }) => true,
+            Some(Link::Connected { dialer, .. }) => *dialer == self.store,
+            _ => false,
+        };
+        if lane != encode_lane(self.engine, is_bulk) || (has_dialed && self.store < from) {
+            return self.receive_only.push((from, connection));
         }
+        self.links.entry((from, is_bulk)).or_insert(Link::Closed).set_connection(connection, from);
     }
 
     /// Queues `message` for the next [`Self::flush`], or drops it.
     pub fn queue_message(&mut self, now: Instant, store: StoreId, message: PeerMessage) {
-        let link = self
-            .outgoing
-            .entry((store, message.is_bulk()))
-            .or_insert(Link::Failed { retry_at: now });
+        let link =
+            self.links.entry((store, message.is_bulk())).or_insert(Link::Failed { retry_at: now });
         match link {
-            Link::Connected(connection) if connection.queued_bytes() < MAX_QUEUED_BYTES => {
-                if let Err(cause) = connection.queue(&message) {
-                    tracing::error!(%store, %cause, "cannot send a replication message");
-                }
+            Link::Connected { connection, .. } if connection.queued_bytes() < MAX_QUEUED_BYTES => {
+                queue_message(connection, &message)
             }
             Link::Connecting { waiting_messages, .. }
                 if waiting_messages.len() < MAX_WAITING_MESSAGE_COUNT =>
@@ -104,8 +136,10 @@ impl Peers {
                 waiting_messages.push(message)
             }
             Link::Failed { retry_at } if *retry_at <= now => {
-                let (dialer, purpose) = (self.dialer.clone(), self.purpose);
-                let attempt = async move { dialer.connect(store, purpose).await }.boxed_local();
+                let lane = encode_lane(self.engine, message.is_bulk());
+                let (dialer, purpose) =
+                    (self.dialer.clone(), Purpose::Replication { from: self.store, lane });
+                let attempt = async move { dialer.connect(store, purpose).await }.boxed();
                 *link = Link::Connecting { attempt, waiting_messages: vec![message] };
             }
             _ => {}
@@ -115,8 +149,8 @@ impl Peers {
     /// Writes the queued messages, and returns the stores whose connections failed.
     pub fn flush(&mut self, context: &mut Context<'_>, now: Instant) -> Vec<StoreId> {
         let mut unreachable_stores = Vec::new();
-        self.outgoing.retain(|&(store, _), link| {
-            if let Err(cause) = link.poll(context) {
+        self.links.retain(|&(store, _), link| {
+            if let Err(cause) = link.flush(context, self.store) {
                 tracing::debug!(%store, %cause, "replication connection failed");
                 *link = Link::Failed { retry_at: now + RECONNECT_DELAY };
                 unreachable_stores.push(store);
@@ -133,12 +167,27 @@ impl Peers {
         mut deliver: impl FnMut(StoreId, PeerMessage),
     ) -> bool {
         let mut has_more = false;
-        self.incoming.retain_mut(|(from, connection)| {
-            receive_batch(context, connection, |message| deliver(*from, message))
-                .map(|is_batch_full| has_more |= is_batch_full)
-                .inspect_err(|cause| tracing::debug!(%from, %cause, "replication connection ended"))
-                .is_ok()
-        });
+        let mut receive = |from: StoreId, connection: &mut Connection| {
+            let result = receive_batch(context, connection, |message| deliver(from, message));
+            match &result {
+                Ok(is_batch_full) => has_more |= is_batch_full,
+                Err(
+                    cause @ (ConnectionError::Decode(_) | ConnectionError::FrameTooLarge { .. }),
+                ) => {
+                    tracing::error!(%from, %cause, "closing a replication connection after an invalid frame");
+                }
+                Err(cause) => tracing::debug!(%from, %cause, "replication connection ended"),
+            }
+            result.is_ok()
+        };
+        self.receive_only.retain_mut(|(from, connection)| receive(*from, connection));
+        for (&(from, _), link) in &mut self.links {
+            if let Link::Connected { connection, .. } = link
+                && !receive(from, connection)
+            {
+                *link = Link::Closed;
+            }
+        }
         has_more
     }
 }

@@ -3,36 +3,15 @@
 use std::io;
 use std::time::Duration;
 
-use tuplelog_protocol::ids::ShardKind;
-
-/// About the time for which such a thread runs after a wakeup. The default is about 3 ms.
-const SHORT_SLICE: Duration = Duration::from_micros(200);
-
-/// The time slice of a thread. It does not change the thread's share of the processor.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Slice {
-    Default,
-    /// When the thread wakes, it preempts one with the default slice and does not wait for its end.
-    Short,
-}
-
-impl From<ShardKind> for Slice {
-    fn from(kind: ShardKind) -> Self {
-        if kind == ShardKind::Tuple { Self::Short } else { Self::Default }
-    }
-}
-
-/// Asks for `slice` for the calling thread. That needs no privilege, and has no effect before
-/// Linux 6.12.
-pub(super) fn request_slice(slice: Slice) {
-    if slice == Slice::Default {
+/// Asks for a time `slice` for the calling thread, unless it is zero. When the thread wakes, it
+/// then preempts one with a longer slice; its share of the processor stays the same. The request
+/// needs no privilege, and has no effect before Linux 6.12.
+pub(super) fn request_slice(slice: Duration) {
+    if slice.is_zero() {
         return;
     }
     let result = get_attributes().and_then(|attributes| {
-        set_attributes(&libc::sched_attr {
-            sched_runtime: SHORT_SLICE.as_nanos() as u64,
-            ..attributes
-        })
+        set_attributes(&libc::sched_attr { sched_runtime: slice.as_nanos() as u64, ..attributes })
     });
     if let Err(cause) = result {
         tracing::debug!(%cause, "cannot shorten the time slice of a thread");
@@ -58,13 +37,15 @@ fn set_attributes(attributes: &libc::sched_attr) -> io::Result<()> {
 mod tests {
     use super::*;
 
+    const SHORT_SLICE: Duration = Duration::from_micros(200);
+
     #[test]
     fn short_slice_keeps_the_policy_and_the_nice_value() {
         let check_thread = || {
             let before = libc::sched_attr { sched_nice: 19, ..get_attributes().unwrap() };
             set_attributes(&before).unwrap();
             let before = get_attributes().unwrap();
-            request_slice(Slice::Short);
+            request_slice(SHORT_SLICE);
             let after = get_attributes().unwrap();
             assert_eq!(
                 (after.sched_policy, after.sched_nice),

@@ -17,7 +17,8 @@ use tuplelog_protocol::message::Channel;
 use tuplelog_router::{Endpoint, Transmit};
 
 use self::link::{Disconnect, Link};
-use self::ready_list::{ReadyList, Source};
+pub use self::ready_list::ReadyList;
+use self::ready_list::Source;
 use crate::backoff::Backoff;
 use crate::dialer::Dialer;
 use crate::error::ConnectError;
@@ -42,7 +43,7 @@ pub struct Driver<E> {
     /// When `timer` fires, unless it has fired.
     timer_deadline: Option<Instant>,
     timer_waker: Waker,
-    ready_list: ReadyList,
+    ready_list: ReadyList<Source>,
     /// An empty vector, kept for its capacity.
     sources: Vec<Source>,
     permanent_error: Option<ConnectError>,

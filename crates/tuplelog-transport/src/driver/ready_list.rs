@@ -1,4 +1,4 @@
-//! Remembers which event sources woke the driver, so that it polls only those.
+//! Remembers which event sources woke a task, so that it polls only those.
 
 use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -12,28 +12,37 @@ pub(super) enum Source {
     Link(usize),
 }
 
-#[derive(Debug, Default)]
-struct State {
-    sources: Vec<Source>,
+#[derive(Debug)]
+struct State<S> {
+    sources: Vec<S>,
     task: Option<Waker>,
 }
 
-/// Sockets and timers hold the waker of their source and never that of a task, so the driver can
+/// The event sources, each named by an `S`, that have woken since they were last taken.
+///
+/// Sockets and timers hold the waker of their source and never that of a task, so their owner can
 /// move between tasks without polling them again.
-#[derive(Clone, Debug, Default)]
-pub(super) struct ReadyList(Arc<Mutex<State>>);
+#[derive(Clone, Debug)]
+pub struct ReadyList<S>(Arc<Mutex<State<S>>>);
 
-impl ReadyList {
-    fn lock_state(&self) -> MutexGuard<'_, State> {
+impl<S> Default for ReadyList<S> {
+    fn default() -> Self {
+        Self(Arc::new(Mutex::new(State { sources: Vec::new(), task: None })))
+    }
+}
+
+impl<S: Copy + Send + Sync + 'static> ReadyList<S> {
+    fn lock_state(&self) -> MutexGuard<'_, State<S>> {
         self.0.lock().expect("nothing panics while it holds the state")
     }
 
-    pub fn create_waker(&self, source: Source) -> Waker {
+    /// Returns a waker that adds `source` to the list.
+    pub fn create_waker(&self, source: S) -> Waker {
         Arc::new(SourceWaker { list: self.clone(), source }).into()
     }
 
     /// Exchanges the ready sources for `empty`. No task is woken until one is registered again.
-    pub fn take_sources(&self, empty: &mut Vec<Source>) {
+    pub fn take_sources(&self, empty: &mut Vec<S>) {
         let mut state = self.lock_state();
         state.task = None;
         mem::swap(&mut state.sources, empty);
@@ -51,12 +60,12 @@ impl ReadyList {
     }
 }
 
-struct SourceWaker {
-    list: ReadyList,
-    source: Source,
+struct SourceWaker<S> {
+    list: ReadyList<S>,
+    source: S,
 }
 
-impl Wake for SourceWaker {
+impl<S: Copy + Send + Sync + 'static> Wake for SourceWaker<S> {
     fn wake(self: Arc<Self>) {
         let mut state = self.list.lock_state();
         state.sources.push(self.source);

@@ -1,7 +1,5 @@
-//! The event loop of one engine. It serves its own replication connections, which spares a commit
-//! four handovers between threads.
+//! Connects one engine to its inbox, its disk and its replication connections.
 
-use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -9,41 +7,37 @@ use std::time::Instant;
 
 use tokio::time::{Sleep, sleep_until};
 use tuplelog_protocol::ids::StoreId;
-use tuplelog_protocol::message::ServerMessage;
-use tuplelog_service::ConnectionId;
 use tuplelog_transport::Dialer;
 
 use super::ServerError;
-use super::disk::{DiskQueues, FinishedJob};
+use super::clients::{Clients, Replies};
+use super::disk::DiskQueues;
+use super::event_loop::Progress;
 use super::mail::{CoordinatorMail, EngineInbox, EngineMessage, Mailboxes, NetworkMail};
+use super::pacing::Pacer;
 use super::peers::Peers;
 use crate::engine::{Engine, EngineId, EngineInput, EngineOutput};
 
-/// The bytes of requests that one iteration takes, so that commits are not starved.
+/// The bytes of requests that one pass takes, so that commits are not starved.
 const REQUEST_BATCH_BYTES: usize = 1 << 20;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Progress {
-    /// Every source of input will wake the task.
-    Idle,
-    /// Another iteration is needed without any further input.
-    Busy,
-}
-
-pub(super) struct EngineThread {
+pub(super) struct EngineDriver {
     id: EngineId,
     engine: Box<dyn Engine>,
     inbox: EngineInbox,
-    disk: DiskQueues,
+    pub disk: DiskQueues,
     peers: Peers,
     mailboxes: Arc<Mailboxes>,
-    timer: Pin<Box<Sleep>>,
+    /// Created in the first pass, because it needs the runtime of the thread.
+    timer: Option<Pin<Box<Sleep>>>,
+    /// Whether requests of the current round may still be in the inbox.
+    is_round_open: bool,
     outputs: Vec<EngineOutput>,
-    /// The replies of this iteration, for each network thread.
-    replies: Vec<Vec<(ConnectionId, ServerMessage)>>,
+    /// The replies of this pass, for each thread.
+    replies: Vec<Replies>,
 }
 
-impl EngineThread {
+impl EngineDriver {
     pub fn new(
         id: EngineId,
         store: StoreId,
@@ -61,44 +55,37 @@ impl EngineThread {
             peers: Peers::new(dialer, store, id),
             replies: vec![Vec::new(); mailboxes.count_network_threads()],
             mailboxes,
-            timer: Box::pin(sleep_until(Instant::now().into())),
+            timer: None,
+            is_round_open: false,
             outputs: Vec::new(),
         }
     }
 
-    pub async fn run(mut self) -> Result<(), ServerError> {
-        loop {
-            let wait_until_busy = poll_fn(|context| match self.run_iteration(context) {
-                Ok(Progress::Idle) => Poll::Pending,
-                result => Poll::Ready(result),
-            });
-            wait_until_busy.await?;
-            // Lets the runtime learn which sockets are ready.
-            tokio::task::yield_now().await;
-        }
-    }
-
-    fn run_iteration(&mut self, context: &mut Context<'_>) -> Result<Progress, ServerError> {
+    /// Processes the inputs that have arrived; requests only if `is_round_due`. `clients` are the
+    /// connections of the calling thread, which get their replies without a message.
+    pub fn run_pass(
+        &mut self,
+        context: &mut Context<'_>,
+        is_round_due: bool,
+        pacer: &mut Pacer,
+        clients: Option<&mut Clients>,
+    ) -> Result<Progress, ServerError> {
         let now = Instant::now();
         self.receive_mail(context, now);
         let has_more_messages = self.receive_peer_messages(context, now);
-        let may_have_requests = self.receive_requests(context, now);
+        if is_round_due || self.is_round_open {
+            self.is_round_open = self.receive_requests(context, now, pacer);
+        }
         self.engine.process(now, &mut self.outputs);
         self.dispatch_outputs(now)?;
+        self.hand_over_replies(clients);
         for store in self.peers.flush(context, now) {
             self.engine.handle_input(now, EngineInput::PeerUnreachable(store));
         }
         let is_busy = has_more_messages
-            || may_have_requests && !self.engine.is_saturated()
+            || self.is_round_open && !self.engine.is_saturated()
             || self.poll_timer(context, now).is_ready();
-        let progress = if is_busy { Progress::Busy } else { Progress::Idle };
-        let Some(write) = self.disk.start_write(progress) else { return Ok(progress) };
-        self.complete_job(Instant::now(), write);
-        Ok(Progress::Busy)
-    }
-
-    fn complete_job(&mut self, now: Instant, job: FinishedJob) {
-        self.engine.handle_input(now, EngineInput::Disk(self.disk.record_completion(job)));
+        Ok(if is_busy { Progress::Busy } else { Progress::Idle })
     }
 
     fn receive_mail(&mut self, context: &mut Context<'_>, now: Instant) {
@@ -106,9 +93,11 @@ impl EngineThread {
             match mail {
                 EngineMessage::Input(input) => self.engine.handle_input(now, input),
                 EngineMessage::Fetch(input, _permit) => self.engine.handle_input(now, input),
-                EngineMessage::Disk(job) => self.complete_job(now, job),
-                EngineMessage::Peer(from, connection) => {
-                    self.peers.adopt_connection(from, connection)
+                EngineMessage::Disk(job) => self
+                    .engine
+                    .handle_input(now, EngineInput::Disk(self.disk.record_completion(job))),
+                EngineMessage::Peer { from, lane, connection } => {
+                    self.peers.adopt_connection(from, lane, connection)
                 }
             }
         }
@@ -127,12 +116,18 @@ impl EngineThread {
     }
 
     /// Returns whether it stopped before the queue was seen to be empty.
-    fn receive_requests(&mut self, context: &mut Context<'_>, now: Instant) -> bool {
+    fn receive_requests(
+        &mut self,
+        context: &mut Context<'_>,
+        now: Instant,
+        pacer: &mut Pacer,
+    ) -> bool {
         let mut budget_bytes = 0;
         let mut may_have_more = true;
         while may_have_more && budget_bytes < REQUEST_BATCH_BYTES && !self.engine.is_saturated() {
             if let Poll::Ready(Some(batch)) = self.inbox.requests.poll_recv(context) {
                 budget_bytes += batch.budget_bytes;
+                pacer.record_requests(now, &batch.inputs);
                 batch.inputs.into_iter().for_each(|input| self.engine.handle_input(now, input));
             } else {
                 may_have_more = false;
@@ -158,13 +153,19 @@ impl EngineThread {
                 }
             }
         }
+        Ok(())
+    }
+
+    fn hand_over_replies(&mut self, clients: Option<&mut Clients>) {
+        if let Some(clients) = clients {
+            clients.take_own_replies(&mut self.replies);
+        }
         for (index, replies) in self.replies.iter_mut().enumerate() {
             if !replies.is_empty() {
                 self.mailboxes
                     .send_to_network(index, NetworkMail::Replies(std::mem::take(replies)));
             }
         }
-        Ok(())
     }
 
     fn poll_timer(&mut self, context: &mut Context<'_>, now: Instant) -> Poll<()> {
@@ -172,9 +173,10 @@ impl EngineThread {
         if deadline <= now {
             return Poll::Ready(());
         }
-        if self.timer.is_elapsed() || deadline < self.timer.deadline().into_std() {
-            self.timer.as_mut().reset(deadline.into());
+        let timer = self.timer.get_or_insert_with(|| Box::pin(sleep_until(deadline.into())));
+        if timer.is_elapsed() || deadline < timer.deadline().into_std() {
+            timer.as_mut().reset(deadline.into());
         }
-        self.timer.as_mut().poll(context)
+        timer.as_mut().poll(context)
     }
 }

@@ -1,0 +1,134 @@
+//! Passes the requests that one thread has read to their destinations, within the budgets of those.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tuplelog_protocol::codec::DecodeError;
+use tuplelog_protocol::message::{Role, ServerMessage};
+use tuplelog_service::ConnectionId;
+
+use super::mail::{CoordinatorMail, EngineMessage, Mailboxes, RequestBatch};
+use super::pacing::Pacer;
+use crate::dispatch::{Destination, dispatch_frame};
+use crate::engine::EngineInput;
+
+/// What a request costs a budget besides its frame.
+const REQUEST_OVERHEAD_BYTES: usize = 512;
+
+/// What has become of a request.
+pub(super) enum Submission {
+    Submitted,
+    /// This is its reply.
+    Refused(ServerMessage),
+    /// Its destination has no room. The future submits it, and must be polled only after the next
+    /// [`Intake::hand_over_batches`], so that the requests of a connection keep their order.
+    Blocked(BoxFuture<'static, ()>),
+}
+
+pub(super) struct Intake {
+    mailboxes: Arc<Mailboxes>,
+    /// The requests that are not yet handed over, for each engine.
+    batches: Vec<RequestBatch>,
+}
+
+impl Intake {
+    pub fn new(mailboxes: Arc<Mailboxes>) -> Self {
+        let batches = mailboxes.engines.iter().map(|_| RequestBatch::default()).collect();
+        Self { mailboxes, batches }
+    }
+
+    pub fn submit_frame(
+        &mut self,
+        connection: ConnectionId,
+        role: Role,
+        frame: &Bytes,
+    ) -> Result<Submission, DecodeError> {
+        let mailboxes = &self.mailboxes;
+        let budget_bytes = frame.len() + REQUEST_OVERHEAD_BYTES;
+        Ok(match dispatch_frame(mailboxes.layout, connection, role, frame)? {
+            Destination::Engine(index, input) => self.submit_request(index, input, budget_bytes),
+            Destination::Fetch(index, input) => self.submit_with_permit(
+                &mailboxes.engines[index].fetch_budget,
+                move |mailboxes, permit| {
+                    mailboxes.send_to_engine(index, EngineMessage::Fetch(input, permit));
+                },
+            ),
+            Destination::Coordinator(origin, request) => {
+                self.submit_with_permit(&mailboxes.coordinator_budget, move |mailboxes, permit| {
+                    mailboxes
+                        .send_to_coordinator(CoordinatorMail::Request(origin, request, permit));
+                })
+            }
+            // Without room the call is dropped, and its client sends it to the leader. Waiting
+            // would let a dead leader stop this connection.
+            Destination::Forwarder(origin, call) => {
+                let budget = Arc::clone(&mailboxes.forward_budget);
+                if let Ok(permit) = budget.try_acquire_many_owned(budget_bytes as u32) {
+                    let _ = mailboxes.forwarder.send((call, (origin, permit)));
+                }
+                Submission::Submitted
+            }
+            Destination::Refused(reply) => Submission::Refused(reply),
+        })
+    }
+
+    pub fn submit_disconnect(&mut self, connection: ConnectionId) {
+        for batch in &mut self.batches {
+            batch.inputs.push(EngineInput::Disconnected(connection));
+        }
+    }
+
+    /// Sends each engine its requests as one message, and records them in `pacer`.
+    pub fn hand_over_batches(&mut self, now: Instant, pacer: &mut Pacer) {
+        for (batch, engine) in self.batches.iter_mut().zip(&self.mailboxes.engines) {
+            if !batch.inputs.is_empty() {
+                pacer.record_requests(now, &batch.inputs);
+                let _ = engine.requests.send(std::mem::take(batch));
+            }
+        }
+    }
+
+    fn submit_request(
+        &mut self,
+        engine_index: usize,
+        input: EngineInput,
+        budget_bytes: usize,
+    ) -> Submission {
+        let budget = &self.mailboxes.engines[engine_index].request_budget;
+        if let Ok(permit) = budget.try_acquire_many(budget_bytes as u32) {
+            permit.forget();
+            let batch = &mut self.batches[engine_index];
+            batch.inputs.push(input);
+            batch.budget_bytes += budget_bytes;
+            return Submission::Submitted;
+        }
+        let mailboxes = Arc::clone(&self.mailboxes);
+        Submission::Blocked(Box::pin(async move {
+            let engine = &mailboxes.engines[engine_index];
+            acquire_budget(Arc::clone(&engine.request_budget), budget_bytes).await.forget();
+            let _ = engine.requests.send(RequestBatch { inputs: vec![input], budget_bytes });
+        }))
+    }
+
+    fn submit_with_permit(
+        &self,
+        budget: &Arc<Semaphore>,
+        send: impl FnOnce(&Mailboxes, OwnedSemaphorePermit) + Send + 'static,
+    ) -> Submission {
+        if let Ok(permit) = Arc::clone(budget).try_acquire_owned() {
+            send(&self.mailboxes, permit);
+            return Submission::Submitted;
+        }
+        let mailboxes = Arc::clone(&self.mailboxes);
+        let permit = acquire_budget(Arc::clone(budget), 1);
+        Submission::Blocked(permit.map(move |permit| send(&mailboxes, permit)).boxed())
+    }
+}
+
+pub(super) async fn acquire_budget(budget: Arc<Semaphore>, count: usize) -> OwnedSemaphorePermit {
+    budget.acquire_many_owned(count as u32).await.expect("budgets are never closed")
+}

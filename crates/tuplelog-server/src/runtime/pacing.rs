@@ -1,0 +1,148 @@
+//! Rounds: a busy engine takes requests at intervals, so that they share entries, packets and syncs.
+//!
+//! A round delays a call by half its duration on average. A process makes one call at a time, so a
+//! round that is a fixed fraction of the time between two of its calls slows it by a bounded share,
+//! whether that time is computation, network delay or queueing (journal/rounds.md).
+
+use std::collections::hash_map::Entry;
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+use tuplelog_protocol::ids::{ProcessId, Sequence};
+
+use super::event_loop::Wait;
+use crate::engine::EngineInput;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct PacingConfig {
+    /// Zero disables rounds.
+    max_round_duration: Duration,
+    /// A shorter round would save less than the timer costs.
+    min_round_duration: Duration,
+    /// A round lasts the call period of the faster processes, divided by this.
+    period_divisor: u32,
+    /// There are no rounds at a rate that would put fewer calls into each.
+    min_round_call_count: u32,
+    /// Within a round, the thread polls its sockets and its disk at this interval.
+    poll_interval: Duration,
+    /// The interval over which the load is measured. It is long, so that one burst, such as the
+    /// halo exchanges of one time step, is not delayed.
+    window_duration: Duration,
+    /// The number of processes whose call period is being measured at a time.
+    max_probe_count: usize,
+    /// A process that makes no further call in this time gives up its probe.
+    probe_timeout: Duration,
+}
+
+impl PacingConfig {
+    pub fn new(max_round_duration: Duration) -> Self {
+        Self {
+            max_round_duration,
+            min_round_duration: Duration::from_micros(500).min(max_round_duration),
+            period_divisor: 4,
+            min_round_call_count: 8,
+            poll_interval: Duration::from_micros(500),
+            window_duration: Duration::from_millis(100),
+            max_probe_count: 512,
+            probe_timeout: Duration::from_secs(2),
+        }
+    }
+}
+
+/// Decides when a thread runs a pass, and in which passes its engine takes requests.
+pub(super) struct Pacer {
+    config: PacingConfig,
+    /// Zero while the thread handles each input at once.
+    round_duration: Duration,
+    next_round_at: Instant,
+    next_poll_at: Instant,
+    window_start: Instant,
+    window_call_count: u32,
+    /// A recent call of some processes. Sequence numbers also count the calls to other servers.
+    probes: FxHashMap<ProcessId, (Instant, Sequence)>,
+    /// The mean time per call of each process whose probe has ended in this window.
+    call_periods: Vec<Duration>,
+}
+
+impl Pacer {
+    pub fn new(now: Instant, config: PacingConfig) -> Self {
+        Self {
+            config,
+            round_duration: Duration::ZERO,
+            next_round_at: now,
+            next_poll_at: now,
+            window_start: now,
+            window_call_count: 0,
+            probes: FxHashMap::default(),
+            call_periods: Vec::new(),
+        }
+    }
+
+    /// Called when the thread reads requests, and when its engine takes them: each is work.
+    pub fn record_requests(&mut self, now: Instant, inputs: &[EngineInput]) {
+        for input in inputs {
+            if let EngineInput::Request(_, _, request) = input
+                && let Some(call) = request.get_call()
+            {
+                self.record_call(now, call.header.process, call.header.sequence);
+            }
+        }
+    }
+
+    fn record_call(&mut self, now: Instant, process: ProcessId, sequence: Sequence) {
+        self.window_call_count = self.window_call_count.saturating_add(1);
+        let has_room = self.probes.len() + self.call_periods.len() < self.config.max_probe_count;
+        match self.probes.entry(process) {
+            Entry::Occupied(probe) if probe.get().1 != sequence => {
+                let (started_at, first_sequence) = probe.remove();
+                // The count is zero after a restart.
+                let call_count = sequence.0.saturating_sub(first_sequence.0);
+                self.call_periods.extend((now - started_at).checked_div(call_count as u32));
+            }
+            Entry::Vacant(probe) if has_room => {
+                probe.insert((now, sequence));
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns whether the engine takes requests in this pass.
+    pub fn start_pass(&mut self, now: Instant) -> bool {
+        if now - self.window_start >= self.config.window_duration {
+            self.end_window(now);
+        }
+        let is_round_due = self.round_duration.is_zero() || now >= self.next_round_at;
+        if is_round_due {
+            self.next_round_at = now + self.round_duration;
+        }
+        if now >= self.next_poll_at {
+            self.next_poll_at = now + self.config.poll_interval.min(self.round_duration);
+        }
+        is_round_due
+    }
+
+    /// A saturated thread never sleeps, because its passes are longer than the poll interval.
+    pub fn get_wait(&self, now: Instant) -> Wait {
+        match self.round_duration.is_zero() {
+            true => Wait::Input,
+            false => Wait::Sleep(self.next_poll_at.saturating_duration_since(now)),
+        }
+    }
+
+    fn end_window(&mut self, now: Instant) {
+        self.round_duration =
+            self.choose_round_duration(now - self.window_start).unwrap_or_default();
+        (self.window_start, self.window_call_count) = (now, 0);
+        self.call_periods.clear();
+        self.probes.retain(|_, (started_at, _)| now - *started_at < self.config.probe_timeout);
+    }
+
+    fn choose_round_duration(&mut self, elapsed: Duration) -> Option<Duration> {
+        let config = &self.config;
+        self.call_periods.sort_unstable();
+        let lower_quartile = *self.call_periods.get(self.call_periods.len() / 4)?;
+        let duration = (lower_quartile / config.period_divisor).min(config.max_round_duration);
+        let is_filled = duration * self.window_call_count >= elapsed * config.min_round_call_count;
+        (is_filled && duration >= config.min_round_duration).then_some(duration)
+    }
+}
