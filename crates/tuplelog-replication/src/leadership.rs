@@ -29,6 +29,8 @@ pub(crate) struct Leadership<T> {
     pub followers: BTreeMap<ReplicaId, Follower>,
     /// The commit index at each of the recent ticks, oldest first.
     commit_history: VecDeque<u64>,
+    /// The applied index, and the tick since which the next entry has waited to be applied.
+    apply_wait: Option<(u64, u64)>,
 }
 
 /// What a leader knows of a follower, beyond the progress in raft-rs.
@@ -60,17 +62,28 @@ impl<T> Leadership<T> {
             confirmations: Confirmations {
                 waiting: Vec::new(),
                 round: 0,
+                is_paused: false,
                 in_flight: Vec::new(),
                 confirmed: VecDeque::new(),
             },
             followers: BTreeMap::new(),
             commit_history: VecDeque::from([commit_index]),
+            apply_wait: None,
         }
     }
 
     /// Returns whether the followers have long since committed an entry that the leader has not synced.
     pub fn is_disk_stalled(&self, persisted_index: u64) -> bool {
         self.commit_history.len() == CURRENT_LAG_TICKS && persisted_index < self.get_current_index()
+    }
+
+    /// Returns whether the entry after `applied_index` has long waited for a disk or a majority.
+    pub fn detect_apply_stall(&mut self, tick: u64, applied_index: u64, last_index: u64) -> bool {
+        self.apply_wait.take_if(|(index, _)| *index != applied_index);
+        applied_index < last_index && {
+            let (_, start_tick) = *self.apply_wait.get_or_insert((applied_index, tick));
+            tick - start_tick >= CURRENT_LAG_TICKS as u64
+        }
     }
 
     pub fn record_commit_index(&mut self, commit_index: u64) {
@@ -135,6 +148,8 @@ impl<T> Proposals<T> {
 /// Requests to confirm the leadership. One round is in flight, and later requests share the next:
 /// a round proves nothing for a request that was made after it began.
 pub(crate) struct Confirmations<T> {
+    /// No round starts while this is set.
+    pub is_paused: bool,
     waiting: Vec<T>,
     /// The context of the latest round. It is unique within the term, so no duplicated response
     /// counts for a later round.
@@ -150,7 +165,7 @@ impl<T> Confirmations<T> {
     }
 
     pub fn can_start_round(&self) -> bool {
-        self.in_flight.is_empty() && !self.waiting.is_empty()
+        !self.is_paused && self.in_flight.is_empty() && !self.waiting.is_empty()
     }
 
     /// Returns the context of the round.

@@ -123,3 +123,21 @@ fn deadline_holds_while_the_only_replica_of_a_shard_hangs() {
         assert!(matches!(result, Err(Error::Unavailable { .. })), "{call}: {result:?}");
     }
 }
+
+/// New connections go to the threads in turn, so some go to the one that hangs in its own write.
+#[test]
+fn every_connection_reaches_the_control_log_while_a_tuple_log_write_hangs() {
+    let server_arguments = vec!["--max-inline-write=50ms".into(), "--threads=2".into()];
+    let options = LocalOptions { server_count: 1, server_arguments, ..Default::default() };
+    let cluster = TestCluster::start_with(options);
+    let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("test");
+    let mut producer = options.deadline(Duration::from_secs(5)).name("producer").open().unwrap();
+    let (hung_threads, _release_senders) = hang_tuple_writes(&cluster, "server-0");
+    thread::spawn(move || (0..).try_for_each(|key| producer.put(tuple!["item", key, 0])));
+    let hung_thread = wait_until("a write hangs", || hung_threads.try_recv().ok());
+    println!("the write hangs on {hung_thread}");
+
+    for index in 0..4 {
+        cluster.expect_exit(&format!("space create space-{index}"), 0);
+    }
+}

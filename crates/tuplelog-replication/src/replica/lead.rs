@@ -2,6 +2,8 @@
 
 use bytes::Bytes;
 use raft::StateRole;
+use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::ids::ShardKind;
 use tuplelog_state::StateMachine;
 
 use super::Replica;
@@ -65,6 +67,12 @@ impl<M: StateMachine, T> Replica<M, T> {
     /// they fill an entry, and during a transfer of the leadership, which may still be abandoned.
     pub(super) fn submit_requests(&mut self, context: &Context<M, T>) {
         let Some(leadership) = &mut self.leadership else { return };
+        let (resources, last_index) = (&context.resources, self.node.raft.raft_log.last_index());
+        // A blocked call tests its shard with a confirmed read, which must not succeed while a hung
+        // disk keeps that call from committing. A full log still answers, for `tuplelog status`.
+        leadership.confirmations.is_paused = self.address.shard.kind == ShardKind::Tuple
+            && leadership.detect_apply_stall(resources.tick, self.applied_index, last_index)
+            && resources.get_pressure() < Pressure::Exhausted;
         if leadership.confirmations.can_start_round() {
             self.node.read_index(leadership.confirmations.start_round());
         }

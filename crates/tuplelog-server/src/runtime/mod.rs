@@ -164,8 +164,9 @@ fn run_store(
             let connection_count = metrics.connection_count.clone();
             let clients = Clients::new(index, inbox, Arc::clone(&mailboxes), connection_count);
             if mailboxes.get_network_indexes(Channel::Interactive).contains(&index) {
-                let event_loop = EventLoop::new(Some(clients), tuple_engines.next(), config.pacing);
-                let name = format!("data-{index}");
+                let engine = tuple_engines.next();
+                let name = format!("{}-{index}", if engine.is_some() { "tuple" } else { "data" });
+                let event_loop = EventLoop::new(Some(clients), engine, config.pacing);
                 spawn_event_loop(scope, &mailboxes, name, config.time_slice, event_loop);
             } else {
                 spawn_unpaced_loop(

@@ -109,7 +109,7 @@ pub(super) fn spawn_event_loop<'scope>(
     }));
     if needs_standby {
         let (executor, thread_mailboxes) = (Arc::clone(&executor), Arc::clone(mailboxes));
-        spawn_thread(scope, mailboxes, format!("standby-{name}"), move || {
+        spawn_thread(scope, mailboxes, "standby".into(), move || {
             run_standby(&executor, &thread_mailboxes)
         });
     }
