@@ -173,7 +173,7 @@ impl Coordination<'_> {
 }
 
 async fn accept_connections(listener: Listener, mailboxes: Arc<Mailboxes>) {
-    for index in mailboxes.get_network_indexes(Channel::Bulk).cycle() {
+    for index in mailboxes.threads.get_indexes(Channel::Bulk).cycle() {
         mailboxes.send_to_network(index, NetworkMail::Accepted(listener.accept().await));
     }
 }

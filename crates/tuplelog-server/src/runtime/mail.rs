@@ -1,6 +1,5 @@
 //! The queues between the threads of a server.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -17,6 +16,7 @@ use tuplelog_transport::{Connection, Incoming};
 use super::ServerError;
 use super::disk::FinishedJob;
 use super::forwarding::Sender;
+use super::thread_layout::ThreadLayout;
 use crate::engine::{EngineInput, EngineLayout, EngineReport};
 
 /// The bytes of requests that may wait for one engine. Beyond it, connections are not read.
@@ -41,7 +41,7 @@ pub(super) enum EngineMessage {
     },
 }
 
-/// Requests and disconnects, in the order in which one network thread read them.
+/// Requests and disconnects, in the order in which one thread read them.
 #[derive(Default)]
 pub(super) struct RequestBatch {
     pub inputs: Vec<EngineInput>,
@@ -93,7 +93,7 @@ pub(super) struct Mailboxes {
     pub engines: Vec<EngineMailbox>,
     /// One for each thread that serves client connections: the data threads, then the bulk threads.
     networks: Vec<UnboundedSender<NetworkMail>>,
-    data_thread_count: usize,
+    pub threads: ThreadLayout,
     /// The number of connections so far, indexed by `Channel`.
     assigned_counts: [AtomicUsize; 2],
     coordinator: UnboundedSender<CoordinatorMail>,
@@ -107,11 +107,7 @@ pub(super) struct Mailboxes {
 }
 
 impl Mailboxes {
-    pub fn new(
-        layout: EngineLayout,
-        data_thread_count: usize,
-        bulk_thread_count: usize,
-    ) -> (Arc<Self>, Inboxes) {
+    pub fn new(layout: EngineLayout, threads: ThreadLayout) -> (Arc<Self>, Inboxes) {
         let create_engine_queues = |(index, _)| {
             let (mail, mail_receiver) = unbounded_channel();
             let (requests, request_receiver) = unbounded_channel();
@@ -126,14 +122,14 @@ impl Mailboxes {
         let (engines, engine_inboxes) =
             layout.engines().enumerate().map(create_engine_queues).unzip();
         let (networks, network_inboxes) =
-            (0..data_thread_count + bulk_thread_count).map(|_| unbounded_channel()).unzip();
+            (0..threads.count_threads()).map(|_| unbounded_channel()).unzip();
         let (coordinator, coordinator_inbox) = unbounded_channel();
         let (forwarder, forwarder_inbox) = unbounded_channel();
         let mailboxes = Self {
             layout,
             engines,
             networks,
-            data_thread_count,
+            threads,
             assigned_counts: Default::default(),
             coordinator,
             coordinator_budget: Arc::new(Semaphore::new(1024)),
@@ -158,17 +154,9 @@ impl Mailboxes {
         self.networks.len()
     }
 
-    /// Returns the indexes of the threads that serve the connections of `channel`.
-    pub fn get_network_indexes(&self, channel: Channel) -> Range<usize> {
-        match channel {
-            Channel::Interactive => 0..self.data_thread_count,
-            Channel::Bulk => self.data_thread_count..self.networks.len(),
-        }
-    }
-
     /// Gives `connection` to the next thread of its `channel`, in round-robin order.
     pub fn assign_client(&self, connection: Connection, role: Role, channel: Channel) {
-        let indexes = self.get_network_indexes(channel);
+        let indexes = self.threads.get_indexes(channel);
         let count = self.assigned_counts[channel as usize].fetch_add(1, Ordering::Relaxed);
         let index = indexes.start + count % indexes.len();
         self.send_to_network(index, NetworkMail::Client(connection, role, channel));

@@ -1,7 +1,7 @@
 //! The threads, sockets and files of a server.
 //!
-//! A data thread serves a share of the interactive connections, and runs a tuple engine with its
-//! replication connections. Bulk threads serve the chunk connections and run all TLS handshakes.
+//! A data thread serves a share of the interactive connections, or runs a tuple engine with its
+//! replication connections, or both. Bulk threads serve chunk connections and run TLS handshakes.
 //! The other engines, the coordinator and the forwarder have a thread each. Each log has a writer
 //! thread; reads and background disk jobs run on two shared pools.
 
@@ -21,6 +21,7 @@ mod options;
 mod pacing;
 mod peers;
 mod scheduling;
+mod thread_layout;
 mod threads;
 mod upload;
 
@@ -49,6 +50,7 @@ use self::metrics::{Metrics, serve_metrics};
 use self::options::ServerConfig;
 pub use self::options::{ServerOptions, get_memory_bytes};
 use self::pacing::PacingConfig;
+use self::thread_layout::ThreadLayout;
 use self::threads::{spawn_async_thread, spawn_event_loop};
 use crate::engine::{Engine, EngineConfig, EngineId, TupleLimits, open_engine};
 
@@ -137,9 +139,9 @@ fn run_store(
     }
     let (store, layout) = (directory.store(), directory.layout());
     let dialer = Dialer::new(cluster.clone(), Some(config.listen_address.ip()));
-    let bulk_thread_count = config.network_thread_count.get() as usize;
-    let data_thread_count = bulk_thread_count.max(layout.tuple_engine_count.get() as usize);
-    let (mailboxes, inboxes) = Mailboxes::new(layout, data_thread_count, bulk_thread_count);
+    let (mailboxes, inboxes) =
+        Mailboxes::new(layout, ThreadLayout::new(config.thread_count, layout));
+    let data_thread_count = mailboxes.threads.get_indexes(Channel::Bulk).start;
     let metrics = Arc::new(Metrics::default());
     thread::scope(|scope| {
         let disk_pools = DiskPools::start(scope, &mailboxes);
@@ -163,7 +165,7 @@ fn run_store(
         for (index, inbox) in inboxes.networks.into_iter().enumerate() {
             let connection_count = metrics.connection_count.clone();
             let clients = Clients::new(index, inbox, Arc::clone(&mailboxes), connection_count);
-            if mailboxes.get_network_indexes(Channel::Interactive).contains(&index) {
+            if index < data_thread_count {
                 let engine = tuple_engines.next();
                 let name = format!("{}-{index}", if engine.is_some() { "tuple" } else { "data" });
                 let event_loop = EventLoop::new(Some(clients), engine, config.pacing);

@@ -21,9 +21,6 @@ use crate::engine::EngineLayout;
 const MIN_DISK_QUOTA: ByteSize = ByteSize::mib(256);
 /// Under a small quota segments shrink, so that the share of each log holds this many.
 const MIN_SEGMENT_COUNT: u64 = 32;
-/// Connections cost about twice the processor time of tuple shards, so one thread cannot saturate
-/// an engine.
-const MIN_NETWORK_THREAD_COUNT: NonZeroU32 = NonZeroU32::new(2).unwrap();
 /// Limits the options that delay a thread to half of the heartbeat interval of Raft.
 const MAX_THREAD_DELAY: Duration = Duration::from_millis(50);
 
@@ -100,8 +97,7 @@ pub(super) struct ServerConfig {
     pub rack: String,
     pub listen_address: SocketAddr,
     pub metrics_address: Option<SocketAddr>,
-    /// The number of threads for each channel. A layout with more tuple engines adds data threads.
-    pub network_thread_count: NonZeroU32,
+    pub thread_count: NonZeroU32,
     pub pacing: PacingConfig,
     pub time_slice: Duration,
     pub max_inline_write_duration: Duration,
@@ -145,8 +141,7 @@ impl ServerConfig {
             metrics_address: options.metrics_listen,
             name,
             rack,
-            network_thread_count: divide_threads(thread_count, 2, 16)
-                .max(thread_count.min(MIN_NETWORK_THREAD_COUNT)),
+            thread_count,
             pacing: PacingConfig::new(options.max_round_duration),
             time_slice: options.time_slice,
             max_inline_write_duration: options.max_inline_write_duration,

@@ -17,14 +17,14 @@ use crate::engine::EngineInput;
 pub(super) struct PacingConfig {
     /// Zero disables rounds.
     max_round_duration: Duration,
-    /// A shorter round would save less than the timer costs.
+    /// Processes that would need a shorter round are limited by latency, and get none.
     min_round_duration: Duration,
     /// A round lasts the call period of the faster processes, divided by this.
     period_divisor: u32,
     /// There are no rounds at a rate that would put fewer calls into each.
     min_round_call_count: u32,
-    /// Within a round, the thread polls its sockets and its disk at this interval.
-    poll_interval: Duration,
+    /// Within a round, the thread polls its sockets and its disk this many times.
+    round_poll_count: u32,
     /// The interval over which the load is measured. It is long, so that one burst, such as the
     /// halo exchanges of one time step, is not delayed.
     window_duration: Duration,
@@ -38,10 +38,10 @@ impl PacingConfig {
     pub fn new(max_round_duration: Duration) -> Self {
         Self {
             max_round_duration,
-            min_round_duration: Duration::from_micros(500).min(max_round_duration),
+            min_round_duration: Duration::from_millis(2).min(max_round_duration),
             period_divisor: 4,
             min_round_call_count: 8,
-            poll_interval: Duration::from_micros(500),
+            round_poll_count: 8,
             window_duration: Duration::from_millis(100),
             max_probe_count: 512,
             probe_timeout: Duration::from_secs(2),
@@ -116,7 +116,7 @@ impl Pacer {
             self.next_round_at = now + self.round_duration;
         }
         if now >= self.next_poll_at {
-            self.next_poll_at = now + self.config.poll_interval.min(self.round_duration);
+            self.next_poll_at = now + self.round_duration / self.config.round_poll_count;
         }
         is_round_due
     }
@@ -144,5 +144,86 @@ impl Pacer {
         let duration = (lower_quartile / config.period_divisor).min(config.max_round_duration);
         let is_filled = duration * self.window_call_count >= elapsed * config.min_round_call_count;
         (is_filled && duration >= config.min_round_duration).then_some(duration)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAX_ROUND_DURATION: Duration = Duration::from_millis(4);
+
+    /// Processes that each call once per `period_ms`, and send every `stride`th call to this thread.
+    struct Load {
+        process_count: u32,
+        period_ms: u64,
+        stride: u32,
+    }
+
+    /// Applies `load` for two seconds, and returns the time at which it ends.
+    fn apply_load(pacer: &mut Pacer, load: Load) -> Instant {
+        let interval = Duration::from_millis(load.period_ms) * load.stride / load.process_count;
+        let (start, mut now) = (pacer.window_start, pacer.window_start);
+        for index in 0.. {
+            if now >= start + Duration::from_secs(2) {
+                break;
+            }
+            now += interval;
+            pacer.start_pass(now);
+            let process = ProcessId((index % load.process_count).into());
+            pacer.record_call(
+                now,
+                process,
+                Sequence((index / load.process_count * load.stride).into()),
+            );
+        }
+        now
+    }
+
+    fn measure_round_duration(max_round_duration: Duration, load: Load) -> Duration {
+        let mut pacer = Pacer::new(Instant::now(), PacingConfig::new(max_round_duration));
+        apply_load(&mut pacer, load);
+        pacer.round_duration
+    }
+
+    #[test]
+    fn round_follows_the_call_period_whatever_the_share_of_this_thread() {
+        for stride in [1, 40] {
+            let load = Load { process_count: 2000, period_ms: 12, stride };
+            assert_eq!(measure_round_duration(MAX_ROUND_DURATION, load), Duration::from_millis(3));
+        }
+    }
+
+    #[test]
+    fn round_does_not_exceed_the_maximum() {
+        for max_duration in [Duration::ZERO, Duration::from_millis(1), MAX_ROUND_DURATION] {
+            let load = Load { process_count: 6400, period_ms: 20, stride: 20 };
+            assert_eq!(measure_round_duration(max_duration, load), max_duration);
+        }
+    }
+
+    #[test]
+    fn few_fast_processes_and_low_rates_get_no_rounds() {
+        for (process_count, period_ms) in [(1, 1), (256, 2), (500, 500)] {
+            let load = Load { process_count, period_ms, stride: 1 };
+            assert_eq!(measure_round_duration(MAX_ROUND_DURATION, load), Duration::ZERO);
+        }
+    }
+
+    #[test]
+    fn engine_takes_requests_once_per_round_until_the_load_ends() {
+        let mut pacer = Pacer::new(Instant::now(), PacingConfig::new(MAX_ROUND_DURATION));
+        let mut now =
+            apply_load(&mut pacer, Load { process_count: 6400, period_ms: 20, stride: 1 });
+        let (load_end, mut round_starts) = (now, Vec::new());
+        while let Wait::Sleep(duration) = pacer.get_wait(now) {
+            now += duration;
+            assert!(now - load_end <= 3 * pacer.config.window_duration);
+            if pacer.start_pass(now) && !pacer.round_duration.is_zero() {
+                round_starts.push(now);
+            }
+        }
+        assert!(round_starts.len() > 1);
+        assert!(round_starts.windows(2).all(|pair| pair[1] - pair[0] == MAX_ROUND_DURATION));
     }
 }
