@@ -72,7 +72,7 @@ pub struct Report {
     pub fault_count: u64,
     /// The longest time from a kill until the process had repeated its calls, outages excluded.
     pub recovery_seconds_max: f64,
-    /// The longest call that waits for no tuple, outages and restarts excluded.
+    /// The longest call that waits for no tuple, outages excluded.
     pub call_seconds_max: f64,
     /// The number of violations of each check that has any.
     pub violation_counts: BTreeMap<Check, u64>,

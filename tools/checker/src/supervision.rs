@@ -6,7 +6,7 @@ use rangemap::RangeSet;
 
 use crate::CheckOptions;
 use crate::history::{Call, Wait};
-use crate::process::{Incarnation, NEVER, Process};
+use crate::process::{Incarnation, LogicalCall, NEVER, Process};
 use crate::reader::HealedFault;
 use crate::report::{Check, Report};
 
@@ -96,10 +96,11 @@ fn check_recovery(process: &Process, kill_ns: u64, limit: &DelayLimit, report: &
     }
 }
 
+/// A call lasts from its first invocation to its first return, so a restart does not hide a stall.
 fn check_call_delays(process: &Process, limit: &DelayLimit, report: &mut Report) {
-    let calls = process.incarnations.iter().flat_map(Incarnation::iterate_calls);
-    for (index, invoke_ns, return_ns) in calls.filter(|call| call.2 != NEVER) {
-        let timeout_ms = match process.calls[&index].call {
+    for (index, logical) in process.calls.iter().filter(|(_, call)| call.return_ns != NEVER) {
+        let LogicalCall { invoke_ns, return_ns, .. } = *logical;
+        let timeout_ms = match logical.call {
             Call::Take { wait, .. } | Call::Read { wait, .. } => match wait {
                 Wait::Never => 0,
                 Wait::TimeoutMs(timeout_ms) => timeout_ms,

@@ -15,7 +15,7 @@ use crate::clock::get_time_ns;
 use crate::injector::Injector;
 use crate::job::{Job, Operator, WorkloadOptions, get_history_directory};
 use crate::network::PrivateNetwork;
-use crate::schedule::Schedule;
+use crate::schedule::{PersistentFault, Schedule};
 use crate::zombies::check_zombies;
 
 /// Short enough for a long fault to make the cluster rebuild the replicas of a server.
@@ -49,6 +49,9 @@ pub struct RunOptions {
     /// The number of agents
     #[arg(long = "agents", default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..=100))]
     agent_count: u32,
+    /// Inject only these persistent faults, one after another
+    #[arg(long = "only", value_name = "FAULT", value_delimiter = ',')]
+    persistent_faults: Vec<PersistentFault>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -82,7 +85,7 @@ pub fn run_with_faults(options: &RunOptions) -> Result<()> {
             network: &network,
             initial_server_count: options.server_count,
         };
-        let result = run_schedule(injector, &options.common.workload, output_directory);
+        let result = run_schedule(injector, options, output_directory);
         fs::rename(owner.directory().join("logs"), output_directory.join("nodes"))?;
         result.and(check_node_logs(&output_directory.join("nodes")))
     })
@@ -90,10 +93,10 @@ pub fn run_with_faults(options: &RunOptions) -> Result<()> {
 
 fn run_schedule(
     mut injector: Injector,
-    options: &WorkloadOptions,
+    options: &RunOptions,
     output_directory: &Path,
 ) -> Result<()> {
-    let mut job = Job::start(injector.operator, options, output_directory)?;
+    let mut job = Job::start(injector.operator, &options.common.workload, output_directory)?;
     let (operator, is_stopped) = (injector.operator, AtomicBool::new(false));
     std::thread::scope(|scope| {
         let zombies = scope.spawn(|| check_zombies(&operator.cluster_file, &is_stopped));
@@ -108,14 +111,20 @@ fn run_schedule(
 fn run_rounds(
     injector: &mut Injector,
     job: &mut Job,
-    options: &WorkloadOptions,
+    options: &RunOptions,
     output_directory: &Path,
 ) -> Result<()> {
-    let mut history =
-        HistoryFile::create(&get_history_directory(output_directory), "faults", get_time_ns)?;
-    let mut schedule = Schedule::new(options.seed);
+    let history_directory = get_history_directory(output_directory);
+    let mut history = HistoryFile::create(&history_directory, "faults", get_time_ns)?;
+    let mut schedule = Schedule::new(options.common.workload.seed);
     let start = Instant::now();
-    while start.elapsed().as_secs() < options.seconds {
+    while start.elapsed().as_secs() < options.common.workload.seconds {
+        if let Some(round) = schedule.draw_persistent_round(&options.persistent_faults) {
+            let record = injector.run_persistent_round(&round, &history_directory)?;
+            history.append_event(Event::Fault(record))?;
+            job.check_running()?;
+            continue;
+        }
         let round = schedule.draw_round();
         std::thread::sleep(round.recovery_duration);
         job.check_running()?;

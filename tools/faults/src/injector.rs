@@ -18,7 +18,7 @@ use crate::network::PrivateNetwork;
 use crate::schedule::{ExclusiveFault, Fault, Round};
 
 /// Longer than `status` takes to notice that a server is gone.
-const STABLE_DURATION: Duration = Duration::from_secs(4);
+pub const STABLE_DURATION: Duration = Duration::from_secs(4);
 /// Long enough for a restart, an election and some commits.
 const QUORUM_STEP_DURATION: Duration = Duration::from_secs(4);
 /// Lets a paused server complete the system calls that it has started.
@@ -328,12 +328,12 @@ impl Injector<'_> {
         Ok(node.name.clone())
     }
 
-    fn partition_nodes(&self, left: &[Ipv4Addr], right: &[Ipv4Addr]) -> Result<()> {
+    pub fn partition_nodes(&self, left: &[Ipv4Addr], right: &[Ipv4Addr]) -> Result<()> {
         self.network.cut_links(left, right)?;
         self.network.cut_links(right, left)
     }
 
-    fn list_nodes(&self, role: NodeRole) -> Vec<Node> {
+    pub fn list_nodes(&self, role: NodeRole) -> Vec<Node> {
         self.cluster.nodes().iter().filter(|node| node.role == role).cloned().collect()
     }
 }

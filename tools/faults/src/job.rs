@@ -12,6 +12,8 @@ use crate::workload;
 
 /// The time that a cluster without faults gets to repair itself, or to finish the job.
 const TIMEOUT: Duration = Duration::from_secs(120);
+/// Longer than a worker is paused in an ordinary round, and shorter than the limit on a stall.
+const PROGRESS_TIMEOUT: &str = "40s";
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The keys of `status` that are 0 once the space is empty and every process has finished.
 const LEAK_KEYS: [&str; 9] = [
@@ -104,7 +106,14 @@ impl Job {
         let log = File::create(output_directory.join("job.log"))?;
         let count = options.process_count + workload::SUPPORT_PROCESS_COUNT;
         let child = (operator.build_command())
-            .args(["run", "-n", &count.to_string(), "--output-dir"])
+            .args([
+                "run",
+                "-n",
+                &count.to_string(),
+                "--progress-timeout",
+                PROGRESS_TIMEOUT,
+                "--output-dir",
+            ])
             .arg(output_directory.join("workers"))
             .arg("--")
             .args(workload::build_command(&history_directory, options.seed, options.step_rate)?)

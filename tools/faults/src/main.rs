@@ -5,11 +5,14 @@
 
 mod clock;
 mod disk;
+mod full_disk;
 mod harness;
 mod injector;
 mod job;
 mod network;
+mod persistent;
 mod schedule;
+mod slow_consumer;
 mod workload;
 mod zombies;
 

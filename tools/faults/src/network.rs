@@ -11,12 +11,14 @@ use anyhow::{Context, Result, ensure};
 pub struct PrivateNetwork(());
 
 impl PrivateNetwork {
-    /// Moves this process, which must have one thread, and its later children into new user and
+    /// Moves this process, which must have one thread, and its later children into new user, mount and
     /// network namespaces. It needs no privilege.
     pub fn enter() -> Result<Self> {
         let (user, group) = (rustix::process::getuid(), rustix::process::getgid());
         // SAFETY: the call takes no pointer, and these flags leave memory and descriptors alone.
-        if unsafe { libc::unshare(libc::CLONE_NEWUSER | libc::CLONE_NEWNET) } != 0 {
+        if unsafe { libc::unshare(libc::CLONE_NEWUSER | libc::CLONE_NEWNS | libc::CLONE_NEWNET) }
+            != 0
+        {
             return Err(io::Error::last_os_error())
                 .context("cannot create a network namespace; the harness needs user namespaces");
         }
@@ -29,10 +31,15 @@ impl PrivateNetwork {
         Ok(network)
     }
 
-    /// Silently drops the packets from each of `sources` to each of `destinations`.
+    /// Silently drops the packets from each of `sources` to each of `destinations`, their workers
+    /// included.
     pub fn cut_links(&self, sources: &[Ipv4Addr], destinations: &[Ipv4Addr]) -> Result<()> {
         let [sources, destinations] = [sources, destinations].map(|addresses| {
-            addresses.iter().map(Ipv4Addr::to_string).collect::<Vec<_>>().join(", ")
+            addresses
+                .iter()
+                .map(|&ip| format!("{ip}, {}", get_worker_address(ip)))
+                .collect::<Vec<_>>()
+                .join(", ")
         });
         self.run_nft(&format!(
             "add rule ip faults input ip saddr {{ {sources} }} ip daddr {{ {destinations} }} drop\n"
@@ -46,6 +53,12 @@ impl PrivateNetwork {
         ))
     }
 
+    /// Like [`Self::drop_packets`], for the packets from `address` too.
+    pub fn drop_packets_both_ways(&self, address: Ipv4Addr, expression: &str) -> Result<()> {
+        self.drop_packets(address, expression)?;
+        self.run_nft(&format!("add rule ip faults input ip saddr {address} {expression} drop\n"))
+    }
+
     pub fn heal_links(&self) -> Result<()> {
         self.run_nft(
             "add table ip faults\n\
@@ -57,6 +70,12 @@ impl PrivateNetwork {
     fn run_nft(&self, script: &str) -> Result<()> {
         run_script(Command::new("nft").args(["-f", "-"]), script)
     }
+}
+
+/// Returns the address from which the workers of the agent at `agent_address` connect. It is not that
+/// of the agent, so that a rule can tell them apart.
+pub fn get_worker_address(agent_address: Ipv4Addr) -> Ipv4Addr {
+    agent_address | Ipv4Addr::new(0, 0, 128, 0)
 }
 
 fn run_script(command: &mut Command, script: &str) -> Result<()> {

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use clap::ValueEnum;
+
 /// A change to a cluster that is fully replicated and has no other fault. One can destroy the data
 /// of one server, which the promises allow.
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +52,31 @@ pub enum Fault {
     /// Drops a fifth of the packets to one server, which makes it slow.
     DropRandomPackets,
 }
+
+/// The only fault of a cluster, for longer than a job may stall.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum PersistentFault {
+    /// Cuts an agent and its workers off from one server.
+    CutMachineLink,
+    /// Cuts one server off from every agent and worker, but not from its peers.
+    CutClientsFromServer,
+    CutWorkersButNotAgent,
+    /// One server drops packets of more than 1,500 bytes.
+    DropLargePackets,
+    /// One server loses 3% of its packets.
+    LosePackets,
+    /// One server is stopped for 450 ms of every 500.
+    StutterServer,
+    FillServerDisk,
+    /// Every worker on one machine fails when it starts.
+    FailCommandOnMachine,
+    HangWorker,
+    /// A producer beside the workload fills the quota of every server.
+    SlowConsumer,
+}
+
+/// The number of ordinary rounds before each round with a persistent fault.
+const ROUNDS_PER_PERSISTENT_ROUND: u32 = 15;
 
 const EXCLUSIVE_FAULTS: &[ExclusiveFault] = {
     use ExclusiveFault::*;
@@ -104,21 +131,59 @@ pub struct Round {
     pub seed: u64,
 }
 
+#[derive(Debug)]
+pub struct PersistentRound {
+    pub fault: PersistentFault,
+    pub duration: Duration,
+    /// Chooses the targets.
+    pub seed: u64,
+}
+
 /// Draws faults without replacement, so that a short run has most kinds.
 pub struct Schedule {
     random: fastrand::Rng,
     exclusive_faults: Vec<ExclusiveFault>,
     faults: Vec<Fault>,
+    /// Separate, so that a seed has the same ordinary rounds with any persistent ones.
+    persistent_random: fastrand::Rng,
+    persistent_faults: Vec<PersistentFault>,
+    round_count: u32,
 }
 
 impl Schedule {
     pub fn new(seed: u64) -> Self {
         let random = fastrand::Rng::with_seed(seed);
-        Self { random, exclusive_faults: Vec::new(), faults: Vec::new() }
+        Self {
+            random,
+            exclusive_faults: Vec::new(),
+            faults: Vec::new(),
+            persistent_random: fastrand::Rng::with_seed(!seed),
+            persistent_faults: Vec::new(),
+            round_count: 0,
+        }
+    }
+
+    /// Returns the next round if it has a persistent fault. With a `selection`, every round has one.
+    pub fn draw_persistent_round(
+        &mut self,
+        selection: &[PersistentFault],
+    ) -> Option<PersistentRound> {
+        self.round_count += 1;
+        let candidates = match selection {
+            [] if !self.round_count.is_multiple_of(ROUNDS_PER_PERSISTENT_ROUND + 1) => return None,
+            [] => PersistentFault::value_variants(),
+            _ => selection,
+        };
+        let random = &mut self.persistent_random;
+        Some(PersistentRound {
+            fault: draw_item(&mut self.persistent_faults, candidates, random),
+            duration: Duration::from_secs(random.u64(65..75)),
+            seed: random.u64(..),
+        })
     }
 
     pub fn draw_round(&mut self) -> Round {
-        let Self { random, exclusive_faults, faults } = self;
+        let Self { random, exclusive_faults, faults, .. } = self;
         let exclusive_fault =
             (random.u32(..3) == 0).then(|| draw_item(exclusive_faults, EXCLUSIVE_FAULTS, random));
         let faults = (0..random.u32(1..=3))

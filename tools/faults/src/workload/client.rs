@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tuplelog::{ANY, FieldType, Pattern, Process, Value};
+use tuplelog::{ANY, FieldType, OpenOptions, Pattern, Process, Value};
 use tuplelog_checker::HistoryFile;
 use tuplelog_checker::history::{Call, Checkpoint, Event, Outcome, Template, Tuple, Wait};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -32,8 +32,8 @@ pub fn create_template(tag: &str, key: Option<i64>) -> Template {
 }
 
 impl<'a> Client<'a> {
-    pub fn open(history: &'a mut HistoryFile, seed: u64) -> Result<Self> {
-        let process = tuplelog::open()?;
+    pub fn open(history: &'a mut HistoryFile, options: &OpenOptions, seed: u64) -> Result<Self> {
+        let process = options.open()?;
         let restored = process.restored_checkpoint();
         let state = match restored {
             // Padding follows the state.

@@ -7,15 +7,18 @@
 mod client;
 mod steps;
 
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use tuplelog::OpenOptions;
 use tuplelog_checker::HistoryFile;
 use tuplelog_checker::history::{Call, Event, Template, Wait};
 use tuplelog_protocol::job::environment;
 
 use self::client::{Client, create_template};
 use crate::clock::get_time_ns;
+use crate::network::get_worker_address;
 
 const RESPONDER_COUNT: u32 = 2;
 /// The number of processes that do not run steps.
@@ -45,12 +48,23 @@ pub fn get_stop_path(history_directory: &Path) -> PathBuf {
     history_directory.join("stop")
 }
 
+/// Returns the file whose existence makes the workers of the agent at `address` fail at their start.
+pub fn get_failure_path(history_directory: &Path, address: Ipv4Addr) -> PathBuf {
+    history_directory.join(format!("fail-on-{address}"))
+}
+
 pub fn run_worker(options: &WorkerOptions) -> Result<()> {
     let process = std::env::var(environment::PROCESS).context(environment::PROCESS)?;
     let machine = std::env::var(environment::SOURCE_IP).unwrap_or_default();
+    let mut open_options = OpenOptions::new();
+    if let Some(address) = machine.parse().ok().filter(Ipv4Addr::is_loopback) {
+        let failure_path = get_failure_path(&options.history_directory, address);
+        ensure!(!failure_path.exists(), "{failure_path:?} exists");
+        open_options = open_options.source_ip(get_worker_address(address).into());
+    }
     let mut history = HistoryFile::create(&options.history_directory, &process, get_time_ns)?;
     history.append_event(Event::Start { process, machine })?;
-    let result = Client::open(&mut history, options.seed).and_then(|mut client| {
+    let result = Client::open(&mut history, &open_options, options.seed).and_then(|mut client| {
         run_role(&mut client, options)?;
         client.run_call(Call::Finish).map(drop)
     });

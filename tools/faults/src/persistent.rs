@@ -1,0 +1,115 @@
+//! Faults of one machine or link that nobody repairs, so that the job must continue while they last.
+
+use std::fs::{self, File};
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tuplelog_checker::history;
+use tuplelog_local::{Node, NodeRole, Signal};
+
+use crate::clock::get_time_ns;
+use crate::full_disk::FullDisk;
+use crate::injector::{Injector, STABLE_DURATION};
+use crate::network::get_worker_address;
+use crate::schedule::{PersistentFault, PersistentRound};
+use crate::slow_consumer::run_slow_consumer;
+use crate::workload::get_failure_path;
+
+const STUTTER_PAUSE: Duration = Duration::from_millis(450);
+const STUTTER_RUN: Duration = Duration::from_millis(50);
+
+impl Injector<'_> {
+    /// Injects the fault of `round` into a healthy cluster, heals it, and returns its record. None of
+    /// these faults is an outage, so every delay counts.
+    pub fn run_persistent_round(
+        &mut self,
+        round: &PersistentRound,
+        history_directory: &Path,
+    ) -> Result<history::Fault> {
+        self.check_nodes_running()?;
+        self.operator.wait_for_status("healthy", STABLE_DURATION, |_| true)?;
+        let mut random = fastrand::Rng::with_seed(round.seed);
+        let [servers, agents] =
+            [NodeRole::Server, NodeRole::Agent].map(|role| self.list_nodes(role));
+        let server = random.choice(&servers).context("no server")?;
+        let mut workers = Vec::new();
+        for agent in &agents {
+            let own_workers = self.cluster.list_workers(&agent.name)?;
+            workers.extend(own_workers.into_iter().map(|worker| (agent, worker)));
+        }
+        let &(agent, ref worker) = random.choice(&workers).context("no worker is running")?;
+        let description = format!(
+            "{:?} for {:.0?} ({}, {})",
+            round.fault, round.duration, server.name, agent.name
+        );
+        let start_ns = get_time_ns();
+        eprintln!("{:.3} {description}", start_ns as f64 / 1e9);
+        let mut record =
+            history::Fault { start_ns, descriptions: vec![description], ..Default::default() };
+        let list_addresses =
+            |nodes: &[Node]| nodes.iter().map(|node| node.ip).collect::<Vec<Ipv4Addr>>();
+        let end = Instant::now() + round.duration;
+        match round.fault {
+            PersistentFault::CutMachineLink => {
+                record.suspected_machines.push(agent.ip.to_string());
+                self.partition_nodes(&[agent.ip], &[server.ip])?;
+            }
+            PersistentFault::CutClientsFromServer => {
+                self.partition_nodes(&list_addresses(&agents), &[server.ip])?;
+            }
+            PersistentFault::CutWorkersButNotAgent => {
+                record.suspected_machines.push(agent.ip.to_string());
+                self.network.drop_packets_both_ways(get_worker_address(agent.ip), "")?;
+            }
+            PersistentFault::DropLargePackets => {
+                self.network.drop_packets_both_ways(server.ip, "meta length > 1500")?
+            }
+            PersistentFault::LosePackets => {
+                self.network.drop_packets_both_ways(server.ip, "numgen random mod 100 < 3")?
+            }
+            PersistentFault::StutterServer => {
+                while Instant::now() < end {
+                    self.cluster.pause_node(&server.name)?;
+                    sleep(STUTTER_PAUSE);
+                    self.cluster.resume_node(&server.name)?;
+                    sleep(STUTTER_RUN);
+                }
+            }
+            PersistentFault::FillServerDisk => {
+                self.cluster.kill_node(&server.name)?;
+                let disk = FullDisk::mount(&server.data_dir)?;
+                self.cluster.spawn_node(&server.name)?;
+                sleep(STABLE_DURATION);
+                disk.keep_full_until(end)?;
+                self.check_nodes_running()?;
+                self.cluster.kill_node(&server.name)?;
+                disk.unmount()?;
+                self.cluster.spawn_node(&server.name)?;
+            }
+            PersistentFault::FailCommandOnMachine => {
+                let path = get_failure_path(history_directory, agent.ip);
+                File::create(&path)?;
+                for worker in self.cluster.list_workers(&agent.name)? {
+                    worker.handle.send_signal(Signal::KILL);
+                    record.killed_processes.push((worker.name, start_ns));
+                }
+                sleep(round.duration);
+                fs::remove_file(path)?;
+            }
+            PersistentFault::HangWorker => {
+                record.killed_processes.push((worker.name.clone(), start_ns));
+                worker.handle.send_signal(Signal::STOP);
+                sleep(round.duration);
+                worker.handle.send_signal(Signal::CONT);
+            }
+            PersistentFault::SlowConsumer => run_slow_consumer(self.operator, end)?,
+        }
+        sleep(end.saturating_duration_since(Instant::now()));
+        self.network.heal_links()?;
+        eprintln!("{:.3} healed", get_time_ns() as f64 / 1e9);
+        Ok(record)
+    }
+}
