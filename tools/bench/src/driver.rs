@@ -101,8 +101,14 @@ impl<'a> Run<'a> {
         let has_storm =
             self.groups.iter().any(|group| group.checkpoint_policy == CheckpointPolicy::Storm);
         let latest_second = if has_storm { LATEST_STORM_SECOND } else { seconds };
+        let now = SystemTime::now();
+        let start_time = match self.bench.options.start_unix_seconds {
+            Some(seconds) => SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.into()),
+            None => now + self.bench.options.get_warmup(),
+        };
+        ensure!(start_time >= now, "--start-unix-seconds passed before the workers were ready");
         let schedule = Schedule {
-            start_time: SystemTime::now() + self.bench.options.get_warmup(),
+            start_time,
             seconds,
             disturbance_second: (self.bench.options.fault_second)
                 .map_or(latest_second.min(seconds / 2), |second| second as usize),

@@ -35,6 +35,9 @@ pub struct CommonOptions {
     /// processes]
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(0..=3600))]
     pub warmup_seconds: Option<u32>,
+    /// Warm up until this Unix time instead, so that a fault on other machines can be scheduled
+    #[arg(long, value_name = "SECONDS", conflicts_with = "warmup_seconds")]
+    pub start_unix_seconds: Option<u32>,
     /// The second of the measured interval at which the fault or the storm starts [default: the
     /// middle; for a storm, 10 at the latest]
     #[arg(long, value_name = "SECOND", value_parser = value_parser!(u32).range(1..))]
