@@ -58,6 +58,7 @@ impl<T> Leadership<T> {
                 builder: EntryBuilder::default(),
                 sealed: Vec::new(),
                 tokens: VecDeque::new(),
+                command_count: 0,
             },
             confirmations: Confirmations {
                 waiting: Vec::new(),
@@ -111,6 +112,8 @@ pub(crate) struct Proposals<T> {
     sealed: Vec<Bytes>,
     /// The token and the encoded length of each command.
     tokens: VecDeque<(T, u64)>,
+    /// Counts the applied commands too.
+    pub command_count: u64,
 }
 
 impl<T> Proposals<T> {
@@ -118,6 +121,7 @@ impl<T> Proposals<T> {
     pub fn push_command(&mut self, command: &impl Serialize, token: T, target_bytes: usize) -> u64 {
         let length = self.builder.push_command(command) as u64;
         self.tokens.push_back((token, length));
+        self.command_count += 1;
         if self.builder.get_length() >= target_bytes {
             self.seal_entry();
         }

@@ -61,6 +61,8 @@ pub struct LeadershipStatus {
     pub converged_version: PlacementVersion,
     /// The voters that respond and are up to date, the leader included.
     pub current_voters: Vec<StoreId>,
+    /// The number of commands that the leader has proposed in this term.
+    pub command_count: u64,
 }
 
 /// How close a store is to the limit of its disk or memory.

@@ -221,6 +221,7 @@ impl<M: StateMachine, T> Replica<M, T> {
                     false => PlacementVersion(0),
                 },
                 current_voters: voters.filter(is_current).map(|voter| voter.store).collect(),
+                command_count: leadership.proposals.command_count,
             }
         });
         ReplicaStatus {

@@ -14,7 +14,7 @@ use tuplelog_state::control::{Cluster, ClusterCommand, PlacementRecord, Server};
 
 use super::clock::Uptime;
 use super::health::HealthMonitor;
-use super::planner::{self, Health, ServerView};
+use super::planner::{self, Health, LoadMonitor, ServerView};
 use super::replacements::ReplacementLimiter;
 
 /// A server is up, and its reports are current, for this long after a heartbeat.
@@ -30,6 +30,7 @@ pub(super) struct ServerMonitor {
     /// The last time at which most servers were silent. Silence before it does not count.
     last_mass_silence: Uptime,
     replacements: ReplacementLimiter,
+    loads: LoadMonitor,
     pub health: HealthMonitor,
 }
 
@@ -107,7 +108,8 @@ impl ServerMonitor {
         if known.is_some_and(|known| known.term > route.term) {
             return;
         }
-        if let Some(LeadershipStatus { current_voters, .. }) = &status.leadership {
+        if let Some(LeadershipStatus { current_voters, command_count, .. }) = &status.leadership {
+            self.loads.record_report(route.shard, route.term, *command_count, now);
             let route = ShardRoute { leader: Some(store), ..route.clone() };
             let current_voters = current_voters.clone();
             self.shards
@@ -160,8 +162,10 @@ impl ServerMonitor {
         for server in &mut servers {
             server.failed_shards = self.select_failed_shards(cluster, server.descriptor.store, now);
         }
+        self.loads.update_loads(now);
         let count_voters = |shard| Some(self.get_current_report(shard, now)?.current_voters.len());
-        let changes = planner::plan_placements(cluster, &servers, count_voters);
+        let changes =
+            planner::plan_placements(cluster, &servers, self.loads.get_loads(), count_voters);
         if changes.is_empty() {
             return None;
         }

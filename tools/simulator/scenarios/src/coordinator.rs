@@ -113,6 +113,7 @@ impl Cluster {
             let placement =
                 map.placements.iter().find(|placement| placement.shard == route.shard)?;
             let leadership = LeadershipStatus {
+                command_count: 0,
                 converged_version: placement.version,
                 current_voters: vec![STORE],
             };

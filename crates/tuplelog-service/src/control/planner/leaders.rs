@@ -1,26 +1,69 @@
 //! Balances the preferred leaders.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use tuplelog_protocol::ids::ShardKind;
+use tuplelog_protocol::ids::{ShardId, ShardKind};
 
-use super::{Health, Plan, ServerIndex};
+use super::{Health, Plan, ServerIndex, ShardLoads};
+
+/// A leader moves only if its new server then has at most this fraction of the load that its old
+/// one has now. Noise within that margin cannot move it back.
+const MAX_TARGET_LOAD_FRACTION: f64 = 0.9;
+/// Each shard counts for this fraction of the mean load besides its own, so idle ones are spread too.
+const BASE_LOAD_FRACTION: f64 = 0.1;
 
 impl Plan {
-    /// Makes the numbers of leaders of each kind as equal as the members allow. The control shard
-    /// has no preferred leader, because each change of its leader restarts every lease.
-    pub(super) fn balance_leaders(&mut self) {
-        for kind in [ShardKind::Tuple, ShardKind::Chunk] {
-            let mut led_shards = self.assign_missing_leaders(kind);
-            while let Some(transfers) = self.find_transfers(&led_shards) {
-                for (shard, source, target) in transfers {
-                    led_shards[source].retain(|&other| other != shard);
-                    led_shards[target].push(shard);
-                    self.shards[shard].leader = Some(target);
-                }
+    /// Gives the servers equal shares of the leaders of each kind, as far as the members allow. The
+    /// control shard has no preferred leader, because each change of its leader restarts every lease.
+    pub(super) fn balance_leaders(&mut self, loads: &ShardLoads) {
+        let chunk_shards = self.assign_missing_leaders(ShardKind::Chunk);
+        self.balance_counts(chunk_shards);
+        let tuple_shards = self.assign_missing_leaders(ShardKind::Tuple);
+        match loads {
+            ShardLoads::Idle => self.balance_counts(tuple_shards),
+            ShardLoads::Unknown => {}
+            ShardLoads::Measured(rates) => self.balance_loads(&tuple_shards, rates),
+        }
+    }
+
+    fn balance_counts(&mut self, mut led_shards: Vec<Vec<usize>>) {
+        while let Some(transfers) = self.find_transfers(&led_shards) {
+            for (shard, source, target) in transfers {
+                led_shards[source].retain(|&other| other != shard);
+                led_shards[target].push(shard);
+                self.shards[shard].leader = Some(target);
             }
         }
+    }
+
+    /// Repeats the transfer that most reduces the sum of the squared loads of the servers.
+    fn balance_loads(&mut self, led_shards: &[Vec<usize>], rates: &BTreeMap<ShardId, f64>) {
+        let base_load = BASE_LOAD_FRACTION * rates.values().sum::<f64>() / rates.len() as f64;
+        let get_load = |shard: ShardId| base_load + rates.get(&shard).unwrap_or(&0.0);
+        let shard_loads: Vec<f64> = self.shards.iter().map(|shard| get_load(shard.id)).collect();
+        let sum_loads = |shards: &Vec<usize>| shards.iter().map(|&shard| shard_loads[shard]).sum();
+        let mut server_loads: Vec<f64> = led_shards.iter().map(sum_loads).collect();
+        loop {
+            let transfers =
+                led_shards.iter().flatten().flat_map(|&shard| self.list_transfers(shard));
+            let gains = transfers.filter_map(|transfer @ (shard, source, target)| {
+                let new_load = server_loads[target] + shard_loads[shard];
+                (new_load <= MAX_TARGET_LOAD_FRACTION * server_loads[source])
+                    .then(|| (shard_loads[shard] * (server_loads[source] - new_load), transfer))
+            });
+            let best = gains.max_by(|first, second| first.0.total_cmp(&second.0));
+            let Some((_, (shard, source, target))) = best else { return };
+            server_loads[source] -= shard_loads[shard];
+            server_loads[target] += shard_loads[shard];
+            self.shards[shard].leader = Some(target);
+        }
+    }
+
+    fn list_transfers(&self, shard: usize) -> impl Iterator<Item = Transfer> {
+        let members = self.shards[shard].members.iter().copied();
+        let targets = members.filter(|&target| self.servers[target].health == Health::Up);
+        targets.filter_map(move |target| Some((shard, self.shards[shard].leader?, target)))
     }
 
     /// Returns the indexes of the shards that each server leads.

@@ -3,9 +3,10 @@
 //!
 //! In order of priority, a shard has its full number of replicas on working servers, in as many
 //! racks as possible, and each server has an equal share of the replicas and of the leaders of each
-//! kind of shard.
+//! kind of shard. Once tuple shards have been busy, their leaders are weighted by load.
 
 mod leaders;
+mod loads;
 mod replicas;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use tuplelog_protocol::cluster::{Pressure, ServerDescriptor};
 use tuplelog_protocol::ids::{PlacementVersion, ShardId, ShardKind, StoreId};
 use tuplelog_state::control::{Cluster, PlacementChange, PlacementRecord};
+
+pub(super) use self::loads::LoadMonitor;
+use self::loads::ShardLoads;
 
 /// The number of replicas of the control shard in a replicated cluster with that many servers.
 const CONTROL_REPLICA_COUNT: usize = 5;
@@ -49,6 +53,7 @@ pub(super) struct ServerView {
 pub(super) fn plan_placements(
     cluster: &Cluster,
     servers: &[ServerView],
+    loads: &ShardLoads,
     count_voters: impl Fn(ShardId) -> Option<usize>,
 ) -> Vec<PlacementChange> {
     let mut plan = Plan::new(cluster, servers, count_voters);
@@ -56,14 +61,14 @@ pub(super) fn plan_placements(
         if !plan.create_shards(cluster) {
             return Vec::new();
         }
-        plan.balance_leaders();
+        plan.balance_leaders(loads);
     }
     plan.repair_shards();
     // Balance is not worth a move while the set of servers is in doubt or a repair is under way.
     if cluster.is_initialized() && plan.is_stable() {
         plan.balance_replicas();
         if plan.shards.iter().all(|shard| shard.is_settled) {
-            plan.balance_leaders();
+            plan.balance_leaders(loads);
         }
     }
     plan.list_changes(cluster)

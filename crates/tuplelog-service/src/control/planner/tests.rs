@@ -13,6 +13,7 @@ use super::*;
 struct Model {
     cluster: Cluster,
     servers: Vec<ServerView>,
+    loads: ShardLoads,
 }
 
 impl Model {
@@ -46,7 +47,7 @@ impl Model {
 
     fn plan_changes(&self) -> Vec<PlacementChange> {
         let count_voters = |shard| Some(self.cluster.placements()[&shard].stores().count());
-        plan_placements(&self.cluster, &self.servers, count_voters)
+        plan_placements(&self.cluster, &self.servers, &self.loads, count_voters)
     }
 
     /// Applies one plan without letting it converge, and checks what every plan must respect.
@@ -156,7 +157,7 @@ fn draining_server_gets_replicas_only_while_no_other_server_can_restore_redundan
 fn shard_without_leader_is_not_moved() {
     let mut model = Model::new(0..6);
     model.servers[1].health = Health::Dead;
-    let changes = plan_placements(&model.cluster, &model.servers, |_| None);
+    let changes = plan_placements(&model.cluster, &model.servers, &model.loads, |_| None);
     assert!(changes.iter().all(|change| change.shard == ShardId::CONTROL));
 }
 
@@ -229,4 +230,46 @@ fn shard_whose_replicas_all_fail_keeps_a_majority_of_them() {
     model.servers.iter_mut().for_each(|server| server.failed_shards.push(shard));
     model.run_until_stable();
     assert_eq!(model.cluster.placements()[&shard].stores().count(), 2);
+}
+
+/// Gives each tuple shard 1,000 commands per second within 4%, and `hot_shard` four times as many.
+fn set_hot_shard(model: &mut Model, hot_shard: ShardId, seed: u64) {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let shards = model.list_records(ShardKind::Tuple).map(|record| record.placement.shard);
+    let rates = shards.map(|shard| {
+        let factor = if shard == hot_shard { 4.0 } else { 1.0 };
+        (shard, factor * f64::from(random.u32(960..=1_040)))
+    });
+    model.loads = ShardLoads::Measured(rates.collect());
+}
+
+#[test]
+fn leader_of_a_hot_shard_leads_no_other_and_noise_moves_no_leader() {
+    let mut model = Model::new(0..20);
+    for hot_shard in (0..40).map(ShardId::tuple) {
+        set_hot_shard(&mut model, hot_shard, 0);
+        model.run_until_stable();
+        let leader = model.cluster.placements()[&hot_shard].placement.preferred_leader.unwrap();
+        let leader_counts = model.count_leaders(ShardKind::Tuple);
+        assert_eq!(leader_counts[leader.0 as usize], 1);
+        assert!(leader_counts.iter().all(|&count| count <= 3), "{leader_counts:?}");
+        for seed in 1..10 {
+            set_hot_shard(&mut model, hot_shard, seed);
+            assert_eq!(model.plan_changes(), []);
+        }
+        model.loads = ShardLoads::Unknown;
+        assert_eq!(model.plan_changes(), []);
+    }
+}
+
+#[test]
+fn evicted_server_gets_no_leader_by_load_until_it_is_readmitted() {
+    let mut model = Model::new(0..6);
+    set_hot_shard(&mut model, ShardId::tuple(0), 0);
+    model.servers[1].health = Health::Evicted;
+    model.run_until_stable();
+    assert_eq!(model.count_leaders(ShardKind::Tuple)[1], 0);
+    model.servers[1].health = Health::Up;
+    model.run_until_stable();
+    assert!(model.count_leaders(ShardKind::Tuple)[1] > 0);
 }

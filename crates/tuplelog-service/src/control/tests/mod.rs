@@ -237,7 +237,11 @@ impl Harness {
             replica: record.placement.members[0].replica,
             applied_index: LogIndex(0),
             payload_bytes: 0,
-            leadership: Some(LeadershipStatus { converged_version, current_voters }),
+            leadership: Some(LeadershipStatus {
+                converged_version,
+                current_voters,
+                command_count: 0,
+            }),
         })
     }
 
