@@ -32,10 +32,6 @@ pub trait StateMachine: Default + Send + 'static {
         payload_changes: &mut Vec<PayloadChange>,
     ) -> Self::Output;
 
-    /// Reads the memory that applying `commands` will need. Its cache misses overlap, whereas those of
-    /// [`Self::apply`] come one after another.
-    fn prefetch_state(&self, _commands: &[Self::Command]) {}
-
     /// Captures the state without a pause that grows with the number of tuples.
     fn capture_snapshot(&self) -> Box<dyn StateSnapshot>;
 

@@ -51,7 +51,7 @@ impl Engine {
         live_count: u64,
     ) -> WriteTicket {
         let index = self.store.get_last_index(SHARD).next();
-        let entry = Entry { index, term: Term(1), kind: 0, data: data.clone() };
+        let entry = Entry { index, term: Term(1), data: data.clone() };
         let ticket = self.store.append(SHARD, [entry], None);
         let length = data.len() / payload_count;
         for offset in (0..payload_count).map(|position| position * length) {

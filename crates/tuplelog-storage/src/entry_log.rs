@@ -11,7 +11,6 @@ use crate::types::Entry;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct EntrySlot {
     pub term: Term,
-    pub kind: u8,
     /// The whole record.
     pub record: Extent,
 }
@@ -19,7 +18,7 @@ pub(crate) struct EntrySlot {
 impl EntrySlot {
     pub(crate) fn new(location: Location, entry: &Entry) -> Self {
         let record = Extent::new(location, ENTRY_HEADER_BYTES + entry.data.len());
-        Self { term: entry.term, kind: entry.kind, record }
+        Self { term: entry.term, record }
     }
 
     pub(crate) fn get_data_extent(&self) -> Extent {

@@ -27,8 +27,6 @@ pub struct Entry {
     pub index: LogIndex,
     /// The term of the leader that created it.
     pub term: Term,
-    /// The entry type, which the store does not interpret.
-    pub kind: u8,
     /// The content.
     pub data: Bytes,
 }

@@ -118,7 +118,6 @@ impl<M: StateMachine, T> Replica<M, T> {
         let (shard, index) = (self.address.shard, entry.index);
         // The entries of the term of a leader are exactly its own proposals, in order.
         let mut leadership = self.leadership.as_mut().filter(|own| own.term == entry.term.0);
-        self.state.prefetch_state(&commands);
         for command in commands {
             let output = self.state.apply(command, payload_changes);
             if let Some((token, length)) =

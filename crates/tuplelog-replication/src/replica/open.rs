@@ -158,7 +158,7 @@ impl<M: StateMachine, T> Replica<M, T> {
 
 /// Fills index 1, which is never sent: a replica without it needs a snapshot.
 fn write_founding_entry(store: &mut LogStore, address: Address) -> WriteTicket {
-    let entry = Entry { index: LogIndex(1), term: Term(1), kind: 0, data: Bytes::new() };
+    let entry = Entry { index: LogIndex(1), term: Term(1), data: Bytes::new() };
     let hard_state = HardState { term: Term(1), vote: ReplicaId(0), commit: LogIndex(1) };
     store.append(address.shard, [entry], Some(hard_state))
 }

@@ -103,7 +103,6 @@ impl<M: StateMachine, T> Replica<M, T> {
         let entries = entries.into_iter().map(|entry| Entry {
             index: LogIndex(entry.index),
             term: Term(entry.term),
-            kind: 0,
             data: entry.data,
         });
         let ticket = resources.store.append(shard, entries, Some(hard_state));

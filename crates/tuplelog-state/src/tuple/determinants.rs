@@ -98,10 +98,6 @@ impl DeterminantLog {
         self.rows.get_first().is_some_and(|(key, _)| key.sequence <= sequence)
     }
 
-    pub fn get_last_position(&self) -> Option<DeterminantPosition> {
-        self.rows.get_last().map(|(key, _)| key.position())
-    }
-
     /// Describes the determinant at `position`.
     pub fn get(&self, position: DeterminantPosition) -> Option<DeterminantSummary> {
         let (key, row) = self.rows.get_floor(RowKey::new(position, u32::MAX))?;

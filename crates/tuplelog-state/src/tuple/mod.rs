@@ -17,12 +17,11 @@ mod tests;
 mod waiters;
 
 use std::collections::BTreeMap;
-use std::hint::black_box;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tuplelog_protocol::call::{Call, Fence, Operation, Revocation};
+use tuplelog_protocol::call::{Call, Fence, Revocation};
 use tuplelog_protocol::codec::DecodeError;
 use tuplelog_protocol::control::FeedUpdate;
 use tuplelog_protocol::ids::{AttemptNumber, OutboxPosition, ProcessId, SpaceId};
@@ -38,7 +37,7 @@ pub use self::queues::QueueId;
 use self::store::TupleStore;
 pub use self::template_map::TemplateMap;
 use self::waiters::{WaiterId, WaiterTable};
-use crate::session::{Session, SessionTable};
+use crate::session::SessionTable;
 use crate::versioned::{VersionedSnapshot, decode_snapshot};
 use crate::{PayloadChange, StateMachine, StateSnapshot};
 
@@ -159,29 +158,6 @@ impl StateMachine for TupleState {
         let mut effects = Effects { payload_changes, unblocked: SmallVec::new() };
         let result = self.apply_command(&mut command, &mut effects).map(|()| command);
         TupleOutput { result, unblocked: effects.unblocked }
-    }
-
-    /// Each loop is short, so that the processor runs several of its iterations at once.
-    fn prefetch_state(&self, commands: &[TupleCommand]) {
-        let calls = commands.iter().filter_map(|command| match command {
-            TupleCommand::Call(call) => Some(call),
-            _ => None,
-        });
-        for call in calls.clone() {
-            if let Some(Session { row, data }) = self.sessions.get(call.header.process) {
-                black_box((
-                    *row,
-                    data.attempt,
-                    data.waiters.len(),
-                    data.determinants.pinned_bytes(),
-                ));
-            }
-        }
-        for call in calls.filter(|call| !matches!(call.operation, Operation::Put(_))) {
-            if let Some(session) = self.sessions.get(call.header.process) {
-                black_box(session.data.determinants.get_last_position());
-            }
-        }
     }
 
     fn capture_snapshot(&self) -> Box<dyn StateSnapshot> {

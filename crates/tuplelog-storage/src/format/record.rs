@@ -15,6 +15,8 @@ use crate::types::{Entry, HardState};
 const HEADER_BYTES: usize = 9;
 /// The distance from the start of an entry record to its data.
 pub(crate) const ENTRY_HEADER_BYTES: usize = HEADER_BYTES + 22;
+/// Zeros at the start of the body of an entry record.
+const ENTRY_RESERVED_BYTES: usize = 1;
 
 const ENTRY_TYPE: u8 = 1;
 const CHANGE_TYPE: u8 = 2;
@@ -106,7 +108,7 @@ impl Record {
         match self {
             Self::Entry(shard, entry) => {
                 cursor.put_u8(ENTRY_TYPE);
-                cursor.put_u8(entry.kind);
+                cursor.put_bytes(0, ENTRY_RESERVED_BYTES);
                 cursor.put_u8(shard.kind as u8);
                 cursor.put_u32_le(shard.number);
                 cursor.put_u64_le(entry.index.0);
@@ -135,11 +137,11 @@ impl Record {
         body.advance(HEADER_BYTES);
         let record = match record_type {
             ENTRY_TYPE if length >= ENTRY_HEADER_BYTES => {
-                let kind = body.get_u8();
+                body.advance(ENTRY_RESERVED_BYTES);
                 let shard_kind = *ShardKind::ALL.get(usize::from(body.get_u8()))?;
                 let shard = ShardId { kind: shard_kind, number: body.get_u32_le() };
                 let (index, term) = (LogIndex(body.get_u64_le()), Term(body.get_u64_le()));
-                Self::Entry(shard, Entry { index, term, kind, data: body })
+                Self::Entry(shard, Entry { index, term, data: body })
             }
             CHANGE_TYPE => Self::Change(body),
             _ => return None,

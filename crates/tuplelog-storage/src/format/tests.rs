@@ -16,10 +16,7 @@ const SEGMENT: FileId = FileId(1);
 const SHARD: ShardId = ShardId::tuple(1);
 
 fn create_entry(index: u64, data: Vec<u8>) -> Record {
-    Record::Entry(
-        SHARD,
-        Entry { index: LogIndex(index), term: Term(1), kind: 0, data: data.into() },
-    )
+    Record::Entry(SHARD, Entry { index: LogIndex(index), term: Term(1), data: data.into() })
 }
 
 fn build_frame(file: FileId, offset: u32, salt: u64, records: &[Record]) -> Vec<u8> {

@@ -101,7 +101,7 @@ impl LogStore {
     ) -> Vec<Entry> {
         let get_entry = |(index, slot): (LogIndex, EntrySlot)| {
             let data = self.cache.get(slot.get_data_extent())?;
-            Some(Entry { index, term: slot.term, kind: slot.kind, data })
+            Some(Entry { index, term: slot.term, data })
         };
         self.select_slots(shard, range, max_bytes).map_while(get_entry).collect()
     }

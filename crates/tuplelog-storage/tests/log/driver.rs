@@ -110,11 +110,7 @@ impl<F: FileSystem> Driver<F> {
     pub fn put_payload(&mut self, shard: ShardId, length: usize) -> PayloadId {
         let index = self.store.get_last_index(shard).next();
         let data = generate_bytes(index.0, length);
-        self.store.append(
-            shard,
-            [Entry { index, term: Term(1), kind: 0, data: data.clone() }],
-            None,
-        );
+        self.store.append(shard, [Entry { index, term: Term(1), data: data.clone() }], None);
         self.store.retain_payload(shard, PayloadId(index.0), index, 0, &data);
         PayloadId(index.0)
     }

@@ -310,7 +310,7 @@ impl Workload {
             let max_length = [0, 100, 2000, 2000, 6000, 20_000][self.rng.usize(..6)];
             let data =
                 generate_bytes(self.rng.u64(..), PAYLOAD_OFFSET + self.rng.usize(..=max_length));
-            log.push(Entry { index: LogIndex(log.len() as u64 + 1), term, kind: data[0], data });
+            log.push(Entry { index: LogIndex(log.len() as u64 + 1), term, data });
         }
     }
 

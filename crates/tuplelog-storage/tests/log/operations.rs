@@ -62,7 +62,7 @@ fn read_does_not_return_entries_that_were_replaced_meanwhile() {
     (0..3).for_each(|_| _ = driver.put_payload(SHARD, 5000));
     driver.run_jobs();
     driver.store.read_entries(SHARD, LogIndex(1)..LogIndex(4), u64::MAX);
-    let entry = Entry { index: LogIndex(2), term: Term(2), kind: 0, data: Bytes::new() };
+    let entry = Entry { index: LogIndex(2), term: Term(2), data: Bytes::new() };
     driver.store.append(SHARD, [entry], None);
     driver.run_jobs();
     let Some(Event::EntriesRead { result: Ok(entries), .. }) = driver.events.last() else {

@@ -23,7 +23,7 @@ fn list_retired_shards(driver: &Driver) -> Vec<ShardId> {
 /// Syncs one entry in a frame of its own. `corrupt_payload` finds it by `seed`.
 fn write_entry(driver: &mut Driver, shard: ShardId, index: u64, term: u64, seed: u64) {
     let (index, term) = (LogIndex(index), Term(term));
-    let entry = Entry { index, term, kind: 0, data: generate_bytes(seed, 100) };
+    let entry = Entry { index, term, data: generate_bytes(seed, 100) };
     driver.store.append(shard, [entry], Some(HardState { term, ..HardState::default() }));
     driver.run_jobs();
 }
