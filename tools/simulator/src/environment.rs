@@ -12,7 +12,9 @@ use tuplelog_protocol::message::{Channel, Role};
 use tuplelog_protocol::verification::LossScope;
 use tuplelog_replication::{DiskCompletion, DiskJob};
 use tuplelog_router::{Endpoint, Transmit};
+use tuplelog_session::AgentEvent;
 
+use crate::checkpoint_store::StoreEvent;
 use crate::lasting_faults::LastingFault;
 use crate::replica_states::ReplicaStates;
 use crate::scenario::Scenario;
@@ -94,6 +96,8 @@ pub(crate) enum Event {
     },
     /// A worker tells its agent that it reaches no server.
     WorkerIsolated,
+    Store(Box<StoreEvent>),
+    Agent(Box<AgentEvent>),
     Timer,
 }
 
@@ -192,7 +196,7 @@ impl Environment {
         self.now + duration
     }
 
-    fn draw_fault(&mut self, probability: f64) -> bool {
+    pub fn draw_fault(&mut self, probability: f64) -> bool {
         self.is_faulty && self.random.f64() < probability
     }
 

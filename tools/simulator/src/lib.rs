@@ -8,6 +8,7 @@
 //!
 //! Nothing depends on this crate.
 
+mod checkpoint_store;
 mod disk;
 mod disk_faults;
 mod environment;

@@ -7,6 +7,7 @@ use tuplelog_agent::core::{Action, Agent, StopSignal};
 use tuplelog_protocol::ids::{AgentId, ProcessId};
 use tuplelog_protocol::job::{AgentDescriptor, Assignment, AssignmentId, ExitCause};
 
+use crate::checkpoint_store::{StoreHost, refuse_connection};
 use crate::environment::{Address, Environment, Event, Node};
 use crate::worker::{Job, SIGKILL, SIGTERM};
 use crate::{Violation, ensure};
@@ -25,6 +26,8 @@ pub(crate) struct Machine {
     index: usize,
     agent_id: AgentId,
     agent: Option<Agent>,
+    /// Present while `agent` is.
+    store: Option<StoreHost>,
     boot_count: u32,
     known_store_count: usize,
     /// No agent starts before this time.
@@ -41,6 +44,7 @@ impl Machine {
             index,
             agent_id: AgentId(environment.random.u64(1..)),
             agent: None,
+            store: None,
             boot_count: 0,
             known_store_count: 0,
             start_at: environment.now,
@@ -59,6 +63,10 @@ impl Machine {
         self.records.values().next().map(|record| record.worker)
     }
 
+    pub fn has_peer_checkpoints(&self) -> bool {
+        self.store.as_ref().is_some_and(StoreHost::has_copies)
+    }
+
     /// Lists the agent and its workers.
     pub fn list_nodes(&self) -> impl Iterator<Item = Node> {
         let executions = self.records.values().filter_map(|record| record.execution);
@@ -72,6 +80,7 @@ impl Machine {
     /// Kills the agent and not its workers. Like the next two, it returns `None` if no agent runs.
     pub fn kill_agent(&mut self, environment: &mut Environment, restart_at: Instant) -> Option<()> {
         self.agent.take()?;
+        self.store.take()?.stop(environment);
         self.start_at = restart_at;
         environment.close_connections(self.get_address());
         Some(())
@@ -93,6 +102,7 @@ impl Machine {
         restart_at: Instant,
     ) -> Option<()> {
         self.agent.take()?;
+        self.store.take()?.stop(environment);
         self.start_at = restart_at;
         for execution in self.records.values().filter_map(|record| record.execution) {
             job.end_execution(environment, execution, ExitCause::Unknown);
@@ -116,7 +126,12 @@ impl Machine {
         event: Event,
     ) -> Result<(), Violation> {
         let now = environment.now;
+        let event = match &mut self.store {
+            Some(store) => store.handle_event(environment, event),
+            None => event,
+        };
         match (event, &mut self.agent) {
+            (Event::Store(event), _) => refuse_connection(environment, &event),
             (Event::WorkerExit { execution, cause }, _) => {
                 let mut records = self.records.values_mut();
                 if let Some(record) = records.find(|record| record.execution == Some(execution)) {
@@ -164,6 +179,8 @@ impl Machine {
         let (config, seed) = (scenario.agent.clone(), environment.random.u64(..));
         self.agent = Some(Agent::new(environment.now, config, descriptor, workers, seed));
         self.boot_count += 1;
+        self.store =
+            Some(StoreHost::start(environment, self.index, self.boot_count, self.agent_id));
         self.known_store_count = 0;
     }
 

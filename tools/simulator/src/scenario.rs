@@ -37,6 +37,10 @@ pub struct Scenario {
     pub(crate) compute_time: Duration,
     /// The probability of a checkpoint after a call.
     pub(crate) checkpoint_probability: f64,
+    /// The shortest period of peer checkpoints, or `None` if workers save none.
+    pub(crate) peer_checkpoint_period: Option<Duration>,
+    /// The probability that an agent stores a peer checkpoint with other bytes.
+    pub(crate) copy_damage_probability: f64,
     /// Whether a few values span more than one chunk.
     pub(crate) has_large_values: bool,
     pub(crate) network_latency: Duration,
@@ -134,6 +138,9 @@ impl Scenario {
             quota_bytes_per_log: choose(random, [None, None, Some(512 << 10), Some(1 << 20)])
                 .filter(|_| !has_large_values),
             tuple_limits: choose(random, [TupleLimits::PRODUCTION, TupleLimits::TINY]),
+            peer_checkpoint_period: choose(random, [None, Some(100), Some(2000), Some(2000)])
+                .map(Duration::from_millis),
+            copy_damage_probability: choose(random, [0.0, 0.0, 0.3]),
         }
     }
 }

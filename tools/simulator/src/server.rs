@@ -177,7 +177,10 @@ impl Server {
                 }
             }
             Event::Timer => return self.run_process(environment),
-            Event::WorkerExit { .. } | Event::WorkerIsolated => {
+            Event::WorkerExit { .. }
+            | Event::WorkerIsolated
+            | Event::Store(_)
+            | Event::Agent(_) => {
                 unreachable!("a server has no workers")
             }
         }

@@ -7,8 +7,11 @@ use std::time::{Duration, Instant};
 use tuplelog_checker::history::Event as HistoryEvent;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation};
 use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause};
-use tuplelog_session::{Call, Durability, Error, Event as SessionEvent, Session, SessionOptions};
+use tuplelog_session::{
+    Call, Durability, Error, Event as SessionEvent, PeerCheckpointConfig, Session, SessionOptions,
+};
 
+use crate::checkpoint_store::{LOCAL_LATENCY, StoreEvent};
 use crate::environment::{Address, Environment, Event, Node};
 use crate::finish::FinishHistory;
 use crate::history::{History, describe_call, describe_checkpoint, describe_output};
@@ -143,6 +146,11 @@ impl Job {
         );
         options.space_settings = build_space_settings();
         options.assignment = assignment;
+        let min_period = assignment.and(environment.scenario.peer_checkpoint_period);
+        options.peer_checkpoints = min_period.map(|min_period| PeerCheckpointConfig {
+            min_period,
+            ..PeerCheckpointConfig::new(Duration::ZERO)
+        });
         // A scenario has too few workers to reach the default.
         if options.seed.is_multiple_of(2) {
             options.min_idle_takers_per_shard = 0;
@@ -200,8 +208,10 @@ impl Job {
     ) -> Result<(), Violation> {
         let Some(execution) = self.executions.get_mut(&index) else { return Ok(()) };
         environment.discover_stores(&mut execution.session, &mut execution.known_store_count);
-        if let Event::Endpoint { event, .. } = event {
-            event.deliver(environment.now, &mut execution.session);
+        match event {
+            Event::Endpoint { event, .. } => event.deliver(environment.now, &mut execution.session),
+            Event::Agent(event) => execution.session.handle_agent_event(environment.now, *event),
+            _ => {}
         }
         environment.advance_endpoint(&mut execution.session);
         self.handle_session_events(environment, index)?;
@@ -217,6 +227,15 @@ impl Job {
                     environment.now,
                     Node::Agent(machine_index),
                     Event::WorkerIsolated,
+                );
+            }
+            while let Some(request) = execution.session.poll_agent_request() {
+                let event =
+                    Event::Store(Box::new(StoreEvent::WorkerRequest { execution: index, request }));
+                environment.schedule(
+                    environment.now + LOCAL_LATENCY,
+                    Node::Agent(environment.worker_machines[&index]),
+                    event,
                 );
             }
             // Discovery has no timer of its own.

@@ -115,6 +115,9 @@ impl World {
         if let Some(worker) = self.machines.iter().find_map(Machine::find_record) {
             return Some(format!("worker {worker} or its record outlived the job"));
         }
+        if let Some(index) = self.machines.iter().position(Machine::has_peer_checkpoints) {
+            return Some(format!("a peer checkpoint on machine {index} outlived the job"));
+        }
         let leak = self.operator.find_leak().or_else(|| {
             let index = self.servers.iter().position(|server| server.sum_payload_bytes() > 0)?;
             Some(format!("server {index} holds payloads"))

@@ -26,6 +26,30 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
             replacement: "let durable_ticket = self.writes.entry_ticket;",
         }],
     },
+    // The fence of a recovery trims the log up to the peer checkpoint that it restores.
+    PlantedBug {
+        name: "trim-for-peer-checkpoint",
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-session/src/gather.rs",
+            original: "checkpoint: trim_point",
+            replacement: "checkpoint: CheckpointMark {
+                    sequence: restore_point.sequence,
+                    id: tuplelog_protocol::ids::CheckpointId {
+                        counter: trim_point.id.counter + u64::from(restore_point.sequence > trim_point.sequence),
+                        ..trim_point.id
+                    },
+                }",
+        }],
+    },
+    // A recovery does not verify a peer checkpoint.
+    PlantedBug {
+        name: "unverified-peer-checkpoint",
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-session/src/restore.rs",
+            original: "if CopyHeader::compute(",
+            replacement: "if false && CopyHeader::compute(",
+        }],
+    },
     // Shards serve an incarnation that has been replaced.
     PlantedBug {
         name: "no-fence",

@@ -94,6 +94,11 @@ impl<D: Clone> CheckpointStore<D> {
         self.context.copies.find_entry(query).map(|entry| entry.copy.clone())
     }
 
+    /// Lists the copies in this store.
+    pub fn list_headers(&self) -> Vec<CopyHeader> {
+        self.context.copies.list_headers()
+    }
+
     /// Ends a [`StoreAction::Push`].
     pub fn handle_push_result(
         &mut self,

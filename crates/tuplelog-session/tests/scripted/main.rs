@@ -4,6 +4,7 @@ mod calls;
 mod checkpoints;
 mod faults;
 mod payloads;
+mod peer_checkpoints;
 mod replay;
 mod scatter;
 mod script;

@@ -5,7 +5,8 @@ use tuplelog_protocol::ids::CheckpointId;
 use tuplelog_protocol::tuple::{Template, Tuple};
 use tuplelog_service::ConnectionId;
 use tuplelog_session::{
-    Call, CallOutput, Durability, Endpoint, Error, Event, Session, SessionOptions,
+    Call, CallOutput, Durability, Endpoint, Error, Event, PeerCheckpointConfig, Session,
+    SessionOptions,
 };
 
 use crate::cluster::{Cluster, SPACE_NAME};
@@ -29,6 +30,8 @@ impl Cluster {
         if let Some(count) = self.min_idle_takers_per_shard {
             options.min_idle_takers_per_shard = count;
         }
+        options.peer_checkpoints =
+            self.peer_copies.as_ref().map(|_| PeerCheckpointConfig::new(Default::default()));
         let mut session = Session::new(options, self.now).expect("the name is valid");
         session.handle_servers(self.now, vec![STORE]);
         self.sessions.insert(client, session);
@@ -109,15 +112,27 @@ impl Cluster {
 
     /// Starts a checkpoint, and returns its id unless the session skips it.
     pub fn start_checkpoint(&mut self, client: Client, data: &str) -> Option<CheckpointId> {
+        self.start_checkpoint_with(client, data, Durability::Eventual)
+    }
+
+    /// Like [`Self::start_checkpoint`], with `durability`.
+    pub fn start_checkpoint_with(
+        &mut self,
+        client: Client,
+        data: &str,
+        durability: Durability,
+    ) -> Option<CheckpointId> {
         let (now, data) = (self.now, Bytes::from(data.to_owned()));
-        let result = self.get_session(client).start_checkpoint(now, data, Durability::Eventual);
+        let result = self.get_session(client).start_checkpoint(now, data, durability);
         self.run_until_idle();
         result.expect("the session accepts a checkpoint")
     }
 
     /// Runs a checkpoint that must commit.
     pub fn commit_checkpoint(&mut self, client: Client, data: &str) {
-        let id = self.start_checkpoint(client, data).expect("the process is live");
+        let id = self
+            .start_checkpoint_with(client, data, Durability::Immediate)
+            .expect("the process is live");
         assert_eq!(self.poll_event(client), Some(Event::CheckpointCommitted(id)));
     }
 

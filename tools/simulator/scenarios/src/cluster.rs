@@ -10,6 +10,7 @@ use tuplelog_protocol::message::{
     ClientMessage, ClientMessageBody, Refusal, Request, RequestId, Response, ServerMessage,
     ServerRequest,
 };
+use tuplelog_protocol::peer::CheckpointCopy;
 use tuplelog_service::chunk::ChunkService;
 use tuplelog_service::control::ControlService;
 use tuplelog_service::tuple::TupleService;
@@ -41,6 +42,8 @@ pub struct Cluster {
     pub(crate) client_count: u64,
     /// Replaces the default of the sessions that open from now on.
     pub(crate) min_idle_takers_per_shard: Option<u32>,
+    /// `None` if the sessions have no agent.
+    pub(crate) peer_copies: Option<Vec<CheckpointCopy>>,
     pressure: Pressure,
     in_flight: VecDeque<Message>,
     should_hold: Box<dyn Fn(&Message) -> bool>,
@@ -64,6 +67,7 @@ impl Default for Cluster {
             shards,
             sessions: BTreeMap::new(),
             client_count: 0,
+            peer_copies: None,
             pressure: Pressure::Normal,
             min_idle_takers_per_shard: None,
             in_flight: VecDeque::new(),
@@ -199,6 +203,7 @@ impl Cluster {
 
     pub(crate) fn run_until_idle(&mut self) {
         loop {
+            self.answer_agent_requests();
             while let Some((client, message)) = self.poll_transmit() {
                 self.send_client_message(client, message);
             }

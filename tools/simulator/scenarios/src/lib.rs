@@ -4,6 +4,7 @@
 //! sockets. The tests in `tests/scenarios` use it to replay the interleaving behind each of the rules
 //! R1-R17. Nothing depends on this crate. Its functions panic when a scenario cannot proceed.
 
+mod agents;
 mod client;
 mod cluster;
 mod coordinator;

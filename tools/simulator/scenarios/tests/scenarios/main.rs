@@ -4,6 +4,7 @@ mod admission;
 mod hints;
 mod limits;
 mod parking;
+mod peer_checkpoints;
 mod random_faults;
 mod replay;
 mod rules;

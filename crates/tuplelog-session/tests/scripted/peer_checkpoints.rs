@@ -1,0 +1,132 @@
+//! The period of peer checkpoints, and what a session does when its agent or its holders fail.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tuplelog_protocol::call::Gathered;
+use tuplelog_protocol::control::{ControlRequest, Opened};
+use tuplelog_protocol::ids::{CheckpointId, JobId};
+use tuplelog_protocol::message::Response;
+use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader};
+use tuplelog_session::{
+    AgentEvent, AgentRequest, Durability, Event, PeerCheckpointConfig, SessionOptions,
+};
+
+use crate::payloads::accept_chunks;
+use crate::script::{Script, create_opened, create_options};
+
+const STEP_TIME: Duration = Duration::from_millis(10);
+
+fn create_peer_options(unix_time: Duration) -> SessionOptions {
+    SessionOptions {
+        peer_checkpoints: Some(PeerCheckpointConfig::new(unix_time)),
+        ..create_options()
+    }
+}
+
+fn open_with_agent() -> Script {
+    Script::open_with(
+        create_peer_options(Duration::ZERO),
+        Opened { job: Some(JobId(1)), ..create_opened(1) },
+    )
+}
+
+fn start_checkpoint(script: &mut Script) -> CheckpointId {
+    let data = Bytes::from("state");
+    script.session.start_checkpoint(script.now, data, Durability::Eventual).unwrap().unwrap()
+}
+
+fn accept_save(script: &mut Script) -> CheckpointId {
+    let Some(AgentRequest::Save(label, data)) = script.session.poll_agent_request() else {
+        panic!()
+    };
+    let copy = CheckpointCopy { header: CopyHeader::compute(label, &data), data };
+    script.session.handle_agent_event(script.now, AgentEvent::Saved(copy));
+    label.id
+}
+
+fn commit_flush(script: &mut Script) -> ControlRequest {
+    accept_chunks(script);
+    let commit = script.take_request();
+    script.reply(&commit, Response::Done);
+    commit.get_control_request().clone()
+}
+
+/// Returns the Unix times in seconds at which the first four checkpoints are due.
+fn list_due_times(opened_at_ms: u64, pause_ms: u64, transfer_ms: u64) -> [f64; 4] {
+    let unix_time = Duration::from_millis(opened_at_ms);
+    let mut script = Script::open_with(create_peer_options(unix_time), create_opened(1));
+    let opened_at = script.now;
+    [(); 4].map(|()| {
+        while !script.session.is_checkpoint_due(script.now) {
+            script.advance_time(STEP_TIME);
+        }
+        let due_time = unix_time + (script.now - opened_at);
+        script.advance_time(Duration::from_millis(pause_ms));
+        start_checkpoint(&mut script);
+        let id = accept_save(&mut script);
+        script.advance_time(Duration::from_millis(transfer_ms));
+        script.session.handle_agent_event(script.now, AgentEvent::Held(id));
+        due_time.as_secs_f64()
+    })
+}
+
+#[test]
+fn processes_that_open_at_different_times_pause_together() {
+    assert_eq!(list_due_times(100, 1, 10), [2.0, 4.001, 6.002, 8.003]);
+    assert_eq!(list_due_times(1300, 0, 10), [2.0, 4.0, 6.0, 8.0]);
+}
+
+#[test]
+fn period_follows_the_measured_pause_and_transfer_within_the_replay_budget() {
+    assert_eq!(list_due_times(0, 80, 10), [2.0, 8.0, 16.0, 24.0]);
+    assert_eq!(list_due_times(0, 10, 1500), [2.0, 4.0, 8.0, 12.0]);
+    assert_eq!(list_due_times(0, 1000, 10), [2.0, 16.0, 32.0, 48.0]);
+}
+
+#[test]
+fn checkpoint_that_no_holder_takes_is_flushed() {
+    let mut script = open_with_agent();
+    start_checkpoint(&mut script);
+    accept_save(&mut script);
+    script.advance_time(Duration::from_secs(9));
+    script.assert_no_request();
+    script.advance_time(Duration::from_secs(1));
+    assert!(matches!(commit_flush(&mut script), ControlRequest::CommitDeferredCheckpoint { .. }));
+}
+
+#[test]
+fn hung_agent_is_offered_one_checkpoint_and_its_successor_the_newest() {
+    let mut script = open_with_agent();
+    let [_, _, newest] = [(); 3].map(|()| start_checkpoint(&mut script));
+    assert_eq!(std::iter::from_fn(|| script.session.poll_agent_request()).count(), 1);
+
+    script.session.handle_agent_event(script.now, AgentEvent::Disconnected);
+    script.advance_time(Duration::from_secs(1));
+
+    assert_eq!(accept_save(&mut script), newest);
+}
+
+#[test]
+fn recovery_continues_without_an_agent_that_hangs() {
+    let mut script = Script::start(create_peer_options(Duration::ZERO), create_opened(2));
+    assert!(matches!(script.session.poll_agent_request(), Some(AgentRequest::Restore(_))));
+    script.advance_time(Duration::from_secs(20));
+    script.answer_fences(|_| Gathered::default());
+    assert_eq!(script.take_events(), [Event::Opened { restored_checkpoint: None }]);
+}
+
+#[test]
+fn suspension_flushes_the_held_checkpoint_but_awaits_a_newer_one() {
+    let mut script = open_with_agent();
+    start_checkpoint(&mut script);
+    script.assert_no_request();
+
+    let renewal = script.lease_renewals.pop().unwrap();
+    script.deliver(renewal, Ok(Response::LeaseRenewed { suspension_revision: Some(1) }));
+
+    assert!(matches!(commit_flush(&mut script), ControlRequest::CommitDeferredCheckpoint { .. }));
+    assert!(script.session.is_checkpoint_due(script.now));
+    start_checkpoint(&mut script);
+    assert!(matches!(commit_flush(&mut script), ControlRequest::CommitCheckpoint { .. }));
+}

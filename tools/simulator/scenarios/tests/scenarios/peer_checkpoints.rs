@@ -1,0 +1,174 @@
+//! The rules of the two levels of checkpoint.
+
+use std::time::Duration;
+
+use tuplelog_protocol::control::ControlRequest;
+use tuplelog_protocol::ids::{CallHash, Sequence, ShardId, SpaceId};
+use tuplelog_protocol::space::SpaceLimits;
+use tuplelog_scenarios::{Client, Cluster, Message};
+use tuplelog_session::{Durability, Error, Event};
+
+use crate::support::*;
+
+fn count_determinants(cluster: &mut Cluster) -> u64 {
+    cluster.sum_statistic(|statistics| statistics.determinant_count)
+}
+
+fn is_deferred_commit(message: &Message) -> bool {
+    matches!(message.as_control_request(), Some(ControlRequest::CommitDeferredCheckpoint { .. }))
+}
+
+fn run_step(cluster: &mut Cluster, worker: Client, step: i64) {
+    cluster.put_tuple(worker, &make_item(step));
+    assert_eq!(cluster.take_tuple(worker, &item_template()), make_item(step));
+}
+
+/// Runs four steps, with a durable checkpoint after the first and peer checkpoints after the next two.
+fn crash_after_peer_checkpoints() -> Cluster {
+    let mut cluster = Cluster::with_peer_checkpoints();
+    let worker = cluster.open_process("worker");
+    run_step(&mut cluster, worker, 1);
+    cluster.commit_checkpoint(worker, "step 1");
+    for step in [2, 3] {
+        run_step(&mut cluster, worker, step);
+        cluster.start_checkpoint(worker, &format!("step {step}"));
+    }
+    run_step(&mut cluster, worker, 4);
+    cluster.crash_client(worker);
+    cluster
+}
+
+#[test]
+fn r18_recovery_from_peer_checkpoint_trims_only_to_the_durable_one() {
+    let mut cluster = crash_after_peer_checkpoints();
+
+    assert_eq!(cluster.recover_process("worker").1.unwrap(), "step 3");
+
+    assert_eq!(count_determinants(&mut cluster), 3);
+    cluster.peer_copies_mut().clear();
+    let (worker, checkpoint) = cluster.recover_process("worker");
+    assert_eq!(checkpoint.unwrap(), "step 1");
+    (2..=5).for_each(|step| run_step(&mut cluster, worker, step));
+}
+
+#[test]
+fn r18_restored_checkpoint_is_flushed_while_the_frontier_call_blocks() {
+    let mut cluster = Cluster::with_peer_checkpoints();
+    let worker = cluster.open_process("worker");
+    run_step(&mut cluster, worker, 1);
+    cluster.start_checkpoint(worker, "step 1");
+    cluster.start_call(worker, make_take(item_template()));
+    cluster.crash_client(worker);
+    let worker = cluster.open_process("worker");
+    assert_eq!(count_chunks(&mut cluster), 0);
+
+    cluster.start_call(worker, make_take(item_template()));
+
+    let Some(Event::CheckpointCommitted(id)) = cluster.poll_event(worker) else { panic!() };
+    assert_eq!((id.incarnation.0, id.counter), (2, 1));
+    cluster.peer_copies_mut().clear();
+    assert_eq!(cluster.recover_process("worker").1.unwrap(), "step 1");
+    assert_eq!(count_determinants(&mut cluster), 0);
+}
+
+#[test]
+fn r18_retention_counts_from_the_trim_point_and_waits_for_the_flush() {
+    let mut cluster = crash_after_peer_checkpoints();
+    // One step retains about 270 bytes.
+    let limits = SpaceLimits { retention_limit_bytes: 700, ..SpaceLimits::default() };
+    let request = ControlRequest::SetSpaceLimits { space: SpaceId(1), limits };
+    cluster.send_request(ShardId::CONTROL, request.into()).unwrap();
+    let worker = cluster.open_process("worker");
+    cluster.hold_messages(is_deferred_commit);
+    run_step(&mut cluster, worker, 4);
+    cluster.put_tuple(worker, &make_item(5));
+
+    cluster.start_call(worker, make_take(item_template()));
+
+    assert_eq!(cluster.poll_output(worker), None);
+    let commit = cluster.stop_holding();
+    cluster.deliver_messages(&commit);
+    assert_eq!(cluster.poll_output(worker), Some(expect_match(&make_item(5))));
+}
+
+#[test]
+fn r08_divergent_replay_writes_neither_level() {
+    let mut cluster = crash_after_peer_checkpoints();
+    let copies = cluster.peer_copies_mut().clone();
+    let worker = cluster.open_process("worker");
+    cluster.put_tuple(worker, &make_item(-4));
+    assert_eq!(cluster.start_checkpoint(worker, "divergent"), None);
+
+    let result = cluster.run_call(worker, make_take(item_template()));
+
+    assert!(matches!(result, Err(Error::Divergence { .. })));
+    assert_eq!(*cluster.peer_copies_mut(), copies);
+    cluster.peer_copies_mut().clear();
+    assert_eq!(cluster.recover_process("worker").1.unwrap(), "step 1");
+}
+
+#[test]
+fn r19_damaged_copy_gives_way_to_an_older_one_and_then_to_the_durable_checkpoint() {
+    let mut cluster = crash_after_peer_checkpoints();
+    for (index, data, expected) in
+        [(2, "step 9", "step 2"), (1, "step", "step 1"), (0, "", "step 1")]
+    {
+        cluster.peer_copies_mut()[index].data = data.into();
+        assert_eq!(cluster.recover_process("worker").1.unwrap(), expected);
+    }
+}
+
+#[test]
+fn r19_copy_older_than_the_durable_checkpoint_is_not_restored() {
+    let mut cluster = crash_after_peer_checkpoints();
+    let worker = cluster.open_process("worker");
+    run_step(&mut cluster, worker, 4);
+    cluster.commit_checkpoint(worker, "step 4");
+
+    cluster.peer_copies_mut().retain(|copy| copy.data != "step 4");
+
+    assert_eq!(cluster.recover_process("worker").1.unwrap(), "step 4");
+}
+
+#[test]
+fn r19_copy_from_a_history_that_the_shards_lack_is_not_restored() {
+    for sequence in [Sequence(9), Sequence(8)] {
+        let mut cluster = crash_after_peer_checkpoints();
+        let last_call = &mut cluster.peer_copies_mut()[2].header.label.last_call;
+        (last_call.sequence, last_call.call_hash) = (sequence, CallHash([7; 8]));
+
+        let (worker, checkpoint) = cluster.recover_process("worker");
+
+        assert_eq!(checkpoint.unwrap(), "step 2");
+        (3..=5).for_each(|step| run_step(&mut cluster, worker, step));
+    }
+}
+
+#[test]
+fn r19_awaited_checkpoint_has_no_peer_copy_until_it_is_durable() {
+    let mut cluster = Cluster::with_peer_checkpoints();
+    let worker = cluster.open_process("worker");
+    cluster.hold_messages(is_checkpoint_commit);
+
+    cluster.start_checkpoint_with(worker, "awaited", Durability::Immediate);
+
+    assert_eq!(cluster.peer_copies_mut().len(), 0);
+    let commit = cluster.stop_holding();
+    cluster.deliver_messages(&commit);
+    assert_eq!(cluster.peer_copies_mut().len(), 1);
+}
+
+#[test]
+fn newest_checkpoint_of_a_blocked_process_is_flushed_within_the_replay_budget() {
+    let mut cluster = Cluster::with_peer_checkpoints();
+    let worker = cluster.open_process("worker");
+    cluster.start_checkpoint(worker, "older");
+    let newest = cluster.start_checkpoint(worker, "newest").unwrap();
+    cluster.start_call(worker, make_take(item_template()));
+
+    cluster.advance_time(Duration::from_secs(20));
+    assert_eq!(cluster.poll_event(worker), None);
+    cluster.advance_time(Duration::from_secs(10));
+
+    assert_eq!(cluster.poll_event(worker), Some(Event::CheckpointCommitted(newest)));
+}
