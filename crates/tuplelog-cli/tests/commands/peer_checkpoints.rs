@@ -141,6 +141,7 @@ fn process_of_lost_rack_resumes_on_its_holder_from_the_newest_checkpoint() {
     cluster.0.kill_rack(&get_rack(fixture.describe_process()["agent"].as_str().unwrap())).unwrap();
 
     assert_eq!(fixture.wait_for_restored_sum(2), 2);
+    assert!(agents.iter().any(|name| fixture.describe_process()["agent"] == **name));
     fixture.finish_job(3);
 }
 
@@ -185,4 +186,15 @@ fn suspension_flushes_the_checkpoint_of_a_blocked_process() {
     fixture.cluster.expect_exit("job resume test", 0);
 
     assert_eq!(fixture.wait_for_restored_sum(2), 1);
+}
+
+#[test]
+fn failing_job_flushes_the_checkpoint_of_a_blocked_survivor() {
+    let fixture = Fixture::start("--detach --count 2 --max-failures 1");
+    fixture.increment_sum(1);
+
+    fixture.cluster.get_json("tuple put term 1 13");
+
+    fixture.cluster.expect_exit("job attach test", 1);
+    assert_eq!(fixture.describe_process()["checkpoint_sequence"], 2);
 }

@@ -142,7 +142,7 @@ impl Service for ControlService {
             }
             _ => {}
         }
-        self.scheduler.handle_applied(leader, &output);
+        self.scheduler.handle_applied(leader, &output, &self.holders, now);
         if let Some(origin) = origin {
             leader.reply(origin, output.result);
         }
@@ -208,7 +208,7 @@ impl Service for ControlService {
         for report in self.progress.find_hung_workers(leader.state(), &self.leases, now) {
             leader.propose(self.scheduler.judge_exit(leader.state(), report), None);
         }
-        self.scheduler.handle_tick(leader, now);
+        self.scheduler.handle_tick(leader, &self.holders, now);
         if now >= self.next_planning {
             self.plan_placement(leader);
             self.evacuate_isolated_workers(leader);
@@ -443,7 +443,9 @@ impl ControlService {
         let old_starts = std::mem::take(&mut self.suspension_starts);
         for (job, revision, timeout) in leader.state().suspensions().collect::<Vec<_>>() {
             let start = old_starts.get(&(job, revision)).copied().unwrap_or(now);
-            if now - start >= timeout {
+            if now - start >= timeout
+                || self.holders.has_flushed_survivors(leader.state(), job, start, now)
+            {
                 leader.propose(ControlCommand::EndSuspension { job, revision }, None);
             } else {
                 self.suspension_starts.insert((job, revision), start);

@@ -73,7 +73,7 @@ fn list_due_times(opened_at_ms: u64, pause_ms: u64, transfer_ms: u64) -> [f64; 4
 
 #[test]
 fn processes_that_open_at_different_times_pause_together() {
-    assert_eq!(list_due_times(100, 1, 10), [2.0, 4.001, 6.002, 8.003]);
+    assert_eq!(list_due_times(100, 10, 10), [2.0, 4.0, 6.0, 8.0]);
     assert_eq!(list_due_times(1300, 0, 10), [2.0, 4.0, 6.0, 8.0]);
 }
 

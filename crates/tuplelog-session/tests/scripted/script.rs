@@ -8,7 +8,9 @@ use tuplelog_protocol::call::{
 use tuplelog_protocol::cluster::{Pressure, ShardRoute};
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
-use tuplelog_protocol::ids::{Incarnation, ProcessId, ShardId, SpaceId, StoreId, Term, TupleId};
+use tuplelog_protocol::ids::{
+    CheckpointId, Incarnation, ProcessId, ShardId, SpaceId, StoreId, Term, TupleId,
+};
 use tuplelog_protocol::message::{
     ClientMessageBody, Refusal, Request, RequestId, Response, ServerMessage, ServerRequest,
 };
@@ -78,7 +80,7 @@ pub fn create_opened(incarnation: u64) -> Opened {
         incarnation,
         job: None,
         job_revision: 0,
-        min_peer_checkpoint: Default::default(),
+        min_peer_checkpoint: CheckpointId { incarnation: Incarnation(1), counter: 0 },
         checkpoint: None,
         last_call,
     }

@@ -1,5 +1,7 @@
 //! The commands of the control shard, and their outputs.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::call::CallHeader;
 use tuplelog_protocol::chunk::CheckpointManifest;
@@ -117,6 +119,9 @@ pub enum FailureAction {
     Move(String),
     /// Its job fails.
     FailJob,
+    /// Its job is suspended with this timeout, so that the other processes flush their peer
+    /// checkpoints, and then fails.
+    FlushAndFailJob(Duration),
 }
 
 /// The agent that the leader chose for a process. It has no effect unless the process is waiting or

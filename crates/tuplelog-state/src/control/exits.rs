@@ -120,6 +120,7 @@ impl ControlState {
                 self.displace_process(id);
             }
             FailureAction::FailJob => self.fail_job(id),
+            FailureAction::FlushAndFailJob(timeout) => self.suspend_failing_job(id, timeout),
         }
     }
 }

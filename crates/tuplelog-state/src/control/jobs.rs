@@ -225,8 +225,12 @@ impl ControlState {
                 let state = if state == Finished { "has finished" } else { "was cancelled" };
                 return Err(Refusal::Invalid(format!("cannot resume job {job}: it {state}")));
             }
-            (JobChange::Resume, Suspending) => self.set_job_state(job, Running),
-            (JobChange::Resume, Suspended | Failed) => self.resume_job(job),
+            (JobChange::Resume, Suspending) => {
+                self.resume_job(job, self.list_failed_processes(job))
+            }
+            (JobChange::Resume, Suspended | Failed) => {
+                self.resume_job(job, self.tables.jobs.list_remaining(job))
+            }
             (JobChange::Suspend { timeout }, Running) => self.begin_suspension(job, timeout),
             (JobChange::Cancel, Running | Suspending | Suspended | Failed) => self.cancel_job(job),
             _ => return Ok(()),
@@ -250,7 +254,7 @@ impl ControlState {
         let mut awaited = self.tables.jobs.list_remaining(job);
         awaited.retain(|&id| self.get_process(id).is_some_and(|process| process.is_open()));
         if awaited.is_empty() {
-            return self.stop_job(job, JobState::Suspended);
+            return self.complete_suspension(job);
         }
         self.set_job_state(job, JobState::Suspending);
         let suspension = Suspension { timeout, awaited: awaited.into_iter().collect() };
@@ -263,14 +267,53 @@ impl ControlState {
         let Some(suspension) = self.tables.jobs.suspensions.get_mut(&job) else { return };
         suspension.awaited.remove(&process);
         if suspension.awaited.is_empty() {
-            self.stop_job(job, JobState::Suspended);
+            self.complete_suspension(job);
         }
     }
 
     pub(super) fn end_suspension(&mut self, job: JobId, revision: u64) {
         let is_due = |job: &Job| job.state == JobState::Suspending && job.revision == revision;
         if self.tables.jobs.get(job).is_ok_and(is_due) {
-            self.stop_job(job, JobState::Suspended);
+            self.complete_suspension(job);
+        }
+    }
+
+    fn complete_suspension(&mut self, job: JobId) {
+        match self.list_failed_processes(job).first() {
+            Some(&id) => self.fail_job(id),
+            None => self.stop_job(job, JobState::Suspended),
+        }
+    }
+
+    fn list_failed_processes(&self, job: JobId) -> Vec<ProcessId> {
+        let mut processes = self.tables.jobs.list_remaining(job);
+        processes.retain(|&id| {
+            self.get_process(id).is_some_and(|row| row.state == ProcessState::Failed)
+        });
+        processes
+    }
+
+    /// Returns the processes that `job` still waits for, if it fails when its suspension ends.
+    pub fn get_awaited_survivors(&self, job: JobId) -> Option<&BTreeSet<ProcessId>> {
+        let suspension = self.tables.jobs.suspensions.get(&job)?;
+        (!self.list_failed_processes(job).is_empty()).then_some(&suspension.awaited)
+    }
+
+    /// Stops process `id`, which has failed too often, and suspends the others. A resumed job uses no
+    /// peer checkpoint, so they flush theirs first (R19).
+    pub(super) fn suspend_failing_job(&mut self, id: ProcessId, timeout: Duration) {
+        let Some(job) = self.get_process(id).and_then(|process| process.job) else { return };
+        self.unassign_process(id);
+        if let Some(process) = self.tables.processes.get_mut(&id) {
+            process.state = ProcessState::Failed;
+        }
+        if self.tables.jobs.suspensions.contains_key(&job) {
+            return self.stop_awaiting_checkpoint(Some(job), id);
+        }
+        self.begin_suspension(job, timeout);
+        // Workers tell suspensions apart by the revision.
+        if let Some(record) = self.tables.jobs.get_mut(job).filter(|record| record.is_active()) {
+            record.revision += 1;
         }
     }
 
@@ -288,9 +331,9 @@ impl ControlState {
         }
     }
 
-    fn resume_job(&mut self, job: JobId) {
+    fn resume_job(&mut self, job: JobId, stopped_processes: Vec<ProcessId>) {
         self.set_job_state(job, JobState::Running);
-        for id in self.tables.jobs.list_remaining(job) {
+        for id in stopped_processes {
             if let Some(process) = self.tables.processes.get_mut(&id) {
                 process.failures.reset_weight();
             }

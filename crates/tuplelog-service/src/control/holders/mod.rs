@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tuplelog_protocol::ids::{AgentId, ProcessId};
+use tuplelog_protocol::ids::{AgentId, JobId, ProcessId};
 use tuplelog_protocol::inspect::ProcessSummary;
 use tuplelog_protocol::message::{BusyCause, Refusal};
 use tuplelog_protocol::peer::{CopyHeader, CopyReport, Holder, HolderPlan};
@@ -139,6 +139,32 @@ impl Holders {
             return Err(Refusal::Busy(BusyCause::Initializing));
         }
         Ok(self.add_addresses(&holders))
+    }
+
+    /// Returns whether `job` has been failing since `start`, and no agent has since reported a
+    /// checkpoint that is still to be flushed. The survivors may be blocked on the process that failed,
+    /// so such a job does not wait for new checkpoints.
+    pub fn has_flushed_survivors(
+        &self,
+        state: &ControlState,
+        job: JobId,
+        start: Uptime,
+        now: Uptime,
+    ) -> bool {
+        let is_flushed = |&id: &ProcessId| {
+            let Some((process, agent)) =
+                state.get_process(id).and_then(|row| Some((row, row.agent()?)))
+            else {
+                return true;
+            };
+            let Some(entry) = self.get_running_agent(agent, now) else {
+                return now >= self.config.warm_up_time;
+            };
+            let copy = self.copies.get(&(id, agent));
+            entry.reported_at > start
+                && copy.is_none_or(|copy| copy.label.id <= process.get_min_peer_checkpoint())
+        };
+        state.get_awaited_survivors(job).is_some_and(|awaited| awaited.iter().all(is_flushed))
     }
 
     /// Sets `held_checkpoint` in each of `processes`.

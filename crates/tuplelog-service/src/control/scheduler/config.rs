@@ -12,6 +12,8 @@ pub(super) struct SchedulerConfig {
     pub move_kill_count: u64,
     /// A failure that has repeated on this many agents, or on all, is a failure of the program.
     pub max_suspect_count: usize,
+    /// How long a failing job waits for its processes to flush their peer checkpoints.
+    pub failure_flush_timeout: Duration,
     /// The duration of a first quarantine. Each further one lasts twice as long.
     pub min_quarantine: Duration,
     /// The duration of the longest quarantine.
@@ -30,6 +32,7 @@ impl Default for SchedulerConfig {
             move_crash_count: 2,
             move_kill_count: 5,
             max_suspect_count: 8,
+            failure_flush_timeout: Duration::from_mins(1),
             min_quarantine: Duration::from_secs(30),
             max_quarantine: Duration::from_mins(16),
             backoff_reset_delay: Duration::from_hours(1),

@@ -79,7 +79,11 @@ fn choose_action(
         .map(|(_, other)| other)
         .peekable();
     if suspects.len() >= config.max_suspect_count || alternatives.peek().is_none() {
-        return if is_at_limit { FailureAction::FailJob } else { FailureAction::Restart };
+        return if is_at_limit {
+            FailureAction::FlushAndFailJob(config.failure_flush_timeout)
+        } else {
+            FailureAction::Restart
+        };
     }
     let is_move_due = is_machine_fault || suspects.len() > 1 || {
         let FailureCount { crash_count, kill_count } = history.counts[&agent];

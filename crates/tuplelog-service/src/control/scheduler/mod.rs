@@ -17,6 +17,7 @@ use self::placement::Planner;
 use self::quarantine::QuarantineTimers;
 use super::ControlService;
 use super::clock::Uptime;
+use super::holders::Holders;
 use crate::Leader;
 
 #[derive(Default)]
@@ -38,6 +39,8 @@ impl Scheduler {
         &mut self,
         leader: &mut impl Leader<ControlService>,
         output: &ControlOutput,
+        holders: &Holders,
+        now: Uptime,
     ) {
         if let Some(ControlEvent::FrontierReported(process)) = output.event
             && output.result.is_ok()
@@ -47,17 +50,26 @@ impl Scheduler {
         }
         let is_plan = output.event == Some(ControlEvent::ProcessesAssigned);
         if is_plan || (output.needs_scheduling && !self.is_plan_unapplied) {
-            let placements = Planner::new(&self.config, leader.state()).place_waiting_processes();
+            let list_holders = |id| holders.list_holders(leader.state(), id, now);
+            let placements =
+                Planner::new(&self.config, leader.state()).place_waiting_processes(&list_holders);
             self.propose_plan(leader, placements);
         }
     }
 
-    pub fn handle_tick(&mut self, leader: &mut impl Leader<ControlService>, now: Uptime) {
+    pub fn handle_tick(
+        &mut self,
+        leader: &mut impl Leader<ControlService>,
+        holders: &Holders,
+        now: Uptime,
+    ) {
         for command in self.quarantine_timers.find_expired(&self.config, leader.state(), now) {
             leader.propose(command, None);
         }
         if !self.is_plan_unapplied {
-            let placements = Planner::new(&self.config, leader.state()).place_all_processes();
+            let list_holders = |id| holders.list_holders(leader.state(), id, now);
+            let placements =
+                Planner::new(&self.config, leader.state()).place_all_processes(&list_holders);
             self.propose_plan(leader, placements);
         }
     }

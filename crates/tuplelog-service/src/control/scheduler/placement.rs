@@ -9,6 +9,9 @@ use tuplelog_state::control::{Agent, ControlState, ProcessPlacement, SlotKind};
 use super::SchedulerConfig;
 use super::failures::list_suspects;
 
+/// Lists the agents with peer checkpoints of a process, best first.
+type ListHolders<'a> = dyn Fn(ProcessId) -> Vec<AgentId> + 'a;
+
 /// The next free slot of an agent. The order of the fields is the order of preference.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct FreeSlot {
@@ -50,15 +53,18 @@ impl<'a> Planner<'a> {
     }
 
     /// Visits no agent unless a process waits.
-    pub fn place_waiting_processes(mut self) -> Vec<ProcessPlacement> {
-        self.state.waiting_jobs().for_each(|job| self.place_job(job));
+    pub fn place_waiting_processes(
+        mut self,
+        list_holders: &ListHolders<'_>,
+    ) -> Vec<ProcessPlacement> {
+        self.state.waiting_jobs().for_each(|job| self.place_job(job, list_holders));
         self.placements
     }
 
     /// Also gives the remaining slots to the processes of draining agents.
-    pub fn place_all_processes(mut self) -> Vec<ProcessPlacement> {
+    pub fn place_all_processes(mut self, list_holders: &ListHolders<'_>) -> Vec<ProcessPlacement> {
         let state = self.state;
-        state.waiting_jobs().for_each(|job| self.place_job(job));
+        state.waiting_jobs().for_each(|job| self.place_job(job, list_holders));
         let mut processes_by_job = BTreeMap::<_, Vec<_>>::new();
         let draining = state.agents().values().filter(|agent| agent.is_draining);
         for id in draining.flat_map(Agent::processes) {
@@ -73,7 +79,8 @@ impl<'a> Planner<'a> {
             // These processes run, so a quarantined agent is no improvement.
             candidates.free_slots.retain(|slot| !slot.is_quarantined);
             for id in processes {
-                self.place_process(&mut candidates, id, SlotKind::Spare);
+                self.place_on_holder(&mut candidates, id, list_holders)
+                    .or_else(|| self.place_process(&mut candidates, id, SlotKind::Spare));
             }
         }
         self.placements
@@ -81,13 +88,13 @@ impl<'a> Planner<'a> {
 
     /// Processes that have failed go first, so that a broken program is recognized before the rest of
     /// its queue has run. Then come those that cannot use a spare slot.
-    fn place_job(&mut self, job: JobId) {
+    fn place_job(&mut self, job: JobId, list_holders: &ListHolders<'_>) {
         let state = self.state;
         let mut candidates = self.list_candidates(job);
         if candidates.free_slots.is_empty() {
             return;
         }
-        let (displaced, failed): (Vec<_>, Vec<_>) = state
+        let (mut displaced, failed): (Vec<_>, Vec<_>) = state
             .waiting_processes(job, SlotKind::Spare)
             .partition(|&id| self.list_suspects(id).is_empty());
         for id in failed {
@@ -96,9 +103,33 @@ impl<'a> Planner<'a> {
         // If one of these finds no slot, neither does the next.
         (state.waiting_processes(job, SlotKind::Ordinary))
             .try_for_each(|id| self.place_process(&mut candidates, id, SlotKind::Ordinary));
+        displaced.retain(|&id| self.place_on_holder(&mut candidates, id, list_holders).is_none());
         displaced
             .into_iter()
             .try_for_each(|id| self.place_process(&mut candidates, id, SlotKind::Spare));
+    }
+
+    /// Saves the download of a checkpoint, but never takes a spare slot while an ordinary one is free:
+    /// a crowded machine would slow the process for the rest of its run.
+    fn place_on_holder(
+        &mut self,
+        candidates: &mut Candidates,
+        id: ProcessId,
+        list_holders: &ListHolders<'_>,
+    ) -> Option<()> {
+        let has_room = self.placements.len() < self.config.max_plan_length;
+        let best_kind = candidates.free_slots.first().filter(|_| has_room)?.kind;
+        let slot = (list_holders(id).iter())
+            .filter_map(|holder| {
+                self.get_free_slot(self.state.agents().get(holder)?, candidates.job)
+            })
+            .find(|slot| {
+                !slot.is_quarantined
+                    && slot.kind <= best_kind
+                    && candidates.free_slots.contains(slot)
+            })?;
+        self.occupy_slot(candidates, id, slot);
+        Some(())
     }
 
     fn list_suspects(&self, id: ProcessId) -> BTreeSet<AgentId> {
@@ -143,7 +174,12 @@ impl<'a> Planner<'a> {
             SlotKind::Ordinary => self.choose_slot(candidates, &BTreeSet::new()),
             SlotKind::Spare => self.choose_slot(candidates, &self.list_suspects(id)),
         };
-        let slot @ FreeSlot { agent, .. } = slot.filter(|slot| slot.kind <= last_kind)?;
+        self.occupy_slot(candidates, id, slot.filter(|slot| slot.kind <= last_kind)?);
+        Some(())
+    }
+
+    fn occupy_slot(&mut self, candidates: &mut Candidates, id: ProcessId, slot: FreeSlot) {
+        let agent = slot.agent;
         let assignment =
             self.state.build_next_assignment(id).expect("agents can start the process");
         let assignment_bytes = codec::measure_encoded_length(&assignment);
@@ -160,7 +196,6 @@ impl<'a> Planner<'a> {
         candidates
             .free_slots
             .extend(self.get_free_slot(&self.state.agents()[&agent], candidates.job));
-        Some(())
     }
 
     /// A process takes a quarantined agent only if no better one exists, free or not. Otherwise a

@@ -1,6 +1,7 @@
 //! Tests of the control service, in virtual time, on a replica that commits at once.
 
 mod admission;
+mod holders;
 mod leases;
 mod requests;
 mod scheduler;

@@ -12,9 +12,13 @@ fn build_command((kind, first, second, third): (u8, u64, u64, u64)) -> ControlCo
     let (process, job, name) = (ProcessId(first), JobId(first % 3), format!("worker-{first}"));
     let (incarnation, epoch) = (Incarnation(second), AssignmentEpoch(second));
     let changes = [JobChange::Suspend { timeout: Duration::MAX }, JobChange::Resume];
-    let actions =
-        [FailureAction::Restart, FailureAction::Move(name.clone()), FailureAction::FailJob];
-    let action = actions[usize::from(kind) % 3].clone();
+    let actions = [
+        FailureAction::Restart,
+        FailureAction::Move(name.clone()),
+        FailureAction::FailJob,
+        FailureAction::FlushAndFailJob(Duration::MAX),
+    ];
+    let action = actions[(usize::from(kind) + third as usize) % actions.len()].clone();
     let agent = AgentId(third);
     match kind {
         0..3 => {

@@ -123,7 +123,7 @@ fn r19_copy_older_than_the_durable_checkpoint_is_not_restored() {
     let mut cluster = crash_after_peer_checkpoints();
     let worker = cluster.open_process("worker");
     run_step(&mut cluster, worker, 4);
-    cluster.commit_checkpoint(worker, "step 4");
+    cluster.start_checkpoint_with(worker, "step 4", Durability::Immediate);
 
     cluster.peer_copies_mut().retain(|copy| copy.data != "step 4");
 

@@ -1,0 +1,151 @@
+//! The placement of holders, and what the leader concludes from the reports of copies.
+
+use tuplelog_protocol::control::JobChange;
+use tuplelog_protocol::ids::{CheckpointId, JobId, ProcessId};
+use tuplelog_protocol::peer::{CheckpointLabel, CopyHeader, CopyReport, Holder, HolderPlan};
+
+use super::*;
+
+/// The holders of each process, with its agent.
+type Plans = BTreeMap<ProcessId, (u64, Vec<AgentId>)>;
+
+const AGENT_COUNT: u64 = 100;
+
+fn build_report(agent: u64) -> CopyReport {
+    let sender = Holder { agent: AgentId(agent), address: ([127, 0, 0, 1], 1).into() };
+    let (copies, holders, failed_holders) = Default::default();
+    CopyReport { sender, free_bytes: 1 << 30, copies, holders, failed_holders }
+}
+
+fn build_header(process: ProcessId, counter: u64) -> CopyHeader {
+    let id = CheckpointId { incarnation: Incarnation(1), counter };
+    let (last_call, untrimmed_log) = Default::default();
+    CopyHeader::compute(
+        CheckpointLabel { space: SpaceId(1), process, id, last_call, untrimmed_log },
+        &[],
+    )
+}
+
+impl Harness {
+    /// Starts agents in 20 racks, and a job that fills their ordinary slots.
+    fn start_full_job() -> (Self, Plans) {
+        let mut harness = Self::start(3);
+        for agent in 0..AGENT_COUNT {
+            harness.start_agent(agent);
+            harness.send_report(build_report(agent));
+        }
+        let spec = build_job(8 * AGENT_COUNT as u32);
+        harness.call_control(ControlRequest::SubmitJob { token: 1, spec });
+        let plans = harness.exchange_plans(&Plans::new(), 0..AGENT_COUNT);
+        for assignment in
+            (0..AGENT_COUNT).flat_map(|agent| harness.list_assignments(agent)).collect::<Vec<_>>()
+        {
+            harness.open_process(&assignment.name, Some(assignment.epoch));
+        }
+        (harness, plans)
+    }
+
+    fn send_report(&mut self, report: CopyReport) -> Option<HolderPlan> {
+        let Ok(Response::Control(response)) = self.call(ControlRequest::ReportCopies(report))
+        else {
+            return None;
+        };
+        let ControlResponse::HolderPlan(plan) = *response else { panic!("{response:?}") };
+        Some(plan)
+    }
+
+    /// Reports that `agents` follow `plans`, and that each first holder has the newer copy.
+    fn exchange_plans(&mut self, plans: &Plans, agents: impl Iterator<Item = u64>) -> Plans {
+        let mut new_plans = plans.clone();
+        for agent in agents {
+            let mut report = build_report(agent);
+            for (&process, (owner, holders)) in plans {
+                report.holders.extend((*owner == agent).then(|| (process, holders.clone())));
+                let index = holders.iter().position(|holder| holder.0 == agent);
+                report.copies.extend(index.map(|index| build_header(process, 2 - index as u64)));
+            }
+            for (process, holders) in self.send_report(report).unwrap_or_default().holders {
+                new_plans
+                    .insert(process, (agent, holders.iter().map(|holder| holder.agent).collect()));
+            }
+        }
+        new_plans
+    }
+}
+
+#[test]
+fn each_process_has_holders_in_two_other_racks_that_outlast_the_leader() {
+    let (mut harness, plans) = Harness::start_full_job();
+    assert_eq!(plans.len(), 800);
+    for (owner, holders) in plans.values() {
+        let racks: BTreeSet<_> = holders.iter().map(|id| id.0 % 20).chain([owner % 20]).collect();
+        assert_eq!(racks.len(), 3);
+    }
+    for agent in (0..AGENT_COUNT).map(AgentId) {
+        let load = plans.values().filter(|(_, holders)| holders.contains(&agent)).count();
+        assert!((14..=18).contains(&load), "agent {agent} holds {load} processes");
+    }
+    harness.change_leader();
+    for _ in 0..2 {
+        assert_eq!(harness.exchange_plans(&plans, 0..AGENT_COUNT), plans);
+    }
+}
+
+#[test]
+fn processes_of_a_lost_rack_start_on_their_holders() {
+    let (mut harness, plans) = Harness::start_full_job();
+    let survivors = (0..AGENT_COUNT).filter(|agent| agent % 20 != 0);
+    harness.live_holders = survivors.clone().map(|id| LeaseHolder::Agent(AgentId(id))).collect();
+    for _ in 0..6 {
+        harness.exchange_plans(&plans, survivors.clone());
+        harness.run_for_seconds(2.0);
+    }
+    for (process, (_, holders)) in plans.iter().filter(|(_, (owner, _))| owner % 20 == 0) {
+        let agent = harness.leader.state.get_process(*process).unwrap().agent();
+        assert_eq!(agent, Some(holders[0]), "process {process}");
+    }
+}
+
+#[test]
+fn holder_that_fails_or_stops_reporting_is_replaced() {
+    let (mut harness, plans) = Harness::start_full_job();
+    let (&process, (owner, holders)) = plans.first_key_value().unwrap();
+    let report = CopyReport {
+        holders: vec![(process, holders.clone())],
+        failed_holders: vec![holders[0]],
+        ..build_report(*owner)
+    };
+    let planned = harness.send_report(report).unwrap().holders.remove(0).1;
+    assert!(planned[0].agent == holders[1] && !holders.contains(&planned[1].agent));
+
+    let mut plans = plans.clone();
+    for _ in 0..3 {
+        harness.run_for_seconds(2.0);
+        plans = harness.exchange_plans(&plans, 1..AGENT_COUNT);
+    }
+    assert!(
+        plans.values().all(|(_, holders)| holders.len() == 2 && !holders.contains(&AgentId(0)))
+    );
+}
+
+#[test]
+fn r19_copy_from_before_the_job_stopped_is_obsolete() {
+    let (mut harness, _) = Harness::start_full_job();
+    let header = build_header(ProcessId(1), 1);
+    let report = CopyReport { copies: vec![header], ..build_report(5) };
+    assert_eq!(harness.send_report(report.clone()).unwrap().obsolete_copies, []);
+
+    for (revision, change) in
+        (0..).zip([JobChange::Suspend { timeout: Duration::ZERO }, JobChange::Resume])
+    {
+        harness.call_control(ControlRequest::ChangeJob { job: JobId(1), revision, change });
+        harness.run_for_seconds(1.0);
+    }
+
+    assert_eq!(
+        harness.send_report(report).unwrap().obsolete_copies,
+        [(ProcessId(1), header.label.id)]
+    );
+    let opened = harness.leader.state.describe_process(SPACE, "worker-0").unwrap();
+    assert!(opened.min_peer_checkpoint > header.label.id);
+}
