@@ -15,8 +15,8 @@ use crate::types::{Entry, HardState};
 const HEADER_BYTES: usize = 9;
 /// The distance from the start of an entry record to its data.
 pub(crate) const ENTRY_HEADER_BYTES: usize = HEADER_BYTES + 22;
-/// Zeros at the start of the body of an entry record.
-const ENTRY_RESERVED_BYTES: usize = 1;
+/// The value of the first byte after the header of an entry record.
+const ENTRY_RESERVED_BYTE: u8 = 0;
 
 const ENTRY_TYPE: u8 = 1;
 const CHANGE_TYPE: u8 = 2;
@@ -108,7 +108,7 @@ impl Record {
         match self {
             Self::Entry(shard, entry) => {
                 cursor.put_u8(ENTRY_TYPE);
-                cursor.put_bytes(0, ENTRY_RESERVED_BYTES);
+                cursor.put_u8(ENTRY_RESERVED_BYTE);
                 cursor.put_u8(shard.kind as u8);
                 cursor.put_u32_le(shard.number);
                 cursor.put_u64_le(entry.index.0);
@@ -136,8 +136,8 @@ impl Record {
         let mut body = input.split_to(length);
         body.advance(HEADER_BYTES);
         let record = match record_type {
-            ENTRY_TYPE if length >= ENTRY_HEADER_BYTES => {
-                body.advance(ENTRY_RESERVED_BYTES);
+            ENTRY_TYPE if length >= ENTRY_HEADER_BYTES && body[0] == ENTRY_RESERVED_BYTE => {
+                body.advance(1);
                 let shard_kind = *ShardKind::ALL.get(usize::from(body.get_u8()))?;
                 let shard = ShardId { kind: shard_kind, number: body.get_u32_le() };
                 let (index, term) = (LogIndex(body.get_u64_le()), Term(body.get_u64_le()));
