@@ -34,6 +34,9 @@ pub struct WorkerMetadata {
     /// What the shim starts. Records of release 0.1.0 lack it.
     #[serde(default)]
     pub launch: Launch,
+    /// For a standby, the file that exists until it is promoted. Its output is withheld meanwhile.
+    #[serde(default)]
+    pub standby_path: Option<PathBuf>,
 }
 
 impl WorkerMetadata {
@@ -102,8 +105,14 @@ impl DataDirectory {
         self.path.join(FIFOS_DIRECTORY).join("checkpoints")
     }
 
+    /// Returns the [`WorkerMetadata::standby_path`] of that worker.
+    pub(crate) fn get_standby_path(&self, process: ProcessId) -> PathBuf {
+        self.get_fifo_path(process).with_extension("standby")
+    }
+
     pub(crate) fn remove_record(&self, process: ProcessId) {
         let _ = fs::remove_file(self.get_fifo_path(process));
+        let _ = fs::remove_file(self.get_standby_path(process));
         let _ = fs::remove_file(self.get_record_path(process));
     }
 

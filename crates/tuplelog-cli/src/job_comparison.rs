@@ -50,6 +50,9 @@ pub fn list_kept_job_settings(stored: &JobSpec, requested: &JobSpec) -> BTreeSet
     if stored.max_failure_count != requested.max_failure_count {
         settings.insert("max_failure_count".into());
     }
+    if stored.uses_standbys != requested.uses_standbys {
+        settings.insert("standby".into());
+    }
     if requested.output_directory.is_some() && stored.output_directory != requested.output_directory
     {
         settings.insert("output_directory".into());

@@ -26,6 +26,8 @@ pub struct JobFile {
     #[serde(default, deserialize_with = "deserialize_path")]
     pub output_directory: Option<PathBuf>,
     pub max_failure_count: Option<NonZeroU32>,
+    #[serde(default)]
+    pub standby: bool,
     #[serde(default, with = "config_value::duration")]
     pub progress_timeout: Option<Duration>,
     #[serde(default, with = "config_value::duration")]

@@ -86,6 +86,12 @@ impl Checkpointer {
         self.restored = Some((copy, usage));
     }
 
+    /// Forgets the restored peer checkpoint if the original has committed it, or a newer one, while this
+    /// session was a standby. Its flush would be refused (R3).
+    pub fn discard_restored_before(&mut self, min_id: CheckpointId) {
+        self.restored.take_if(|(copy, _)| copy.header.label.id < min_id);
+    }
+
     /// Makes the restored peer checkpoint the first of this incarnation, and flushes it (R18). The
     /// frontier call must have been checked, so that a divergent replay replaces nothing (R8).
     pub fn adopt_restored(&mut self, context: &Context) {

@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use tuplelog_protocol::call::{CallHeader, LastCall, Revocation};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::ids::{Incarnation, ProcessId, ShardId, SpaceId};
+use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::{BusyCause, Refusal, Request, RequestId, Response, ServerRequest};
 use tuplelog_router::{Router, Stall};
 
@@ -20,6 +21,7 @@ use crate::options::{OpenMode, SessionOptions};
 /// Why a request was sent, and so which part of the session gets its response.
 pub(crate) enum Purpose {
     Open,
+    Promote,
     Gather,
     Step(StepRequest),
     Watch {
@@ -73,6 +75,8 @@ pub(crate) struct Context {
     pub space: SpaceId,
     pub process: ProcessId,
     pub incarnation: Incarnation,
+    /// Present until the promotion, which starts `incarnation`.
+    pub standby: Option<AssignmentId>,
     pub router: Router,
     pub backpressure: Backpressure,
     pub random: fastrand::Rng,
@@ -99,6 +103,7 @@ impl Context {
             space: SpaceId::default(),
             process: ProcessId::default(),
             incarnation: Incarnation::default(),
+            standby: options.standby.filter(|_| options.mode == OpenMode::Recover),
             router: Router::new(options.handle, random.u64(..)),
             backpressure: Backpressure::default(),
             options,
@@ -113,11 +118,21 @@ impl Context {
     pub fn adopt_identity(&mut self, opened: &Opened) {
         self.space = opened.space.id;
         self.process = opened.process;
-        self.incarnation = opened.incarnation;
+        self.incarnation =
+            if self.is_standby() { opened.incarnation.next() } else { opened.incarnation };
+    }
+
+    pub fn is_standby(&self) -> bool {
+        self.standby.is_some()
+    }
+
+    pub fn record_promotion(&mut self) {
+        self.standby = None;
+        self.events.push_back(Event::Promoted);
     }
 
     pub fn is_read_only(&self) -> bool {
-        self.options.mode == OpenMode::ReadOnlyReplay
+        self.options.mode == OpenMode::ReadOnlyReplay || self.is_standby()
     }
 
     pub fn get_name(&self) -> String {

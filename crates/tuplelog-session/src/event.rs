@@ -14,6 +14,8 @@ pub enum Event {
         /// The newest usable checkpoint of an earlier incarnation.
         restored_checkpoint: Option<Bytes>,
     },
+    /// The worker, which was started as a standby, has replaced the original.
+    Promoted,
     /// The outstanding call has completed.
     CallCompleted(CallOutput),
     /// This checkpoint is committed. It supersedes every checkpoint with a lower id.

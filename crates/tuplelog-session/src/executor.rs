@@ -18,6 +18,7 @@ use crate::event::RecoveryStatistics;
 use crate::fetch::Fetcher;
 use crate::gather::GatheredLog;
 use crate::live::LiveStep;
+use crate::options::OpenMode;
 use crate::plan::{OutputShape, Planner};
 use crate::replay::{ReplayAction, ReplayLog};
 use crate::step::{Expectation, Routed, Step};
@@ -37,6 +38,8 @@ pub(crate) struct Executor {
     pub fetcher: Fetcher,
     pub watches: Watches,
     pub statistics: RecoveryStatistics,
+    /// Whether a standby has reached a step that its log cannot answer (R20).
+    pub needs_promotion: bool,
     log: ReplayLog,
     space: Space,
     planner: Planner,
@@ -53,6 +56,7 @@ impl Executor {
         Self {
             fetcher: Fetcher::default(),
             watches: Watches::default(),
+            needs_promotion: false,
             log: ReplayLog::default(),
             statistics: RecoveryStatistics::default(),
             space: opened.space.clone(),
@@ -70,6 +74,13 @@ impl Executor {
     pub fn start_replay(&mut self, context: &mut Context, log: GatheredLog) {
         self.last_call = log.restore_point;
         self.statistics.checkpoint_sequence = log.restore_point.sequence;
+        self.extend_replay(context, log);
+    }
+
+    /// Replaces the rest of the log by `log`, which starts after the last completed call.
+    pub fn extend_replay(&mut self, context: &mut Context, log: GatheredLog) {
+        assert_eq!(log.restore_point, self.last_call);
+        self.needs_promotion = false;
         self.log = ReplayLog::new(log, &mut self.fetcher);
         self.statistics.frontier = self.log.frontier();
         self.fetcher.fill_window(context);
@@ -110,7 +121,7 @@ impl Executor {
     }
 
     fn check_writable(&self, context: &Context) -> Result<(), Error> {
-        if context.is_read_only() {
+        if context.options.mode == OpenMode::ReadOnlyReplay {
             let call_count = self.statistics.replayed_call_count;
             return Err(Error::ReplayComplete { process: context.get_name(), call_count });
         }
@@ -139,7 +150,7 @@ impl Executor {
         checkpointer: &mut Checkpointer,
     ) -> Result<Option<CallOutput>, Error> {
         loop {
-            if !self.advance_current_step(context, checkpointer)? {
+            if self.needs_promotion || !self.advance_current_step(context, checkpointer)? {
                 return Ok(None);
             }
             let Some(step) = self.later_steps.front() else {
@@ -147,7 +158,7 @@ impl Executor {
             };
             let expectation = step.get_expectation();
             // The limit cannot apply during replay, when the program is unable to checkpoint (R8).
-            if self.has_completed_frontier() {
+            if self.has_completed_frontier() && !context.is_standby() {
                 self.check_writable(context)?;
                 if expectation.determinant_count > 0
                     && !checkpointer.has_retention_capacity(context)?
@@ -169,7 +180,7 @@ impl Executor {
         let action = if self.has_completed_frontier() {
             ReplayAction::Execute
         } else {
-            self.log.check_call(context, &mut self.fetcher, call, expectation)?
+            self.log.check_call(context, &mut self.fetcher, call, &step)?
         };
         let (live, unfetched_count) = match action {
             ReplayAction::Replay { match_count } if match_count < expectation.min_match_count => {
@@ -177,6 +188,11 @@ impl Executor {
                 return Err(self.log.report_divergence(context, call.sequence, cause));
             }
             ReplayAction::Replay { match_count } => (None, match_count),
+            ReplayAction::Execute if context.is_standby() => {
+                self.later_steps.push_front(step);
+                self.needs_promotion = true;
+                return Ok(());
+            }
             ReplayAction::Execute => {
                 self.check_writable(context)?;
                 let header = context.create_header(call);

@@ -1,5 +1,7 @@
 //! The second step of recovery: fencing every shard, and collecting the log of the process.
 
+use std::collections::BTreeMap;
+
 use tuplelog_protocol::call::{
     CheckpointMark, Determinant, DeterminantPosition, Fence, Gathered, LastCall, MatchBody,
 };
@@ -22,13 +24,13 @@ pub(crate) struct GatheredLog {
     /// The last call that the restored checkpoint includes.
     pub restore_point: LastCall,
     /// The last call on each shard, the control shard included (R15).
-    pub rows: Vec<LastCall>,
+    pub rows: BTreeMap<ShardId, LastCall>,
     pub determinants: Vec<(ShardId, Determinant)>,
 }
 
 impl GatheredLog {
     pub fn get_frontier(&self) -> Sequence {
-        self.rows.iter().map(|row| row.sequence).fold(self.restore_point.sequence, Sequence::max)
+        self.rows.values().map(|row| row.sequence).fold(self.restore_point.sequence, Sequence::max)
     }
 
     /// Returns the encoded length of the matches, counting only the first page of each determinant.
@@ -66,7 +68,7 @@ impl Gather {
         let mut gather = Self {
             log: GatheredLog {
                 restore_point,
-                rows: vec![opened.last_call],
+                rows: BTreeMap::from([(ShardId::CONTROL, opened.last_call)]),
                 determinants: Vec::new(),
             },
             trim_point,
@@ -98,10 +100,12 @@ impl Gather {
     /// were restored from a backup that is older than a peer checkpoint (R19).
     pub fn contains_restore_point(&self) -> bool {
         let GatheredLog { restore_point, rows, .. } = &self.log;
-        let sequences = rows.iter().map(|row| row.sequence);
+        let sequences = rows.values().map(|row| row.sequence);
         let frontier = sequences.fold(self.trim_point.sequence, Sequence::max);
         (self.trim_point.sequence..=frontier).contains(&restore_point.sequence)
-            && rows.iter().all(|row| row.sequence != restore_point.sequence || row == restore_point)
+            && rows
+                .values()
+                .all(|row| row.sequence != restore_point.sequence || row == restore_point)
     }
 
     fn get_first_position(&self) -> DeterminantPosition {
@@ -125,7 +129,7 @@ impl Gather {
         self.check_untrimmed(context, &page)?;
         match self.round {
             Round::Fence => {
-                self.log.rows.push(page.last_call);
+                self.log.rows.insert(shard, page.last_call);
                 self.add_page(context, shard, page, END_OF_LOG.sequence);
             }
             Round::ReadRows => self.add_row(context, shard, page.last_call),
@@ -153,7 +157,7 @@ impl Gather {
     }
 
     fn add_row(&mut self, context: &mut Context, shard: ShardId, row: LastCall) {
-        self.log.rows.push(row);
+        self.log.rows.insert(shard, row);
         if shard.kind == ShardKind::Tuple {
             self.tuple_shards.push(shard);
         }

@@ -25,6 +25,7 @@ mod options;
 mod period;
 mod plan;
 mod process;
+mod promotion;
 mod replay;
 mod restore;
 mod scatter;

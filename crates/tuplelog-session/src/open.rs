@@ -1,7 +1,7 @@
 //! The first step of recovery: becoming the next incarnation of a process.
 
 use tuplelog_protocol::control::{
-    ControlRequest, ControlResponse, Open, OpenGuard, Opened, SpaceTableVersion,
+    ControlRequest, ControlResponse, Open, OpenGuard, Opened, Promotion, SpaceTableVersion,
 };
 use tuplelog_protocol::ids::{Incarnation, ShardId};
 use tuplelog_protocol::message::Response;
@@ -19,7 +19,11 @@ impl Opening {
     pub fn start(context: &mut Context) -> Self {
         let opening =
             Self { token: context.random.u64(..), spaces_version: SpaceTableVersion::default() };
-        if context.is_read_only() {
+        if let Some(standby) = context.standby {
+            let (space, name) = (context.options.space.clone(), context.get_name());
+            let request = ControlRequest::DescribeForStandby { standby, space, name };
+            context.send_control(request, Purpose::Open);
+        } else if context.is_read_only() {
             context.send_describe(Purpose::Open);
         } else {
             opening.send_open(context, Incarnation(0));
@@ -34,6 +38,18 @@ impl Opening {
     ) -> Result<Option<Opened>, Error> {
         match expect_control(response)? {
             ControlResponse::Opened(opened) => Ok(Some(opened)),
+            // The original never opened this process, so it cannot have passed this point.
+            ControlResponse::IncarnationChanged(_) if context.is_standby() => {
+                let standby = context.standby.expect("the guard has checked it");
+                let request = ControlRequest::Promote(Promotion { standby, takeover: None });
+                context.send_control(request, Purpose::Open);
+                Ok(None)
+            }
+            ControlResponse::Promoted if context.is_standby() => {
+                context.record_promotion();
+                self.send_open(context, Incarnation(0));
+                Ok(None)
+            }
             ControlResponse::IncarnationChanged(current) if !context.is_read_only() => {
                 self.send_open(context, current);
                 Ok(None)

@@ -29,6 +29,10 @@ pub struct SessionOptions {
     pub space_settings: SpaceSettings,
     /// The assignment of a worker that an agent started.
     pub assignment: Option<AssignmentId>,
+    /// The assignment of a worker that was started as a standby, for every process that it opens. In the
+    /// mode `Recover`, the session then replays without a fence, and promotes the worker before it
+    /// changes anything.
+    pub standby: Option<AssignmentId>,
     /// Present if the driver can reach an agent, which keeps peer checkpoints.
     pub peer_checkpoints: Option<PeerCheckpointConfig>,
     /// Where the program runs, for `status`.
@@ -58,6 +62,7 @@ impl SessionOptions {
             name: name.into(),
             space_settings: SpaceSettings::default(),
             assignment: None,
+            standby: None,
             peer_checkpoints: None,
             location: WorkerLocation::default(),
             mode: OpenMode::default(),

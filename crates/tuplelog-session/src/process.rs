@@ -14,7 +14,10 @@ use crate::context::{Context, Purpose, Reply, expect_control, expect_done, rejec
 use crate::error::Error;
 use crate::event::Event;
 use crate::executor::Executor;
+use crate::gather::GatheredLog;
 use crate::long_strings::LongStringReporter;
+use crate::options::OpenMode;
+use crate::promotion::{PendingPromotion, PromotionCause};
 use crate::restore::{Restore, Source};
 use crate::supervision::Supervision;
 
@@ -25,6 +28,7 @@ pub(crate) enum Stage {
     /// The program computes.
     Idle,
     Calling,
+    Promoting(PromotionCause),
     Finishing,
     Finished,
 }
@@ -37,6 +41,8 @@ pub(crate) struct Process {
     long_strings: LongStringReporter,
     /// Present in the stage `Restoring`.
     restore: Option<Box<Restore>>,
+    /// Present in the stage `Promoting`.
+    promotion: Option<Box<PendingPromotion>>,
     /// The durable checkpoint at the open, or the peer checkpoint that was restored instead.
     restored_id: Option<CheckpointId>,
     has_reported_live: bool,
@@ -46,7 +52,7 @@ impl Process {
     pub fn start(context: &mut Context, opened: &Opened) -> Self {
         context.adopt_identity(opened);
         let mut executor = Executor::new(opened);
-        let supervision = Supervision::start(context, opened.job);
+        let supervision = Supervision::start(context, opened);
         let restore = Restore::start(context, &mut executor.fetcher, opened);
         Self {
             stage: Stage::Restoring,
@@ -55,6 +61,7 @@ impl Process {
             supervision,
             long_strings: LongStringReporter::default(),
             restore: Some(Box::new(restore)),
+            promotion: None,
             restored_id: opened.checkpoint.map(|manifest| manifest.mark.id),
             has_reported_live: false,
         }
@@ -62,8 +69,18 @@ impl Process {
 
     pub fn is_replaying(&self, context: &Context) -> bool {
         self.stage == Stage::Restoring
-            || context.is_read_only()
+            || context.options.mode == OpenMode::ReadOnlyReplay
             || !self.executor.has_completed_frontier()
+    }
+
+    fn can_checkpoint(&self, context: &Context) -> bool {
+        !self.is_replaying(context) && !context.is_standby()
+    }
+
+    pub fn start_promotion(&mut self, context: &mut Context, cause: PromotionCause) {
+        self.promotion =
+            Some(Box::new(PendingPromotion::start(context, self.executor.last_call())));
+        self.stage = Stage::Promoting(cause);
     }
 
     pub fn start_call(&mut self, context: &mut Context, call: Call) -> Result<(), Error> {
@@ -84,6 +101,10 @@ impl Process {
     fn start_finish(&mut self, context: &mut Context) -> Result<(), Error> {
         self.executor.check_finish(context)?;
         self.supervision.handle_call_start(context);
+        if context.is_standby() {
+            self.start_promotion(context, PromotionCause::Finish);
+            return Ok(());
+        }
         context.cancel(|_| true);
         let Context { process, incarnation, .. } = *context;
         context.send_control(ControlRequest::Finish { process, incarnation }, Purpose::Finish);
@@ -99,13 +120,13 @@ impl Process {
     ) -> Option<CheckpointId> {
         self.supervision.handle_call_end(context.now);
         let last_call = self.executor.last_call();
-        (!self.is_replaying(context))
+        self.can_checkpoint(context)
             .then(|| self.checkpointer.start(context, last_call, data, durability))
     }
 
     pub fn is_checkpoint_due(&self, context: &Context, now: Instant) -> bool {
         self.stage == Stage::Idle
-            && !self.is_replaying(context)
+            && self.can_checkpoint(context)
             && self.checkpointer.is_due(context, now)
     }
 
@@ -126,10 +147,17 @@ impl Process {
         match purpose {
             Purpose::Open => unreachable!("the open has completed"),
             Purpose::Revoke => unreachable!("only a failed session revokes its incarnation"),
-            Purpose::Gather => {
-                let restore = self.restore.as_mut().expect("a restore ends with its last response");
-                restore.handle_response(context, shard, response)?;
+            Purpose::Promote => {
+                let promotion = self.promotion.as_mut().expect("a promotion outlasts its commit");
+                let opened = promotion.handle_commit(context, response)?;
+                self.supervision = Supervision::start(context, &opened);
+                self.checkpointer.discard_restored_before(opened.min_peer_checkpoint);
             }
+            Purpose::Gather => match (&mut self.restore, &mut self.promotion) {
+                (Some(restore), _) => restore.handle_response(context, shard, response)?,
+                (_, Some(promotion)) => promotion.handle_page(context, shard, response)?,
+                _ => unreachable!("a gather ends with its last response"),
+            },
             Purpose::Step(request) => self.executor.handle_response(shard, request, response)?,
             Purpose::Watch { slot } => {
                 let Response::Hint { idle_taker_count } = response else {
@@ -206,14 +234,18 @@ impl Process {
 
     /// Does whatever the last input has made possible.
     pub fn advance(&mut self, context: &mut Context) -> Result<(), Error> {
+        self.poll_promotion(context)?;
         let event = match self.stage {
             Stage::Restoring => self.poll_restore(context)?,
             Stage::Calling => {
                 let output = self.executor.poll_output(context, &mut self.checkpointer)?;
+                if self.executor.needs_promotion {
+                    self.start_promotion(context, PromotionCause::Call);
+                }
                 output.map(Event::CallCompleted)
             }
             Stage::Idle => None,
-            Stage::Finishing | Stage::Finished => return Ok(()),
+            Stage::Promoting(_) | Stage::Finishing | Stage::Finished => return Ok(()),
         };
         if let Some(event) = event {
             context.events.push_back(event);
@@ -222,6 +254,7 @@ impl Process {
             self.supervision.handle_call_end(context.now);
         }
         if !self.has_reported_live
+            && !context.is_standby()
             && self.stage != Stage::Restoring
             && self.executor.has_reached_frontier()
         {
@@ -233,6 +266,32 @@ impl Process {
         }
         self.checkpointer.advance(context);
         Ok(())
+    }
+
+    /// Continues what the promotion has held up, once that is complete.
+    fn poll_promotion(&mut self, context: &mut Context) -> Result<(), Error> {
+        let (Stage::Promoting(cause), Some(promotion)) = (self.stage, &mut self.promotion) else {
+            return Ok(());
+        };
+        let Some(log) = promotion.poll_log() else { return Ok(()) };
+        self.promotion = None;
+        self.report_frontier(context, &log);
+        self.executor.extend_replay(context, log);
+        match cause {
+            PromotionCause::Call => self.stage = Stage::Calling,
+            PromotionCause::Checkpoint => {
+                context.events.push_back(Event::CallCompleted(CallOutput::Done));
+                self.stage = Stage::Idle;
+            }
+            PromotionCause::Finish => self.start_finish(context)?,
+        }
+        Ok(())
+    }
+
+    fn report_frontier(&mut self, context: &mut Context, log: &GatheredLog) {
+        let (frontier, replay_bytes) = (log.get_frontier(), log.measure_match_bytes());
+        let progress = RecoveryProgress::Replaying { frontier, replay_bytes };
+        self.supervision.report_progress(context, progress);
     }
 
     fn poll_restore(&mut self, context: &mut Context) -> Result<Option<Event>, Error> {
@@ -253,10 +312,8 @@ impl Process {
         };
         let length = restored_checkpoint.as_ref().map_or(0, Bytes::len);
         self.executor.statistics.checkpoint_bytes = length as u64;
-        let (frontier, replay_bytes) = (log.get_frontier(), log.measure_match_bytes());
+        self.report_frontier(context, &log);
         self.executor.start_replay(context, log);
-        let progress = RecoveryProgress::Replaying { frontier, replay_bytes };
-        self.supervision.report_progress(context, progress);
         Ok(Some(Event::Opened { restored_checkpoint }))
     }
 }

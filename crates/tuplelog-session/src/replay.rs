@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::error::{DivergenceCause, Error};
 use crate::fetch::Fetcher;
 use crate::gather::GatheredLog;
-use crate::step::Expectation;
+use crate::step::Step;
 
 /// One logged take, read or `record` that has not been replayed yet.
 struct LoggedOutcome {
@@ -34,7 +34,7 @@ pub(crate) struct ReplayLog {
     frontier: Sequence,
     /// The last call whose hash was compared. A put is compared only by a later row or determinant.
     verified_sequence: Sequence,
-    rows: VecDeque<LastCall>,
+    rows: VecDeque<(ShardId, LastCall)>,
     outcomes: VecDeque<LoggedOutcome>,
     /// These are not prefetched, because the frontier call may have others that are still to come.
     frontier_determinants: Vec<(ShardId, Determinant)>,
@@ -44,9 +44,10 @@ impl ReplayLog {
     /// Orders the gathered log, and queues its payloads in `fetcher`.
     pub fn new(log: GatheredLog, fetcher: &mut Fetcher) -> Self {
         let frontier = log.get_frontier();
-        let GatheredLog { restore_point, mut rows, mut determinants } = log;
-        rows.retain(|row| row.sequence > restore_point.sequence);
-        rows.sort_by_key(|row| row.sequence);
+        let GatheredLog { restore_point, rows, mut determinants } = log;
+        let mut rows = Vec::from_iter(rows);
+        rows.retain(|(_, row)| row.sequence > restore_point.sequence);
+        rows.sort_by_key(|(_, row)| row.sequence);
         determinants.sort_by_key(|(_, determinant)| (determinant.sequence, determinant.index));
         let outcomes = determinants
             .iter()
@@ -67,17 +68,20 @@ impl ReplayLog {
         self.frontier
     }
 
-    /// Compares `call`, which is not past the frontier, with the log. `expectation` describes the log
-    /// of the complete call.
+    /// Compares `call`, which is the identity of `step` and is not past the frontier, with the log.
     pub fn check_call(
         &mut self,
         context: &Context,
         fetcher: &mut Fetcher,
         call: LastCall,
-        expectation: Expectation,
+        step: &Step,
     ) -> Result<ReplayAction, Error> {
-        while let Some(row) = self.rows.pop_front_if(|row| row.sequence == call.sequence) {
+        let mut reached_shards = Vec::new();
+        while let Some((shard, row)) =
+            self.rows.pop_front_if(|(_, row)| row.sequence == call.sequence)
+        {
             self.compare_hash(context, call, row.call_hash)?;
+            reached_shards.push(shard);
         }
         let (mut logged_count, mut match_count) = (0, 0);
         while let Some(outcome) = self.outcomes.pop_front_if(|next| next.sequence == call.sequence)
@@ -86,7 +90,7 @@ impl ReplayLog {
             logged_count += 1;
             match_count += outcome.match_count;
         }
-        let has_every_determinant = logged_count == expectation.determinant_count;
+        let has_every_determinant = logged_count == step.get_expectation().determinant_count;
         if call.sequence < self.frontier {
             if !has_every_determinant {
                 let cause = DivergenceCause::MissingDeterminant;
@@ -99,7 +103,16 @@ impl ReplayLog {
         // Determinants prove that a call completed, and a scatter that has one must not attempt
         // another shard (R2). Nothing proves it for a put or a spawn, not even the
         // determinants of takes in the same call: its parts on other shards may be missing (R17).
-        if has_every_determinant && (!expectation.has_side_effects || context.is_read_only()) {
+        let is_complete = has_every_determinant
+            && step.list_written_shards().all(|shard| {
+                // A standby cannot send the call again, so it needs the row of each part (R20).
+                if context.is_standby() {
+                    reached_shards.contains(&shard)
+                } else {
+                    context.is_read_only()
+                }
+            });
+        if is_complete {
             fetcher.push_determinants(determinants);
             return Ok(ReplayAction::Replay { match_count });
         }

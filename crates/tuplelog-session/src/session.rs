@@ -20,6 +20,7 @@ use crate::open::Opening;
 use crate::options::SessionOptions;
 use crate::plan::check_length;
 use crate::process::{Process, Stage};
+use crate::promotion::PromotionCause;
 use crate::stall::StallMonitor;
 
 /// One incarnation of one process.
@@ -65,8 +66,23 @@ impl Session {
         Ok(())
     }
 
+    /// Returns whether this is a standby that has replayed its whole log. A checkpoint with
+    /// [`Durability::Immediate`] must then follow [`Self::start_promotion`] (R24).
+    pub fn needs_promotion(&self) -> bool {
+        self.is_standby() && !self.is_replaying()
+    }
+
+    /// Starts to promote a session that [needs it](Self::needs_promotion). It completes as a call does.
+    /// A call that the log cannot answer promotes the session by itself.
+    pub fn start_promotion(&mut self, now: Instant) -> Result<(), Error> {
+        let (process, context) = self.get_idle_process(now)?;
+        process.start_promotion(context, PromotionCause::Checkpoint);
+        self.stall_monitor.start_checking(now);
+        Ok(())
+    }
+
     /// Starts to store `data` as the state after the last call, and returns the id of the
-    /// checkpoint. During replay it does nothing and returns `None` (R8).
+    /// checkpoint. During replay, and in a standby, it does nothing and returns `None` (R8).
     ///
     /// It replaces any checkpoint whose upload has not started. It is durable once
     /// [`Event::CheckpointCommitted`] names this id or a higher one.
@@ -76,6 +92,7 @@ impl Session {
         data: Bytes,
         durability: Durability,
     ) -> Result<Option<CheckpointId>, Error> {
+        assert!(durability == Durability::Eventual || !self.needs_promotion(), "R24 is violated");
         let (process, context) = self.get_idle_process(now)?;
         check_length("checkpoint", data.len(), MAX_CHECKPOINT_BYTES)?;
         let id = process.start_checkpoint(context, data, durability);
@@ -126,9 +143,15 @@ impl Session {
     /// Fails the session for a cause that only the driver sees, such as a rejected certificate.
     ///
     /// An outstanding take or read is then withdrawn; see [`Self::is_withdrawing`].
-    pub fn fail(&mut self, error: Error) {
+    pub fn fail(&mut self, mut error: Error) {
         if !self.is_active() {
             return;
+        }
+        // Without a fence, a gap or a mismatch proves nothing about the program (R21).
+        if self.is_standby() && matches!(error, Error::Divergence { .. } | Error::LogTrimmed { .. })
+        {
+            let current = Incarnation(self.context.incarnation.0 - 1);
+            error = self.context.convert_refusal(Refusal::Fenced { current });
         }
         // After these two errors, the successor or the control feed drops the waiters.
         if !matches!(error, Error::Fenced { .. } | Error::AlreadyFinished { .. })
@@ -164,6 +187,12 @@ impl Session {
     /// Returns the sequence number of the last completed call.
     pub fn sequence(&self) -> Sequence {
         self.process.as_ref().map_or(Sequence(0), |process| process.executor.last_call().sequence)
+    }
+
+    /// Returns whether the session has yet to be promoted. Until then it changes nothing, and
+    /// [`Self::incarnation`] is the one that the promotion would start.
+    pub fn is_standby(&self) -> bool {
+        self.context.is_standby()
     }
 
     /// Returns whether the frontier call has yet to complete.

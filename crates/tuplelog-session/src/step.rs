@@ -59,8 +59,6 @@ pub(crate) struct Expectation {
     pub min_match_count: u64,
     /// Matches beyond this many are dropped.
     pub max_match_count: u64,
-    /// Whether the step also changes something that leaves no determinant.
-    pub has_side_effects: bool,
     /// Whether the matches are removed from the space.
     pub is_take: bool,
 }
@@ -78,8 +76,6 @@ impl Step {
             Self::Record(_) => (1, false, 1),
         };
         let min_match_count = if may_be_empty { 0 } else { determinant_count as u64 };
-        let has_side_effects =
-            matches!(self, Self::Put(_) | Self::PutAndWait { .. } | Self::Spawn { .. });
         let selector = match self {
             Self::Keyed { selectors, .. } | Self::PutAndWait { selectors, .. } => {
                 selectors.first().map(|(_, selector)| selector)
@@ -88,13 +84,17 @@ impl Step {
             _ => None,
         };
         let is_take = selector.is_some_and(|selector| selector.access == Access::Take);
-        Expectation {
-            determinant_count,
-            min_match_count,
-            max_match_count,
-            has_side_effects,
-            is_take,
-        }
+        Expectation { determinant_count, min_match_count, max_match_count, is_take }
+    }
+
+    /// Iterates over the shards on which the step changes something that leaves no determinant.
+    pub fn list_written_shards(&self) -> impl Iterator<Item = ShardId> {
+        let tuples: &[_] = match self {
+            Self::Put(tuples) | Self::PutAndWait { tuples, .. } => tuples,
+            _ => &[],
+        };
+        let control_shard = matches!(self, Self::Spawn { .. }).then_some(ShardId::CONTROL);
+        tuples.iter().map(|(shard, _)| *shard).chain(control_shard)
     }
 
     /// Returns the identity of this step when it follows `previous`. `buffer` is scratch space.

@@ -6,21 +6,29 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::{LeaseHolder, WorkerActivity};
-use tuplelog_protocol::control::{ControlRequest, RecoveryProgress};
+use tuplelog_protocol::control::{ControlRequest, Opened, RecoveryProgress};
 use tuplelog_protocol::ids::{Incarnation, JobId};
 use tuplelog_protocol::message::ServerRequest;
 
 use crate::context::{Context, Purpose};
+use crate::options::OpenMode;
 
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(1750);
 const MAX_RENEWAL_JITTER: Duration = Duration::from_millis(500);
 /// A call sends a renewal that is due within this time, which spares the process a wakeup.
 const EARLY_RENEWAL_WINDOW: Duration = Duration::from_millis(500);
+/// The agent sends heartbeats too. Those of its workers show that only the agent has died.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
+/// A standby that makes no call for this long stops its renewals, so that one that hangs does not keep
+/// its process from being reassigned.
+const STANDBY_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Supervision {
     job: Option<JobId>,
     /// `None` for a process that no agent supervises.
     renew_at: Option<Instant>,
+    /// `None` unless the process gets a standby when its machine is silent.
+    heartbeat_at: Option<Instant>,
     /// When the program last got control back, or `None` during the open or a call.
     call_ended_at: Option<Instant>,
     /// The first report is in flight. They go one at a time so that they apply in order.
@@ -28,21 +36,33 @@ pub(crate) struct Supervision {
 }
 
 impl Supervision {
-    pub fn start(context: &mut Context, job: Option<JobId>) -> Self {
+    pub fn start(context: &mut Context, opened: &Opened) -> Self {
+        let job = opened.job;
         context.router.set_reporter(LeaseHolder::Process(context.process, context.incarnation));
         let is_supervised = job.is_some() || context.options.assignment.is_some();
-        let renew_at = (is_supervised && !context.is_read_only()).then_some(context.now);
-        let mut supervision = Self { job, renew_at, call_ended_at: None, reports: VecDeque::new() };
+        let may_renew = is_supervised && context.options.mode == OpenMode::Recover;
+        let mut supervision = Self {
+            job,
+            renew_at: may_renew.then_some(context.now),
+            heartbeat_at: (opened.uses_standbys && !context.is_read_only()).then_some(context.now),
+            call_ended_at: None,
+            reports: VecDeque::new(),
+        };
         supervision.handle_timeout(context);
         supervision
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.renew_at
+        self.renew_at.into_iter().chain(self.heartbeat_at).min()
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
         self.renew_lease_due_by(context, context.now);
+        let Context { now, process, incarnation, .. } = *context;
+        if self.heartbeat_at.is_some_and(|due_at| due_at <= now) {
+            self.heartbeat_at = Some(now + HEARTBEAT_INTERVAL);
+            context.router.send_heartbeat(now, LeaseHolder::Process(process, incarnation));
+        }
     }
 
     pub fn handle_call_start(&mut self, context: &mut Context) {
@@ -58,9 +78,12 @@ impl Supervision {
         let Some(due_at) = self.renew_at.filter(|due_at| *due_at <= deadline) else { return };
         let jitter = MAX_RENEWAL_JITTER.mul_f64(context.random.f64());
         self.renew_at = Some(due_at.max(context.now) + MIN_RENEWAL_INTERVAL + jitter);
+        let time_since_call = context.now - self.call_ended_at.unwrap_or(context.now);
+        if context.is_standby() && time_since_call >= STANDBY_IDLE_TIMEOUT {
+            return;
+        }
         context.cancel(|purpose| matches!(purpose, Purpose::Lease));
         let holder = LeaseHolder::Process(context.process, context.incarnation);
-        let time_since_call = context.now - self.call_ended_at.unwrap_or(context.now);
         let activity =
             WorkerActivity { location: context.options.location.clone(), time_since_call };
         let request = ServerRequest::RenewLease(holder, self.job, Some(activity));

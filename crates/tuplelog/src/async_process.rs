@@ -100,6 +100,10 @@ impl AsyncProcess {
         data: Bytes,
         durability: Durability,
     ) -> Result<()> {
+        if durability == Durability::Immediate && self.inspect_session(Session::needs_promotion) {
+            let start = |session: &mut Session| session.start_promotion(Instant::now());
+            self.driver.get()?.run(start, |_, progress| progress.output.take()).await?;
+        }
         let start =
             |session: &mut Session| session.start_checkpoint(Instant::now(), data, durability);
         let get_result = |id: &Option<CheckpointId>, progress: &mut Progress| {

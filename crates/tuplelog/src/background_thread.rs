@@ -20,8 +20,8 @@ use tokio::runtime::Runtime;
 const MIN_DELAY: Duration = Duration::from_millis(10);
 /// An upload or a declined hint is late by at most this much.
 const MAX_DELAY: Duration = Duration::from_millis(40);
-/// The delay without background work. A lease renewal is late by at most this much.
-const IDLE_DELAY: Duration = Duration::from_millis(500);
+/// The delay without background work. A lease renewal or a heartbeat is late by at most this much.
+const IDLE_DELAY: Duration = Duration::from_millis(200);
 /// How long the runtime keeps the thread that has read the rendezvous directory.
 const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(100);
 const NOT_POISONED: &str = "nothing panics while it holds the state";

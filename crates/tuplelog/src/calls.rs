@@ -149,6 +149,12 @@ macro_rules! define_accessors {
                 self.as_async().inspect_session(|session| session.is_checkpoint_due(Instant::now()))
             }
 
+            /// Returns whether the handle belongs to a standby, and has yet to be promoted. The
+            /// original worker may then still run. The answer is not logged, so it must decide no call.
+            pub fn is_standby(&self) -> bool {
+                self.as_async().inspect_session(|session| session.is_standby())
+            }
+
             /// The name of the space.
             pub fn space(&self) -> &str {
                 &self.as_async().identity.space

@@ -166,6 +166,9 @@ impl OpenOptions {
         // A worker may open further processes, and those are not the one that its agent assigned.
         let is_own_process = (space, name) == (default_space.as_ref(), default_name.as_ref());
         let own_variables = |variable: &str| variables(variable).filter(|_| is_own_process);
+        // No process of a standby may be changed before the promotion, whatever its name.
+        let standby_variables =
+            |variable: &str| variables(environment::STANDBY_FILE).and(variables(variable));
         let rank = parse_variable(&own_variables, environment::RANK)?;
         let size = parse_variable(&own_variables, environment::SIZE)?;
         // Not from a generator in memory, whose state the children of a fork would share.
@@ -179,6 +182,7 @@ impl OpenOptions {
             location: WorkerLocation { host, pid: std::process::id() },
             space_settings: self.space_settings.clone(),
             assignment: parse_variable(&own_variables, environment::ASSIGNMENT)?,
+            standby: parse_variable(&standby_variables, environment::ASSIGNMENT)?,
             mode: self.mode.or(default_mode).unwrap_or_default(),
             peer_checkpoints: agent_socket.is_some().then_some(peer_config),
             deadline: self.deadline,

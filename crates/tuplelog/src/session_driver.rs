@@ -75,6 +75,10 @@ impl State {
                 Event::Opened { restored_checkpoint } => {
                     self.progress.opened = Some(restored_checkpoint);
                 }
+                Event::Promoted => {
+                    // Another handle of this worker may have removed it already.
+                    let _ = std::env::var_os(environment::STANDBY_FILE).map(std::fs::remove_file);
+                }
                 Event::CallCompleted(output) => self.progress.output = Some(output),
                 Event::CheckpointCommitted(id) => self.progress.committed_checkpoint = id,
                 Event::Failed(error) => {

@@ -36,6 +36,7 @@ pub struct Bench {
     pub(crate) options: CommonOptions,
     /// Whether the generators run as a job.
     pub(crate) uses_agents: bool,
+    pub(crate) uses_standbys: bool,
 }
 
 impl Bench {

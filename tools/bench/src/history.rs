@@ -19,6 +19,8 @@ use crate::data::{Selector, get_tag};
 pub struct RecordedProcess {
     process: AsyncProcess,
     file: Option<HistoryFile>,
+    /// What the history says so far.
+    is_standby: bool,
 }
 
 /// Every call needs `&mut`, so none can bypass the history.
@@ -37,7 +39,11 @@ impl RecordedProcess {
         if let Some(file) = &mut file {
             file.append_event(Event::Start { process: name.into(), machine: String::new() })?;
         }
-        let mut this = Self { process: options.clone().name(name).open_async().await?, file };
+        let process = options.clone().name(name).open_async().await?;
+        let mut this = Self { is_standby: process.is_standby(), process, file };
+        if this.is_standby {
+            this.record_event(|_| Ok(Event::Standby))?;
+        }
         this.record_event(|process| {
             let checkpoint =
                 process.restored_checkpoint().map(|bytes| describe_checkpoint(process, bytes));
@@ -88,10 +94,10 @@ impl RecordedProcess {
     }
 
     pub async fn checkpoint_and_wait(&mut self, bytes: Bytes) -> Result<()> {
-        // A replaying process ignores checkpoints.
-        let is_written = !self.process.is_replaying();
         self.record_event(|process| Ok(Event::Checkpoint(describe_checkpoint(process, &bytes))))?;
         self.process.checkpoint_and_wait(bytes).await?;
+        // A replaying process ignores checkpoints, and a promotion may have prolonged the replay.
+        let is_written = !self.process.is_replaying();
         if is_written { self.record_event(|_| Ok(Event::CheckpointCommitted)) } else { Ok(()) }
     }
 
@@ -107,6 +113,10 @@ impl RecordedProcess {
         create_event: impl FnOnce(&AsyncProcess) -> Result<Event>,
     ) -> Result<()> {
         let Some(file) = &mut self.file else { return Ok(()) };
+        if self.is_standby && !self.process.is_standby() {
+            self.is_standby = false;
+            file.append_event(Event::Promoted)?;
+        }
         Ok(file.append_event(create_event(&self.process)?)?)
     }
 

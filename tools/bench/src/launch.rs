@@ -28,7 +28,7 @@ impl Generators {
         let target = &bench.target;
         if bench.uses_agents {
             let groups = groups.iter().map(|group| create_process_group(target, group));
-            target.submit_job(groups.collect::<Result<_>>()?).await?;
+            target.submit_job(groups.collect::<Result<_>>()?, bench.uses_standbys).await?;
             return Ok(Self::Job);
         }
         let ranks = groups.iter().flat_map(|g| (0..g.generator_count).map(move |rank| (g, rank)));

@@ -70,7 +70,7 @@ impl Target {
     }
 
     /// Submits the job of the space.
-    pub async fn submit_job(&self, groups: Vec<ProcessGroup>) -> Result<()> {
+    pub async fn submit_job(&self, groups: Vec<ProcessGroup>, uses_standbys: bool) -> Result<()> {
         let spec = JobSpec {
             space: self.space.name.clone(),
             space_settings: self.space.settings.clone(),
@@ -78,6 +78,7 @@ impl Target {
             output_directory: None,
             max_failure_count: MAX_FAILURE_COUNT,
             progress_timeout: None,
+            uses_standbys,
         };
         self.admin.submit_job(spec).await?;
         Ok(())

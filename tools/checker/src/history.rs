@@ -44,6 +44,10 @@ pub enum Event {
         /// The machine, as [`Fault::suspected_machines`] names it.
         machine: String,
     },
+    /// The open that follows is that of a standby, and fences nothing.
+    Standby,
+    /// The standby has been promoted. This precedes the first `return` that depends on it.
+    Promoted,
     /// The open returned.
     Open {
         /// The incarnation of the worker.

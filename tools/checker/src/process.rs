@@ -28,6 +28,8 @@ pub(crate) struct Incarnation {
     pub machine: String,
     pub start_ns: u64,
     pub open_ns: u64,
+    /// For a worker that started as a standby, when it knew of its promotion, or [`NEVER`].
+    pub promotion_ns: Option<u64>,
     pub restored: Option<Checkpoint>,
     /// The times of the invocation and of the return of each of its calls.
     pub call_times: Vec<(u64, u64)>,
@@ -36,6 +38,11 @@ pub(crate) struct Incarnation {
 impl Incarnation {
     pub fn is_open(&self) -> bool {
         self.number > 0
+    }
+
+    /// Returns the time by which the earlier incarnations were fenced.
+    pub fn get_fence_time(&self) -> u64 {
+        self.promotion_ns.unwrap_or(self.open_ns)
     }
 
     pub fn get_first_index(&self) -> u64 {
@@ -64,6 +71,8 @@ pub(crate) struct Process {
     pub name: String,
     /// The workers whose open returned, in order of incarnation.
     pub incarnations: Vec<Incarnation>,
+    /// The standbys that saw no promotion. They are not in `incarnations`.
+    pub standbys: Vec<Incarnation>,
     pub calls: BTreeMap<u64, LogicalCall>,
     /// The first time that each value was passed to the `record` call with each index.
     pub record_times: FxHashMap<(u64, i64), u64>,
@@ -110,6 +119,10 @@ impl Process {
         self.calls.iter().map(move |(&index, logical)| CallReference { process, index, logical })
     }
 
+    pub fn iterate_workers(&self) -> impl Iterator<Item = &Incarnation> {
+        self.incarnations.iter().chain(&self.standbys)
+    }
+
     /// Adds the next event of the worker `incarnation`, or says why it cannot come next.
     pub fn add_event(
         &mut self,
@@ -124,6 +137,10 @@ impl Process {
                 (incarnation.number, incarnation.open_ns) = (number, time_ns);
                 incarnation.restored = checkpoint;
                 self.commits.push((time_ns, incarnation.get_first_index()));
+            }
+            (Event::Standby, false, _) => incarnation.promotion_ns = Some(NEVER),
+            (Event::Promoted, true, _) if incarnation.promotion_ns == Some(NEVER) => {
+                incarnation.promotion_ns = Some(time_ns)
             }
             (Event::Invoke(call), true, false) => {
                 incarnation.call_times.push((time_ns, NEVER));
@@ -183,6 +200,7 @@ impl Process {
         self.check_records(report);
         self.check_restored_checkpoints(report);
         self.check_fencing(report);
+        self.check_standbys(report);
         match self.iterate_calls().last() {
             // A worker that is killed in `finish` need not be restarted.
             Some(last) if last.logical.call == Call::Finish => {}
@@ -210,7 +228,7 @@ impl Process {
         let mut commits = self.commits.clone();
         commits.sort_unstable();
         let mut commits = commits.into_iter().peekable();
-        let mut incarnations: Vec<&Incarnation> = self.incarnations.iter().collect();
+        let mut incarnations: Vec<&Incarnation> = self.iterate_workers().collect();
         incarnations.sort_by_key(|incarnation| incarnation.start_ns);
         let mut committed_count = 0;
         for incarnation @ Incarnation { number, start_ns, open_ns, restored, .. } in incarnations {
@@ -233,12 +251,33 @@ impl Process {
         }
     }
 
+    /// Until its promotion, a standby completes only calls that another worker has made.
+    fn check_standbys(&self, report: &mut Report) {
+        for standby in self.iterate_workers() {
+            let Some(promotion_ns) = standby.promotion_ns else { continue };
+            report.standby_count += 1;
+            report.promotion_count += u64::from(promotion_ns != NEVER);
+            let replayed_calls = standby.iterate_calls().take_while(|call| call.2 < promotion_ns);
+            let Some((index, _, return_ns)) = replayed_calls.last() else { continue };
+            let mut others = self.iterate_workers().filter(|other| !std::ptr::eq(*other, standby));
+            if !others
+                .any(|other| other.start_ns < return_ns && other.get_end_index(return_ns) > index)
+            {
+                let description = format!(
+                    "a standby of {:?} completed the new call {index} before its promotion",
+                    self.name
+                );
+                report.add_violation(Check::Fencing, description);
+            }
+        }
+    }
+
     /// A replaced incarnation may still replay, so only calls that no earlier one made are checked.
     fn check_fencing(&self, report: &mut Report) {
         let mut fence_times = vec![NEVER; self.incarnations.len()];
         for position in (1..self.incarnations.len()).rev() {
             let (older, newer) = (&self.incarnations[position - 1], &self.incarnations[position]);
-            fence_times[position - 1] = fence_times[position].min(newer.open_ns);
+            fence_times[position - 1] = fence_times[position].min(newer.get_fence_time());
             if older.number == newer.number {
                 let description = format!("{:?} has incarnation {} twice", self.name, older.number);
                 report.add_violation(Check::Fencing, description);

@@ -93,7 +93,10 @@ impl Reader {
 
     pub fn end_file(&mut self) {
         if let Some((mut process, incarnation)) = self.worker.take() {
-            process.incarnations.extend(incarnation.is_open().then_some(incarnation));
+            let is_unpromoted = incarnation.promotion_ns == Some(NEVER);
+            let workers =
+                if is_unpromoted { &mut process.standbys } else { &mut process.incarnations };
+            workers.extend(incarnation.is_open().then_some(incarnation));
             self.processes.insert(process.name.clone(), process);
         }
     }
@@ -102,8 +105,11 @@ impl Reader {
     /// only from an end that precedes a beginning, and the delayed end does so on any of the clocks.
     fn widen_time(&self, entry: &Entry) -> u64 {
         match entry.event {
-            Event::Start { .. } | Event::Invoke(_) | Event::Checkpoint(_) => entry.time_ns,
+            Event::Start { .. } | Event::Standby | Event::Invoke(_) | Event::Checkpoint(_) => {
+                entry.time_ns
+            }
             Event::Open { .. }
+            | Event::Promoted
             | Event::Return(_)
             | Event::CheckpointCommitted
             | Event::Fenced

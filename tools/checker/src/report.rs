@@ -58,6 +58,10 @@ pub struct Report {
     pub process_count: u64,
     /// The number of incarnations after the first of each process.
     pub restart_count: u64,
+    /// The workers that opened their process as a standby.
+    pub standby_count: u64,
+    /// Those of them that saw their promotion.
+    pub promotion_count: u64,
     /// The number of workers that ended with a fence.
     pub fenced_count: u64,
     /// The number of logical calls.

@@ -78,8 +78,10 @@ fn check_restarts(process: &Process, faults: &[HealedFault], report: &mut Report
 /// A process has recovered when a new worker invokes the last call of the killed one, which may
 /// then wait for a tuple. One that never does so fails [`Check::Completion`].
 fn check_recovery(process: &Process, kill_ns: u64, limit: &DelayLimit, report: &mut Report) {
-    let (earlier, later): (Vec<&Incarnation>, Vec<&Incarnation>) =
-        process.incarnations.iter().partition(|incarnation| incarnation.open_ns < kill_ns);
+    let (earlier, mut later): (Vec<&Incarnation>, Vec<&Incarnation>) =
+        process.incarnations.iter().partition(|incarnation| incarnation.get_fence_time() < kill_ns);
+    // A standby sees its promotion only when that call returns, and may be killed before.
+    later.extend(process.standbys.iter().filter(|standby| standby.open_ns >= kill_ns));
     let end_index = earlier.iter().map(|incarnation| incarnation.get_end_index(kill_ns)).max();
     let last_index = end_index.unwrap_or(0).saturating_sub(1);
     let recovery_times = later.iter().filter_map(|incarnation| {

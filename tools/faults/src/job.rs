@@ -87,6 +87,9 @@ pub struct WorkloadOptions {
     /// The most steps per second of each process; a step is about two calls
     #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..))]
     pub step_rate: u32,
+    /// Run the job with standbys
+    #[arg(long)]
+    pub standby: bool,
 }
 
 /// `tuplelog run` of the workload.
@@ -115,6 +118,7 @@ impl Job {
                 "--output-dir",
             ])
             .arg(output_directory.join("workers"))
+            .args(options.standby.then_some("--standby"))
             .arg("--")
             .args(workload::build_command(&history_directory, options.seed, options.step_rate)?)
             .stdout(log.try_clone()?)

@@ -237,7 +237,7 @@ impl Machine {
         let is_broken = environment.is_faulty && environment.now < self.broken_until;
         let execution = (!is_broken).then(|| job.start_assigned_execution(environment, assignment));
         environment.worker_machines.extend(execution.map(|execution| (execution, self.index)));
-        job.supervision.record_start(worker, self.index, execution)?;
+        job.supervision.record_start(assignment, self.index, execution)?;
         let exit = is_broken.then(|| ExitCause::MachineFault("stale file handle".into()));
         let record = Record { worker, execution, exit, is_exit_delivered: false };
         self.records.insert(worker.process, record);

@@ -29,6 +29,7 @@ pub struct Scenario {
     pub(crate) agent: AgentConfig,
     pub(crate) slot_count: u32,
     pub(crate) spare_slot_count: u32,
+    pub(crate) uses_standbys: bool,
     /// How and when the job is ended early. Only a job that agents run can be.
     pub(crate) abort: Option<(Abort, Duration)>,
     pub(crate) worker_count: u32,
@@ -141,6 +142,7 @@ impl Scenario {
             peer_checkpoint_period: choose(random, [None, Some(100), Some(2000), Some(2000)])
                 .map(Duration::from_millis),
             copy_damage_probability: choose(random, [0.0, 0.0, 0.3]),
+            uses_standbys: agent_count > 1 && random.bool(),
         }
     }
 }

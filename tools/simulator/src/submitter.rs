@@ -15,7 +15,7 @@ use crate::program::{GROUP_NAME, SPACE_NAME, build_space_settings};
 use crate::scenario::choose;
 use crate::supervision::SupervisionHistory;
 use crate::worker::Job;
-use crate::{Violation, ensure};
+use crate::{Scenario, Violation, ensure};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The job creates the only space.
@@ -105,7 +105,7 @@ impl Submitter {
             return ControlRequest::ListJobs;
         }
         let Some(job) = &self.job else {
-            let spec = build_spec(environment.scenario.worker_count);
+            let spec = build_spec(&environment.scenario);
             return ControlRequest::SubmitJob { token: environment.scenario.seed, spec };
         };
         let abort = self.abort.and_then(|(abort, time)| (time <= now).then_some(abort));
@@ -179,15 +179,20 @@ impl Submitter {
     }
 }
 
-fn build_spec(worker_count: u32) -> JobSpec {
+fn build_spec(scenario: &Scenario) -> JobSpec {
     let launch = Launch { command: vec!["worker".into()], ..Launch::default() };
     JobSpec {
         space: SPACE_NAME.into(),
         space_settings: build_space_settings(),
-        groups: vec![ProcessGroup { name: GROUP_NAME.into(), count: worker_count, launch }],
+        groups: vec![ProcessGroup {
+            name: GROUP_NAME.into(),
+            count: scenario.worker_count,
+            launch,
+        }],
         output_directory: None,
         // Faults are so frequent that a process can be killed many times without progress.
         max_failure_count: 1000,
         progress_timeout: None,
+        uses_standbys: scenario.uses_standbys,
     }
 }

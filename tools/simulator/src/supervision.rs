@@ -2,13 +2,14 @@
 //!
 //! The cluster may kill or fence a worker only if the operator has stopped its job, its lease may have
 //! expired, or its machine has lost links for good. The check derives that from the injected faults
-//! alone, not from the servers.
+//! alone, not from the servers. With standbys, a much shorter silence suffices, and a standby may end
+//! at any time before its promotion.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::ids::{AssignmentEpoch, ProcessId};
-use tuplelog_protocol::job::AssignmentId;
+use tuplelog_protocol::job::{Assignment, AssignmentId};
 
 use crate::environment::{Environment, Node};
 use crate::{Violation, ensure};
@@ -16,6 +17,8 @@ use crate::{Violation, ensure};
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// A node that no fault has silenced for this long has renewed its lease.
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(4);
+/// The silence after which a server no longer reports a sender.
+const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// For how long faults may have kept the renewals of a lease from the control leader.
 #[derive(Clone, Copy, Default)]
@@ -47,6 +50,7 @@ struct MachineHistory {
 /// How far a worker has come. It renews its own lease only while it is `Open`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum WorkerPhase {
+    Standby,
     Opening,
     Open,
     Finishing,
@@ -92,10 +96,12 @@ impl SupervisionHistory {
     /// `execution` is `None` if the worker could not start.
     pub fn record_start(
         &mut self,
-        assignment: AssignmentId,
+        assignment: &Assignment,
         machine_index: usize,
         execution: Option<usize>,
     ) -> Result<(), Violation> {
+        let phase = if assignment.is_standby { WorkerPhase::Standby } else { WorkerPhase::Opening };
+        let assignment = assignment.get_id();
         let epoch = (assignment.process, assignment.epoch);
         let is_repeated = !self.started_epochs.insert(epoch);
         ensure!(
@@ -105,7 +111,7 @@ impl SupervisionHistory {
         let worker = WorkerHistory {
             assignment,
             machine_index,
-            phase: WorkerPhase::Opening,
+            phase,
             silence: self.machines[machine_index].silence,
             // The exit report of the first start may still be on its way.
             may_be_replaced: is_repeated || self.is_job_stopping,
@@ -160,7 +166,9 @@ impl SupervisionHistory {
         for (&execution, worker) in &mut self.workers {
             let is_silent = is_silent(Node::Agent(worker.machine_index))
                 && (worker.phase != WorkerPhase::Open || is_silent(Node::Worker(execution)));
-            worker.may_be_replaced |= worker.silence.add_sample(is_silent, elapsed, lease)
+            let timeout =
+                if environment.scenario.uses_standbys { SUSPICION_TIMEOUT } else { lease };
+            worker.may_be_replaced |= worker.silence.add_sample(is_silent, elapsed, timeout)
                 || is_impaired(worker.machine_index);
         }
     }
@@ -180,6 +188,7 @@ impl SupervisionHistory {
                     || self.has_job_been_stopped
                     || self.finishing_processes.contains(&worker.assignment.process)
             }
+            WorkerPhase::Standby => true,
             WorkerPhase::Open => false,
             // A finished process has only the lease of its agent.
             WorkerPhase::Finishing => may_have_been_lost,

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use tuplelog_checker::history::Event as HistoryEvent;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation};
-use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause};
+use tuplelog_protocol::job::{Assignment, ExitCause};
 use tuplelog_session::{
     Call, Durability, Error, Event as SessionEvent, PeerCheckpointConfig, Session, SessionOptions,
 };
@@ -41,6 +41,8 @@ struct Execution {
     known_store_count: usize,
     program: Program,
     next_call_at: Option<Instant>,
+    /// When a standby is killed in the middle of its promotion.
+    crash_at: Option<Instant>,
     /// The checkpoint that was committed when this execution started.
     min_restored_call_count: usize,
     checkpoint_call_counts: BTreeMap<CheckpointId, usize>,
@@ -129,7 +131,7 @@ impl Job {
     ) -> usize {
         let is_assigned = |index: &usize| format_process_name(*index) == assignment.name;
         let process_index = (0..self.processes.len()).find(is_assigned).expect("it has a script");
-        self.start_execution(environment, process_index, Some(assignment.get_id()));
+        self.start_execution(environment, process_index, Some(assignment));
         self.execution_count
     }
 
@@ -137,7 +139,7 @@ impl Job {
         &mut self,
         environment: &mut Environment,
         process_index: usize,
-        assignment: Option<AssignmentId>,
+        assignment: Option<&Assignment>,
     ) {
         let mut options = SessionOptions::new(
             SPACE_NAME,
@@ -145,7 +147,8 @@ impl Job {
             environment.random.u64(..),
         );
         options.space_settings = build_space_settings();
-        options.assignment = assignment;
+        options.assignment = assignment.map(Assignment::get_id);
+        options.standby = assignment.filter(|own| own.is_standby).map(Assignment::get_id);
         let min_period = assignment.and(environment.scenario.peer_checkpoint_period);
         options.peer_checkpoints = min_period.map(|min_period| PeerCheckpointConfig {
             min_period,
@@ -170,6 +173,7 @@ impl Job {
             known_store_count: 0,
             program: Program::default(),
             next_call_at: None,
+            crash_at: None,
             min_restored_call_count: self.processes[process_index].committed_call_count,
             checkpoint_call_counts: BTreeMap::new(),
             has_concurrent_execution,
@@ -207,6 +211,11 @@ impl Job {
         event: Event,
     ) -> Result<(), Violation> {
         let Some(execution) = self.executions.get_mut(&index) else { return Ok(()) };
+        if execution.crash_at.is_some_and(|time| time <= environment.now) {
+            environment.increment_count("fault: standby killed during its promotion");
+            self.end_execution(environment, index, SIGKILL);
+            return Ok(());
+        }
         environment.discover_stores(&mut execution.session, &mut execution.known_store_count);
         match event {
             Event::Endpoint { event, .. } => event.deliver(environment.now, &mut execution.session),
@@ -255,6 +264,13 @@ impl Job {
         if execution.next_call_at.take_if(|time| *time <= now).is_none() {
             return Ok(());
         }
+        if environment.is_faulty
+            && execution.session.needs_promotion()
+            && environment.random.u8(..3) == 0
+        {
+            let latency = environment.scenario.network_latency + environment.scenario.disk_latency;
+            execution.crash_at = Some(now + environment.draw_duration(8 * latency));
+        }
         let Execution { process_index, session, program, .. } = execution;
         let Environment { random, scenario, .. } = environment;
         if session.is_checkpoint_due(now) || random.f64() < scenario.checkpoint_probability {
@@ -268,7 +284,7 @@ impl Job {
         }
         let process = &mut self.processes[*process_index];
         let call = program.create_call(&process.script, scenario, random.i64(..));
-        if call == Call::Finish {
+        if call == Call::Finish && !session.is_standby() {
             process.finish.record_call(session.incarnation());
             self.supervision.record_phase(index, WorkerPhase::Finishing);
         }
@@ -292,8 +308,13 @@ impl Job {
             let incarnation = execution.session.incarnation();
             match event {
                 SessionEvent::Opened { restored_checkpoint } => {
-                    process.finish.record_open(incarnation)?;
-                    self.supervision.record_phase(index, WorkerPhase::Open);
+                    if execution.session.is_standby() {
+                        environment.increment_count("standby opened");
+                        self.history.record_event(environment.now, index, HistoryEvent::Standby);
+                    } else {
+                        process.finish.record_open(incarnation)?;
+                        self.supervision.record_phase(index, WorkerPhase::Open);
+                    }
                     if let Some(checkpoint) = &restored_checkpoint {
                         environment.increment_count("checkpoint restored");
                         execution.program =
@@ -310,6 +331,18 @@ impl Job {
                         "P6: process {process_index} lost a committed checkpoint"
                     );
                     execution.next_call_at = Some(environment.now);
+                }
+                SessionEvent::Promoted => {
+                    environment.increment_count("standby promoted");
+                    self.history.record_event(environment.now, index, HistoryEvent::Promoted);
+                    process.finish.record_open(incarnation)?;
+                    self.supervision.record_phase(index, WorkerPhase::Open);
+                    if execution.next_call_at.is_none()
+                        && matches!(execution.program.get_step(&process.script), Step::Finish)
+                    {
+                        process.finish.record_call(incarnation);
+                        self.supervision.record_phase(index, WorkerPhase::Finishing);
+                    }
                 }
                 SessionEvent::CallCompleted(output) => {
                     let program = &mut execution.program;

@@ -197,4 +197,22 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
             replacement: "",
         }],
     },
+    // A standby takes a partly applied put for complete, as a read-only replay does (R20).
+    PlantedBug {
+        name: "promote-past-partial-put",
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-session/src/replay.rs",
+            original: "reached_shards.contains(&shard)",
+            replacement: "!reached_shards.is_empty()",
+        }],
+    },
+    // A standby is promoted although the original has trimmed the log past it (R22).
+    PlantedBug {
+        name: "promote-behind-checkpoint",
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-state/src/control/standbys.rs",
+            original: "manifest.mark.sequence > position",
+            replacement: "false",
+        }],
+    },
 ];

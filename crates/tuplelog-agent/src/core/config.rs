@@ -7,6 +7,8 @@ use std::time::Duration;
 pub struct AgentConfig {
     /// The time between lease renewals. It must be a small part of the lease.
     pub renewal_interval: Duration,
+    /// The time between heartbeats. Standbys start after about 1 s without one.
+    pub heartbeat_interval: Duration,
     /// The delay after a poll that was refused, or answered with an outdated list.
     pub poll_retry_delay: Duration,
     /// The delay after an exit report that was refused.
@@ -29,6 +31,7 @@ impl Default for AgentConfig {
     fn default() -> Self {
         Self {
             renewal_interval: Duration::from_secs(1),
+            heartbeat_interval: Duration::from_millis(200),
             poll_retry_delay: Duration::from_millis(500),
             report_retry_delay: Duration::from_secs(5),
             withdrawal_timeout: Duration::from_secs(1),

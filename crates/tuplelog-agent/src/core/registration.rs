@@ -1,4 +1,4 @@
-//! The membership of an agent in its cluster: lease renewals, and the long poll for assignments.
+//! The membership of an agent in its cluster: renewals, heartbeats and the long poll for assignments.
 
 use std::cmp::Ordering;
 use std::time::Instant;
@@ -25,12 +25,20 @@ pub(super) struct Registration {
     poll: PollState,
     renewal: Option<RequestId>,
     renew_at: Instant,
+    heartbeat_at: Instant,
 }
 
 impl Registration {
     pub fn new(now: Instant, descriptor: AgentDescriptor) -> Self {
         let poll = PollState::Due(now);
-        Self { descriptor, known_version: None, poll, renewal: None, renew_at: now }
+        Self {
+            descriptor,
+            known_version: None,
+            poll,
+            renewal: None,
+            renew_at: now,
+            heartbeat_at: now,
+        }
     }
 
     pub fn is_registered(&self) -> bool {
@@ -38,9 +46,10 @@ impl Registration {
     }
 
     pub fn poll_timeout(&self) -> Instant {
+        let timeout = self.renew_at.min(self.heartbeat_at);
         match self.poll {
-            PollState::Due(time) => time.min(self.renew_at),
-            PollState::Sent(_) | PollState::Stopped => self.renew_at,
+            PollState::Due(time) => time.min(timeout),
+            PollState::Sent(_) | PollState::Stopped => timeout,
         }
     }
 
@@ -49,6 +58,10 @@ impl Registration {
             let (agent, known_version) = (self.descriptor.clone(), self.known_version);
             let request = ControlRequest::PollAssignments { agent, known_version };
             self.poll = PollState::Sent(context.send_control(request, Purpose::Poll));
+        }
+        if self.heartbeat_at <= context.now {
+            self.heartbeat_at = context.now + context.config.heartbeat_interval;
+            context.router.broadcast_heartbeat(LeaseHolder::Agent(self.descriptor.id));
         }
         // Any server takes a renewal, whether or not the control shard answers polls.
         if self.renew_at <= context.now {

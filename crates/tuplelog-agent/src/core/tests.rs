@@ -19,6 +19,7 @@ fn build_assignment(epoch: u64) -> Assignment {
         size: 1,
         launch: Launch::default(),
         output_directory: None,
+        is_standby: false,
     }
 }
 

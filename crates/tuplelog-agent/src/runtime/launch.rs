@@ -27,7 +27,14 @@ pub struct Launcher {
 impl Launcher {
     /// Returns what is recorded about the worker of `assignment`, and what its shim starts.
     pub fn describe_worker(&self, assignment: Assignment) -> WorkerMetadata {
-        let environment = self.build_environment(&assignment);
+        let mut environment = self.build_environment(&assignment);
+        let standby_path =
+            assignment.is_standby.then(|| self.directory.get_standby_path(assignment.process));
+        // A job that a promoted standby submitted may have copied the variable.
+        environment.retain(|(name, _)| name != environment::STANDBY_FILE);
+        if let Some(path) = &standby_path {
+            environment.push((environment::STANDBY_FILE.into(), path.to_string_lossy().into()));
+        }
         let Assignment { process, epoch, space, name, launch, output_directory, .. } = assignment;
         let output_directory = match output_directory {
             Some(directory) => PathBuf::from(directory),
@@ -35,7 +42,7 @@ impl Launcher {
         };
         let output_path = output_directory.join(format_file_name(&name, epoch));
         let launch = Launch { environment, ..launch };
-        WorkerMetadata { process, epoch, space, name, output_path, launch }
+        WorkerMetadata { process, epoch, space, name, output_path, launch, standby_path }
     }
 
     /// A later variable overrides an earlier one.

@@ -34,9 +34,13 @@ pub fn spawn_shim(directory: &DataDirectory, metadata: &WorkerMetadata) -> Resul
         .map_err(|error| format!("cannot write {record_path:?}: {error}"))?;
     let fifo =
         create_fifo(&fifo_path).map_err(|error| format!("cannot create {fifo_path:?}: {error}"))?;
+    if let Some(path) = &metadata.standby_path {
+        File::create(path).map_err(|error| format!("cannot create {path:?}: {error}"))?;
+    }
     // This path works even after an upgrade has replaced the executable.
     let mut command = Command::new("/proc/self/exe");
-    command.arg0("tuplelog").arg(SHIM_SUBCOMMAND).env_remove(environment::READ_ONLY_REPLAY);
+    command.arg0("tuplelog").arg(SHIM_SUBCOMMAND);
+    command.env_remove(environment::READ_ONLY_REPLAY).env_remove(environment::STANDBY_FILE);
     command.stdin(fifo).stdout(record).stderr(Stdio::null()).process_group(0);
     command.spawn().map(drop).map_err(|error| format!("cannot start a process: {error}"))
 }

@@ -10,6 +10,7 @@
 
 mod handle;
 mod relay;
+mod withheld;
 mod worker;
 
 use std::fs::File;

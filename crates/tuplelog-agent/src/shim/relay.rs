@@ -11,12 +11,15 @@ use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::Advice;
 
+use super::withheld::WithheldOutput;
 use crate::output::{TAIL_BYTES, decode_tail};
 
 /// The default capacity of a pipe.
 const BUFFER_BYTES: usize = 64 << 10;
 /// How long output stays in the page cache, where no other client of a shared file system sees it.
 const WRITEBACK_DELAY: Duration = Duration::from_secs(1);
+/// How often a standby that writes nothing is checked for its promotion.
+const PROMOTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The end of the output, which is kept in memory for the exit report.
 #[derive(Clone, Default)]
@@ -45,10 +48,17 @@ pub(super) struct Relay {
 
 impl Relay {
     /// Opens the file at `path`, and returns the pipe that leads to it. A full disk is no error:
-    /// every machine may share it, and the job must continue.
-    pub fn start(path: &Path, tail: OutputTail) -> io::Result<(Self, PipeWriter)> {
-        let mut output = OutputFile { path: path.to_owned(), file: None, loss: None };
-        if let Err(error) = output.open_file()
+    /// every machine may share it, and the job must continue. A standby has no file while
+    /// `standby_path` exists.
+    pub fn start(
+        path: &Path,
+        standby_path: Option<PathBuf>,
+        tail: OutputTail,
+    ) -> io::Result<(Self, PipeWriter)> {
+        let withheld = standby_path.map(WithheldOutput::new);
+        let mut output = OutputFile { path: path.to_owned(), file: None, loss: None, withheld };
+        if output.withheld.is_none()
+            && let Err(error) = output.open_file()
             && !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
         {
             return Err(error);
@@ -78,11 +88,18 @@ fn copy_output(
             output.start_writeback();
         }
         let timeout = dirty_since.map(|time| WRITEBACK_DELAY.saturating_sub(time.elapsed()));
+        let timeout = output.withheld.as_ref().map(|_| PROMOTION_CHECK_INTERVAL).or(timeout);
         let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
         // `poll` checks them in this order, so it cannot miss output that precedes the stop.
         let mut descriptors = [stop_pipe, pipe].map(|pipe| PollFd::new(pipe, PollFlags::IN));
         rustix::io::retry_on_intr(|| rustix::event::poll(&mut descriptors, timeout.as_ref()))?;
         let [stop_events, output_events] = descriptors.map(|descriptor| descriptor.revents());
+        if let Some(withheld) = output.withheld.take_if(|withheld| withheld.is_promoted()) {
+            // The file shows the restart even if it stays empty. A write reports the error.
+            let _ = output.open_file();
+            output.append_bytes(&withheld.into_bytes());
+            dirty_since.get_or_insert_with(Instant::now);
+        }
         if output_events.contains(PollFlags::IN) {
             let length = pipe.read(&mut buffer)?;
             tail.append_bytes(&buffer[..length]);
@@ -99,6 +116,7 @@ struct OutputFile {
     file: Option<File>,
     /// The number of bytes that were dropped since the last successful write, and the cause.
     loss: Option<(usize, io::Error)>,
+    withheld: Option<WithheldOutput>,
 }
 
 impl OutputFile {
@@ -114,6 +132,9 @@ impl OutputFile {
     }
 
     fn append_bytes(&mut self, mut bytes: &[u8]) {
+        if let Some(withheld) = &mut self.withheld {
+            return withheld.append_bytes(bytes);
+        }
         while !bytes.is_empty() {
             match self.report_loss().and_then(|()| self.open_file()?.write(bytes)) {
                 Ok(length) => bytes = &bytes[length..],

@@ -25,7 +25,7 @@ pub(super) fn run_worker(
 ) {
     let send_event = |event| drop(events.send(event));
     let path = &metadata.output_path;
-    match Relay::start(path, tail) {
+    match Relay::start(path, metadata.standby_path.clone(), tail) {
         Ok((relay, mut output)) => {
             match spawn_worker(&metadata.launch, record, &output) {
                 Ok(worker) => {

@@ -36,8 +36,7 @@ const RACK_COUNT: u32 = 3;
 const AGENT_COUNT: u32 = 2 * RACK_COUNT;
 /// The rack is killed once this many cycles are complete.
 const KILL_CYCLE: u32 = CONFIG.cycle_count / 2;
-/// The run lasts seconds, not days, so the lease and the replay budget are shorter than by default.
-const LEASE: Duration = Duration::from_secs(4);
+/// The run lasts seconds, not days, so the replay budget is shorter than by default.
 const REPLAY_BUDGET: Duration = Duration::from_millis(200);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -112,7 +111,7 @@ async fn run_demo(display: &Display) -> Result<Report> {
         killed_process_count: recoveries.len(),
         restarted_survivor_count: survivors.filter(|process| process.incarnation.0 > 1).count(),
         recovery_seconds_max: recoveries.iter().map(|r| r.recovery_seconds).fold(0.0, f64::max),
-        lease_seconds: LEASE.as_secs_f64(),
+        lease_seconds: ClusterSettings::new(RACK_COUNT).lease.as_secs_f64(),
         digest: format!("{:016x}", outcome.digest.0),
         reference_digest: format!("{:016x}", expected.digest.0),
         recoveries,
@@ -130,9 +129,8 @@ fn spawn_thread<T: Send + 'static>(
 
 fn start_cluster(display: &Display) -> Result<LocalCluster> {
     display.print_line(&format!(
-        "Starting {RACK_COUNT} servers and {AGENT_COUNT} agents in {RACK_COUNT} racks, with a \
-         lease of {LEASE:?} (default {:?}) and a replay budget of {REPLAY_BUDGET:?} (default {:?}).",
-        ClusterSettings::new(RACK_COUNT).lease,
+        "Starting {RACK_COUNT} servers and {AGENT_COUNT} agents in {RACK_COUNT} racks, with \
+         standbys and a replay budget of {REPLAY_BUDGET:?} (default {:?}).",
         SpaceLimits::default().replay_budget,
     ));
     let slot_count = CONFIG.get_process_count(POSTPROCESSOR_COUNT).div_ceil(AGENT_COUNT);
@@ -141,7 +139,6 @@ fn start_cluster(display: &Display) -> Result<LocalCluster> {
         agent_count: AGENT_COUNT,
         slot_count,
         spare_slot_count: slot_count.div_ceil(RACK_COUNT - 1),
-        settings: Some(ClusterSettings { lease: LEASE, ..ClusterSettings::new(RACK_COUNT) }),
         ..LocalOptions::default()
     };
     Ok(LocalCluster::start_temporary(&std::env::current_exe()?, &options)?)
@@ -164,6 +161,7 @@ async fn submit_job(admin: &Admin, display: &Display) -> Result<JobId> {
         output_directory: None,
         max_failure_count: 3,
         progress_timeout: None,
+        uses_standbys: true,
     };
     Ok(admin.submit_job(spec).await?.id)
 }
@@ -224,7 +222,7 @@ impl Monitor<'_> {
         killed: Vec<ProcessSummary>,
         killed_at: Instant,
     ) -> Result<Vec<Recovery>> {
-        self.display.bar.set_message("waiting for the lease of the lost processes to expire");
+        self.display.bar.set_message("standbys are replacing the lost processes");
         let mut pending: BTreeMap<_, _> = killed.into_iter().map(|old| (old.id, old)).collect();
         let mut recoveries = Vec::new();
         while !pending.is_empty() {

@@ -66,6 +66,7 @@ struct ProcessRow<'a> {
     state: String,
     incarnation: Incarnation,
     agent: Option<&'a str>,
+    standby_agent: Option<&'a str>,
     checkpoint_sequence: Option<u64>,
     checkpoint_bytes: Option<u64>,
     held_checkpoint_sequence: Option<u64>,
@@ -74,14 +75,18 @@ struct ProcessRow<'a> {
 
 impl<'a> ProcessRow<'a> {
     fn new(process: &'a ProcessSummary, cluster: &'a ClusterStatus) -> Self {
-        let mut agents = cluster.agents.iter().map(|agent| &agent.descriptor);
+        let find_name = |id| {
+            let mut agents = cluster.agents.iter().map(|agent| &agent.descriptor);
+            agents.find(|agent| Some(agent.id) == id).map(|agent| &*agent.name)
+        };
         Self {
             space: &process.space,
             name: &process.name,
             job: process.job,
             state: format_variant(process.state),
             incarnation: process.incarnation,
-            agent: agents.find(|agent| Some(agent.id) == process.agent).map(|agent| &*agent.name),
+            agent: find_name(process.agent),
+            standby_agent: find_name(process.standby_agent),
             checkpoint_sequence: process.checkpoint.map(|manifest| manifest.mark.sequence.0),
             checkpoint_bytes: process.checkpoint.map(|manifest| manifest.length),
             held_checkpoint_sequence: process

@@ -63,6 +63,11 @@ pub struct Arguments {
     /// Restart a worker that makes no call for this long, as a failure; a blocked call does not count [default: never]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     progress_timeout: Option<Duration>,
+    /// Start a standby for each worker of a machine that is silent for 1 s, instead of waiting for the
+    /// lease. Two workers of a process may then run at once, so their effects outside the space must be
+    /// atomic and idempotent
+    #[arg(long)]
+    standby: bool,
     /// If the space has this job, continue it; it is an error if it has only other jobs
     #[arg(long)]
     resume: bool,
@@ -184,6 +189,7 @@ impl Arguments {
             output_directory: output_directory.map(|path| convert_path(path)).transpose()?,
             max_failure_count: max_failure_count.map_or(DEFAULT_MAX_FAILURE_COUNT, NonZeroU32::get),
             progress_timeout: self.progress_timeout.or(file.progress_timeout),
+            uses_standbys: self.standby || file.standby,
         };
         let named_variables = (self.environment.iter())
             .map(|argument| argument.split_once('=').map_or(&**argument, |(name, _)| name).into())

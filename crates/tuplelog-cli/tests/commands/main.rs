@@ -28,6 +28,7 @@ mod output;
 mod peer_checkpoints;
 mod placement;
 mod slow_disks;
+mod standbys;
 mod supervision;
 mod support;
 mod template_shapes;

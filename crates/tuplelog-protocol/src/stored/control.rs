@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::{AssignmentEpoch, FeedVersion, Incarnation, ProcessId, Sequence, SpaceId};
 use crate::space::SpaceSettings;
 use crate::stored::call::CheckpointMark;
+use crate::stored::job::AssignmentId;
 
 /// A point in the history of the spaces. The name of a deleted space can be used again, so a request
 /// that names a space also says when its sender last looked. The default precedes every space.
@@ -44,6 +45,29 @@ pub struct Open {
     pub token: u64,
     /// The assignment of a worker that an agent started.
     pub assignment: Option<AssignmentEpoch>,
+}
+
+/// Makes a standby the assignment of its process, unless the standby has ended (R22).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promotion {
+    /// The standby. Another handle of its worker may have promoted it already.
+    pub standby: AssignmentId,
+    /// The incarnation to start in the same commit. If that is refused, so is the promotion.
+    pub takeover: Option<Takeover>,
+}
+
+/// Starts the next incarnation of a process that a standby has replayed without a fence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Takeover {
+    /// The process of the standby, or another one that its worker has opened.
+    pub process: ProcessId,
+    /// The new incarnation, which must follow the current one.
+    pub incarnation: Incarnation,
+    /// Random. If it opened the current incarnation, the request is a retry.
+    pub token: u64,
+    /// The last replayed call. The durable checkpoint must not be past it, or the log that the standby
+    /// needs next may be trimmed.
+    pub position: Sequence,
 }
 
 /// How far an incarnation has recovered.

@@ -46,6 +46,9 @@ pub struct JobSpec {
     pub max_failure_count: u32,
     /// A worker that is outside of any call for this long has failed.
     pub progress_timeout: Option<Duration>,
+    /// Whether the processes of a silent machine get standbys. The effects of the workers outside the
+    /// space must then be atomic and idempotent.
+    pub uses_standbys: bool,
 }
 
 /// The state of a job.
@@ -78,6 +81,16 @@ pub struct AgentDescriptor {
     pub slot_count: u32,
     /// The number of further processes that it takes from lost agents.
     pub spare_slot_count: u32,
+}
+
+/// Identifies an assignment, also among spaces that have had the same name. As text it is
+/// `PROCESS:EPOCH`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AssignmentId {
+    /// The process.
+    pub process: ProcessId,
+    /// The epoch, which each process counts by itself.
+    pub epoch: AssignmentEpoch,
 }
 
 /// How a worker ended.

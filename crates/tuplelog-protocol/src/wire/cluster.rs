@@ -122,6 +122,17 @@ pub struct WorkerActivity {
     pub time_since_call: Duration,
 }
 
+/// Whom one server has heard in the last second.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LivenessReport {
+    /// The server.
+    pub store: StoreId,
+    /// The senders of the heartbeats, in order.
+    pub senders: Vec<LeaseHolder>,
+    /// Whether the server has been reachable for so long that every running agent has connected.
+    pub is_complete: bool,
+}
+
 /// What a server sends to the control shard twice a second. The first one registers the server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerHeartbeat {

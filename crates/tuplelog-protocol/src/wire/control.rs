@@ -6,13 +6,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::{CallHeader, LastCall};
 use crate::chunk::CheckpointManifest;
-use crate::cluster::{HeartbeatReply, ServerHeartbeat};
+use crate::cluster::{HeartbeatReply, LivenessReport, ServerHeartbeat};
 use crate::ids::{
     AgentId, AssignmentEpoch, CheckpointId, FeedVersion, Incarnation, JobId, ProcessId, SpaceId,
     StoreId,
 };
 use crate::inspect::{ClusterStatus, JobSummary, ProcessFilter, ProcessSummary};
-use crate::job::{AgentDescriptor, Assignment, AssignmentList, ExitReport, JobSpec};
+use crate::job::{AgentDescriptor, Assignment, AssignmentId, AssignmentList, ExitReport, JobSpec};
 use crate::key::{StringDigest, StringTable};
 use crate::peer::{CopyReport, Holder, HolderPlan};
 use crate::space::{Space, SpaceLimits, SpaceSettings};
@@ -27,6 +27,11 @@ pub enum ControlRequest {
     Open(Open, OpenGuard),
     /// Returns what `Open` would, but for the current incarnation and without changing anything.
     Describe { space: String, name: String },
+    /// Like `Describe`, for the worker of `standby`. The response is `Opened`, `Promoted`, or
+    /// `IncarnationChanged(0)` if no process has that name.
+    DescribeForStandby { standby: AssignmentId, space: String, name: String },
+    /// The response is `Opened` for a takeover, and otherwise `Promoted`.
+    Promote(Promotion),
     /// Reports the progress of a recovery, for status and for counting repeated failures.
     ReportRecovery { process: ProcessId, incarnation: Incarnation, progress: RecoveryProgress },
     /// Reports strings of which match keys hold only a digest, for status. It is not logged.
@@ -46,6 +51,8 @@ pub enum ControlRequest {
 
     /// Servers only. The response is `Heartbeat`.
     ServerHeartbeat(ServerHeartbeat),
+    /// Servers only. It is not logged.
+    ReportLiveness(LivenessReport),
     /// Servers only. The response is `Feed`, with `from` equal to `after`.
     GetFeed { after: FeedVersion },
 
@@ -96,6 +103,8 @@ pub enum ControlRequest {
 pub enum ControlResponse {
     /// The process is open.
     Opened(Opened),
+    /// The standby has become the assignment, so its worker opens processes as any other does.
+    Promoted,
     /// `Open::expected_incarnation` was wrong; this is the current one.
     IncarnationChanged(Incarnation),
     /// The map and the routes.
@@ -142,6 +151,8 @@ pub struct Opened {
     pub job: Option<JobId>,
     /// The revision of that job, or 0. A suspension with a lower revision has ended.
     pub job_revision: u64,
+    /// Whether the process gets a standby when its machine is silent, and so must send heartbeats.
+    pub uses_standbys: bool,
     /// The last committed checkpoint.
     pub checkpoint: Option<CheckpointManifest>,
     /// A peer checkpoint with a lower id is older than `checkpoint` or than the last stop of the

@@ -144,6 +144,8 @@ pub struct ProcessSummary {
     pub agent: Option<AgentId>,
     /// The epoch of its newest assignment.
     pub epoch: AssignmentEpoch,
+    /// The agent that runs its standby.
+    pub standby_agent: Option<AgentId>,
     /// Its last committed checkpoint.
     pub checkpoint: Option<CheckpointManifest>,
     /// Its newest checkpoint that an agent other than its own has reported.

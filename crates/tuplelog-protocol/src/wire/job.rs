@@ -22,6 +22,9 @@ pub mod environment {
     pub const SIZE: &str = "TUPLELOG_SIZE";
     /// The [`AssignmentId`](super::AssignmentId), which the client passes to `open`.
     pub const ASSIGNMENT: &str = "TUPLELOG_ASSIGNMENT";
+    /// Set if the worker starts as a standby. The client removes this file when the worker is promoted,
+    /// which releases its output.
+    pub const STANDBY_FILE: &str = "TUPLELOG_STANDBY_FILE";
     /// The path of the socket on which the agent takes and restores peer checkpoints.
     pub const AGENT_SOCKET: &str = "TUPLELOG_AGENT_SOCKET";
     /// The local IP address to connect from.
@@ -61,6 +64,8 @@ pub struct Assignment {
     pub launch: Launch,
     /// See [`JobSpec::output_directory`].
     pub output_directory: Option<String>,
+    /// Whether another assignment still has the process. A promotion clears this, and keeps `epoch`.
+    pub is_standby: bool,
 }
 
 impl Assignment {
@@ -68,16 +73,6 @@ impl Assignment {
     pub fn get_id(&self) -> AssignmentId {
         AssignmentId { process: self.process, epoch: self.epoch }
     }
-}
-
-/// Identifies an assignment, also among spaces that have had the same name. As text it is
-/// `PROCESS:EPOCH`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct AssignmentId {
-    /// The process.
-    pub process: ProcessId,
-    /// The epoch, which each process counts by itself.
-    pub epoch: AssignmentEpoch,
 }
 
 impl fmt::Display for AssignmentId {

@@ -101,6 +101,8 @@ pub enum ServerRequest {
     /// Renews a lease; the server forwards this to the control leader. The response is
     /// `LeaseRenewed`.
     RenewLease(LeaseHolder, Option<JobId>, Option<WorkerActivity>),
+    /// Shows that the machine of the sender needs no standbys. The response is `Done`.
+    Heartbeat(LeaseHolder),
     /// The response is `Verification`.
     GetVerification,
     /// Ends the wait of the unverified replicas of the server for a peer. The response is `Done`.
@@ -217,13 +219,17 @@ impl Request {
 impl ControlRequest {
     fn is_allowed_for(&self, role: Role) -> bool {
         match self {
-            Self::ServerHeartbeat(_) | Self::GetFeed { .. } => role == Role::Server,
+            Self::ServerHeartbeat(_) | Self::ReportLiveness(_) | Self::GetFeed { .. } => {
+                role == Role::Server
+            }
             Self::PollAssignments { .. }
             | Self::ReportExit(_)
             | Self::ReportCopies(_)
             | Self::LocateCopies { .. } => role == Role::Agent,
             Self::Open(..)
             | Self::Describe { .. }
+            | Self::DescribeForStandby { .. }
+            | Self::Promote(_)
             | Self::ReportRecovery { .. }
             | Self::AdmitCheckpoint { .. }
             | Self::CommitDeferredCheckpoint { .. }

@@ -6,6 +6,7 @@
 
 mod failures;
 mod forwarding;
+mod heartbeats;
 mod queries;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -7,6 +7,7 @@
 mod directory;
 mod feed;
 mod health;
+mod liveness;
 mod probes;
 mod releases;
 
@@ -30,6 +31,7 @@ use tuplelog_service::Backlog;
 use self::directory::RouteDirectory;
 use self::feed::FeedRelay;
 use self::health::LocalHealth;
+use self::liveness::LivenessReporter;
 use self::probes::PROBE_HANDLE;
 use self::releases::ReleaseRelay;
 use crate::engine::{EngineId, EngineReport};
@@ -79,6 +81,7 @@ pub struct Coordinator {
     next_relay_at: Instant,
     feed: FeedRelay,
     health: LocalHealth,
+    liveness: LivenessReporter,
     releases: ReleaseRelay,
     events: VecDeque<CoordinatorEvent>,
 }
@@ -112,6 +115,7 @@ impl Coordinator {
             next_relay_at: now,
             feed: FeedRelay::default(),
             health: LocalHealth::new(now, seed),
+            liveness: LivenessReporter::default(),
             releases: ReleaseRelay::default(),
             events: VecDeque::new(),
         }
@@ -143,6 +147,10 @@ impl Coordinator {
             }
             ServerRequest::DeclareLoss(declaration) => {
                 self.events.push_back(CoordinatorEvent::LossDeclared(declaration));
+                Response::Done
+            }
+            ServerRequest::Heartbeat(sender) => {
+                self.liveness.record_heartbeat(now, sender);
                 Response::Done
             }
             ServerRequest::RenewLease(holder, job, activity) => {
@@ -286,6 +294,7 @@ impl Coordinator {
                     self.handle_heartbeat_reply(now, reply);
                 }
             }
+            _ if self.liveness.complete_report(id) => {}
             response if self.feed.is_waiting_for(id) => {
                 self.feed.handle_response(now, &mut self.router, id, response);
             }
@@ -318,6 +327,7 @@ impl Endpoint for Coordinator {
     fn handle_timeout(&mut self, now: Instant) {
         self.router.handle_timeout(now);
         self.health.prober.handle_timeout(now);
+        self.liveness.handle_timeout(now, &mut self.router, self.server.store);
         self.events
             .extend(self.health.poll_eviction_change(now).map(CoordinatorEvent::EvictionChanged));
         if self.get_next_heartbeat_time() <= now {
@@ -336,7 +346,10 @@ impl Endpoint for Coordinator {
             .get_next_heartbeat_time()
             .min(self.next_relay_at)
             .min(self.health.prober.poll_timeout());
-        Some(self.router.poll_timeout().map_or(own_timeout, |timeout| timeout.min(own_timeout)))
+        [Some(own_timeout), self.liveness.poll_timeout(), self.router.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn poll_transmit(&mut self) -> Option<Transmit> {

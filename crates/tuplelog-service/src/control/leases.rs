@@ -14,6 +14,10 @@ use super::clock::Uptime;
 /// While most agents are silent, a lease lasts this many times as long.
 const MASS_SILENCE_LEASE_FACTOR: u32 = 2;
 
+/// How long a renewal of a standby keeps its process from being reassigned: two renewal intervals, and
+/// the time to forward one.
+const STANDBY_LEASE: Duration = Duration::from_secs(5);
+
 /// How long a lost agent without processes stays in the status.
 const LOST_AGENT_RETENTION: Duration = Duration::from_secs(15 * 60);
 
@@ -22,6 +26,7 @@ const LOST_AGENT_RETENTION: Duration = Duration::from_secs(15 * 60);
 pub(super) struct Leases {
     agents: FxHashMap<AgentId, Uptime>,
     processes: FxHashMap<ProcessId, Uptime>,
+    standbys: FxHashMap<ProcessId, Uptime>,
     /// The last time at which no agent at all was heard. Every process lease starts again there, so
     /// that the first agent to return from an outage does not take the processes of the others.
     last_total_silence: Uptime,
@@ -45,6 +50,14 @@ impl Leases {
                     .is_some_and(|row| row.incarnation() == incarnation) =>
             {
                 self.processes.insert(process, now);
+            }
+            // A standby renews under the incarnation that its promotion would start.
+            LeaseHolder::Process(process, incarnation)
+                if state
+                    .get_process(process)
+                    .is_some_and(|row| row.incarnation().next() == incarnation) =>
+            {
+                self.standbys.insert(process, now);
             }
             _ => {}
         }
@@ -121,7 +134,9 @@ impl Leases {
         now: Uptime,
     ) -> Option<(ProcessId, AssignmentEpoch)> {
         let process = state.get_process(id)?;
-        let is_expired = self.is_process_expired(id, lease, now);
+        let is_standby_running = process.get_standby().is_some()
+            && self.standbys.get(&id).is_some_and(|&renewal| now - renewal < STANDBY_LEASE);
+        let is_expired = self.is_process_expired(id, lease, now) && !is_standby_running;
         (is_expired || process.is_finished()).then_some((id, process.epoch()))
     }
 
@@ -134,6 +149,7 @@ impl Leases {
         if now >= self.next_cleanup {
             self.next_cleanup = now + lease;
             self.processes.retain(|_, renewal| now - *renewal < lease);
+            self.standbys.retain(|_, renewal| now - *renewal < STANDBY_LEASE);
             self.agents
                 .retain(|id, renewal| now - *renewal < lease || state.agents().contains_key(id));
         }

@@ -18,6 +18,7 @@ mod progress;
 mod replacements;
 mod scheduler;
 mod servers;
+mod standbys;
 #[cfg(test)]
 mod tests;
 mod validation;
@@ -45,6 +46,7 @@ use self::polls::Polls;
 use self::progress::ProgressMonitor;
 use self::scheduler::Scheduler;
 use self::servers::ServerMonitor;
+use self::standbys::Standbys;
 use crate::{ConnectionId, Leader, Origin, Service};
 
 /// How often leases and timeouts are checked.
@@ -64,6 +66,7 @@ pub struct ControlService {
     polls: Polls,
     long_strings: LongStringCache,
     holders: Holders,
+    standbys: Standbys,
     scheduler: Scheduler,
     admission: Admission,
     checkpoint_space: CheckpointSpace,
@@ -92,6 +95,7 @@ impl Service for ControlService {
             polls: Polls::default(),
             long_strings: LongStringCache::default(),
             holders: Holders::default(),
+            standbys: Standbys::default(),
             scheduler: Scheduler::default(),
             admission: Admission::default(),
             checkpoint_space: CheckpointSpace::default(),
@@ -135,6 +139,7 @@ impl Service for ControlService {
                 self.checkpoint_space.release_space(process);
                 self.admit_uploads(leader);
             }
+            Some(ControlEvent::StandbysChanged) => self.standbys.is_change_unapplied = false,
             Some(ControlEvent::LeasesExpired) => self.is_expiry_unapplied = false,
             Some(ControlEvent::ClusterChanged) => {
                 self.unapplied_cluster_command_count -= 1;
@@ -166,6 +171,9 @@ impl Service for ControlService {
             }
             ControlRequest::ServerHeartbeat(heartbeat) => {
                 return self.handle_heartbeat(leader, origin, heartbeat);
+            }
+            ControlRequest::DescribeForStandby { standby, space, name } => {
+                state.describe_for_standby(standby, &space, &name)
             }
             ControlRequest::Describe { space, name } => {
                 state.describe_process(&space, &name).map(ControlResponse::Opened)
@@ -203,6 +211,7 @@ impl Service for ControlService {
         self.admission.release_expired(now);
         self.checkpoint_space.release_expired(now);
         self.admit_uploads(leader);
+        self.check_standbys(leader);
         self.check_leases(leader);
         self.check_suspensions(leader);
         for report in self.progress.find_hung_workers(leader.state(), &self.leases, now) {
@@ -231,6 +240,7 @@ impl ControlService {
                 return leader.reply(origin, Err(Refusal::Busy(BusyCause::Initializing)));
             }
             Request::Open(open, guard) => Command::Open(open, guard),
+            Request::Promote(promotion) => Command::Promote(promotion),
             Request::ReportRecovery { process, incarnation, progress } => {
                 Command::ReportRecovery { process, incarnation, progress }
             }
@@ -243,7 +253,9 @@ impl ControlService {
             Request::Spawn { header, name, command } => Command::Spawn { header, name, command },
             Request::Finish { process, incarnation } => Command::Finish { process, incarnation },
             Request::ReportExit(report) => {
-                self.scheduler.judge_exit(leader.state(), validation::truncate_report(report))
+                let report = validation::truncate_report(report);
+                self.standbys.record_exit(leader.state(), &report);
+                self.scheduler.judge_exit(leader.state(), report)
             }
             Request::ChangeAgent { agent, change } => Command::ChangeAgent { agent, change },
             Request::RestartProcess { process, epoch } => {
@@ -277,6 +289,10 @@ impl ControlService {
                 let upload = Upload { process, origin, length, retained_bytes };
                 return self.handle_upload(leader, upload);
             }
+            Request::ReportLiveness(report) => {
+                self.standbys.record_liveness(report, self.clock.now());
+                return leader.reply(origin, Ok(Response::Done));
+            }
             Request::ReportStrings(strings) => {
                 self.long_strings.insert_strings(strings);
                 return leader.reply(origin, Ok(Response::Done));
@@ -301,6 +317,7 @@ impl ControlService {
                 return leader.reply(origin, Ok(ControlResponse::Feed(update).into()));
             }
             Request::Describe { .. }
+            | Request::DescribeForStandby { .. }
             | Request::ListJobs
             | Request::GetJobSpec { .. }
             | Request::ListProcesses { .. }

@@ -81,6 +81,7 @@ pub fn create_opened(incarnation: u64) -> Opened {
         job: None,
         job_revision: 0,
         min_peer_checkpoint: CheckpointId { incarnation: Incarnation(1), counter: 0 },
+        uses_standbys: false,
         checkpoint: None,
         last_call,
     }

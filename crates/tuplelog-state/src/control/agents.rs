@@ -19,6 +19,8 @@ pub struct Agent {
     pub list_version: u64,
     /// The assigned processes, each with the encoded size of its assignment.
     pub(super) processes: BTreeMap<ProcessId, usize>,
+    /// The same for the processes whose standby it runs.
+    pub(super) standbys: BTreeMap<ProcessId, usize>,
     pub(super) list_bytes: usize,
     /// The number of agents that its rack had before it.
     pub(super) index_in_rack: u64,
@@ -43,6 +45,16 @@ impl Agent {
     /// Iterates over the assigned processes.
     pub fn processes(&self) -> impl ExactSizeIterator<Item = ProcessId> {
         self.processes.keys().copied()
+    }
+
+    /// Iterates over the processes whose standby it runs.
+    pub fn standbys(&self) -> impl Iterator<Item = ProcessId> {
+        self.standbys.keys().copied()
+    }
+
+    /// Returns the number of slots that its processes and standbys occupy.
+    pub fn count_used_slots(&self) -> usize {
+        self.processes.len() + self.standbys.len()
     }
 
     /// Returns the encoded length of its assignments.
@@ -71,7 +83,7 @@ impl Agent {
 
     /// Returns whether it can take one more process.
     pub fn has_free_slot(&self) -> bool {
-        self.get_slot_kind(self.processes.len()).is_some()
+        self.get_slot_kind(self.count_used_slots()).is_some()
     }
 
     /// Returns whether its quarantine applies to the processes of `job`.
@@ -105,6 +117,7 @@ impl Agents {
                 is_lost: false,
                 list_version: 0,
                 processes: BTreeMap::new(),
+                standbys: BTreeMap::new(),
                 list_bytes: 0,
                 index_in_rack: *rack_size,
                 is_draining: false,
@@ -130,7 +143,7 @@ impl Agents {
     }
 
     pub fn forget_if_idle(&mut self, id: AgentId) {
-        if self.is_lost(id) && self.records[&id].processes.is_empty() {
+        if self.is_lost(id) && self.records[&id].count_used_slots() == 0 {
             self.records.remove(&id);
         }
     }
@@ -187,9 +200,19 @@ impl Agents {
         self.advance_list_version(id);
     }
 
+    pub fn add_standby(&mut self, id: AgentId, process: ProcessId, assignment_bytes: usize) {
+        self.update_agent(id, |agent| {
+            agent.standbys.insert(process, assignment_bytes);
+            agent.list_bytes += assignment_bytes;
+        });
+        self.advance_list_version(id);
+    }
+
+    /// Removes the assignment or the standby of `process`. No agent has both.
     pub fn remove_process(&mut self, id: AgentId, process: ProcessId) {
         self.update_agent(id, |agent| {
-            agent.list_bytes -= agent.processes.remove(&process).unwrap_or_default();
+            let removed = agent.processes.remove(&process).or(agent.standbys.remove(&process));
+            agent.list_bytes -= removed.unwrap_or_default();
         });
         self.advance_list_version(id);
     }

@@ -7,13 +7,14 @@ use tuplelog_protocol::call::CallHeader;
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
 use tuplelog_protocol::control::{
-    AgentChange, JobChange, Open, OpenGuard, RecoveryProgress, ServerChange, SpaceTableVersion,
+    AgentChange, JobChange, Open, OpenGuard, Promotion, RecoveryProgress, ServerChange,
+    SpaceTableVersion,
 };
 use tuplelog_protocol::ids::{
     AgentId, AssignmentEpoch, Incarnation, JobId, PlacementVersion, ProcessId, ShardId, SpaceId,
     StoreId,
 };
-use tuplelog_protocol::job::{AgentDescriptor, ExitReport, JobSpec};
+use tuplelog_protocol::job::{AgentDescriptor, AssignmentId, ExitReport, JobSpec};
 use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
 
@@ -107,6 +108,13 @@ pub enum ControlCommand {
     RestartProcess {
         process: ProcessId,
         epoch: AssignmentEpoch,
+    },
+    Promote(Promotion),
+    /// Ends standbys, and then starts others. A placement has no effect unless its process is open
+    /// on another agent and has no standby.
+    ChangeStandbys {
+        ended: Vec<AssignmentId>,
+        started: Vec<ProcessPlacement>,
     },
 }
 
@@ -215,6 +223,8 @@ pub enum ControlEvent {
     ClusterChanged,
     /// A [`ControlCommand::AssignProcesses`].
     ProcessesAssigned,
+    /// A [`ControlCommand::ChangeStandbys`].
+    StandbysChanged,
     /// The process reported its frontier, which settles its newest failure.
     FrontierReported(ProcessId),
 }
@@ -227,6 +237,7 @@ impl ControlCommand {
             | Self::Finish { process, .. } => Some(ControlEvent::UploadEnded(*process)),
             Self::ExpireLeases(_) => Some(ControlEvent::LeasesExpired),
             Self::Cluster(_) => Some(ControlEvent::ClusterChanged),
+            Self::ChangeStandbys { .. } => Some(ControlEvent::StandbysChanged),
             Self::AssignProcesses(_) => Some(ControlEvent::ProcessesAssigned),
             Self::ReportRecovery {
                 process, progress: RecoveryProgress::Replaying { .. }, ..

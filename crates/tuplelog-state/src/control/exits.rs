@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, JobId, ProcessId};
-use tuplelog_protocol::job::{Assignment, ExitCause, ExitReport};
+use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause, ExitReport};
 
 use super::failures::{FailureCount, FailureCounter};
 use super::jobs::Job;
@@ -88,6 +88,11 @@ impl ControlState {
         action: FailureAction,
     ) -> Option<Assignment> {
         let ExitReport { process: id, epoch, cause, output_tail } = report;
+        // The exit of a standby changes nothing in its process (R24).
+        if self.get_standby_agent(AssignmentId { process: id, epoch }).is_some() {
+            self.end_standby(id);
+            return None;
+        }
         let process = self.get_process(id).filter(|process| process.agent.is_some())?;
         if process.epoch != epoch {
             let is_repeated = process.restarted_epoch == Some(epoch) && !process.is_finished();

@@ -36,6 +36,7 @@ pub(super) struct Job {
     pub output_directory: Option<String>,
     pub max_failure_count: u32,
     pub progress_timeout: Option<Duration>,
+    pub uses_standbys: bool,
     pub process_ids: RangeSet<u64>,
     /// The processes that have not finished, or whose worker has not yet exited.
     pub remaining: BTreeSet<ProcessId>,
@@ -93,6 +94,7 @@ impl Job {
             output_directory: None,
             max_failure_count: IMPLICIT_MAX_FAILURE_COUNT,
             progress_timeout: None,
+            uses_standbys: false,
             process_ids: RangeSet::new(),
             remaining: BTreeSet::new(),
             process_count: 0,
@@ -154,6 +156,7 @@ impl ControlState {
             output_directory: spec.output_directory,
             max_failure_count: spec.max_failure_count,
             progress_timeout: spec.progress_timeout,
+            uses_standbys: spec.uses_standbys,
             ..Job::new(space)
         });
         self.tables.jobs.ids_by_token.insert(token, job);

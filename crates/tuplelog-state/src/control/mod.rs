@@ -17,6 +17,7 @@ mod jobs;
 mod processes;
 mod reports;
 mod spaces;
+mod standbys;
 mod supervision;
 #[cfg(test)]
 mod tests;
@@ -100,6 +101,11 @@ impl ControlState {
         use ControlCommand as Command;
         let response = match command {
             Command::Open(open, guard) => self.open_guarded_process(open, guard)?,
+            Command::Promote(promotion) => self.promote_standby(promotion)?,
+            Command::ChangeStandbys { ended, started } => {
+                self.change_standbys(&ended, &started);
+                return Ok(Response::Done);
+            }
             Command::Format1(command) => {
                 self.apply_format_1(command);
                 return Ok(Response::Done);

@@ -42,6 +42,9 @@ pub struct Process {
     pub(super) restarted_epoch: Option<AssignmentEpoch>,
     /// Whether it has lost an agent, which entitles it to a spare slot.
     pub(super) is_displaced: bool,
+    pub(super) standby_agent: Option<AgentId>,
+    /// The epoch of the newest standby, which may have ended.
+    pub(super) standby_epoch: AssignmentEpoch,
     pub(super) failures: FailureCounter,
 }
 
@@ -131,13 +134,15 @@ impl ControlState {
             epoch: AssignmentEpoch(0),
             restarted_epoch: None,
             is_displaced: false,
+            standby_agent: None,
+            standby_epoch: AssignmentEpoch(0),
             failures: FailureCounter::default(),
         };
         self.tables.processes.insert(id, process);
         Ok(id)
     }
 
-    fn get_unfinished(&mut self, id: ProcessId) -> Result<&mut Process, Refusal> {
+    pub(super) fn get_unfinished(&mut self, id: ProcessId) -> Result<&mut Process, Refusal> {
         let process = self.tables.processes.get_mut(&id);
         process.filter(|process| !process.is_finished()).ok_or(Refusal::Finished)
     }
@@ -201,7 +206,8 @@ impl ControlState {
         self.describe_process_id(id).map(ControlResponse::Opened)
     }
 
-    fn start_incarnation(&mut self, id: ProcessId, token: u64) -> Result<(), Refusal> {
+    pub(super) fn start_incarnation(&mut self, id: ProcessId, token: u64) -> Result<(), Refusal> {
+        self.end_standby(id);
         let process = self.get_unfinished(id)?;
         let is_restart = process.open_token.replace(token).is_some();
         process.incarnation = process.incarnation.next();
@@ -221,7 +227,7 @@ impl ControlState {
         self.describe_process_id(id)
     }
 
-    fn describe_process_id(&self, id: ProcessId) -> Result<Opened, Refusal> {
+    pub(super) fn describe_process_id(&self, id: ProcessId) -> Result<Opened, Refusal> {
         let process = self.get_process(id).filter(|process| !process.is_finished());
         let process = process.ok_or(Refusal::Finished)?;
         let job = process.job.and_then(|job| self.tables.jobs.get(job).ok());
@@ -231,6 +237,7 @@ impl ControlState {
             incarnation: process.incarnation,
             job: process.job,
             job_revision: job.map_or(0, |job| job.revision),
+            uses_standbys: self.is_eligible_for_standby(id),
             checkpoint: process.checkpoint,
             min_peer_checkpoint: process.get_min_peer_checkpoint(),
             last_call: process.last_call,
@@ -339,6 +346,7 @@ impl ControlState {
 
     /// Ends the logical process. Its worker keeps its slot until it has exited.
     pub(super) fn finish_process(&mut self, id: ProcessId) {
+        self.end_standby(id);
         let Ok(process) = self.get_unfinished(id) else { return };
         // A worker that has not opened the process never will, so there is no exit to wait for.
         let has_worker = process.agent.is_some() && process.is_open();

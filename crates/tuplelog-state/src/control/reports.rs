@@ -48,7 +48,9 @@ impl ControlState {
 
     /// Returns everything that is assigned to `agent`.
     pub fn build_assignment_list(&self, agent: &Agent) -> AssignmentList {
-        let assignments = agent.processes().filter_map(|id| self.build_assignment(id)).collect();
+        let assignments = agent.processes().filter_map(|id| self.build_assignment(id));
+        let standbys = agent.standbys().filter_map(|id| self.build_standby_assignment(id));
+        let assignments = assignments.chain(standbys).collect();
         AssignmentList { version: agent.list_version, assignments }
     }
 
@@ -105,6 +107,7 @@ impl ControlState {
             output_directory: job.output_directory.clone(),
             max_failure_count: job.max_failure_count,
             progress_timeout: job.progress_timeout,
+            uses_standbys: job.uses_standbys,
         })
     }
 
@@ -164,6 +167,7 @@ impl ControlState {
             state: process.state,
             incarnation: process.incarnation,
             agent: process.agent,
+            standby_agent: process.standby_agent,
             epoch: process.epoch,
             checkpoint: process.checkpoint,
             held_checkpoint: None,
@@ -184,6 +188,7 @@ impl ControlState {
             state: ProcessState::Finished,
             incarnation: process.incarnation,
             agent: None,
+            standby_agent: None,
             epoch: AssignmentEpoch::default(),
             checkpoint: None,
             held_checkpoint: None,

@@ -19,13 +19,14 @@ impl ControlState {
         self.unassign_process(id);
         let process = self.tables.processes.get_mut(&id).expect("a waiting process exists");
         process.agent = Some(agent);
-        process.epoch = process.epoch.next();
+        process.epoch = process.get_next_epoch();
         process.state = ProcessState::Starting;
         self.tables.agents.add_process(agent, id, assignment_bytes);
     }
 
     /// Takes a process from its agent or out of the queue.
     pub(super) fn unassign_process(&mut self, id: ProcessId) {
+        self.end_standby(id);
         let Some(process) = self.tables.processes.get_mut(&id) else { return };
         process.restarted_epoch = None;
         if let Some(agent) = process.agent.take() {
@@ -65,7 +66,7 @@ impl ControlState {
             None => process.job.is_some_and(|job| self.tables.agents.is_waiting(job, id)),
         };
         let has_slot = self.agents().get(&agent).is_some_and(Agent::has_free_slot);
-        if needs_agent && has_slot && process.epoch.next() == epoch {
+        if needs_agent && has_slot && process.get_next_epoch() == epoch {
             self.assign_process(id, agent, assignment_bytes);
         }
     }
@@ -78,9 +79,10 @@ impl ControlState {
     /// Starts the next assignment on the same agent, which kills the worker if it still runs.
     pub(super) fn restart_process(&mut self, id: ProcessId, epoch: AssignmentEpoch) {
         let Some(agent) = self.get_assigned_agent(id, epoch) else { return };
+        self.end_standby(id);
         let process = self.tables.processes.get_mut(&id).expect("an assigned process exists");
         process.restarted_epoch = Some(epoch);
-        process.epoch = epoch.next();
+        process.epoch = process.get_next_epoch();
         process.state = ProcessState::Starting;
         self.tables.agents.advance_list_version(agent);
     }
@@ -151,7 +153,7 @@ impl ControlState {
         let (rank, size) = self.get_group_position(id)?;
         Some(Assignment {
             process: id,
-            epoch: process.epoch.next(),
+            epoch: process.get_next_epoch(),
             incarnation: process.incarnation,
             job: job_id,
             space: self.tables.spaces.get(process.space).ok()?.space.name.clone(),
@@ -160,6 +162,7 @@ impl ControlState {
             size,
             launch,
             output_directory: job.output_directory.clone(),
+            is_standby: false,
         })
     }
 }

@@ -145,6 +145,7 @@ fn answer_open(open: Open) -> ControlResponse {
         incarnation: open.expected_incarnation.next(),
         job: Some(JobId(1)),
         job_revision: 0,
+        uses_standbys: false,
         min_peer_checkpoint: Default::default(),
         checkpoint: None,
         last_call: Default::default(),

@@ -81,7 +81,7 @@ impl Worker {
             sum = sum.wrapping_add(partial_sum.get_int(2)?);
         }
         let (total, is_last) = if index == 0 {
-            let has_ended = Instant::now() >= self.meter.interval.end;
+            let has_ended = self.meter.interval.has_ended();
             (sum, self.process.get_unrecorded().record(has_ended).await? == Value::from(true))
         } else {
             let partial_sum = tuple!["sum", i64::from((index - 1) / TREE_FAN_OUT), sum];

@@ -1,6 +1,6 @@
 //! Paces and times the calls of one worker, and follows its replay.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -12,23 +12,41 @@ use crate::measurement::{Measurement, Sample};
 use crate::plan::Schedule;
 
 /// The measured interval, which the workers of one generator share.
+#[derive(Default)]
 pub struct Interval {
-    pub start: Instant,
-    pub disturbance: Instant,
-    pub end: Instant,
+    /// A standby runs without them until its promotion, because reading the schedule is a logged call.
+    times: OnceCell<IntervalTimes>,
     pub measurement: RefCell<Measurement>,
 }
 
+struct IntervalTimes {
+    start: Instant,
+    disturbance: Instant,
+    end: Instant,
+}
+
 impl Interval {
-    /// Creates the interval of `schedule`.
-    pub fn new(schedule: &Schedule) -> Self {
+    /// Takes the times from `schedule`, and starts the measurement.
+    pub fn adopt_schedule(&self, schedule: &Schedule) {
         let histogram_count = if schedule.has_histogram_per_second { schedule.seconds } else { 1 };
-        Self {
+        self.measurement.replace(Measurement::new(schedule.seconds, histogram_count));
+        self.times.get_or_init(|| IntervalTimes {
             start: schedule.get_instant(0),
             disturbance: schedule.get_instant(schedule.disturbance_second),
             end: schedule.get_instant(schedule.seconds),
-            measurement: RefCell::new(Measurement::new(schedule.seconds, histogram_count)),
-        }
+        });
+    }
+
+    pub fn get_end(&self) -> Option<Instant> {
+        self.times.get().map(|times| times.end)
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.get_end().is_some_and(|end| Instant::now() >= end)
+    }
+
+    pub fn has_disturbance_begun(&self) -> bool {
+        self.times.get().is_some_and(|times| Instant::now() >= times.disturbance)
     }
 }
 
@@ -115,7 +133,9 @@ impl Meter {
         }
         let (operation_count, byte_count) = (count as u64, bytes as u64);
         let sample = Sample { intended_at, started_at, completed_at, operation_count, byte_count };
-        self.interval.measurement.borrow_mut().record_sample(self.interval.start, sample);
+        if let Some(times) = self.interval.times.get() {
+            self.interval.measurement.borrow_mut().record_sample(times.start, sample);
+        }
     }
 
     /// Reports the recovery, if one is in progress.
@@ -135,7 +155,8 @@ impl Meter {
 
     /// Records that a global sum has just ended, unless that is in the warm-up.
     pub fn record_cycle_end(&mut self) {
-        let offset = Instant::now().checked_duration_since(self.interval.start);
+        let offset = (self.interval.times.get())
+            .and_then(|times| Instant::now().checked_duration_since(times.start));
         self.interval.measurement.borrow_mut().cycle_ends.extend(offset);
     }
 }

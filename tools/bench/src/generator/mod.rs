@@ -68,11 +68,18 @@ async fn run_workers(group: Group, rank: u32) -> Result<Summary> {
     let storm_checkpoint = (group.checkpoint_policy == CheckpointPolicy::Storm)
         .then(|| data::generate_bytes(group.seed ^ u64::from(rank), group.checkpoint_bytes).into());
     let setup = Rc::new(Setup { group, options: OpenOptions::new(), storm_checkpoint });
-    let (workers, mut channel) =
-        tokio::try_join!(open_workers(&setup, rank), Channel::open(&setup.options))?;
+    let workers = open_workers(&setup, rank).await?;
     let is_restarted = workers.iter().any(OpenWorker::is_restarted);
-    channel.send_event(&Event::Ready((setup.group.number, rank))).await?;
-    let interval = Rc::new(Interval::new(&channel.read_schedule().await?));
+    let interval = Rc::new(Interval::default());
+    let join_run = async || {
+        let mut channel = Channel::open(&setup.options).await?;
+        channel.send_event(&Event::Ready((setup.group.number, rank))).await?;
+        interval.adopt_schedule(&channel.read_schedule().await?);
+        anyhow::Ok(channel)
+    };
+    // The channel is a new process, so opening it would promote a standby before its replay.
+    let is_standby = workers.iter().any(OpenWorker::is_standby);
+    let channel = if is_standby { None } else { Some(join_run().await?) };
 
     let (sender, mut recoveries) = mpsc::unbounded_channel();
     let mut tasks = JoinSet::new();
@@ -81,8 +88,14 @@ async fn run_workers(group: Group, rank: u32) -> Result<Summary> {
     }
     drop(sender);
     let report_recoveries = async {
-        while let Some(recovery) = recoveries.recv().await {
+        let mut next_recovery = recoveries.recv().await;
+        let mut channel = match channel {
+            Some(channel) => channel,
+            None => join_run().await?,
+        };
+        while let Some(recovery) = next_recovery {
             channel.send_event(&Event::Recovered(recovery)).await?;
+            next_recovery = recoveries.recv().await;
         }
         channel.close().await
     };

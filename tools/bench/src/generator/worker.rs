@@ -85,6 +85,11 @@ impl OpenWorker {
         self.recovery.is_some()
     }
 
+    /// Returns whether the worker has yet to be promoted.
+    pub fn is_standby(&self) -> bool {
+        self.process.is_standby()
+    }
+
     async fn prepare_space(&mut self) -> Result<()> {
         let group = &self.setup.group;
         let mut rng = Rng::with_seed(data::hash_values(group.seed, [0, self.index.into(), 0]));
@@ -146,8 +151,11 @@ impl Worker {
         } else {
             self.run_independent_steps().await?;
         }
-        if self.setup.group.has_process_per_worker() && self.setup.group.rate.is_some() {
-            tokio::time::sleep_until((self.meter.interval.end + EXIT_DELAY).into()).await;
+        if self.setup.group.has_process_per_worker()
+            && self.setup.group.rate.is_some()
+            && let Some(end) = self.meter.interval.get_end()
+        {
+            tokio::time::sleep_until((end + EXIT_DELAY).into()).await;
         }
         // Reading back the checkpoints of a sample keeps the end of the run short. In a history it
         // would be a restart without a cause.
@@ -161,7 +169,7 @@ impl Worker {
     }
 
     async fn run_independent_steps(&mut self) -> Result<()> {
-        while self.meter.is_recovering() || Instant::now() < self.meter.interval.end {
+        while self.meter.is_recovering() || !self.meter.interval.has_ended() {
             self.seed_step();
             if !self.setup.group.compute_time.is_zero() {
                 self.simulate_computation(Instant::now()).await;
@@ -298,7 +306,7 @@ impl Worker {
 
     async fn checkpoint_if_due(&mut self) -> Result<()> {
         let storm_checkpoint = self.setup.storm_checkpoint.as_ref();
-        match storm_checkpoint.filter(|_| Instant::now() >= self.meter.interval.disturbance) {
+        match storm_checkpoint.filter(|_| self.meter.interval.has_disturbance_begun()) {
             Some(checkpoint) if !self.has_joined_storm || self.process.is_checkpoint_due() => {
                 self.has_joined_storm = true;
                 self.process.checkpoint(checkpoint.clone()).await?;

@@ -107,7 +107,7 @@ pub async fn run_control(bench: &Bench, options: &ControlOptions) -> Result<Repo
     let submitted_at = Instant::now();
     let launch = Launch { command: vec!["simulated".into()], ..Launch::default() };
     let group = ProcessGroup { name: "worker".into(), count: process_count, launch };
-    target.submit_job(vec![group]).await?;
+    target.submit_job(vec![group], false).await?;
     simulation.wait_until("the opens", || get(&seen.opened_count) >= process_count).await?;
     let start_seconds = submitted_at.elapsed().as_secs_f64();
 

@@ -204,7 +204,8 @@ impl Workload {
             None => start_local_target(options, self.plan_agents(), settings).await?,
         };
         let uses_agents = options.on_agents || job.is_some();
-        Ok(Bench { target, options: options.clone(), uses_agents })
+        let uses_standbys = job.is_some_and(|job| job.standby);
+        Ok(Bench { target, options: options.clone(), uses_agents, uses_standbys })
     }
 }
 

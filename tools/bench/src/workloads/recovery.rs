@@ -43,6 +43,9 @@ pub struct JobOptions {
     /// Occupy a core during that time, instead of sleeping
     #[arg(long)]
     use_processor: bool,
+    /// Start standbys for the workers of a silent machine, as `run --standby` does
+    #[arg(long)]
+    pub standby: bool,
 }
 
 /// Returns agents for `process_count` workers, with enough spare slots for the loss of one rack.

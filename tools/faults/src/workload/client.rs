@@ -24,6 +24,8 @@ pub struct State {
 pub struct Client<'a> {
     process: Process,
     history: &'a mut HistoryFile,
+    /// What the history says so far.
+    is_standby: bool,
     pub state: State,
 }
 
@@ -44,8 +46,12 @@ impl<'a> Client<'a> {
             }
         };
         let checkpoint = restored.map(|bytes| describe_checkpoint(&state, bytes));
+        let is_standby = process.is_standby();
+        if is_standby {
+            history.append_event(Event::Standby)?;
+        }
         history.append_event(Event::Open { incarnation: process.incarnation().0, checkpoint })?;
-        Ok(Self { process, history, state })
+        Ok(Self { process, history, is_standby, state })
     }
 
     pub fn get_group_position(&self) -> Result<(u32, u32)> {
@@ -105,7 +111,7 @@ impl<'a> Client<'a> {
     ) -> Result<Outcome> {
         self.history.append_event(Event::Invoke(call))?;
         let outcome = execute(&mut self.process)?;
-        self.history.append_event(Event::Return(outcome.clone()))?;
+        self.record_completion(Event::Return(outcome.clone()))?;
         self.state.call_count += 1;
         self.state.random_seed =
             xxh3_64_with_seed(&serde_json::to_vec(&outcome)?, self.state.random_seed);
@@ -131,7 +137,19 @@ impl<'a> Client<'a> {
             return Ok(self.process.checkpoint(bytes)?);
         }
         self.process.checkpoint_and_wait(bytes)?;
-        Ok(self.history.append_event(Event::CheckpointCommitted)?)
+        // A promotion may have found more calls to replay, and then nothing was saved.
+        if self.process.is_replaying() {
+            return Ok(());
+        }
+        self.record_completion(Event::CheckpointCommitted)
+    }
+
+    fn record_completion(&mut self, event: Event) -> Result<()> {
+        if self.is_standby && !self.process.is_standby() {
+            self.is_standby = false;
+            self.history.append_event(Event::Promoted)?;
+        }
+        Ok(self.history.append_event(event)?)
     }
 }
 

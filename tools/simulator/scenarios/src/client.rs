@@ -24,6 +24,15 @@ impl Cluster {
 
     /// Starts to open a new incarnation of the process `name`.
     pub fn start_open(&mut self, name: &str) -> Client {
+        self.start_open_with(name, |_| {})
+    }
+
+    /// Like [`Self::start_open`], with the options that `configure` sets.
+    pub fn start_open_with(
+        &mut self,
+        name: &str,
+        configure: impl FnOnce(&mut SessionOptions),
+    ) -> Client {
         self.client_count += 1;
         let client = Client(self.client_count);
         let mut options = SessionOptions::new(SPACE_NAME, name, client.0);
@@ -32,6 +41,7 @@ impl Cluster {
         }
         options.peer_checkpoints =
             self.peer_copies.as_ref().map(|_| PeerCheckpointConfig::new(Default::default()));
+        configure(&mut options);
         let mut session = Session::new(options, self.now).expect("the name is valid");
         session.handle_servers(self.now, vec![STORE]);
         self.sessions.insert(client, session);
@@ -128,6 +138,14 @@ impl Cluster {
         result.expect("the session accepts a checkpoint")
     }
 
+    /// Runs the promotion that precedes a waiting checkpoint of a standby.
+    pub fn run_promotion(&mut self, client: Client) -> Result<CallOutput, Error> {
+        let now = self.now;
+        self.get_session(client).start_promotion(now)?;
+        self.run_until_idle();
+        self.poll_output(client).expect("the promotion does not block")
+    }
+
     /// Runs a checkpoint that must commit.
     pub fn commit_checkpoint(&mut self, client: Client, data: &str) {
         let id = self
@@ -136,7 +154,8 @@ impl Cluster {
         assert_eq!(self.poll_event(client), Some(Event::CheckpointCommitted(id)));
     }
 
-    fn get_session(&mut self, client: Client) -> &mut Session {
+    /// Returns the session of `client`.
+    pub fn get_session(&mut self, client: Client) -> &mut Session {
         self.sessions.get_mut(&client).expect("the client has not crashed")
     }
 }

@@ -238,9 +238,11 @@ impl Cluster {
             ClientMessageBody::Server(ServerRequest::GetRoutes(_)) => {
                 Response::Routes(self.list_routes())
             }
-            ClientMessageBody::Server(ServerRequest::ReportOutage(_) | ServerRequest::Echo(_)) => {
-                Response::Done
-            }
+            ClientMessageBody::Server(
+                ServerRequest::ReportOutage(_)
+                | ServerRequest::Echo(_)
+                | ServerRequest::Heartbeat(_),
+            ) => Response::Done,
             ClientMessageBody::Server(
                 ServerRequest::HasJoined
                 | ServerRequest::GetVerification

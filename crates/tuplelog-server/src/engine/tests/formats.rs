@@ -192,6 +192,7 @@ impl TestStore {
             output_directory: None,
             max_failure_count: 3,
             progress_timeout: None,
+            uses_standbys: false,
         };
         self.query_control(ControlRequest::SubmitJob { token: run.0, spec });
         let open = Open {

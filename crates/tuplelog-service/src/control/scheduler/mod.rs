@@ -74,6 +74,17 @@ impl Scheduler {
         }
     }
 
+    /// See [`Planner::place_standbys`].
+    pub fn place_standbys(
+        &self,
+        state: &ControlState,
+        processes: Vec<(ProcessId, AgentId)>,
+        is_alive: impl Fn(AgentId) -> bool,
+        list_holders: impl Fn(ProcessId) -> Vec<AgentId>,
+    ) -> Vec<ProcessPlacement> {
+        Planner::new(&self.config, state).place_standbys(processes, is_alive, list_holders)
+    }
+
     fn propose_plan(
         &mut self,
         leader: &mut impl Leader<ControlService>,

@@ -86,6 +86,37 @@ impl<'a> Planner<'a> {
         self.placements
     }
 
+    /// Places a standby for each of `processes`, which come with their suspected agents: on a
+    /// holder, or else as if it had failed on that agent.
+    pub fn place_standbys(
+        mut self,
+        processes: Vec<(ProcessId, AgentId)>,
+        is_alive: impl Fn(AgentId) -> bool,
+        list_holders: impl Fn(ProcessId) -> Vec<AgentId>,
+    ) -> Vec<ProcessPlacement> {
+        let state = self.state;
+        let mut processes_by_job = BTreeMap::<_, Vec<_>>::new();
+        for (id, agent) in processes {
+            let assignment = state.build_next_assignment(id).expect("agents can start the process");
+            processes_by_job.entry(assignment.job).or_default().push((id, agent));
+        }
+        for (job, mut processes) in processes_by_job {
+            let mut candidates = self.list_candidates(job);
+            candidates.free_slots.retain(|slot| is_alive(slot.agent) && !slot.is_quarantined);
+            processes.truncate(self.config.max_plan_length - self.placements.len());
+            // The holders are given out first, so that no other process takes their slots.
+            processes.retain(|&(id, _)| {
+                self.place_on_holder(&mut candidates, id, &list_holders).is_none()
+            });
+            for (id, agent) in processes {
+                if let Some(slot) = self.choose_slot(&candidates, &BTreeSet::from([agent])) {
+                    self.occupy_slot(&mut candidates, id, slot);
+                }
+            }
+        }
+        self.placements
+    }
+
     /// Processes that have failed go first, so that a broken program is recognized before the rest of
     /// its queue has run. Then come those that cannot use a spare slot.
     fn place_job(&mut self, job: JobId, list_holders: &ListHolders<'_>) {
@@ -148,7 +179,7 @@ impl<'a> Planner<'a> {
 
     fn get_free_slot(&self, agent: &Agent, job: JobId) -> Option<FreeSlot> {
         let added = self.added_loads.get(&agent.descriptor.id).copied().unwrap_or_default();
-        let process_count = agent.processes().len() + added.process_count;
+        let process_count = agent.count_used_slots() + added.process_count;
         let slot = FreeSlot {
             is_quarantined: agent.is_quarantined_for(job),
             kind: agent.get_slot_kind(process_count)?,

@@ -6,6 +6,7 @@ mod leases;
 mod requests;
 mod scheduler;
 mod servers;
+mod standbys;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -103,6 +104,7 @@ fn build_job(count: u32) -> JobSpec {
         output_directory: None,
         max_failure_count: 3,
         progress_timeout: None,
+        uses_standbys: false,
     }
 }
 

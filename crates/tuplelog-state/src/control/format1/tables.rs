@@ -88,7 +88,7 @@ define_frozen_structs! {
         restarted_epoch: Option<AssignmentEpoch>,
         is_displaced: bool,
         failures: FailureCounter,
-    } + { stopped_incarnation: Incarnation(0) }
+    } + { standby_agent: None, standby_epoch: AssignmentEpoch(0), stopped_incarnation: Incarnation(0) }
     FailureCounter => failures::FailureCounter {
         frontier: Sequence,
         settled_weight: u64,
@@ -126,7 +126,7 @@ define_frozen_structs! {
         finished_count: u64,
         pending_count: u64,
         restart_count: u64,
-    } + { progress_timeout: None }
+    } + { uses_standbys: false, progress_timeout: None }
     Suspension => jobs::Suspension {
         timeout: Duration,
         awaited: BTreeSet<ProcessId>,
@@ -138,7 +138,7 @@ define_frozen_structs! {
         processes: BTreeMap<ProcessId, usize>,
         list_bytes: usize,
         index_in_rack: u64,
-    } + { is_draining: false, quarantine_reasons: BTreeMap::new(), quarantine_count: 0 }
+    } + { standbys: BTreeMap::new(), is_draining: false, quarantine_reasons: BTreeMap::new(), quarantine_count: 0 }
     Feed => feed::Feed {
         version: FeedVersion,
         changes: BTreeMap<FeedVersion, Change>,

@@ -63,7 +63,7 @@ define_frozen_structs! {
         groups: Vec<ProcessGroup>,
         output_directory: Option<String>,
         max_failure_count: u32,
-    } + { progress_timeout: None }
+    } + { uses_standbys: false, progress_timeout: None }
     AgentDescriptor => job::AgentDescriptor {
         id: AgentId,
         name: String,

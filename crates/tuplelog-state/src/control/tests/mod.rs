@@ -78,6 +78,7 @@ fn build_job(group: &str, count: u32) -> JobSpec {
         output_directory: None,
         max_failure_count: 3,
         progress_timeout: None,
+        uses_standbys: false,
     }
 }
 

@@ -8,5 +8,6 @@ mod peer_checkpoints;
 mod random_faults;
 mod replay;
 mod rules;
+mod standbys;
 mod support;
 mod withdrawal;

@@ -1,0 +1,106 @@
+//! Standbys race the workers of a silent machine. The lease is too long to play any part.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tuplelog_local::{LocalOptions, Signal};
+use tuplelog_protocol::cluster::ClusterSettings;
+
+use crate::support::{Background, TestCluster, get_worker_arguments, wait_until};
+
+/// Several times the silence that starts a standby.
+const SILENCE_DURATION: Duration = Duration::from_secs(5);
+
+fn start_cluster() -> TestCluster {
+    let settings = ClusterSettings { lease: Duration::from_hours(1), ..ClusterSettings::new(3) };
+    TestCluster::start_with(LocalOptions {
+        agent_count: 3,
+        settings: Some(settings),
+        ..LocalOptions::default()
+    })
+}
+
+fn find_agent(cluster: &TestCluster) -> String {
+    let mut names = (0..3).map(|index| format!("agent-{index}"));
+    names.find(|name| !cluster.0.list_workers(name).unwrap().is_empty()).unwrap()
+}
+
+/// Starts one worker. A standby of it prints a line, creates the returned file, and waits until that is
+/// removed.
+fn spawn_blocking_job(cluster: &TestCluster) -> (Background, PathBuf) {
+    let script = r#"if [ -n "$TUPLELOG_STANDBY_FILE" ]; then
+        echo early output; touch "$0"; while [ -e "$0" ]; do sleep 0.05; done
+    fi; exec "$@""#;
+    let path = cluster.0.directory().join("standby-started");
+    let mut command = cluster.build_command("run --space test --standby -- sh -c");
+    command.arg(script).arg(&path).args(&get_worker_arguments()[1..]);
+    (Background::spawn(&mut command), path)
+}
+
+#[test]
+fn standby_of_a_job_file_takes_over_from_a_lost_rack() {
+    let cluster = start_cluster();
+    let path = cluster.0.directory().join("job.toml");
+    let command = &get_worker_arguments()[1..];
+    std::fs::write(&path, format!("standby = true\n[[group]]\ncount = 3\ncommand = {command:?}"))
+        .unwrap();
+    let job = Background::spawn(cluster.build_command("run --json --space test").arg(path));
+    let add_terms = |term| [0, 1, 2].map(|rank| cluster.add_term(rank, term));
+    assert_eq!((add_terms(-1), add_terms(5)), ([-1; 3], [4; 3]));
+
+    let killed = cluster.0.kill_rack("rack-0").unwrap().remove(0).name;
+
+    assert_eq!(add_terms(2), [6; 3]);
+    cluster.finish_workers(3);
+    let (report, output) = job.expect_exit(0);
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&report).unwrap()["restart_count"], 1);
+    assert_eq!(output.matches("restored ").count(), 4, "{output}");
+    assert!(output.contains(&format!("[{killed}] total 6\n")), "{output}");
+}
+
+#[test]
+fn only_the_worker_that_is_ready_first_continues_and_shows_output() {
+    for is_standby_first in [false, true] {
+        let cluster = start_cluster();
+        let (job, started_path) = spawn_blocking_job(&cluster);
+        assert_eq!(cluster.add_term(0, 1), 1);
+        let (agent, original) = (find_agent(&cluster), cluster.find_worker("worker-0"));
+        cluster.0.pause_node(&agent).unwrap();
+        original.handle.send_signal(Signal::STOP);
+        wait_until("a standby runs", || started_path.exists().then_some(()));
+        assert!(cluster.get_json("process inspect worker-0")["standby_agent"].is_string());
+        if is_standby_first {
+            std::fs::remove_file(started_path).unwrap();
+            assert_eq!((cluster.add_term(0, 3), cluster.add_term(0, -3)), (4, 1));
+        }
+
+        original.handle.send_signal(Signal::CONT);
+        cluster.0.resume_node(&agent).unwrap();
+
+        let count_workers = || cluster.0.list_all_workers().unwrap().len();
+        wait_until("one worker remains", || (count_workers() == 1).then_some(()));
+        assert_eq!(original.handle.is_running(), !is_standby_first);
+        assert_eq!(cluster.add_term(0, 1), 2);
+        cluster.finish_workers(1);
+        let (output, notices) = job.expect_exit(0);
+        assert_eq!(output.contains("early output"), is_standby_first, "{output}");
+        assert_eq!(notices.contains("restarted"), is_standby_first, "{notices}");
+    }
+}
+
+#[test]
+fn worker_whose_agent_has_died_gets_a_standby_only_when_it_dies_too() {
+    let cluster = start_cluster();
+    let (job, started_path) = spawn_blocking_job(&cluster);
+    assert_eq!(cluster.add_term(0, 1), 1);
+
+    cluster.0.kill_node(&find_agent(&cluster)).unwrap();
+    std::thread::sleep(SILENCE_DURATION);
+    assert!(!started_path.exists());
+    cluster.find_worker("worker-0").handle.send_signal(Signal::KILL);
+
+    wait_until("a standby runs", || std::fs::remove_file(&started_path).ok());
+    assert_eq!(cluster.add_term(0, 1), 2);
+    cluster.finish_workers(1);
+    job.expect_exit(0);
+}

@@ -1,0 +1,160 @@
+use tuplelog_protocol::cluster::LivenessReport;
+use tuplelog_protocol::job::{ExitCause, ExitReport};
+
+use super::*;
+
+/// Returns a cluster whose agents each run `process_count` open processes of a job with standbys.
+fn start_job(agent_count: u64, process_count: u32) -> Harness {
+    let mut harness = Harness::start(3);
+    (0..agent_count).for_each(|agent| harness.start_agent(agent));
+    let spec = JobSpec { uses_standbys: true, ..build_job(process_count * agent_count as u32) };
+    harness.call_control(ControlRequest::SubmitJob { token: 1, spec });
+    for agent in 0..agent_count {
+        for assignment in harness.list_assignments(agent) {
+            harness.open_process(&assignment.name, Some(assignment.epoch));
+        }
+        harness.reconnect_machine(agent);
+    }
+    harness.run_with_reports(2.0);
+    harness
+}
+
+impl Harness {
+    fn list_senders(&self, agent: u64) -> Vec<LeaseHolder> {
+        let workers = self.list_assignments(agent).into_iter();
+        let workers =
+            workers.map(|worker| LeaseHolder::Process(worker.process, worker.incarnation));
+        workers.chain([LeaseHolder::Agent(AgentId(agent))]).collect()
+    }
+
+    fn disconnect_machine(&mut self, agent: u64) {
+        self.list_senders(agent).iter().for_each(|sender| _ = self.live_holders.remove(sender));
+    }
+
+    fn reconnect_machine(&mut self, agent: u64) {
+        self.live_holders.extend(self.list_senders(agent));
+    }
+
+    /// A sender leaves the reports at once, where a server would list it for another second.
+    fn run_with_reports(&mut self, seconds: f64) {
+        for _ in 0..(seconds * 10.0).round() as u64 {
+            let senders = self.live_holders.iter().copied().collect();
+            let report = LivenessReport { store: StoreId(0), senders, is_complete: true };
+            self.call(ControlRequest::ReportLiveness(report)).unwrap();
+            self.run_for_seconds(0.1);
+        }
+    }
+
+    /// Returns each standby with the number of its agent.
+    fn list_standbys(&self) -> Vec<(u64, Assignment)> {
+        let agents = self.leader.state.agents().keys();
+        let all = agents.flat_map(|id| std::iter::repeat(id.0).zip(self.list_assignments(id.0)));
+        all.filter(|(_, assignment)| assignment.is_standby).collect()
+    }
+}
+
+#[test]
+fn new_leader_gives_a_lost_rack_standbys_within_300_ms() {
+    let mut harness = start_job(800, 8);
+    (0..800).step_by(20).for_each(|agent| harness.disconnect_machine(agent));
+
+    harness.change_leader();
+    harness.run_with_reports(0.3);
+
+    let standbys = harness.list_standbys();
+    assert_eq!(standbys.len(), 320);
+    assert!(standbys.iter().all(|(agent, _)| agent % 20 != 0));
+    harness.change_leader();
+    harness.run_with_reports(1.0);
+    assert_eq!(harness.list_standbys(), standbys);
+}
+
+#[test]
+fn machine_gets_no_standby_while_any_server_hears_any_part_of_it() {
+    let mut harness = start_job(3, 2);
+    harness.disconnect_machine(0);
+    for sender in harness.list_senders(0) {
+        let report =
+            LivenessReport { store: StoreId(1), senders: vec![sender], is_complete: false };
+        harness.call(ControlRequest::ReportLiveness(report)).unwrap();
+        harness.run_with_reports(0.8);
+        assert_eq!(harness.list_standbys(), []);
+    }
+    harness.run_with_reports(0.3);
+    assert_eq!(harness.list_standbys().len(), 2);
+}
+
+#[test]
+fn machines_get_no_standby_during_or_after_a_mass_silence() {
+    let mut harness = start_job(5, 1);
+    (0..3).for_each(|agent| harness.disconnect_machine(agent));
+    for agent in 0..3 {
+        harness.run_with_reports(2.0);
+        assert_eq!(harness.list_standbys(), []);
+        harness.reconnect_machine(agent);
+    }
+}
+
+#[test]
+fn standby_ends_when_the_original_is_heard_and_a_flapping_machine_backs_off() {
+    let mut harness = start_job(3, 1);
+    let count_ticks_until_standby = |harness: &mut Harness| {
+        harness.disconnect_machine(0);
+        let tick_count = (0..50).position(|_| {
+            harness.run_with_reports(0.1);
+            !harness.list_standbys().is_empty()
+        });
+        harness.reconnect_machine(0);
+        harness.run_with_reports(0.1);
+        assert_eq!(harness.list_standbys(), []);
+        harness.run_with_reports(2.0);
+        tick_count.unwrap()
+    };
+    assert_eq!([(); 4].map(|()| count_ticks_until_standby(&mut harness)), [0, 5, 10, 20]);
+    harness.run_with_reports(300.0);
+    assert_eq!(count_ticks_until_standby(&mut harness), 0);
+    assert_eq!(harness.list_assignments(0)[0].epoch, AssignmentEpoch(1));
+}
+
+#[test]
+fn lease_expiry_reassigns_a_process_only_when_its_standby_stops_renewing() {
+    let mut harness = start_job(3, 2);
+    harness.disconnect_machine(0);
+    harness.run_with_reports(0.1);
+    let (_, standby) = harness.list_standbys().remove(0);
+    let renewal = LeaseHolder::Process(standby.process, Incarnation(2));
+    harness.live_holders.insert(renewal);
+
+    harness.run_with_reports(10.0);
+    assert_eq!(harness.list_assignments(0).len(), 1);
+    harness.run_with_reports(60.0);
+    assert_eq!(harness.list_standbys()[0].1, standby);
+
+    harness.live_holders.remove(&renewal);
+    harness.run_with_reports(5.1);
+    assert_eq!((harness.list_assignments(0), harness.list_standbys()), (vec![], vec![]));
+    assert!(harness.leader.state.get_process(standby.process).unwrap().epoch() > standby.epoch);
+}
+
+#[test]
+fn standby_is_replaced_if_its_machine_is_lost_but_not_if_it_exits() {
+    let mut harness = start_job(5, 1);
+    harness.disconnect_machine(0);
+    harness.run_with_reports(0.1);
+    let (first_agent, Assignment { process, .. }) = harness.list_standbys()[0];
+    let find_standby = |harness: &Harness| {
+        harness.list_standbys().into_iter().find(|(_, standby)| standby.process == process)
+    };
+
+    harness.disconnect_machine(first_agent);
+    harness.run_with_reports(0.2);
+    let (second_agent, Assignment { epoch, .. }) = find_standby(&harness).unwrap();
+    assert_ne!(second_agent, first_agent);
+
+    let report = ExitReport { process, epoch, cause: ExitCause::Code(1), output_tail: "".into() };
+    harness.call_control(ControlRequest::ReportExit(report));
+    harness.run_with_reports(5.0);
+    assert_eq!((find_standby(&harness), harness.list_assignments(0).len()), (None, 1));
+    harness.run_with_reports(5.0);
+    assert_eq!(harness.list_assignments(0), []);
+}

@@ -1,0 +1,147 @@
+//! Standbys: second assignments, whose workers replay without a fence until they are promoted.
+//!
+//! A standby has an epoch of its own, and ends whenever the assignment or the incarnation of its
+//! process changes, or the process finishes. So a standby that still exists proves that none of these
+//! has happened since it started (R22).
+
+use tuplelog_protocol::control::{ControlResponse, Promotion, Takeover};
+use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, Incarnation, ProcessId};
+use tuplelog_protocol::inspect::ProcessState;
+use tuplelog_protocol::job::{Assignment, AssignmentId};
+use tuplelog_protocol::message::Refusal;
+
+use super::{Agent, ControlState, Process, ProcessPlacement};
+
+impl Process {
+    /// Returns the agent and the epoch of the standby, if the process has one.
+    pub fn get_standby(&self) -> Option<(AgentId, AssignmentEpoch)> {
+        Some((self.standby_agent?, self.standby_epoch))
+    }
+
+    /// Returns the lowest epoch that no assignment or standby has had.
+    pub(super) fn get_next_epoch(&self) -> AssignmentEpoch {
+        self.epoch.max(self.standby_epoch).next()
+    }
+}
+
+impl ControlState {
+    /// Returns whether process `id` is open under an assignment, in a job that uses standbys. Exactly
+    /// the workers of such processes send heartbeats.
+    pub fn is_eligible_for_standby(&self, id: ProcessId) -> bool {
+        self.get_process(id).is_some_and(|process| {
+            process.is_open()
+                && process.agent.is_some()
+                && self.get_job_of(process).is_some_and(|job| job.uses_standbys)
+        })
+    }
+
+    /// Returns the agent of `standby`, unless that has ended or been promoted.
+    pub fn get_standby_agent(&self, standby: AssignmentId) -> Option<AgentId> {
+        let (agent, epoch) = self.get_process(standby.process)?.get_standby()?;
+        (epoch == standby.epoch).then_some(agent)
+    }
+
+    pub(super) fn build_standby_assignment(&self, id: ProcessId) -> Option<Assignment> {
+        let (_, epoch) = self.get_process(id)?.get_standby()?;
+        Some(Assignment { epoch, is_standby: true, ..self.build_next_assignment(id)? })
+    }
+
+    pub(super) fn change_standbys(&mut self, ended: &[AssignmentId], started: &[ProcessPlacement]) {
+        for &standby in ended {
+            if self.get_standby_agent(standby).is_some() {
+                self.end_standby(standby.process);
+            }
+        }
+        started.iter().for_each(|&placement| self.start_standby(placement));
+    }
+
+    fn start_standby(&mut self, placement: ProcessPlacement) {
+        let ProcessPlacement { process: id, epoch, agent, assignment_bytes } = placement;
+        if self.is_eligible_for_standby(id)
+            && self.agents().get(&agent).is_some_and(Agent::has_free_slot)
+            && let Some(process) = self.tables.processes.get_mut(&id)
+            && process.standby_agent.is_none()
+            && process.agent != Some(agent)
+            && process.get_next_epoch() == epoch
+        {
+            (process.standby_agent, process.standby_epoch) = (Some(agent), epoch);
+            self.tables.agents.add_standby(agent, id, assignment_bytes);
+        }
+    }
+
+    /// Takes the standby of process `id`, if it has one, from its agent, which kills the worker.
+    pub(super) fn end_standby(&mut self, id: ProcessId) {
+        let process = self.tables.processes.get_mut(&id);
+        if let Some(agent) = process.and_then(|process| process.standby_agent.take()) {
+            self.tables.agents.remove_process(agent, id);
+        }
+    }
+
+    /// Refuses a standby that has ended, or that was promoted and then replaced.
+    fn check_standby(&self, standby: AssignmentId) -> Result<(), Refusal> {
+        let process = self.get_process(standby.process).ok_or(Refusal::Finished)?;
+        let is_promoted = process.epoch == standby.epoch && process.agent.is_some();
+        if is_promoted || self.get_standby_agent(standby).is_some() {
+            Ok(())
+        } else {
+            Err(Refusal::Fenced { current: process.incarnation })
+        }
+    }
+
+    /// Describes the process `name` in `space` to the worker of `standby`, until that is promoted.
+    pub fn describe_for_standby(
+        &self,
+        standby: AssignmentId,
+        space: &str,
+        name: &str,
+    ) -> Result<ControlResponse, Refusal> {
+        self.check_standby(standby)?;
+        if self.get_standby_agent(standby).is_none() {
+            return Ok(ControlResponse::Promoted);
+        }
+        match self.find_process_id(space, name) {
+            Some(id) => self.describe_process_id(id).map(ControlResponse::Opened),
+            None => Ok(ControlResponse::IncarnationChanged(Incarnation(0))),
+        }
+    }
+
+    /// Checks every condition before it changes anything (R22). The response has the durable
+    /// checkpoint and the row of this shard at the time of the commit (R23).
+    pub(super) fn promote_standby(
+        &mut self,
+        Promotion { standby, takeover }: Promotion,
+    ) -> Result<ControlResponse, Refusal> {
+        self.check_standby(standby)?;
+        let Some(Takeover { process: id, incarnation, token, position }) = takeover else {
+            self.transfer_assignment(standby);
+            return Ok(ControlResponse::Promoted);
+        };
+        let process = self.get_unfinished(id)?;
+        if process.open_token != Some(token) {
+            let is_trimmed =
+                process.checkpoint.is_some_and(|manifest| manifest.mark.sequence > position);
+            if process.incarnation.next() != incarnation || is_trimmed {
+                return Err(Refusal::Fenced { current: process.incarnation });
+            }
+            self.transfer_assignment(standby);
+            if id != standby.process {
+                self.unassign_process(id);
+            }
+            self.start_incarnation(id, token)?;
+        }
+        self.describe_process_id(id).map(ControlResponse::Opened)
+    }
+
+    fn transfer_assignment(&mut self, standby: AssignmentId) {
+        let Some(agent) = self.get_standby_agent(standby) else { return };
+        let id = standby.process;
+        let assignment_bytes = self.agents()[&agent].standbys[&id];
+        self.unassign_process(id);
+        let process = self.tables.processes.get_mut(&id).expect("a standby has a process");
+        assert!(standby.epoch > process.epoch, "a new assignment ends the standby");
+        (process.agent, process.epoch) = (Some(agent), standby.epoch);
+        process.state = ProcessState::Starting;
+        process.is_displaced = true;
+        self.tables.agents.add_process(agent, id, assignment_bytes);
+    }
+}

@@ -1,0 +1,378 @@
+//! The interleaving that each of the rules R20-R24 closes.
+
+use std::time::Duration;
+
+use tuplelog_protocol::cluster::{LeaseHolder, LivenessReport};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::ids::{AgentId, Incarnation, LogIndex, ProcessId, ShardId, StoreId};
+use tuplelog_protocol::inspect::{ProcessFilter, ProcessState, ProcessSummary};
+use tuplelog_protocol::job::{
+    AgentDescriptor, Assignment, AssignmentId, ExitCause, ExitReport, JobSpec, Launch, ProcessGroup,
+};
+use tuplelog_protocol::message::Response;
+use tuplelog_scenarios::{Client, Cluster, Message, SPACE_NAME};
+use tuplelog_session::{Call, CallOutput, Error, Event};
+
+use crate::support::*;
+
+const NAME: &str = "worker-0";
+const ORIGINAL_AGENT: AgentId = AgentId(1);
+const STANDBY_AGENT: AgentId = AgentId(2);
+
+fn call_control(cluster: &mut Cluster, request: ControlRequest) -> ControlResponse {
+    match cluster.send_request(ShardId::CONTROL, request.into()) {
+        Ok(Response::Control(response)) => *response,
+        result => panic!("expected a control response, got {result:?}"),
+    }
+}
+
+fn list_assignments(cluster: &mut Cluster, id: AgentId) -> Vec<Assignment> {
+    let (name, rack) = (format!("agent-{id}"), format!("rack-{id}"));
+    let agent = AgentDescriptor { id, name, rack, slot_count: 1, spare_slot_count: 1 };
+    match call_control(cluster, ControlRequest::PollAssignments { agent, known_version: None }) {
+        ControlResponse::Assignments(list) => list.assignments,
+        response => panic!("expected assignments, got {response:?}"),
+    }
+}
+
+fn get_summary(cluster: &mut Cluster) -> ProcessSummary {
+    let filter = ProcessFilter::Space(SPACE_NAME.into());
+    match call_control(cluster, ControlRequest::ListProcesses { filter, after: ProcessId(0) }) {
+        ControlResponse::Processes(mut processes) => processes.remove(0),
+        response => panic!("expected processes, got {response:?}"),
+    }
+}
+
+/// Returns a cluster with a job of one process, and the first worker of that.
+fn start_job() -> (Cluster, Client) {
+    let mut cluster = Cluster::default();
+    list_assignments(&mut cluster, ORIGINAL_AGENT);
+    let launch = Launch { command: vec!["model".into()], ..Launch::default() };
+    let spec = JobSpec {
+        space: SPACE_NAME.into(),
+        space_settings: Default::default(),
+        groups: vec![ProcessGroup { name: "worker".into(), count: 1, launch }],
+        output_directory: None,
+        max_failure_count: 1,
+        progress_timeout: None,
+        uses_standbys: true,
+    };
+    call_control(&mut cluster, ControlRequest::SubmitJob { token: 1, spec });
+    let assignment = list_assignments(&mut cluster, ORIGINAL_AGENT)[0].get_id();
+    let original = cluster.start_open_with(NAME, |options| options.assignment = Some(assignment));
+    assert!(matches!(cluster.poll_event(original), Some(Event::Opened { .. })));
+    list_assignments(&mut cluster, STANDBY_AGENT);
+    (cluster, original)
+}
+
+fn report_heard_agents(cluster: &mut Cluster, agents: &[AgentId]) {
+    let senders = agents.iter().copied().map(LeaseHolder::Agent).collect();
+    let report = LivenessReport { store: StoreId(1), senders, is_complete: true };
+    cluster.send_request(ShardId::CONTROL, ControlRequest::ReportLiveness(report).into()).unwrap();
+    cluster.advance_time(Duration::from_millis(400));
+}
+
+/// Opens the process `name` in the worker of the standby.
+fn open_in_standby(cluster: &mut Cluster, name: &str) -> Client {
+    let standby = list_assignments(cluster, STANDBY_AGENT)[0].get_id();
+    cluster.start_open_with(name, |options| {
+        options.standby = Some(standby);
+        options.assignment = (name == NAME).then_some(standby);
+    })
+}
+
+/// Makes the leader suspect the original, whose calls still reach the shards.
+fn start_standby(cluster: &mut Cluster) -> Client {
+    report_heard_agents(cluster, &[STANDBY_AGENT]);
+    let standby = open_in_standby(cluster, NAME);
+    assert!(matches!(cluster.poll_event(standby), Some(Event::Opened { .. })));
+    standby
+}
+
+fn list_applied_indexes(cluster: &Cluster) -> Vec<LogIndex> {
+    cluster.list_shards().into_iter().map(|shard| cluster.get_applied_index(shard)).collect()
+}
+
+fn is_promotion(message: &Message) -> bool {
+    matches!(message.as_control_request(), Some(ControlRequest::Promote(_)))
+}
+
+#[track_caller]
+fn assert_unpromoted(cluster: &mut Cluster, result: Result<CallOutput, Error>) {
+    assert!(matches!(result, Err(Error::Fenced { .. })), "{result:?}");
+    assert_ne!(get_summary(cluster).agent, Some(STANDBY_AGENT));
+}
+
+#[test]
+fn r20_standby_replays_complete_calls_without_changing_any_shard() {
+    let (mut cluster, original) = start_job();
+    let put = Call::Put(vec![make_task(&mut cluster, 0, 1), make_task(&mut cluster, 1, 2)]);
+    let spawn = Call::Spawn { name: "child".into(), command: vec!["model".into()] };
+    for (count, call) in (1..).zip([&put, &spawn]) {
+        report_heard_agents(&mut cluster, &[STANDBY_AGENT]);
+        cluster.run_call(original, call.clone()).unwrap();
+        let indexes = list_applied_indexes(&cluster);
+
+        let standby = open_in_standby(&mut cluster, NAME);
+
+        for call in [&put, &spawn].into_iter().take(count) {
+            assert_eq!(cluster.run_call(standby, call.clone()), Ok(CallOutput::Done));
+        }
+        assert_eq!(cluster.start_checkpoint(standby, "ignored"), None);
+        assert!(!cluster.get_session(standby).is_replaying());
+        assert_eq!(list_applied_indexes(&cluster), indexes);
+    }
+}
+
+#[test]
+fn r20_partly_applied_put_promotes_and_is_completed() {
+    for missing_shard in [0, 1] {
+        let (mut cluster, original) = start_job();
+        let put = Call::Put(vec![make_task(&mut cluster, 0, 1), make_task(&mut cluster, 1, 2)]);
+        cluster.hold_messages(move |message| message.shard == ShardId::tuple(missing_shard));
+        cluster.start_call(original, put.clone());
+        cluster.crash_client(original);
+        cluster.stop_holding();
+        let standby = start_standby(&mut cluster);
+
+        assert_eq!(cluster.run_call(standby, put), Ok(CallOutput::Done));
+
+        assert_eq!(count_tuples(&mut cluster), 2);
+        assert_eq!(get_summary(&mut cluster).agent, Some(STANDBY_AGENT));
+    }
+}
+
+#[test]
+fn r20_put_of_which_only_the_chunks_are_stored_promotes() {
+    let (mut cluster, original) = start_job();
+    cluster.hold_messages(is_put);
+    cluster.start_call(original, make_put(make_large_tuple(1)));
+    cluster.crash_client(original);
+    cluster.stop_holding();
+    let standby = start_standby(&mut cluster);
+
+    cluster.put_tuple(standby, &make_large_tuple(1));
+
+    assert_eq!(cluster.take_tuple(standby, &large_template()), make_large_tuple(1));
+}
+
+#[test]
+fn r20_batch_with_a_missing_determinant_promotes() {
+    let (mut cluster, original) = start_job();
+    let tasks = vec![make_task(&mut cluster, 0, 1), make_task(&mut cluster, 1, 2)];
+    let take_each = Call::TakeEach(tasks.iter().map(make_exact_template).collect());
+    let producer = cluster.open_process("producer");
+    cluster.put_tuple(producer, &tasks[0]);
+    cluster.start_call(original, take_each.clone());
+    let standby = start_standby(&mut cluster);
+
+    cluster.start_call(standby, take_each);
+
+    assert_eq!(cluster.poll_event(standby), Some(Event::Promoted));
+    cluster.put_tuple(producer, &tasks[1]);
+    assert_eq!(cluster.poll_output(standby), Some(Ok(CallOutput::Tuples(tasks))));
+}
+
+#[test]
+fn r21_standby_that_differs_from_the_log_ends_without_a_divergence() {
+    for differing_call in [make_put(make_item(2)), Call::Finish] {
+        let (mut cluster, original) = start_job();
+        cluster.put_tuple(original, &make_item(1));
+        let standby = start_standby(&mut cluster);
+
+        let result = cluster.run_call(standby, differing_call);
+
+        assert_unpromoted(&mut cluster, result);
+        cluster.put_tuple(original, &make_item(3));
+    }
+}
+
+#[test]
+fn r21_log_that_grows_during_the_gather_has_no_gap() {
+    let (mut cluster, original) = start_job();
+    let tasks = [make_task(&mut cluster, 0, 1), make_task(&mut cluster, 1, 2)];
+    let producer = cluster.open_process("producer");
+    tasks.iter().for_each(|task| cluster.put_tuple(producer, task));
+    report_heard_agents(&mut cluster, &[STANDBY_AGENT]);
+    cluster.hold_messages(|message| message.shard == ShardId::tuple(1));
+    let standby = open_in_standby(&mut cluster, NAME);
+    let late_gather = cluster.stop_holding();
+    tasks.iter().for_each(|task| drop(cluster.take_tuple(original, &make_exact_template(task))));
+
+    cluster.deliver_messages(&late_gather);
+
+    for task in tasks {
+        assert_eq!(cluster.take_tuple(standby, &make_exact_template(&task)), task);
+    }
+    assert!(cluster.get_session(standby).is_standby());
+}
+
+#[test]
+fn r22_promotion_is_refused_if_anything_has_happened_to_the_process() {
+    let changes: [fn(&mut Cluster, Client); 5] = [
+        |cluster, _| report_heard_agents(cluster, &[ORIGINAL_AGENT, STANDBY_AGENT]),
+        |cluster, _| _ = cluster.open_process(NAME),
+        |cluster, original| _ = cluster.run_call(original, Call::Finish).unwrap(),
+        |cluster, _| {
+            let ProcessSummary { id: process, epoch, .. } = get_summary(cluster);
+            let request = ControlRequest::RestartProcess { process, epoch };
+            cluster.send_request(ShardId::CONTROL, request.into()).unwrap();
+        },
+        |cluster, original| {
+            cluster.put_tuple(original, &make_item(1));
+            cluster.commit_checkpoint(original, "past the standby");
+        },
+    ];
+    for change_process in changes {
+        let (mut cluster, original) = start_job();
+        let standby = start_standby(&mut cluster);
+        change_process(&mut cluster, original);
+
+        let result = cluster.run_call(standby, make_put(make_item(1)));
+
+        assert_unpromoted(&mut cluster, result);
+        assert_eq!(cluster.list_sent_requests(standby, is_promotion).len(), 1);
+    }
+}
+
+#[test]
+fn r22_repeated_promotion_starts_one_incarnation_and_keeps_the_epoch() {
+    let (mut cluster, _) = start_job();
+    let standby = start_standby(&mut cluster);
+    let expected_id = list_assignments(&mut cluster, STANDBY_AGENT)[0].get_id();
+    cluster.put_tuple(standby, &make_item(1));
+
+    let replies = cluster.deliver_messages(&cluster.list_sent_requests(standby, is_promotion));
+
+    assert!(matches!(replies[..], [Some(Ok(_))]));
+    assert_eq!(get_summary(&mut cluster).incarnation, Incarnation(2));
+    let assignment = list_assignments(&mut cluster, STANDBY_AGENT).remove(0);
+    assert_eq!((assignment.get_id(), assignment.is_standby), (expected_id, false));
+    assert_eq!(list_assignments(&mut cluster, ORIGINAL_AGENT), []);
+}
+
+#[test]
+fn r23_take_that_the_original_made_after_the_gather_is_replayed() {
+    for hit_shard in [0, 1] {
+        let (mut cluster, original) = start_job();
+        let (taken_task, other_task) =
+            (make_task(&mut cluster, hit_shard, 1), make_task(&mut cluster, 1 - hit_shard, 2));
+        let (standby, producer) = (start_standby(&mut cluster), cluster.open_process("producer"));
+        cluster.put_tuple(producer, &taken_task);
+        cluster.take_tuple(original, &task_template());
+        cluster.put_tuple(producer, &other_task);
+
+        assert_eq!(cluster.take_tuple(standby, &task_template()), taken_task);
+
+        let result = cluster.run_call(original, make_put(make_item(1)));
+        assert!(matches!(result, Err(Error::Fenced { .. })));
+        assert_eq!(count_tuples(&mut cluster), 1);
+    }
+}
+
+#[test]
+fn r23_fence_keeps_a_checkpoint_that_committed_after_the_gather() {
+    let (mut cluster, original) = start_job();
+    cluster.put_tuple(original, &make_item(1));
+    let standby = start_standby(&mut cluster);
+    cluster.commit_checkpoint(original, "after the gather");
+
+    cluster.put_tuple(standby, &make_item(1));
+    cluster.put_tuple(standby, &make_item(2));
+
+    assert_eq!(cluster.recover_process(NAME).1.unwrap(), "after the gather");
+}
+
+#[test]
+fn r24_exit_of_a_standby_changes_nothing() {
+    for cause in [ExitCause::Code(0), ExitCause::Code(1)] {
+        let (mut cluster, _) = start_job();
+        let expected = get_summary(&mut cluster);
+        let standby = start_standby(&mut cluster);
+        cluster.hold_messages(is_promotion);
+        cluster.start_call(standby, make_put(make_item(1)));
+        let late_promotion = cluster.stop_holding();
+        let AssignmentId { process, epoch } =
+            list_assignments(&mut cluster, STANDBY_AGENT)[0].get_id();
+
+        let report = ExitReport { process, epoch, cause, output_tail: String::new() };
+        call_control(&mut cluster, ControlRequest::ReportExit(report));
+        cluster.deliver_messages(&late_promotion);
+
+        assert_eq!(get_summary(&mut cluster), expected);
+    }
+}
+
+#[test]
+fn r24_finish_promotes_first_and_is_checked_against_the_fenced_log() {
+    for has_late_call in [false, true] {
+        let (mut cluster, original) = start_job();
+        let standby = start_standby(&mut cluster);
+        if has_late_call {
+            cluster.put_tuple(original, &make_item(1));
+        }
+
+        let result = cluster.run_call(standby, Call::Finish);
+
+        assert_eq!(matches!(result, Err(Error::Divergence { .. })), has_late_call);
+        let summary = get_summary(&mut cluster);
+        assert_eq!(summary.state != ProcessState::Finished, has_late_call);
+        assert_eq!(summary.incarnation, Incarnation(2));
+    }
+}
+
+#[test]
+fn r24_waiting_checkpoint_promotes_only_past_the_frontier() {
+    let (mut cluster, original) = start_job();
+    cluster.put_tuple(original, &make_item(1));
+    let standby = start_standby(&mut cluster);
+    assert!(!cluster.get_session(standby).needs_promotion());
+    cluster.put_tuple(standby, &make_item(1));
+    assert!(cluster.get_session(standby).needs_promotion());
+
+    cluster.run_promotion(standby).unwrap();
+    cluster.commit_checkpoint(standby, "promoted");
+
+    assert_eq!(cluster.recover_process(NAME).1.unwrap(), "promoted");
+}
+
+#[test]
+fn second_handle_of_a_standby_replays_and_promotes_before_it_writes() {
+    let (mut cluster, _) = start_job();
+    let original_handle = cluster.open_process("second");
+    cluster.put_tuple(original_handle, &make_item(1));
+    let standby = start_standby(&mut cluster);
+    let indexes = list_applied_indexes(&cluster);
+
+    let handle = open_in_standby(&mut cluster, "second");
+    cluster.put_tuple(handle, &make_item(1));
+    assert_eq!(list_applied_indexes(&cluster), indexes);
+    cluster.put_tuple(handle, &make_item(2));
+
+    assert_eq!(get_summary(&mut cluster).agent, Some(STANDBY_AGENT));
+    cluster.put_tuple(standby, &make_item(3));
+    assert_eq!(count_tuples(&mut cluster), 3);
+}
+
+#[test]
+fn standby_creates_a_process_only_if_it_is_promoted() {
+    for is_original_heard in [false, true] {
+        let (mut cluster, _) = start_job();
+        start_standby(&mut cluster);
+        cluster.hold_messages(is_promotion);
+        open_in_standby(&mut cluster, "new");
+        let promotion = cluster.stop_holding();
+        if is_original_heard {
+            report_heard_agents(&mut cluster, &[ORIGINAL_AGENT, STANDBY_AGENT]);
+        }
+
+        cluster.deliver_messages(&promotion);
+
+        let request = ControlRequest::Describe { space: SPACE_NAME.into(), name: "new".into() };
+        assert_eq!(
+            cluster.send_request(ShardId::CONTROL, request.into()).is_err(),
+            is_original_heard
+        );
+        assert_eq!(get_summary(&mut cluster).agent == Some(ORIGINAL_AGENT), is_original_heard);
+    }
+}
