@@ -67,7 +67,7 @@ impl PendingRequest {
         match self.message.body {
             ClientMessageBody::Shard(shard, _) => Some(shard),
             ClientMessageBody::Forward(ForwardedCall { shard, .. }) => Some(shard),
-            ClientMessageBody::Server(_) => None,
+            ClientMessageBody::Server(_) | ClientMessageBody::Path(_) => None,
         }
     }
 
@@ -81,6 +81,7 @@ impl PendingRequest {
         match &self.message.body {
             ClientMessageBody::Shard(_, Request::Fence(_) | Request::Gather { .. })
             | ClientMessageBody::Forward(_)
+            | ClientMessageBody::Path(_)
             | ClientMessageBody::Server(_) => Channel::Interactive,
             ClientMessageBody::Shard(shard, _) => shard.kind.into(),
         }

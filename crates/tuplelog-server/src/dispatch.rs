@@ -8,6 +8,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use tuplelog_protocol::cluster::{ClusterMap, Pressure, ShardRoute};
 use tuplelog_protocol::codec::{self, DecodeError};
+use tuplelog_protocol::datagram::PathRequest;
 use tuplelog_protocol::ids::ShardKind;
 use tuplelog_protocol::message::{
     BusyCause, Channel, ClientMessage, ClientMessageBody, ForwardedCall, Refusal, Request, Role,
@@ -28,6 +29,8 @@ pub enum Destination {
     Forwarder(Origin, ForwardedCall),
     /// To [`Dispatcher::handle_request`].
     Coordinator(Origin, ServerRequest),
+    /// To the datagram path of the connection.
+    Path(PathRequest),
     /// Nowhere: this refusal is the reply.
     Refused(ServerMessage),
 }
@@ -39,13 +42,24 @@ pub fn dispatch_frame(
     role: Role,
     frame: &Bytes,
 ) -> Result<Destination, DecodeError> {
-    let ClientMessage { id, body } = match role {
+    let message = match role {
         // A heartbeat grows with the cluster.
         Role::Server => codec::decode(frame)?,
         Role::Client | Role::Agent => codec::decode_bounded(frame)?,
     };
+    Ok(dispatch_message(layout, connection, role, message))
+}
+
+/// Like [`dispatch_frame`], for a `message` that is already decoded.
+pub fn dispatch_message(
+    layout: EngineLayout,
+    connection: ConnectionId,
+    role: Role,
+    message: ClientMessage,
+) -> Destination {
+    let ClientMessage { id, body } = message;
     let origin = Origin { connection, request: id };
-    Ok(match body {
+    match body {
         ClientMessageBody::Shard(_, request) if !request.is_allowed_for(role) => {
             let result = Err(Refusal::Forbidden(role));
             Destination::Refused(ServerMessage::Reply { id, pressure: Pressure::Normal, result })
@@ -60,7 +74,8 @@ pub fn dispatch_frame(
         ),
         ClientMessageBody::Forward(call) => Destination::Forwarder(origin, call),
         ClientMessageBody::Server(request) => Destination::Coordinator(origin, request),
-    })
+        ClientMessageBody::Path(request) => Destination::Path(request),
+    }
 }
 
 /// Makes a reply report at least `server_pressure`, because the process that pins the chunks of a

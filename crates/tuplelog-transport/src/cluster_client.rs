@@ -163,6 +163,7 @@ impl Task {
                     ClientMessageBody::Shard(shard, request) => router.send(now, shard, request),
                     ClientMessageBody::Server(request) => router.send_to_any_server(now, request),
                     ClientMessageBody::Forward(_) => unreachable!("only a router forwards calls"),
+                    ClientMessageBody::Path(_) => unreachable!("only a link controls its path"),
                 };
                 self.request_ids.insert(command_id, id);
                 self.replies.insert(id, reply);

@@ -6,9 +6,10 @@
 //! - A [`Driver`] runs a sans-IO client on such connections, and a [`ClusterClient`] is the
 //!   simplest such client.
 //! - A [`LocalSocket`] passes [`SealedMemory`] between a worker and its agent.
+//! - A [`DatagramServer`] receives the small calls that a driver sends by UDP.
 //!
-//! This crate depends on `tuplelog-protocol` and `tuplelog-router`, and needs a tokio runtime with
-//! I/O and timers.
+//! This crate depends on `tuplelog-protocol`, `tuplelog-datagram` and `tuplelog-router`, and needs a
+//! tokio runtime with I/O and timers.
 
 mod address_book;
 mod agent_verifier;
@@ -20,6 +21,7 @@ pub mod config_value;
 mod connection;
 mod credential_files;
 mod credentials;
+mod datagram;
 mod descriptors;
 mod dialer;
 mod driver;
@@ -39,6 +41,7 @@ pub use cluster_client::{ClusterClient, RequestError};
 pub use cluster_file::{ClusterFile, ClusterPaths, create_cluster_files};
 pub use connection::Connection;
 pub use credential_files::renew_credentials;
+pub use datagram::{DatagramRequest, DatagramServer, ServiceTimes};
 pub use dialer::Dialer;
 pub use driver::{Driver, ReadyList};
 pub use error::{ClusterFileError, ConnectError, ConnectionError};

@@ -368,6 +368,7 @@ impl Server {
                 let Process { dispatcher, coordinator, .. } = process;
                 dispatcher.handle_request(environment.now, coordinator, origin, request);
             }
+            Destination::Path(_) => {}
             Destination::Refused(reply) => panic!("{from:?} sent a forbidden request: {reply:?}"),
         }
     }

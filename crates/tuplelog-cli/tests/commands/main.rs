@@ -5,6 +5,7 @@ mod agent_runtime;
 mod arguments;
 mod backlog;
 mod credentials;
+mod datagrams;
 mod deadlines;
 mod descriptors;
 mod discovery;

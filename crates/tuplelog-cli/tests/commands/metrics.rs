@@ -7,7 +7,7 @@ use tuplelog_local::LocalOptions;
 
 use crate::support::{TestCluster, wait_until};
 
-fn start_cluster(server_count: u32, arguments: &[&str]) -> TestCluster {
+pub fn start_cluster(server_count: u32, arguments: &[&str]) -> TestCluster {
     let arguments = ["--metrics-listen", "127.0.0.1:0"].iter().chain(arguments);
     let server_arguments = arguments.map(ToString::to_string).collect();
     TestCluster::start_with(LocalOptions { server_count, server_arguments, ..Default::default() })
@@ -28,7 +28,7 @@ fn send_request(cluster: &TestCluster, server: &str, request: &str) -> String {
 }
 
 /// Returns the sum of all samples of each of `names` on `servers`.
-fn sum_metrics<const N: usize>(
+pub fn sum_metrics<const N: usize>(
     cluster: &TestCluster,
     servers: &[&str],
     names: [&str; N],

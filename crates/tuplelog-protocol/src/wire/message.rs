@@ -11,6 +11,7 @@ use crate::claim::{Claim, Demand, DemandQuery, PutPart};
 use crate::cluster::{LeaseHolder, Pressure, ShardRoute, WorkerActivity};
 use crate::codec::Payload;
 use crate::control::{ControlRequest, ControlResponse, FeedUpdate};
+use crate::datagram::{PathNotice, PathRequest};
 use crate::health::OutageReport;
 use crate::ids::{
     Incarnation, JobId, OutboxPosition, ProcessId, Sequence, ShardId, ShardKind, SpaceId, StoreId,
@@ -47,7 +48,9 @@ impl From<ShardKind> for Channel {
 }
 
 /// Pairs a reply with its request on one connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct RequestId {
     /// Tells apart the handles that share a connection.
     pub handle: u32,
@@ -73,6 +76,8 @@ pub enum ClientMessageBody {
     Server(ServerRequest),
     /// A call that the server passes on to a leader. It relays the reply if that comes soon.
     Forward(ForwardedCall),
+    /// Controls the datagram path of the connection. It has no reply, so its id is unused.
+    Path(PathRequest),
 }
 
 /// A call for another server than the one that receives it.
@@ -276,6 +281,8 @@ pub enum ServerMessage {
     /// The server became the leader of these shards, or stopped being it. A former leader has
     /// dropped the requests that it had not answered.
     LeadersChanged(Vec<ShardRoute>),
+    /// Controls the datagram path of the connection. The transport consumes it.
+    Path(PathNotice),
 }
 
 /// The successful answer to a request.

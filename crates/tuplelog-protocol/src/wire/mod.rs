@@ -7,6 +7,7 @@ pub mod chunk;
 pub mod claim;
 pub mod cluster;
 pub mod control;
+pub mod datagram;
 pub mod health;
 pub mod inspect;
 pub mod job;

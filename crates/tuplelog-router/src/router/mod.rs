@@ -297,6 +297,7 @@ impl Endpoint for Router {
         self.detector.record_message(from);
         match message {
             ServerMessage::LeadersChanged(routes) => self.handle_routes(now, from, routes),
+            ServerMessage::Path(_) => {}
             ServerMessage::Reply { id, .. } if id.handle != self.handle => {}
             ServerMessage::Reply { id, result, .. } if id.number == UNTRACKED_NUMBER => {
                 match result {

@@ -10,18 +10,19 @@ use std::time::Instant;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use prometheus_client::metrics::gauge::Gauge;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::datagram::PathId;
 use tuplelog_protocol::message::{Channel, Role, ServerMessage};
 use tuplelog_service::ConnectionId;
-use tuplelog_transport::{Connection, ConnectionError, ReadyList};
+use tuplelog_transport::{Connection, ConnectionError, DatagramRequest, DatagramServer, ReadyList};
 
 use super::event_loop::Progress;
 use super::handshakes::admit_connection;
 use super::intake::{Intake, Submission};
 use super::mail::{Mailboxes, NetworkMail};
+use super::metrics::Metrics;
 use super::pacing::Pacer;
 use super::upload::Upload;
 use crate::dispatch::raise_pressure;
@@ -32,6 +33,8 @@ const READ_PAUSE_BYTES: usize = 8 << 20;
 const MAX_UNSENT_BYTES: usize = 256 << 20;
 /// The connections that one pass reads, so that commits and replies are not starved.
 const PASS_CONNECTION_COUNT: usize = 128;
+/// The same for datagrams.
+const PASS_DATAGRAM_COUNT: usize = 256;
 /// The bytes that one pass takes from a connection, so that the others are not starved.
 const PASS_CONNECTION_BYTES: usize = 256 << 10;
 
@@ -62,8 +65,9 @@ pub(super) struct Clients {
     ready_ids: VecDeque<ConnectionId>,
     /// What the next [`Self::send_replies`] sends.
     replies: Replies,
-    /// Shared by all threads.
-    connection_count: Gauge,
+    /// The path of a connection has the same id. `None` if the server offers no paths.
+    datagrams: Option<DatagramServer>,
+    metrics: Arc<Metrics>,
     server_pressure: Pressure,
 }
 
@@ -72,7 +76,8 @@ impl Clients {
         index: usize,
         inbox: UnboundedReceiver<NetworkMail>,
         mailboxes: Arc<Mailboxes>,
-        connection_count: Gauge,
+        datagrams: Option<DatagramServer>,
+        metrics: Arc<Metrics>,
     ) -> Self {
         Self {
             index,
@@ -84,12 +89,15 @@ impl Clients {
             ready_list: ReadyList::default(),
             ready_ids: VecDeque::new(),
             replies: Vec::new(),
-            connection_count,
+            datagrams,
+            metrics,
             server_pressure: Pressure::default(),
         }
     }
 
     pub fn read_requests(&mut self, now: Instant, pacer: &mut Pacer) {
+        // After a stall, a datagram should be seen before the report that it is overdue.
+        self.read_datagrams();
         if self.ready_ids.is_empty() {
             let mut ids = Vec::from(std::mem::take(&mut self.ready_ids));
             self.ready_list.take_sources(&mut ids);
@@ -115,6 +123,10 @@ impl Clients {
         let mut replies = std::mem::take(&mut self.replies);
         for (id, message) in &mut replies {
             raise_pressure(message, self.server_pressure);
+            if self.datagrams.as_mut().is_some_and(|paths| paths.send_reply(PathId(id.0), message))
+            {
+                continue;
+            }
             let Some(client) = self.clients.get_mut(id) else { continue };
             client.has_new_replies = true;
             if client.connection.queued_bytes() > MAX_UNSENT_BYTES
@@ -139,6 +151,12 @@ impl Clients {
         }
         self.replies = replies;
         self.ready_list.register_task(context.waker());
+        if let Some(datagrams) = &self.datagrams {
+            datagrams.register_task(context.waker());
+            if datagrams.has_backlog() {
+                return Progress::Busy;
+            }
+        }
         if self.ready_ids.is_empty() { Progress::Idle } else { Progress::Busy }
     }
 
@@ -180,7 +198,7 @@ impl Clients {
         };
         self.clients.insert(id, client);
         self.ready_ids.push_back(id);
-        self.connection_count.inc();
+        self.metrics.connection_count.inc();
     }
 
     fn close_connection(&mut self, id: ConnectionId, cause: &ConnectionError) {
@@ -191,8 +209,37 @@ impl Clients {
         } else {
             tracing::trace!(?connection, %cause, "a connection ended");
         }
-        self.connection_count.dec();
+        if let Some(datagrams) = &mut self.datagrams {
+            datagrams.close_path(PathId(id.0));
+        }
+        self.metrics.connection_count.dec();
         self.intake.submit_disconnect(id);
+    }
+
+    /// A request that its connection would not be read for is dropped, and recovered as a lost one.
+    fn read_datagrams(&mut self) {
+        let Some(datagrams) = &mut self.datagrams else { return };
+        let requests = datagrams.receive_requests(PASS_DATAGRAM_COUNT);
+        self.metrics.datagram_call_count.inc_by(requests.len() as u64);
+        for DatagramRequest { path_id, message, datagram_bytes } in requests {
+            let id = ConnectionId(path_id.0);
+            let client = self.clients.get_mut(&id).expect("a path ends with its connection");
+            if client.blocked_request.is_some()
+                || client.connection.queued_bytes() >= READ_PAUSE_BYTES
+            {
+                datagrams.forget_request(path_id, message.id);
+                continue;
+            }
+            match self.intake.submit_message(id, client.role, message, datagram_bytes) {
+                // Only the connection controls its path.
+                Submission::Submitted | Submission::Path(_) => {}
+                Submission::Refused(reply) => self.replies.push((id, reply)),
+                Submission::Blocked(request) => {
+                    client.blocked_request = Some(request);
+                    client.waker.wake_by_ref();
+                }
+            }
+        }
     }
 
     /// Finishes the writes that the socket of `id` did not take, and submits its requests.
@@ -220,6 +267,13 @@ impl Clients {
             match self.intake.submit_frame(id, client.role, &frame)? {
                 Submission::Submitted => {}
                 Submission::Refused(reply) => self.replies.push((id, reply)),
+                // A server forwards calls in batches, which take fewer packets on a connection.
+                Submission::Path(_) if client.role == Role::Server => {}
+                Submission::Path(request) => {
+                    let notice = (self.datagrams.as_mut())
+                        .and_then(|paths| paths.handle_request(PathId(id.0), connection, request));
+                    self.replies.extend(notice.map(|notice| (id, notice)));
+                }
                 Submission::Blocked(request) => {
                     *blocked_request = Some(request.map(|()| drop(upload_permit)).boxed());
                 }

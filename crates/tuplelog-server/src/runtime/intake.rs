@@ -8,12 +8,13 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tuplelog_protocol::codec::DecodeError;
-use tuplelog_protocol::message::{Role, ServerMessage};
+use tuplelog_protocol::datagram::PathRequest;
+use tuplelog_protocol::message::{ClientMessage, Role, ServerMessage};
 use tuplelog_service::ConnectionId;
 
 use super::mail::{CoordinatorMail, EngineMessage, Mailboxes, RequestBatch};
 use super::pacing::Pacer;
-use crate::dispatch::{Destination, dispatch_frame};
+use crate::dispatch::{Destination, dispatch_frame, dispatch_message};
 use crate::engine::EngineInput;
 
 /// What a request costs a budget besides its frame.
@@ -24,6 +25,8 @@ pub(super) enum Submission {
     Submitted,
     /// This is its reply.
     Refused(ServerMessage),
+    /// It is for the datagram path of its connection.
+    Path(PathRequest),
     /// Its destination has no room. The future submits it, and must be polled only after the next
     /// [`Intake::hand_over_batches`], so that the requests of a connection keep their order.
     Blocked(BoxFuture<'static, ()>),
@@ -47,9 +50,25 @@ impl Intake {
         role: Role,
         frame: &Bytes,
     ) -> Result<Submission, DecodeError> {
+        let destination = dispatch_frame(self.mailboxes.layout, connection, role, frame)?;
+        Ok(self.submit_to(destination, frame.len()))
+    }
+
+    pub fn submit_message(
+        &mut self,
+        connection: ConnectionId,
+        role: Role,
+        message: ClientMessage,
+        encoded_bytes: usize,
+    ) -> Submission {
+        let destination = dispatch_message(self.mailboxes.layout, connection, role, message);
+        self.submit_to(destination, encoded_bytes)
+    }
+
+    fn submit_to(&mut self, destination: Destination, encoded_bytes: usize) -> Submission {
         let mailboxes = &self.mailboxes;
-        let budget_bytes = frame.len() + REQUEST_OVERHEAD_BYTES;
-        Ok(match dispatch_frame(mailboxes.layout, connection, role, frame)? {
+        let budget_bytes = encoded_bytes + REQUEST_OVERHEAD_BYTES;
+        match destination {
             Destination::Engine(index, input) => self.submit_request(index, input, budget_bytes),
             Destination::Fetch(index, input) => self.submit_with_permit(
                 &mailboxes.engines[index].fetch_budget,
@@ -73,7 +92,8 @@ impl Intake {
                 Submission::Submitted
             }
             Destination::Refused(reply) => Submission::Refused(reply),
-        })
+            Destination::Path(request) => Submission::Path(request),
+        }
     }
 
     pub fn submit_disconnect(&mut self, connection: ConnectionId) {

@@ -71,6 +71,7 @@ const SHARD_GAUGES: &[GaugeDefinition<ShardStatistics>] = &[
 #[derive(Debug, Default)]
 pub(super) struct Metrics {
     pub connection_count: Gauge,
+    pub datagram_call_count: Counter,
     operation_count: Counter,
     attempt_count: Counter,
     reports: Mutex<BTreeMap<EngineId, EngineReport>>,
@@ -105,6 +106,8 @@ impl Metrics {
         registry.register("connections", "Open request connections", connection_count.clone());
         registry.register("operations", "Puts, takes and reads led here", operation_count.clone());
         registry.register("scatter_attempts", "Scatter attempts led here", attempt_count.clone());
+        let datagram_call_count = self.datagram_call_count.clone();
+        registry.register("datagram_calls", "Calls received by UDP", datagram_call_count);
         registry.register_collector(Box::new(self));
         registry
     }

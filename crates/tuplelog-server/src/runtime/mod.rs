@@ -37,7 +37,7 @@ use tuplelog_protocol::tuple::ArgumentError;
 use tuplelog_replication::{RecoveryAction, StoreFailure};
 use tuplelog_storage::OpenError;
 use tuplelog_storage::fs::{Ballast, BulkQueue, LogTraffic, RealFileSystem};
-use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer};
+use tuplelog_transport::{ClusterFile, ClusterFileError, DatagramServer, Dialer};
 
 use self::clients::Clients;
 use self::coordination::Coordination;
@@ -163,8 +163,9 @@ fn run_store(
         }
         let mut tuple_engines = tuple_engines.into_iter();
         for (index, inbox) in inboxes.networks.into_iter().enumerate() {
-            let connection_count = metrics.connection_count.clone();
-            let clients = Clients::new(index, inbox, Arc::clone(&mailboxes), connection_count);
+            let datagrams = config.datagrams.map(DatagramServer::new);
+            let clients =
+                Clients::new(index, inbox, Arc::clone(&mailboxes), datagrams, Arc::clone(&metrics));
             if index < data_thread_count {
                 let engine = tuple_engines.next();
                 let name = format!("{}-{index}", if engine.is_some() { "tuple" } else { "data" });

@@ -11,7 +11,7 @@ use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
 use tuplelog_protocol::ids::{ShardKind, StoreId};
 use tuplelog_protocol::tuple::{ArgumentError, validate_name};
 use tuplelog_replication::HostConfig;
-use tuplelog_transport::ClusterFile;
+use tuplelog_transport::{ClusterFile, ServiceTimes};
 
 use super::ServerError;
 use super::pacing::PacingConfig;
@@ -81,6 +81,16 @@ pub struct ServerOptions {
     /// saves two wakeups; 0s leaves every write to a writer thread
     #[arg(long = "max-inline-write", value_name = "DURATION", default_value = "1ms", value_parser = tuplelog_transport::config_value::parse_duration)]
     pub max_inline_write_duration: Duration,
+    /// Receive every call by TCP, and open no UDP port. Small calls then take twice the packets,
+    /// and are not forwarded
+    // For sites that allow no UDP service (journal/datagrams.md).
+    #[arg(long)]
+    pub no_datagrams: bool,
+    /// Keep clients from sending calls through other servers when packets queue on the way to this
+    /// one
+    // Saves a hop where the delay is distance rather than a packet limit (journal/forwarding.md).
+    #[arg(long)]
+    pub no_forwarding: bool,
 }
 
 fn parse_address(text: &str) -> Result<SocketAddr, AddrParseError> {
@@ -101,6 +111,8 @@ pub(super) struct ServerConfig {
     pub pacing: PacingConfig,
     pub time_slice: Duration,
     pub max_inline_write_duration: Duration,
+    /// `None` if the server offers no datagram paths.
+    pub datagrams: Option<ServiceTimes>,
     /// The layout that a new store gets.
     pub initial_layout: EngineLayout,
     pub disk_quota: Option<ByteSize>,
@@ -133,6 +145,8 @@ impl ServerConfig {
             }
         }
         let thread_count = options.thread_count.unwrap_or_else(count_cores);
+        let service_times =
+            if options.no_forwarding { ServiceTimes::Omitted } else { ServiceTimes::Reported };
         Ok(Self {
             settings: cluster.settings().expect("a server file has settings").clone(),
             data_directory: options.data_directory,
@@ -145,6 +159,7 @@ impl ServerConfig {
             pacing: PacingConfig::new(options.max_round_duration),
             time_slice: options.time_slice,
             max_inline_write_duration: options.max_inline_write_duration,
+            datagrams: (!options.no_datagrams).then_some(service_times),
             initial_layout: EngineLayout {
                 tuple_engine_count: divide_threads(thread_count, 3, 8),
                 chunk_engine_count: divide_threads(thread_count, 5, 4),

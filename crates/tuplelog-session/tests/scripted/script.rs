@@ -171,7 +171,9 @@ impl Script {
                     self.deliver(id, Ok(Response::Done));
                 }
                 _ if id.number <= self.highest_request_number => {}
-                ClientMessageBody::Forward(_) => unreachable!("one server has no relay"),
+                ClientMessageBody::Forward(_) | ClientMessageBody::Path(_) => {
+                    unreachable!("one server has no relay")
+                }
                 ClientMessageBody::Server(_) => self.lease_renewals.push(id),
                 ClientMessageBody::Shard(shard, request) => {
                     self.sent.push(Sent { id, shard, request });

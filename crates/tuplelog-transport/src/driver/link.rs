@@ -1,4 +1,4 @@
-//! The connection for one store and channel, across reconnections.
+//! The connection and the datagram path for one store and channel, across reconnections.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -7,10 +7,13 @@ use std::time::Instant;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use tuplelog_datagram::{ClientOutput, ClientPath, DatagramReply, PathConfig};
 use tuplelog_protocol::codec;
+use tuplelog_protocol::datagram::{PathId, PathNotice};
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::{Channel, ClientMessage, ServerMessage};
 
+use super::datagrams::{DatagramRoute, DatagramSockets};
 use crate::backoff::Backoff;
 use crate::connection::Connection;
 use crate::dialer::Dialer;
@@ -28,7 +31,16 @@ enum State {
         retry_at: Option<Instant>,
     },
     Connecting(BoxFuture<'static, Result<Connection, ConnectError>>),
-    Open(Box<Connection>),
+    Open(Box<OpenLink>),
+}
+
+struct OpenLink {
+    connection: Connection,
+    path: ClientPath,
+    /// Without one the probes of `path` are lost, so it uses the connection.
+    route: Option<DatagramRoute>,
+    /// What `path` has left to the connection, and is not yet encoded.
+    messages: VecDeque<Arc<ClientMessage>>,
 }
 
 /// The messages of a link may be lost.
@@ -41,6 +53,7 @@ pub(super) enum Disconnect {
 pub(super) struct Link {
     pub store: StoreId,
     pub channel: Channel,
+    path_id: PathId,
     state: State,
     messages: VecDeque<Arc<ClientMessage>>,
     backoff: Backoff,
@@ -48,9 +61,10 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn new(store: StoreId, channel: Channel, waker: Waker) -> Self {
+    pub fn new(store: StoreId, channel: Channel, path_id: PathId, waker: Waker) -> Self {
         let (messages, backoff) = Default::default();
-        Self { store, channel, state: State::Closed { retry_at: None }, messages, backoff, waker }
+        let state = State::Closed { retry_at: None };
+        Self { store, channel, path_id, state, messages, backoff, waker }
     }
 
     pub fn queue_message(&mut self, message: Arc<ClientMessage>) {
@@ -67,11 +81,24 @@ impl Link {
         self.state = State::Closed { retry_at: None };
     }
 
+    /// Returns the reply in `datagram`, if it is authentic.
+    pub fn handle_datagram(&mut self, now: Instant, datagram: &mut [u8]) -> Option<DatagramReply> {
+        let State::Open(link) = &mut self.state else { return None };
+        link.path.handle_datagram(now, datagram)
+    }
+
+    /// Returns when the link must be polled, even if nothing wakes it.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let State::Open(link) = &self.state else { return None };
+        link.path.poll_timeout()
+    }
+
     /// Connects if needed, writes the queued messages, and passes on those that have arrived.
     pub fn poll(
         &mut self,
         now: Instant,
         dialer: &Dialer,
+        sockets: &mut DatagramSockets,
         handle_message: impl FnMut(ServerMessage),
     ) -> Result<(), Disconnect> {
         if let State::Closed { retry_at } = self.state
@@ -86,7 +113,7 @@ impl Link {
             self.state =
                 State::Connecting(async move { dialer.connect(store, purpose).await }.boxed());
         }
-        self.poll_connection(handle_message).map_err(|cause| {
+        self.poll_connection(now, sockets, handle_message).map_err(|cause| {
             self.messages.clear();
             self.state = State::Closed { retry_at: Some(now + self.backoff.next_delay()) };
             Disconnect::Failed(cause)
@@ -95,18 +122,33 @@ impl Link {
 
     fn poll_connection(
         &mut self,
+        now: Instant,
+        sockets: &mut DatagramSockets,
         mut handle_message: impl FnMut(ServerMessage),
     ) -> Result<(), ConnectError> {
         let context = &mut Context::from_waker(&self.waker);
         if let State::Connecting(attempt) = &mut self.state
             && let Poll::Ready(connection) = attempt.poll_unpin(context)?
         {
-            self.state = State::Open(Box::new(connection));
+            let path = ClientPath::new(now, self.path_id, PathConfig::default());
+            let link = OpenLink { connection, path, route: None, messages: VecDeque::new() };
+            self.state = State::Open(Box::new(link));
         }
-        let State::Open(connection) = &mut self.state else { return Ok(()) };
-        write_messages(connection, &mut self.messages, context)?;
-        while let Poll::Ready(frame) = connection.poll_receive(context)? {
-            handle_message(codec::decode(&frame).map_err(ConnectionError::from)?);
+        let State::Open(link) = &mut self.state else { return Ok(()) };
+        link.path.handle_timeout(now);
+        self.messages.drain(..).for_each(|message| link.path.send_message(now, message));
+        link.send_outputs(context, sockets)?;
+        while let Poll::Ready(frame) = link.connection.poll_receive(context)? {
+            let message = codec::decode(&frame).map_err(ConnectionError::from)?;
+            if let ServerMessage::Path(PathNotice::Offer(offer)) = &message {
+                link.route = (sockets.open_route(&link.connection, offer.port))
+                    .inspect_err(|cause| tracing::debug!(%cause, "cannot open a UDP socket"))
+                    .ok();
+            }
+            match link.path.handle_message(now, message) {
+                Some(message) => handle_message(message),
+                None => link.send_outputs(context, sockets)?,
+            }
             // Only a server that answers ends the backoff, not one that accepts and then closes.
             self.backoff = Backoff::default();
         }
@@ -114,19 +156,31 @@ impl Link {
     }
 }
 
-fn write_messages(
-    connection: &mut Connection,
-    messages: &mut VecDeque<Arc<ClientMessage>>,
-    context: &mut Context<'_>,
-) -> Result<(), ConnectionError> {
-    loop {
-        while let Some(message) =
-            messages.pop_front_if(|_| connection.queued_bytes() < MAX_QUEUED_BYTES)
-        {
-            connection.queue(&*message)?;
+impl OpenLink {
+    fn send_outputs(
+        &mut self,
+        context: &mut Context<'_>,
+        sockets: &DatagramSockets,
+    ) -> Result<(), ConnectionError> {
+        while let Some(output) = self.path.poll_output() {
+            match (output, self.route) {
+                (ClientOutput::Message(message), _) => self.messages.push_back(message),
+                (ClientOutput::Datagram(bytes), Some(route)) => {
+                    sockets.send_datagram(route, &bytes)
+                }
+                (ClientOutput::Datagram(_), None) => {}
+            }
         }
-        if connection.poll_flush(context)?.is_pending() || messages.is_empty() {
-            return Ok(());
+        let Self { connection, messages, .. } = self;
+        loop {
+            while let Some(message) =
+                messages.pop_front_if(|_| connection.queued_bytes() < MAX_QUEUED_BYTES)
+            {
+                connection.queue(&*message)?;
+            }
+            if connection.poll_flush(context)?.is_pending() || messages.is_empty() {
+                return Ok(());
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Runs a sans-IO [`Endpoint`] on real connections, in the task of whoever polls it.
 
+mod datagrams;
 mod link;
 mod ready_list;
 
@@ -12,10 +13,13 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tokio::time::{Sleep, sleep, sleep_until};
+use tuplelog_datagram::read_path_id;
+use tuplelog_protocol::datagram::PathId;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::Channel;
 use tuplelog_router::{Endpoint, Transmit};
 
+use self::datagrams::DatagramSockets;
 use self::link::{Disconnect, Link};
 pub use self::ready_list::ReadyList;
 use self::ready_list::Source;
@@ -25,6 +29,8 @@ use crate::error::ConnectError;
 
 /// The pause before discovery is tried again after a permanent error.
 const DISCOVERY_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The datagrams that one poll reads from a socket, so that a flood cannot starve the connections.
+const POLL_DATAGRAM_COUNT: usize = 256;
 
 /// The connections, the timer and the discovery of one [`Endpoint`].
 ///
@@ -35,6 +41,9 @@ pub struct Driver<E> {
     dialer: Dialer,
     links: Vec<Link>,
     link_indexes: BTreeMap<(StoreId, Channel), usize>,
+    /// The indexes of the links that may have a timeout, which spares a scan of all for each call.
+    timed_link_indexes: Vec<usize>,
+    datagrams: DatagramSockets,
     /// Present until a server is found. Later, each failed connection refreshes the addresses.
     discovery: Option<BoxFuture<'static, Result<(), ConnectError>>>,
     /// What the endpoint was last told.
@@ -59,6 +68,11 @@ impl<E: Endpoint> Driver<E> {
             endpoint,
             links: Vec::new(),
             link_indexes: BTreeMap::new(),
+            timed_link_indexes: Vec::new(),
+            datagrams: DatagramSockets {
+                sockets: Vec::new(),
+                waker: ready_list.create_waker(Source::Datagrams),
+            },
             discovery: Some(wait_for_servers(dialer.clone(), None).boxed()),
             dialer,
             servers: Vec::new(),
@@ -91,10 +105,20 @@ impl<E: Endpoint> Driver<E> {
         let now = Instant::now();
         let mut sources = mem::take(&mut self.sources);
         self.ready_list.take_sources(&mut sources);
+        // A late reply must be seen before the timeout of its call, and before a `NotPending`.
+        if sources.contains(&Source::Datagrams) {
+            self.receive_datagrams(now);
+        }
+        for &index in &self.timed_link_indexes {
+            if self.links[index].poll_timeout().is_some_and(|deadline| deadline <= now) {
+                sources.push(Source::Link(index));
+            }
+        }
         for source in sources.drain(..) {
             match source {
                 Source::Discovery => self.poll_discovery(now),
                 Source::Timer => self.timer_deadline = None,
+                Source::Datagrams => {}
                 Source::Link(index) => self.poll_link(now, index),
             }
         }
@@ -131,7 +155,7 @@ impl<E: Endpoint> Driver<E> {
             let index = *self.link_indexes.entry((store, channel)).or_insert(self.links.len());
             if index == self.links.len() {
                 let waker = self.ready_list.create_waker(Source::Link(index));
-                self.links.push(Link::new(store, channel, waker));
+                self.links.push(Link::new(store, channel, PathId(index as u64), waker));
             }
             self.links[index].queue_message(message);
             if !sources.contains(&Source::Link(index)) {
@@ -141,11 +165,33 @@ impl<E: Endpoint> Driver<E> {
         !sources.is_empty()
     }
 
+    fn receive_datagrams(&mut self, now: Instant) {
+        'sockets: for socket in &mut self.datagrams.sockets {
+            for _ in 0..POLL_DATAGRAM_COUNT {
+                let Some(datagram) = socket.receive_datagram() else { continue 'sockets };
+                if let Some(PathId(index)) = read_path_id(datagram.bytes)
+                    && let Some(link) = self.links.get_mut(index as usize)
+                    && let Some(reply) = link.handle_datagram(datagram.arrived_at, datagram.bytes)
+                {
+                    if let Some(delay) = reply.network_delay {
+                        self.endpoint.handle_network_delay(now, link.store, delay);
+                    }
+                    self.endpoint.handle_message(now, link.store, reply.message);
+                }
+            }
+            self.datagrams.waker.wake_by_ref();
+        }
+    }
+
     fn poll_link(&mut self, now: Instant, index: usize) {
         let link = &mut self.links[index];
         let (store, channel, was_open) = (link.store, link.channel, link.is_open());
         let handle_message = |message| self.endpoint.handle_message(now, store, message);
-        let Err(disconnect) = link.poll(now, &self.dialer, handle_message) else { return };
+        let result = link.poll(now, &self.dialer, &mut self.datagrams, handle_message);
+        if link.poll_timeout().is_some() && !self.timed_link_indexes.contains(&index) {
+            self.timed_link_indexes.push(index);
+        }
+        let Err(disconnect) = result else { return };
         self.endpoint.handle_disconnect(now, store, channel);
         // The bulk connection has a long timeout, so it relies on this one to notice a partition.
         if was_open
@@ -198,7 +244,11 @@ impl<E: Endpoint> Driver<E> {
     /// Replaces the timer whenever the deadline changes. After `Sleep::reset` to a later time, tokio
     /// would still wake the thread at the earlier one, and a wakeup costs as much as a call.
     fn arm_timer(&mut self) {
-        let deadline = self.endpoint.poll_timeout();
+        self.timed_link_indexes.retain(|&index| self.links[index].poll_timeout().is_some());
+        let deadline = (self.timed_link_indexes.iter())
+            .filter_map(|&index| self.links[index].poll_timeout())
+            .chain(self.endpoint.poll_timeout())
+            .min();
         if deadline == self.timer_deadline {
             return;
         }

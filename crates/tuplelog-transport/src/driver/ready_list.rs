@@ -8,6 +8,7 @@ use std::task::{Wake, Waker};
 pub(super) enum Source {
     Discovery,
     Timer,
+    Datagrams,
     /// The link with this index.
     Link(usize),
 }

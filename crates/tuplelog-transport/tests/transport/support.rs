@@ -113,7 +113,9 @@ async fn answer_requests(
             ClientMessageBody::Shard(_, Request::Control(request)) => {
                 Err(Refusal::NotFound(format!("{request:?} in term {}", route.term)))
             }
-            ClientMessageBody::Shard(..) | ClientMessageBody::Forward(_) => continue,
+            ClientMessageBody::Shard(..)
+            | ClientMessageBody::Forward(_)
+            | ClientMessageBody::Path(_) => continue,
         };
         connection.queue(&ServerMessage::Reply { id, pressure: Pressure::Normal, result })?;
     }

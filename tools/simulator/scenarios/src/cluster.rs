@@ -234,7 +234,9 @@ impl Cluster {
                 self.sent_requests.push(message.clone());
                 return self.in_flight.push_back(message);
             }
-            ClientMessageBody::Forward(_) => unreachable!("one server has no relay"),
+            body @ (ClientMessageBody::Forward(_) | ClientMessageBody::Path(_)) => {
+                unreachable!("there is no relay or datagram path for {body:?}")
+            }
             ClientMessageBody::Server(ServerRequest::GetRoutes(_)) => {
                 Response::Routes(self.list_routes())
             }

@@ -1,0 +1,241 @@
+//! The client's end of a path: it chooses the transport of each message, and recovers lost calls.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tuplelog_protocol::call::Call;
+use tuplelog_protocol::datagram::{PacketNumber, PathId, PathNotice, PathRequest};
+use tuplelog_protocol::message::{
+    ClientMessage, ClientMessageBody, Request, RequestId, ServerMessage,
+};
+
+use crate::cipher::Cipher;
+use crate::config::PathConfig;
+use crate::packet::{Packet, TimedReply, WINDOW_CALL_COUNT};
+use crate::timeout::TimeoutEstimator;
+
+/// Something to send to the server.
+#[derive(Debug)]
+pub enum ClientOutput {
+    /// A message for the connection.
+    Message(Arc<ClientMessage>),
+    /// A datagram for the port in the offer.
+    Datagram(Vec<u8>),
+}
+
+/// A reply that arrived in a datagram.
+#[derive(Debug)]
+pub struct DatagramReply {
+    /// The reply.
+    pub message: ServerMessage,
+    /// The latency of the call without its time on the server, if the server reports that.
+    pub network_delay: Option<Duration>,
+}
+
+enum Keys {
+    Absent,
+    /// A server without datagrams leaves the path in this state.
+    Requested,
+    Present(Box<Cipher>),
+}
+
+#[derive(Clone, Copy)]
+enum Validation {
+    /// Calls use the connection. The first one from `probe_at` on also sends a probe.
+    Probing { probe_at: Instant, interval: Duration },
+    /// A probe was echoed, and nothing has been lost since.
+    Valid,
+}
+
+struct SentCall {
+    message: Arc<ClientMessage>,
+    number: PacketNumber,
+    sent_at: Instant,
+    overdue_at: Instant,
+}
+
+/// The client's end of a path. Every message of the connection passes through it, in both
+/// directions, and it must be dropped with the connection.
+pub struct ClientPath {
+    config: PathConfig,
+    id: PathId,
+    keys: Keys,
+    validation: Validation,
+    estimator: TimeoutEstimator,
+    /// The calls that await a datagram.
+    calls: VecDeque<SentCall>,
+    /// The latest calls that were reported as overdue. Some never get a reply, so the oldest is
+    /// dropped; at worst it then waits for the retransmission by its router.
+    overdue_calls: VecDeque<SentCall>,
+    outputs: VecDeque<ClientOutput>,
+}
+
+impl ClientPath {
+    /// Creates a path to which the server addresses its datagrams by `id`.
+    pub fn new(now: Instant, id: PathId, config: PathConfig) -> Self {
+        Self {
+            config,
+            id,
+            keys: Keys::Absent,
+            validation: Validation::Probing { probe_at: now, interval: config.min_probe_interval },
+            estimator: TimeoutEstimator::default(),
+            calls: VecDeque::new(),
+            overdue_calls: VecDeque::new(),
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// Sends `message` in a datagram if it is a small call and the path works, and otherwise on the
+    /// connection.
+    pub fn send_message(&mut self, now: Instant, message: Arc<ClientMessage>) {
+        if get_call(&message).is_some() {
+            self.request_keys_if_needed();
+            self.send_probe_if_due(now);
+            if let Some((number, datagram)) = self.seal_call(&message) {
+                let overdue_at = now + self.estimator.get_timeout(&self.config, now);
+                self.calls.push_back(SentCall { message, number, sent_at: now, overdue_at });
+                return self.outputs.push_back(ClientOutput::Datagram(datagram));
+            }
+        }
+        self.outputs.push_back(ClientOutput::Message(message));
+    }
+
+    /// Handles a `message` from the connection, and returns it unless it was meant for the path.
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        message: ServerMessage,
+    ) -> Option<ServerMessage> {
+        match message {
+            ServerMessage::Path(notice) => {
+                self.handle_notice(now, notice);
+                return None;
+            }
+            ServerMessage::Reply { id, .. } => drop(self.complete_call(now, id)),
+            ServerMessage::LeadersChanged(_) => {}
+        }
+        Some(message)
+    }
+
+    /// Opens `datagram`. Returns `None` if it is an echo, or is forged, damaged or replayed.
+    pub fn handle_datagram(&mut self, now: Instant, datagram: &mut [u8]) -> Option<DatagramReply> {
+        let Keys::Present(cipher) = &mut self.keys else { return None };
+        let Packet::Message(TimedReply { message, service_micros }) =
+            cipher.open_packet(datagram)?
+        else {
+            self.validation = Validation::Valid;
+            return None;
+        };
+        let ServerMessage::Reply { id, .. } = message else { return None };
+        let network_delay = (self.complete_call(now, id).zip(service_micros))
+            .map(|(latency, micros)| latency.saturating_sub(Duration::from_micros(micros)));
+        Some(DatagramReply { message, network_delay })
+    }
+
+    /// Reports the overdue calls. That also tests the connection, which fails if the server is gone.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        while let Some(call) = self.calls.pop_front_if(|call| call.overdue_at <= now) {
+            self.send_request(PathRequest::Recover(call.number, call.message.id));
+            if self.overdue_calls.len() == WINDOW_CALL_COUNT {
+                self.overdue_calls.pop_front();
+            }
+            self.overdue_calls.push_back(call);
+        }
+    }
+
+    /// Returns when [`Self::handle_timeout`] must next be called.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.calls.front().map(|call| call.overdue_at)
+    }
+
+    /// Returns the next thing to send.
+    pub fn poll_output(&mut self) -> Option<ClientOutput> {
+        self.outputs.pop_front()
+    }
+
+    fn handle_notice(&mut self, now: Instant, notice: PathNotice) {
+        match notice {
+            PathNotice::Offer(offer) => {
+                // Installing the keys of a repeated offer would restart their nonces.
+                let Keys::Requested = self.keys else { return };
+                self.keys = Keys::Present(Box::new(Cipher::for_client(&offer)));
+            }
+            PathNotice::NotPending(id) => {
+                // A reply that was only late has arrived by now.
+                let Some(call) = remove_call(&mut self.overdue_calls, id) else { return };
+                self.estimator.record_loss(now);
+                self.outputs.push_back(ClientOutput::Message(call.message));
+            }
+        }
+        let interval = self.config.min_probe_interval;
+        self.validation = Validation::Probing { probe_at: now, interval };
+        self.send_probe_if_due(now);
+    }
+
+    /// Returns the cipher, unless its key has reached the limit.
+    fn get_sealing_cipher(&mut self) -> Option<&mut Cipher> {
+        let Keys::Present(cipher) = &mut self.keys else { return None };
+        (cipher.get_next_number().0 < self.config.max_packets_per_key).then_some(cipher)
+    }
+
+    fn request_keys_if_needed(&mut self) {
+        if self.get_sealing_cipher().is_none()
+            && self.calls.is_empty()
+            && !matches!(self.keys, Keys::Requested)
+        {
+            self.keys = Keys::Requested;
+            self.send_request(PathRequest::Open(self.id));
+        }
+    }
+
+    fn send_probe_if_due(&mut self, now: Instant) {
+        if let Validation::Probing { probe_at, interval } = self.validation
+            && probe_at <= now
+            && let Some(datagram) = self.get_sealing_cipher().and_then(Cipher::seal_probe)
+        {
+            self.outputs.push_back(ClientOutput::Datagram(datagram));
+            self.validation = Validation::Probing {
+                probe_at: now + interval,
+                interval: (2 * interval).min(self.config.max_probe_interval),
+            };
+        }
+    }
+
+    fn seal_call(&mut self, message: &ClientMessage) -> Option<(PacketNumber, Vec<u8>)> {
+        if !matches!(self.validation, Validation::Valid) || self.calls.len() == WINDOW_CALL_COUNT {
+            return None;
+        }
+        let cipher = self.get_sealing_cipher()?;
+        Some((cipher.get_next_number(), cipher.seal_packet(&Packet::Message(message))?))
+    }
+
+    /// Returns the latency of the call `id`, if it was sent in a datagram and not repeated.
+    fn complete_call(&mut self, now: Instant, id: RequestId) -> Option<Duration> {
+        let call = remove_call(&mut self.calls, id)
+            .or_else(|| remove_call(&mut self.overdue_calls, id))?;
+        let latency = now - call.sent_at;
+        // A long wait for a tuple says nothing about the server or the network.
+        if now < call.overdue_at || !get_call(&call.message)?.operation.may_block() {
+            self.estimator.record_latency(latency);
+        }
+        Some(latency)
+    }
+
+    fn send_request(&mut self, request: PathRequest) {
+        let (id, body) = (RequestId::default(), ClientMessageBody::Path(request));
+        self.outputs.push_back(ClientOutput::Message(Arc::new(ClientMessage { id, body })));
+    }
+}
+
+fn get_call(message: &ClientMessage) -> Option<&Call> {
+    match &message.body {
+        ClientMessageBody::Shard(_, Request::Call(call)) => Some(call),
+        ClientMessageBody::Forward(forwarded) => Some(&forwarded.call),
+        _ => None,
+    }
+}
+
+fn remove_call(calls: &mut VecDeque<SentCall>, id: RequestId) -> Option<SentCall> {
+    calls.remove(calls.iter().position(|call| call.message.id == id)?)
+}

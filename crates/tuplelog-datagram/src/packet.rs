@@ -1,0 +1,43 @@
+//! The plaintext of datagrams.
+
+use serde::{Deserialize, Serialize};
+use tuplelog_protocol::codec::{self, Payload};
+
+use crate::cipher::OVERHEAD_BYTES;
+
+/// The largest UDP payload: what an MTU of 1,500 bytes leaves after the IPv6 and UDP headers.
+pub const MAX_DATAGRAM_BYTES: usize = 1452;
+/// The most calls of a path that await a datagram. Further ones use the connection, and so its
+/// congestion control.
+pub(crate) const WINDOW_CALL_COUNT: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Packet<T> {
+    /// Padding up to the largest datagram of the path. The server echoes it.
+    Probe(Payload),
+    Message(T),
+}
+
+impl Packet<()> {
+    /// Creates a probe that is sealed into `datagram_bytes`.
+    pub fn create_probe(datagram_bytes: usize) -> Self {
+        let padding = Payload(vec![0; datagram_bytes].into());
+        let excess_bytes = Self::Probe(padding.clone()).measure_datagram() - datagram_bytes;
+        Self::Probe(Payload(padding.0.slice(excess_bytes.min(datagram_bytes)..)))
+    }
+}
+
+impl<T: Serialize> Packet<T> {
+    /// Returns the length of this packet once it is sealed.
+    pub fn measure_datagram(&self) -> usize {
+        OVERHEAD_BYTES + codec::measure_encoded_length(self)
+    }
+}
+
+/// The message in a datagram from the server.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TimedReply<M> {
+    pub message: M,
+    /// How long the request was on the machine of the server, if that reports it.
+    pub service_micros: Option<u64>,
+}

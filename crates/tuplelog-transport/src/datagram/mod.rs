@@ -1,0 +1,7 @@
+//! The UDP sockets of the paths that `tuplelog-datagram` defines.
+
+mod server;
+mod socket;
+
+pub use server::{DatagramRequest, DatagramServer, ServiceTimes};
+pub(crate) use socket::{DatagramSocket, get_connection_ips};

@@ -1,0 +1,204 @@
+//! The datagram paths of the connections that one server thread owns.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::task::Waker;
+use std::time::Instant;
+
+use rustc_hash::FxHashMap;
+use socket2::SockRef;
+use tuplelog_datagram::{ServerInput, ServerPath, read_path_id};
+use tuplelog_protocol::datagram::{PathId, PathKeys, PathNotice, PathOffer, PathRequest};
+use tuplelog_protocol::message::{ClientMessage, RequestId, ServerMessage};
+
+use super::socket::{DatagramSocket, get_connection_ips};
+use crate::connection::Connection;
+use crate::driver::ReadyList;
+
+/// The kernel lowers this to `net.core.rmem_max` and `net.core.wmem_max`.
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+/// What one datagram occupies in a socket buffer, if the network driver gives each a page.
+const BUFFER_BYTES_PER_PATH: usize = 4 << 10;
+
+/// Whether replies state how long their requests were on this machine. Clients subtract that from
+/// their latency, and forward calls through other servers if the rest is large.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the type describes the variants")]
+pub enum ServiceTimes {
+    Reported,
+    Omitted,
+}
+
+/// An authentic request that arrived in a datagram.
+#[derive(Debug)]
+pub struct DatagramRequest {
+    /// The path of the connection on whose behalf it is handled.
+    pub path_id: PathId,
+    /// The request.
+    pub message: ClientMessage,
+    /// The length of the datagram.
+    pub datagram_bytes: usize,
+}
+
+struct Path {
+    state: ServerPath,
+    socket_index: usize,
+    /// The IP address is that of the connection, so no datagram can be directed at a third party.
+    /// The port is that of the last authentic datagram.
+    client_address: SocketAddr,
+}
+
+struct SharedSocket {
+    socket: DatagramSocket,
+    /// The paths that it can still take, so that its buffer holds one datagram from each.
+    free_path_count: usize,
+}
+
+/// The datagram paths of some connections, and the UDP sockets that they share.
+pub struct DatagramServer {
+    service_times: ServiceTimes,
+    paths: FxHashMap<PathId, Box<Path>>,
+    sockets: Vec<SharedSocket>,
+    ready_list: ReadyList<usize>,
+    /// The indexes of the sockets that may have a datagram.
+    ready_indexes: VecDeque<usize>,
+}
+
+impl DatagramServer {
+    /// Creates a server without paths or sockets.
+    pub fn new(service_times: ServiceTimes) -> Self {
+        let (paths, sockets, ready_list, ready_indexes) = Default::default();
+        Self { service_times, paths, sockets, ready_list, ready_indexes }
+    }
+
+    /// Handles a `request` from `connection`, whose path is `id`, and returns the answer to send on
+    /// it. Must be called within a tokio runtime.
+    pub fn handle_request(
+        &mut self,
+        id: PathId,
+        connection: &Connection,
+        request: PathRequest,
+    ) -> Option<ServerMessage> {
+        match request {
+            PathRequest::Open(client_path_id) => {
+                let offer = (self.open_path(id, connection, client_path_id))
+                    .inspect_err(|cause| tracing::debug!(%cause, "cannot open a datagram path"));
+                Some(ServerMessage::Path(PathNotice::Offer(offer.ok()?)))
+            }
+            PathRequest::Recover(number, request_id) => {
+                self.paths.get_mut(&id)?.state.recover_request(number, request_id)
+            }
+        }
+    }
+
+    /// Drops the keys of path `id`, so that no request can follow the end of its connection.
+    pub fn close_path(&mut self, id: PathId) {
+        if let Some(path) = self.paths.remove(&id) {
+            self.sockets[path.socket_index].free_path_count += 1;
+        }
+    }
+
+    /// Reads up to `max_datagram_count` datagrams, and returns the requests among them.
+    pub fn receive_requests(&mut self, max_datagram_count: usize) -> Vec<DatagramRequest> {
+        let mut woken_indexes = Vec::new();
+        self.ready_list.take_sources(&mut woken_indexes);
+        self.ready_indexes.extend(woken_indexes);
+        let mut requests = Vec::new();
+        for _ in 0..max_datagram_count {
+            let Some(index) = self.ready_indexes.pop_front() else { break };
+            requests.extend(self.receive_request(index));
+        }
+        requests
+    }
+
+    /// Sends `message` on path `id` and returns `true`, unless it must use the connection.
+    pub fn send_reply(&mut self, id: PathId, message: &ServerMessage) -> bool {
+        let Some(path) = self.paths.get_mut(&id) else { return false };
+        let sent_at = (self.service_times == ServiceTimes::Reported).then(Instant::now);
+        let Some(datagram) = path.state.seal_reply(sent_at, message) else { return false };
+        self.sockets[path.socket_index].socket.send_datagram(&datagram, path.client_address);
+        true
+    }
+
+    /// Treats a received request as lost, so that its client repeats it on the connection.
+    pub fn forget_request(&mut self, id: PathId, request_id: RequestId) {
+        if let Some(path) = self.paths.get_mut(&id) {
+            path.state.forget_request(request_id);
+        }
+    }
+
+    /// Returns whether [`Self::receive_requests`] stopped at its limit. The rest wakes no task.
+    pub fn has_backlog(&self) -> bool {
+        !self.ready_indexes.is_empty()
+    }
+
+    /// Wakes `task` as soon as a further socket has a datagram, which may be now.
+    pub fn register_task(&self, task: &Waker) {
+        self.ready_list.register_task(task);
+    }
+
+    fn receive_request(&mut self, socket_index: usize) -> Option<DatagramRequest> {
+        let datagram = self.sockets[socket_index].socket.receive_datagram()?;
+        self.ready_indexes.push_back(socket_index);
+        let path_id = read_path_id(datagram.bytes)?;
+        let path = (self.paths.get_mut(&path_id))
+            .filter(|path| path.client_address.ip() == datagram.source.ip())?;
+        let input = path.state.handle_datagram(datagram.arrived_at, datagram.bytes)?;
+        path.client_address.set_port(datagram.source.port());
+        match input {
+            ServerInput::Echo(echo) => {
+                self.sockets[path.socket_index].socket.send_datagram(&echo, path.client_address);
+                None
+            }
+            ServerInput::Request(message) => {
+                Some(DatagramRequest { path_id, message, datagram_bytes: datagram.bytes.len() })
+            }
+        }
+    }
+
+    fn open_path(
+        &mut self,
+        id: PathId,
+        connection: &Connection,
+        client_path_id: PathId,
+    ) -> io::Result<PathOffer> {
+        self.close_path(id);
+        let [local_address, client_address] = get_connection_ips(connection)?;
+        let socket_index = self.find_or_bind_socket(local_address)?;
+        let shared = &mut self.sockets[socket_index];
+        let offer = PathOffer {
+            port: shared.socket.local_address.port(),
+            path_id: id,
+            // It reflects the MTU of both ends and of the route, and UDP has the smaller header.
+            max_datagram_bytes: SockRef::from(connection.socket()).tcp_mss()? as usize,
+            keys: PathKeys { client_key: generate_key()?, server_key: generate_key()? },
+        };
+        shared.free_path_count -= 1;
+        let state = ServerPath::new(&offer, client_path_id);
+        self.paths.insert(id, Box::new(Path { state, socket_index, client_address }));
+        Ok(offer)
+    }
+
+    /// Without privileges a buffer may hold only a hundred datagrams, so there can be many sockets.
+    fn find_or_bind_socket(&mut self, local_address: SocketAddr) -> io::Result<usize> {
+        if let Some(index) = self.sockets.iter().position(|shared| {
+            shared.free_path_count > 0 && shared.socket.local_address.ip() == local_address.ip()
+        }) {
+            return Ok(index);
+        }
+        let index = self.sockets.len();
+        let socket = DatagramSocket::bind(local_address, self.ready_list.create_waker(index))?;
+        let buffer_bytes = socket.enlarge_buffers(SOCKET_BUFFER_BYTES)?;
+        let free_path_count = buffer_bytes.div_ceil(BUFFER_BYTES_PER_PATH);
+        self.sockets.push(SharedSocket { socket, free_path_count });
+        self.ready_indexes.push_back(index);
+        Ok(index)
+    }
+}
+
+fn generate_key() -> io::Result<[u8; 16]> {
+    let mut key = [0; 16];
+    getrandom::fill(&mut key).map_err(io::Error::other)?;
+    Ok(key)
+}

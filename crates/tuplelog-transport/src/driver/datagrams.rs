@@ -1,0 +1,41 @@
+//! The UDP sockets of a driver. Its links share them, since a machine has too few ports for one each.
+
+use std::io;
+use std::net::SocketAddr;
+use std::task::Waker;
+
+use crate::connection::Connection;
+use crate::datagram::{DatagramSocket, get_connection_ips};
+
+/// Where the datagrams of a link go.
+#[derive(Clone, Copy)]
+pub(super) struct DatagramRoute {
+    socket_index: usize,
+    server_address: SocketAddr,
+}
+
+pub(super) struct DatagramSockets {
+    /// One for each local IP address from which a link has opened a path.
+    pub sockets: Vec<DatagramSocket>,
+    pub waker: Waker,
+}
+
+impl DatagramSockets {
+    /// Returns the route to UDP `port` of the server, between the IP addresses of `connection`.
+    pub fn open_route(&mut self, connection: &Connection, port: u16) -> io::Result<DatagramRoute> {
+        let [local_address, mut server_address] = get_connection_ips(connection)?;
+        server_address.set_port(port);
+        let socket_index = (self.sockets.iter())
+            .position(|socket| socket.local_address.ip() == local_address.ip())
+            .unwrap_or(self.sockets.len());
+        if socket_index == self.sockets.len() {
+            self.sockets.push(DatagramSocket::bind(local_address, self.waker.clone())?);
+            self.waker.wake_by_ref();
+        }
+        Ok(DatagramRoute { socket_index, server_address })
+    }
+
+    pub fn send_datagram(&self, route: DatagramRoute, datagram: &[u8]) {
+        self.sockets[route.socket_index].send_datagram(datagram, route.server_address);
+    }
+}
