@@ -47,17 +47,19 @@ pub struct RouterConfig {
     /// after the first failure.
     pub isolation_timeout: Duration,
 
-    /// Calls to a server are forwarded if it takes at least this long.
-    pub min_slow_latency: Duration,
-    /// It must also take this many times the median of the other servers.
-    pub slowness_ratio: u32,
+    /// Calls to a server are forwarded if they and their replies spend this long in the network.
+    pub min_congestion_delay: Duration,
+    /// That delay must also be this many times the median of the other servers.
+    pub congestion_ratio: u32,
+    /// The number of relays that a call tries before it is sent directly.
+    pub max_forward_count: u32,
     /// The mean time for which a client keeps a relay.
     pub relay_duration: Duration,
-    /// The lower limit of the time after which a forwarded call is sent directly.
+    /// The lower limit of the time after which a forwarded call is sent again.
     pub min_forward_timeout: Duration,
     /// The upper limit of that time.
     pub max_forward_timeout: Duration,
-    /// The least time between the batches of a forwarder: a tenth of `min_slow_latency`.
+    /// The least time between the batches of a forwarder.
     pub forward_batch_interval: Duration,
     /// How long a forwarder awaits a reply. It exceeds `max_forward_timeout`.
     pub forward_expiry_time: Duration,
@@ -85,8 +87,9 @@ impl Default for RouterConfig {
             min_failure_interval: Duration::from_secs(1),
             outage_probe_interval: Duration::from_secs(2),
             isolation_timeout: Duration::from_secs(3),
-            min_slow_latency: Duration::from_millis(20),
-            slowness_ratio: 2,
+            min_congestion_delay: Duration::from_millis(10),
+            congestion_ratio: 2,
+            max_forward_count: 2,
             relay_duration: Duration::from_secs(20),
             min_forward_timeout: Duration::from_millis(400),
             max_forward_timeout: Duration::from_secs(4),

@@ -1,6 +1,6 @@
 //! The side of forwarding that runs on a server: it passes calls on to their leaders in batches.
 //!
-//! It never retries. A client whose forwarded call is lost sends it to the leader itself.
+//! It never retries. A client whose forwarded call is lost sends it again.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};

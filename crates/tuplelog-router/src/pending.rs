@@ -43,6 +43,7 @@ pub(crate) struct PendingRequest {
     pub busy_cause: Option<BusyCause>,
     pub failure_count: u32,
     pub timeout_count: u32,
+    pub forward_count: u32,
 }
 
 impl PendingRequest {
@@ -60,6 +61,7 @@ impl PendingRequest {
             busy_cause: None,
             failure_count: 0,
             timeout_count: 0,
+            forward_count: 0,
         }
     }
 

@@ -1,8 +1,9 @@
-//! The latency of each server, and the choice of a relay for one that is much slower than the rest.
+//! The latency of each server, and the choice of a relay for one whose packets queue in the network.
 //!
-//! A server with a hot key spends its network on one small packet, and its acknowledgement, for
-//! each call and each reply. A relay sends the calls of hundreds of clients in one packet. Clients
-//! return to the direct path after a while, so only as many use relays as keep the server fast.
+//! A server with a hot key spends its network on one small packet for each call and each reply. A
+//! relay sends the calls of many clients in one packet. That cannot help a slow disk or a busy
+//! processor, so only network delay counts. Clients return to the direct path after a while, so only
+//! as many use relays as keep the queue short.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -11,22 +12,43 @@ use tuplelog_protocol::ids::StoreId;
 
 use crate::config::RouterConfig;
 
+/// The last two samples of a duration, the newer one first.
+#[derive(Clone, Copy, Debug, Default)]
+struct Samples([Duration; 2]);
+
+impl Samples {
+    fn push(&mut self, sample: Duration) {
+        self.0 = [sample, self.0[0]];
+    }
+
+    fn get_latest(self) -> Duration {
+        self.0[0]
+    }
+
+    /// One outlier does not raise this.
+    fn get_minimum(self) -> Duration {
+        self.0[0].min(self.0[1])
+    }
+}
+
 #[derive(Debug, Default)]
 struct Server {
-    /// The latencies of the last two calls that waited for no tuple.
-    latencies: [Duration; 2],
+    /// Of the calls that waited for no tuple.
+    latencies: Samples,
+    network_delays: Samples,
+    /// Whether its network delay was measured since it last failed to answer.
+    is_responsive: bool,
     /// The server through which calls go to this one, and until when.
     relay: Option<(StoreId, Instant)>,
 }
 
 impl Server {
-    /// One slow call, such as one that met a slow sync, does not make a server slow.
-    fn get_latency(&self) -> Duration {
-        self.latencies[0].min(self.latencies[1])
+    fn get_relay(&self, now: Instant) -> Option<(StoreId, Instant)> {
+        self.relay.filter(|(_, end)| now < *end)
     }
 
-    fn get_relay(&self, now: Instant) -> Option<StoreId> {
-        self.relay.filter(|(_, end)| now < *end).map(|(relay, _)| relay)
+    fn is_usable_as_relay(&self, now: Instant) -> bool {
+        self.is_responsive && self.get_relay(now).is_none()
     }
 }
 
@@ -35,11 +57,7 @@ pub(crate) struct Relays(BTreeMap<StoreId, Server>);
 
 impl Relays {
     pub fn get_latency(&self, store: StoreId) -> Duration {
-        self.0.get(&store).map_or(Duration::ZERO, Server::get_latency)
-    }
-
-    pub fn get_relay(&self, now: Instant, leader: StoreId) -> Option<StoreId> {
-        self.0.get(&leader)?.get_relay(now)
+        self.0.get(&store).map_or(Duration::ZERO, |server| server.latencies.get_minimum())
     }
 
     pub fn get_forward_timeout(&self, config: &RouterConfig, leader: StoreId) -> Duration {
@@ -47,47 +65,71 @@ impl Relays {
     }
 
     /// Records how long `leader` took for a call that waited for no tuple.
-    pub fn record_latency(
+    pub fn record_latency(&mut self, leader: StoreId, latency: Duration) {
+        self.0.entry(leader).or_default().latencies.push(latency);
+    }
+
+    /// Records the network `delay` of a call to `store`, and starts forwarding if it is high.
+    pub fn record_network_delay(
         &mut self,
         config: &RouterConfig,
         now: Instant,
-        leader: StoreId,
-        latency: Duration,
+        store: StoreId,
+        delay: Duration,
         random: &mut fastrand::Rng,
     ) {
-        let server = self.0.entry(leader).or_default();
-        server.latencies = [latency, server.latencies[0]];
-        if server.get_latency() >= config.min_slow_latency && server.get_relay(now).is_none() {
+        let server = self.0.entry(store).or_default();
+        server.network_delays.push(delay);
+        server.is_responsive = true;
+        let delay = server.network_delays.get_minimum();
+        if delay >= config.min_congestion_delay
+            && server.get_relay(now).is_none()
+            && let Some((relay, median_delay)) = self.draw_relay(now, store, random)
+            && delay >= config.congestion_ratio * median_delay
+        {
             let end = now + config.relay_duration.mul_f64(0.5 + random.f64());
-            let relay = self.choose_relay(config, now, leader, random).map(|relay| (relay, end));
-            self.0.entry(leader).or_default().relay = relay;
+            self.0.entry(store).or_default().relay = Some((relay, end));
         }
     }
 
-    /// Stops using `store` as a relay until it has answered another call.
-    pub fn remove_server(&mut self, store: StoreId) {
-        self.0.remove(&store);
-        for server in self.0.values_mut() {
-            server.relay.take_if(|(relay, _)| *relay == store);
-        }
-    }
-
-    /// Chooses among the faster half of the other servers, at random so that clients spread.
-    fn choose_relay(
-        &self,
-        config: &RouterConfig,
+    /// Returns the relay for calls to `leader`, if they are being forwarded. An excluded relay is
+    /// replaced, since after a stall of `leader` all clients would otherwise return to it at once.
+    pub fn select_relay(
+        &mut self,
         now: Instant,
         leader: StoreId,
         random: &mut fastrand::Rng,
     ) -> Option<StoreId> {
+        let (mut relay, end) = self.0.get(&leader)?.get_relay(now)?;
+        if !self.0[&relay].is_usable_as_relay(now) {
+            (relay, _) = self.draw_relay(now, leader, random)?;
+            self.0.get_mut(&leader)?.relay = Some((relay, end));
+        }
+        Some(relay)
+    }
+
+    /// Stops using `store` as a relay until it has answered another call.
+    pub fn exclude_relay(&mut self, store: StoreId) {
+        if let Some(server) = self.0.get_mut(&store) {
+            server.is_responsive = false;
+        }
+    }
+
+    /// Draws from the half of the other servers with the lower delay, so that clients spread. Also
+    /// returns the median delay.
+    fn draw_relay(
+        &self,
+        now: Instant,
+        leader: StoreId,
+        random: &mut fastrand::Rng,
+    ) -> Option<(StoreId, Duration)> {
         let mut others: Vec<_> = (self.0.iter())
-            .filter(|&(&store, server)| store != leader && server.get_relay(now).is_none())
-            .map(|(&store, server)| (server.latencies[0], store))
+            .filter(|&(&store, server)| store != leader && server.is_usable_as_relay(now))
+            .map(|(&store, server)| (server.network_delays.get_latest(), store))
             .collect();
         others.sort_unstable();
         others.truncate(others.len().div_ceil(2));
-        let &(median, _) = others.last()?;
-        let (_, relay) = random.choice(others)?;
-        (self.get_latency(leader) >= config.slowness_ratio * median).then_some(relay)
+        let &(median_delay, _) = others.last()?;
+        random.choice(others).map(|(_, relay)| (relay, median_delay))
     }
 }

@@ -31,12 +31,15 @@ fn create_reply(id: RequestId, result: Result<Response, Refusal>) -> ServerMessa
 struct Client {
     router: Router,
     now: Instant,
+    /// Whether the latency of calls is spent in the network, rather than on the server.
+    is_network_slow: bool,
 }
 
 impl Client {
-    /// Returns a client that has made puts of these latencies on the two servers.
+    /// Returns a client that has made puts with these network delays on the two servers.
     fn new(slow_latencies_ms: &[u64], fast_latency_ms: u64) -> Self {
-        let mut client = Self { router: Router::new(0, 1), now: Instant::now() };
+        let mut client =
+            Self { router: Router::new(0, 1), now: Instant::now(), is_network_slow: true };
         let routes = vec![create_route(0, 1, SLOW), create_route(1, 1, FAST)];
         client.router.handle_routes(client.now, FAST, routes);
         client.complete_call(1, Operation::Put(Default::default()), fast_latency_ms);
@@ -59,6 +62,8 @@ impl Client {
     fn complete_call(&mut self, shard_number: u32, operation: Operation, latency_ms: u64) {
         let Transmit { store, message, .. } = self.send_call(shard_number, operation);
         self.now += Duration::from_millis(latency_ms);
+        let delay = Duration::from_millis(if self.is_network_slow { latency_ms } else { 1 });
+        self.router.handle_network_delay(self.now, store, delay);
         self.router.handle_message(self.now, store, create_reply(message.id, Ok(Response::Done)));
         assert!(self.router.poll_completion().is_some());
     }
@@ -90,17 +95,39 @@ fn calls_to_a_much_slower_server_go_through_a_fast_one_for_a_while() {
 #[test]
 fn one_slow_call_a_small_latency_or_a_slow_cluster_causes_no_forwarding() {
     assert_eq!(Client::new(&[5, 100], 5).send_put().store, SLOW);
-    assert_eq!(Client::new(&[10, 10], 1).send_put().store, SLOW);
+    assert_eq!(Client::new(&[9, 9], 1).send_put().store, SLOW);
     assert_eq!(Client::new(&[100, 100], 80).send_put().store, SLOW);
 }
 
 #[test]
-fn takes_that_wait_for_a_tuple_do_not_make_a_server_slow() {
-    for wait in [Operation::Wait(Default::default()), Operation::PutAndWait(vec![], vec![])] {
-        let mut client = Client::new(&[], 5);
-        (0..3).for_each(|_| client.complete_call(0, wait.clone(), 100));
+fn time_on_the_server_causes_no_forwarding() {
+    for operation in [
+        Operation::Wait(Default::default()),
+        Operation::PutAndWait(vec![], vec![]),
+        Operation::Put(Default::default()),
+    ] {
+        let mut client = Client { is_network_slow: false, ..Client::new(&[], 5) };
+        (0..3).for_each(|_| client.complete_call(0, operation.clone(), 100));
         assert_eq!(client.send_put().store, SLOW);
     }
+}
+
+#[test]
+fn call_to_a_stalled_leader_tries_two_relays_and_forwarding_outlasts_the_stall() {
+    let mut client = Client::new(&[100, 100], 5);
+    for (store, delay_ms) in [(StoreId(2), 5), (StoreId(3), 6)] {
+        client.router.handle_network_delay(client.now, store, Duration::from_millis(delay_ms));
+    }
+    let id = client.send_put().message.id;
+    client.now += Duration::from_millis(400);
+    client.router.handle_timeout(client.now);
+    assert_eq!(client.router.poll_transmit().unwrap().store, StoreId(2));
+    assert!(client.router.poll_transmit().is_none());
+    assert_eq!(client.advance(400), [SLOW]);
+    // The route query to the leader times out.
+    client.advance(300);
+    client.router.handle_message(client.now, SLOW, create_reply(id, Ok(Response::Done)));
+    assert_eq!(client.send_put().store, StoreId(3));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The entry point of the crate: it takes the inputs, and turns a fatal error into the last event.
 
 use std::fmt;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId, Sequence, StoreId};
@@ -286,6 +286,10 @@ impl Endpoint for Session {
 
     fn handle_message(&mut self, now: Instant, from: StoreId, message: ServerMessage) {
         self.advance(now, |context| context.router.handle_message(now, from, message));
+    }
+
+    fn handle_network_delay(&mut self, now: Instant, store: StoreId, delay: Duration) {
+        self.context.router.handle_network_delay(now, store, delay);
     }
 
     fn handle_disconnect(&mut self, now: Instant, store: StoreId, channel: Channel) {

@@ -42,7 +42,7 @@ impl Router {
     /// they would wait for their full timeout.
     pub(super) fn abandon_server(&mut self, now: Instant, store: StoreId) {
         self.detector.suspect_server(&self.config, now, store);
-        self.relays.remove_server(store);
+        self.relays.exclude_relay(store);
         for request in self.pending.values_mut() {
             if request.is_sent_to(store) && !request.needs_leader() {
                 request.send_at = now;

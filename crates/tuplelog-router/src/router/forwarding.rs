@@ -9,17 +9,22 @@ use crate::endpoint::Transmit;
 use crate::pending::PendingRequest;
 
 impl Router {
-    /// Sends a new `request` through the relay of its leader, if it has one. Every repetition goes
-    /// to the leader itself, so a relay can delay a call once and no more.
+    /// Sends `request` through the relay of its leader, if it has one. After `max_forward_count`
+    /// tries it goes to the leader itself, which bounds the delay that relays can cause.
     pub(super) fn forward_call(
         &mut self,
         now: Instant,
         request: &mut PendingRequest,
     ) -> Option<()> {
+        if request.forward_count == self.config.max_forward_count {
+            return None;
+        }
         let target @ (leader, _) = self.routes.get_leader(request.get_shard()?)?;
-        let relay = self.relays.get_relay(now, leader)?;
+        let relay = self.relays.select_relay(now, leader, &mut self.random)?;
         let message = request.create_forward_message(leader)?;
         (request.target, request.relay) = (Some(target), Some(relay));
+        request.forward_count += 1;
+        request.sent_at = now;
         request.send_at = now + self.relays.get_forward_timeout(&self.config, leader);
         request.query_at = request.send_at;
         self.transmits.push_back(Transmit { store: relay, channel: Channel::Interactive, message });
@@ -28,8 +33,7 @@ impl Router {
 
     pub(super) fn record_leader_latency(&mut self, now: Instant, request: &PendingRequest) {
         if let Some((leader, _)) = request.target.filter(|_| request.is_latency_sample()) {
-            let latency = now - request.sent_at;
-            self.relays.record_latency(&self.config, now, leader, latency, &mut self.random);
+            self.relays.record_latency(leader, now - request.sent_at);
         }
     }
 }

@@ -11,7 +11,7 @@ mod queries;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::{LeaseHolder, Pressure, ShardRoute};
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
@@ -315,6 +315,10 @@ impl Endpoint for Router {
         }
     }
 
+    fn handle_network_delay(&mut self, now: Instant, store: StoreId, delay: Duration) {
+        self.relays.record_network_delay(&self.config, now, store, delay, &mut self.random);
+    }
+
     fn handle_disconnect(&mut self, now: Instant, store: StoreId, channel: Channel) {
         self.abandon_server(now, store);
         self.report_if_unreachable(now, store);
@@ -338,12 +342,14 @@ impl Endpoint for Router {
         let due_requests: Vec<_> =
             self.pending.extract_if(.., |_, request| request.send_at <= now).collect();
         for (_, mut request) in due_requests {
-            match (request.target, request.relay) {
-                (Some(_), Some(relay)) => self.relays.remove_server(relay),
-                (Some(_), None) => request.timeout_count += 1,
-                (None, _) => {}
+            let silent_relay = request.target.and(request.relay);
+            match silent_relay {
+                Some(relay) => self.relays.exclude_relay(relay),
+                None => request.timeout_count += u32::from(request.target.is_some()),
             }
-            self.transmit(now, &mut request);
+            if silent_relay.and_then(|_| self.forward_call(now, &mut request)).is_none() {
+                self.transmit(now, &mut request);
+            }
             self.insert(request);
         }
         if self.pending.values().any(|request| request.query_at <= now) {
