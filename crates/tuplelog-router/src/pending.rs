@@ -94,14 +94,14 @@ impl PendingRequest {
     }
 
     /// Returns how long after `now` to ask who leads. The control leader holds thousands of
-    /// checkpoint admissions and polls of agents at a time, and neither delays a call.
+    /// requests of flushes and polls of agents at a time, and neither delays a call.
     pub fn get_query_interval(&self, config: &RouterConfig, now: Instant) -> Duration {
         match &self.message.body {
             ClientMessageBody::Shard(_, Request::Control(request))
                 if self.target.is_some()
                     && matches!(
                         **request,
-                        ControlRequest::AdmitCheckpoint { .. }
+                        ControlRequest::AcquireFlushPermit(_)
                             | ControlRequest::PollAssignments { .. }
                     ) =>
             {

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::control::Opened;
+use tuplelog_protocol::flush::FlushPriority;
 use tuplelog_protocol::ids::{CheckpointId, Digest};
 use tuplelog_protocol::peer::{CheckpointCopy, CheckpointLabel};
 
@@ -67,7 +68,7 @@ impl Checkpointer {
         let length = opened.checkpoint.map_or(0, |manifest| manifest.length);
         Self {
             schedule: CheckpointSchedule::new(context, opened.space.settings.limits, length),
-            flusher: Flusher::new(context.now, opened.space.chunk_shard_count),
+            flusher: Flusher::new(opened.space.chunk_shard_count),
             sharing: context.options.peer_checkpoints.map(|_| Sharing::default()),
             restored: None,
             newest: None,
@@ -169,26 +170,26 @@ impl Checkpointer {
             sharing.offer_checkpoint(context, self.newest.as_ref().filter(may_share));
         }
         if let Some(newest) = self.newest.as_ref().filter(|_| !is_flushed)
-            && let Some(deadline) = self.get_flush_deadline(context)
+            && let Some((priority, deadline)) = self.get_flush_deadline(context)
         {
-            let retained_bytes = self.schedule.get_retained_bytes();
-            self.flusher.request_flush(context, newest, retained_bytes, deadline);
+            self.flusher.request_flush(context, newest, priority, deadline);
         }
     }
 
     /// Returns the time in which the newest checkpoint should be durable, if its flush is due.
-    fn get_flush_deadline(&self, context: &Context) -> Option<Duration> {
+    fn get_flush_deadline(&self, context: &Context) -> Option<(FlushPriority, Duration)> {
         let (now, schedule) = (context.now, &self.schedule);
         if self.urgent_counter > self.committed_counter
             || schedule.is_trim_due(now, context.router.get_pressure(now))
         {
-            Some(Duration::ZERO)
+            Some((FlushPriority::Urgent, Duration::ZERO))
         } else if self.requested_counter > self.committed_counter
             || self.get_holder_timeout().is_some_and(|timeout_at| timeout_at <= now)
         {
-            Some(schedule.get_remaining_budget(now))
+            Some((FlushPriority::Recovery, schedule.get_remaining_budget(now)))
         } else {
-            (schedule.idle_flush_at() <= now).then(|| schedule.get_idle_flush_interval())
+            (schedule.idle_flush_at() <= now)
+                .then(|| (FlushPriority::Background, schedule.get_idle_flush_interval()))
         }
     }
 
@@ -246,9 +247,11 @@ impl Checkpointer {
 
     pub fn is_due(&self, context: &Context, now: Instant) -> bool {
         let (schedule, is_flushing) = (&self.schedule, !self.flusher.is_idle());
+        // A flush that still waits for its first permit takes a newer checkpoint at no cost.
+        let can_use_newer = self.sharing.is_some() || !self.flusher.is_uploading();
         let is_due = self.is_due_for_suspension
             || schedule.is_due_for_retention()
-            || ((self.sharing.is_some() || !is_flushing) && schedule.is_due_for_replay(now))
+            || (can_use_newer && schedule.is_due_for_replay(now))
             || (!is_flushing && schedule.could_free_space(now, context.router.get_pressure(now)));
         if is_due {
             schedule.record_due_answer(now);

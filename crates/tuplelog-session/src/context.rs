@@ -55,7 +55,7 @@ pub(crate) enum StepRequest {
 /// A request of the checkpoint that is uploading.
 #[derive(Clone, Copy)]
 pub(crate) enum CheckpointRequest {
-    Admit,
+    Permit,
     Chunk { length: usize },
     Commit,
 }
@@ -90,7 +90,7 @@ pub(crate) struct Context {
 struct PendingRequest {
     shard: ShardId,
     purpose: Purpose,
-    /// `None` if a healthy shard may hold the request, until it has a tuple or admits an upload.
+    /// `None` if a healthy shard may hold the request, until it has a tuple or a permit for a flush.
     unanswered_since: Option<Instant>,
 }
 
@@ -149,7 +149,7 @@ impl Context {
             Request::Call(call) => call.operation.may_block(),
             _ => matches!(
                 purpose,
-                Purpose::Watch { .. } | Purpose::Checkpoint(CheckpointRequest::Admit)
+                Purpose::Watch { .. } | Purpose::Checkpoint(CheckpointRequest::Permit)
             ),
         };
         let unanswered_since = (!may_block).then_some(self.now);

@@ -1,13 +1,14 @@
-//! Makes a checkpoint durable: waits for a turn, stores the chunks, and commits the manifest.
+//! Makes a checkpoint durable: stores each chunk with a permit, and commits the manifest.
 //!
-//! The checkpoint is chosen when the turn comes. From then on it is never abandoned for a newer one,
-//! or a process that checkpoints faster than it uploads would never commit one.
+//! The checkpoint is chosen when the first permit comes. From then on it is never abandoned for a
+//! newer one, or a process that checkpoints faster than it uploads would never commit one.
 
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::CheckpointMark;
 use tuplelog_protocol::chunk::{CheckpointManifest, ChunkOwner, ChunkedValue};
 use tuplelog_protocol::control::ControlRequest;
+use tuplelog_protocol::flush::{FlushPriority, FlushRequest};
 use tuplelog_protocol::ids::{CheckpointId, ProcessId};
 use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
 
@@ -29,12 +30,23 @@ pub(crate) fn locate_checkpoint(
 struct CheckpointUpload {
     checkpoint: SavedCheckpoint,
     upload: Upload,
+    stored_bytes: u64,
     /// Unused if the checkpoint was hashed for the agent.
     digest: DigestBuilder,
 }
 
 impl CheckpointUpload {
-    /// Sends more chunks, or the manifest once every chunk is stored.
+    fn new(context: &Context, checkpoint: &SavedCheckpoint, chunk_shard_count: u32) -> Self {
+        let SavedCheckpoint { label, data, .. } = checkpoint;
+        let value =
+            locate_checkpoint(label.process, label.id, data.len() as u64, chunk_shard_count);
+        let mut upload = Upload::for_checkpoint();
+        upload.add_value(context.create_header(label.last_call), &value, data);
+        let (checkpoint, digest) = (checkpoint.clone(), DigestBuilder::default());
+        Self { checkpoint, upload, stored_bytes: 0, digest }
+    }
+
+    /// Sends the next chunk, or the manifest once every chunk is stored.
     fn continue_upload(&mut self, context: &mut Context) {
         let SavedCheckpoint { label, ref data, digest, is_deferred, .. } = self.checkpoint;
         self.upload.fill_window(context, |chunk| {
@@ -62,62 +74,84 @@ impl CheckpointUpload {
     }
 }
 
-enum FlushState {
-    Idle,
-    AwaitingTurn { deadline: Duration },
-    Uploading(Box<CheckpointUpload>),
+struct Flush {
+    requested_at: Instant,
+    priority: FlushPriority,
+    due_at: Instant,
+    is_awaiting_permit: bool,
+    /// `None` before the first permit.
+    upload: Option<CheckpointUpload>,
+}
+
+impl Flush {
+    fn request_permit(&mut self, context: &mut Context, newest: &SavedCheckpoint) {
+        let upload = self.upload.as_ref();
+        let request = ControlRequest::AcquireFlushPermit(FlushRequest {
+            process: context.process,
+            incarnation: context.incarnation,
+            length: upload.map_or(newest, |upload| &upload.checkpoint).data.len() as u64,
+            stored_bytes: upload.map_or(0, |upload| upload.stored_bytes),
+            priority: self.priority,
+            deadline: self.due_at.saturating_duration_since(context.now),
+        });
+        context.send_control(request, Purpose::Checkpoint(CheckpointRequest::Permit));
+        self.is_awaiting_permit = true;
+    }
 }
 
 pub(crate) struct Flusher {
     chunk_shard_count: u32,
-    state: FlushState,
-    requested_at: Instant,
+    flush: Option<Box<Flush>>,
 }
 
 impl Flusher {
-    pub fn new(now: Instant, chunk_shard_count: u32) -> Self {
-        Self { chunk_shard_count, state: FlushState::Idle, requested_at: now }
+    pub fn new(chunk_shard_count: u32) -> Self {
+        Self { chunk_shard_count, flush: None }
     }
 
     pub fn is_idle(&self) -> bool {
-        matches!(self.state, FlushState::Idle)
+        self.flush.is_none()
     }
 
-    /// Starts a flush that should end within `deadline`, unless one is in progress. If that one
-    /// still waits for its turn, a `deadline` of zero replaces its own.
+    /// Returns whether a flush has chosen its checkpoint.
+    pub fn is_uploading(&self) -> bool {
+        self.flush.as_ref().is_some_and(|flush| flush.upload.is_some())
+    }
+
+    /// Starts a flush that should end within `deadline`, or raises the priority of the current one.
     pub fn request_flush(
         &mut self,
         context: &mut Context,
         newest: &SavedCheckpoint,
-        retained_bytes: u64,
+        priority: FlushPriority,
         deadline: Duration,
     ) {
-        match self.state {
-            FlushState::Idle => self.requested_at = context.now,
-            FlushState::AwaitingTurn { deadline: old } if deadline.is_zero() && !old.is_zero() => {
-                context.cancel(|purpose| matches!(purpose, Purpose::Checkpoint(_)));
+        let (requested_at, due_at) = (context.now, context.now + deadline);
+        match &mut self.flush {
+            Some(flush) if flush.priority < priority => {
+                (flush.priority, flush.due_at) = (priority, due_at);
+                if flush.is_awaiting_permit {
+                    context.cancel(|purpose| matches!(purpose, Purpose::Checkpoint(_)));
+                    flush.request_permit(context, newest);
+                }
             }
-            _ => return,
+            Some(_) => {}
+            None => {
+                let flush = Flush {
+                    requested_at,
+                    priority,
+                    due_at,
+                    is_awaiting_permit: false,
+                    upload: None,
+                };
+                let flush = self.flush.insert(Box::new(flush));
+                if newest.data.len() as u64 > SMALL_CHECKPOINT_BYTES {
+                    flush.request_permit(context, newest);
+                } else {
+                    self.handle_acknowledgement(context, CheckpointRequest::Permit, newest);
+                }
+            }
         }
-        let (process, length) = (context.process, newest.data.len() as u64);
-        if length <= SMALL_CHECKPOINT_BYTES {
-            return self.start_upload(context, newest);
-        }
-        self.state = FlushState::AwaitingTurn { deadline };
-        let request = ControlRequest::AdmitCheckpoint { process, length, retained_bytes, deadline };
-        context.send_control(request, Purpose::Checkpoint(CheckpointRequest::Admit));
-    }
-
-    fn start_upload(&mut self, context: &mut Context, checkpoint: &SavedCheckpoint) {
-        let SavedCheckpoint { label, data, .. } = checkpoint;
-        let value =
-            locate_checkpoint(label.process, label.id, data.len() as u64, self.chunk_shard_count);
-        let mut upload = Upload::for_checkpoint();
-        upload.add_value(context.create_header(label.last_call), &value, data);
-        let (checkpoint, digest) = (checkpoint.clone(), DigestBuilder::default());
-        let mut upload = Box::new(CheckpointUpload { checkpoint, upload, digest });
-        upload.continue_upload(context);
-        self.state = FlushState::Uploading(upload);
     }
 
     /// Returns the checkpoint and the duration of its flush, if `request` committed it.
@@ -127,20 +161,28 @@ impl Flusher {
         request: CheckpointRequest,
         newest: &SavedCheckpoint,
     ) -> Option<(SavedCheckpoint, Duration)> {
-        match (request, &mut self.state) {
-            (CheckpointRequest::Admit, FlushState::AwaitingTurn { .. }) => {
-                self.start_upload(context, newest);
-            }
-            (CheckpointRequest::Chunk { length }, FlushState::Uploading(upload)) => {
-                upload.upload.acknowledge(length);
+        let flush = self.flush.as_mut().expect("a flush ends only when no request is pending");
+        let upload = (flush.upload)
+            .get_or_insert_with(|| CheckpointUpload::new(context, newest, self.chunk_shard_count));
+        match request {
+            CheckpointRequest::Permit => {
+                flush.is_awaiting_permit = false;
                 upload.continue_upload(context);
             }
-            (CheckpointRequest::Commit, FlushState::Uploading(upload)) => {
-                let checkpoint = upload.checkpoint.clone();
-                self.state = FlushState::Idle;
-                return Some((checkpoint, context.now - self.requested_at));
+            CheckpointRequest::Chunk { length } => {
+                upload.upload.acknowledge(length);
+                upload.stored_bytes += length as u64;
+                if upload.upload.is_complete() {
+                    upload.continue_upload(context);
+                } else {
+                    flush.request_permit(context, newest);
+                }
             }
-            _ => unreachable!("a flush changes its state only when no request is pending"),
+            CheckpointRequest::Commit => {
+                let result = (upload.checkpoint.clone(), context.now - flush.requested_at);
+                self.flush = None;
+                return Some(result);
+            }
         }
         None
     }

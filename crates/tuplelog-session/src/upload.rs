@@ -25,7 +25,7 @@ impl Upload {
         Self { window_bytes: 4 * CHUNK_BYTES, unsent: VecDeque::new(), unacknowledged_bytes: 0 }
     }
 
-    /// Creates an upload that has no more in flight than checkpoint admission charges for it.
+    /// Creates an upload that sends one chunk at a time, as a permit allows.
     pub fn for_checkpoint() -> Self {
         Self { window_bytes: CHUNK_BYTES, ..Self::for_call() }
     }

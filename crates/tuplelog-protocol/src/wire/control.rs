@@ -1,12 +1,11 @@
 //! Requests to the control shard, and its responses.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 
 use crate::call::{CallHeader, LastCall};
 use crate::chunk::CheckpointManifest;
 use crate::cluster::{HeartbeatReply, LivenessReport, ServerHeartbeat};
+use crate::flush::FlushRequest;
 use crate::ids::{
     AgentId, AssignmentEpoch, CheckpointId, FeedVersion, Incarnation, JobId, ProcessId, SpaceId,
     StoreId,
@@ -36,9 +35,8 @@ pub enum ControlRequest {
     ReportRecovery { process: ProcessId, incarnation: Incarnation, progress: RecoveryProgress },
     /// Reports strings of which match keys hold only a digest, for status. It is not logged.
     ReportStrings(Vec<String>),
-    /// Waits for a turn to upload a checkpoint of `length` bytes. It is not logged. The upload
-    /// should end within `deadline`, and the request is repeated if that becomes zero.
-    AdmitCheckpoint { process: ProcessId, length: u64, retained_bytes: u64, deadline: Duration },
+    /// Waits for the permit to store one chunk of a checkpoint. It is not logged.
+    AcquireFlushPermit(FlushRequest),
     /// Commits a checkpoint whose chunks are stored (R3).
     CommitCheckpoint { process: ProcessId, manifest: CheckpointManifest },
     /// Like `CommitCheckpoint`, for one that may be older than the current suspension of the job,

@@ -236,7 +236,7 @@ impl ControlRequest {
             | Self::DescribeForStandby { .. }
             | Self::Promote(_)
             | Self::ReportRecovery { .. }
-            | Self::AdmitCheckpoint { .. }
+            | Self::AcquireFlushPermit(_)
             | Self::CommitDeferredCheckpoint { .. }
             | Self::CommitCheckpoint { .. }
             | Self::Spawn { .. }

@@ -8,6 +8,7 @@ pub mod claim;
 pub mod cluster;
 pub mod control;
 pub mod datagram;
+pub mod flush;
 pub mod health;
 pub mod inspect;
 pub mod job;

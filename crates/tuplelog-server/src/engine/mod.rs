@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tuplelog_protocol::cluster::{ClusterMap, Member, Pressure, ReplicaStatus, ShardPlacement};
+use tuplelog_protocol::flush::LatencySamples;
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{LogIndex, PlacementVersion, ReplicaId, ShardId, ShardKind, StoreId};
 use tuplelog_protocol::inspect::ShardStatistics;
@@ -79,6 +80,8 @@ pub struct EngineReport {
     pub backlogs: Vec<(ShardId, Backlog)>,
     /// The counters of the same shards.
     pub statistics: BTreeMap<ShardId, ShardStatistics>,
+    /// The calls on those shards since its previous report.
+    pub call_latencies: LatencySamples,
     /// The bytes that it has written to its log or returned to fetches since it opened.
     pub transferred_bytes: u64,
     /// The bytes that its log occupies.

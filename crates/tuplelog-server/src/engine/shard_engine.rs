@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::codec::Payload;
+use tuplelog_protocol::flush::LatencySamples;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardId};
 use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
 use tuplelog_protocol::verification::VerificationReport;
@@ -210,7 +211,9 @@ impl<S: Service> ShardEngine<S> {
         }
     }
 
-    fn create_report(&self) -> EngineReport {
+    fn create_report(&mut self) -> EngineReport {
+        let mut call_latencies = LatencySamples::default();
+        self.services.values_mut().for_each(|service| call_latencies += service.take_latencies());
         let host = &self.replicas.host;
         let mut replicas = host.get_replica_statuses();
         // Clients that heard of this leader before its service runs would only be refused.
@@ -235,6 +238,7 @@ impl<S: Service> ShardEngine<S> {
             },
             backlogs: self.services.keys().filter_map(get_backlog).collect(),
             statistics: self.services.keys().filter_map(get_statistics).collect(),
+            call_latencies,
             transferred_bytes: usage.written_bytes + self.fetched_bytes,
             disk_used_bytes: usage.used_bytes,
             disk_available_bytes: usage.available_bytes,

@@ -4,10 +4,9 @@
 //! silent, and so which replicas and processes must move. None of that knowledge is logged. A new
 //! leader starts without it and gives everyone a full lease.
 
-mod admission;
-mod checkpoint_space;
 mod clock;
 mod evacuation;
+mod flush;
 mod health;
 mod holders;
 mod leases;
@@ -28,6 +27,7 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::{HeartbeatReply, LeaseHolder, ServerDescriptor, ServerHeartbeat};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::flush::FlushRequest;
 use tuplelog_protocol::ids::{JobId, LogIndex, MapVersion};
 use tuplelog_protocol::inspect::ClusterStatus;
 use tuplelog_protocol::job::AgentDescriptor;
@@ -36,9 +36,8 @@ use tuplelog_state::control::{
     ClusterCommand, ControlCommand, ControlEvent, ControlOutput, ControlState,
 };
 
-use self::admission::{Admission, Upload};
-use self::checkpoint_space::CheckpointSpace;
 use self::clock::{Clock, Uptime};
+use self::flush::FlushPacer;
 use self::holders::Holders;
 use self::leases::Leases;
 use self::long_strings::LongStringCache;
@@ -59,6 +58,8 @@ const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
 pub struct ControlService {
     clock: Clock,
     next_tick: Instant,
+    /// When a flush that waits for the rate may get its permit.
+    next_pacing: Option<Instant>,
     next_planning: Uptime,
     servers: ServerMonitor,
     leases: Leases,
@@ -68,8 +69,7 @@ pub struct ControlService {
     holders: Holders,
     standbys: Standbys,
     scheduler: Scheduler,
-    admission: Admission,
-    checkpoint_space: CheckpointSpace,
+    flushes: FlushPacer,
     /// When this leader first saw each suspension, by job and revision.
     suspension_starts: BTreeMap<(JobId, u64), Uptime>,
     /// Planning waits for these, so that it never works from an outdated placement.
@@ -88,6 +88,7 @@ impl Service for ControlService {
         Self {
             clock: Clock::new(now),
             next_tick: now + TICK_INTERVAL,
+            next_pacing: None,
             next_planning: Uptime::ZERO,
             servers: ServerMonitor::default(),
             leases: Leases::default(),
@@ -97,8 +98,7 @@ impl Service for ControlService {
             holders: Holders::default(),
             standbys: Standbys::default(),
             scheduler: Scheduler::default(),
-            admission: Admission::default(),
-            checkpoint_space: CheckpointSpace::default(),
+            flushes: FlushPacer::default(),
             suspension_starts: BTreeMap::new(),
             unapplied_cluster_command_count: 0,
             is_expiry_unapplied: false,
@@ -130,14 +130,12 @@ impl Service for ControlService {
         {
             let holder = LeaseHolder::Process(opened.process, opened.incarnation);
             self.leases.renew_lease(leader.state(), holder, now);
-            self.admission.release_permit(opened.process);
-            self.checkpoint_space.release_space(opened.process);
+            self.flushes.end_flush(opened.process);
         }
         match output.event {
             Some(ControlEvent::UploadEnded(process)) if output.result.is_ok() => {
-                self.admission.release_permit(process);
-                self.checkpoint_space.release_space(process);
-                self.admit_uploads(leader);
+                self.flushes.end_flush(process);
+                self.grant_permits(leader);
             }
             Some(ControlEvent::StandbysChanged) => self.standbys.is_change_unapplied = false,
             Some(ControlEvent::LeasesExpired) => self.is_expiry_unapplied = false,
@@ -197,20 +195,22 @@ impl Service for ControlService {
     }
 
     fn handle_disconnect(&mut self, connection: ConnectionId) {
-        self.admission.release_connection(connection);
+        self.flushes.handle_disconnect(connection);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        Some(self.next_tick)
+        Some(self.next_pacing.map_or(self.next_tick, |time| time.min(self.next_tick)))
     }
 
     fn handle_timeout(&mut self, leader: &mut impl Leader<Self>) {
         let now = self.clock.advance_to(leader.now());
+        if leader.now() < self.next_tick {
+            return self.grant_permits(leader);
+        }
         self.next_tick = leader.now() + TICK_INTERVAL;
         self.polls.answer_expired(leader, now);
-        self.admission.release_expired(now);
-        self.checkpoint_space.release_expired(now);
-        self.admit_uploads(leader);
+        self.flushes.handle_tick(now);
+        self.grant_permits(leader);
         self.check_standbys(leader);
         self.check_leases(leader);
         self.check_suspensions(leader);
@@ -285,9 +285,8 @@ impl ControlService {
             Request::PollAssignments { agent, known_version } => {
                 return self.handle_poll(leader, origin, agent, known_version);
             }
-            Request::AdmitCheckpoint { process, length, retained_bytes, .. } => {
-                let upload = Upload { process, origin, length, retained_bytes };
-                return self.handle_upload(leader, upload);
+            Request::AcquireFlushPermit(request) => {
+                return self.handle_flush_request(leader, origin, request);
             }
             Request::ReportLiveness(report) => {
                 self.standbys.record_liveness(report, self.clock.now());
@@ -346,6 +345,8 @@ impl ControlService {
         for command in self.servers.handle_heartbeat(cluster, leader.store_id(), &heartbeat, now) {
             self.propose_cluster_command(leader, command, None);
         }
+        let capacity = self.servers.measure_capacity(leader.state().cluster(), now);
+        self.flushes.handle_heartbeat(capacity, heartbeat.health.call_latencies);
         if !was_up && !leader.state().cluster().is_initialized() {
             self.plan_placement(leader);
         }
@@ -384,28 +385,27 @@ impl ControlService {
         }
     }
 
-    fn handle_upload(&mut self, leader: &mut impl Leader<Self>, upload: Upload) {
-        // Admission is only advice. The chunk shards refuse the upload of a finished process.
-        let is_finished = leader.state().get_process(upload.process).is_none();
-        if is_finished || self.admission.is_admitted(upload.process) {
-            return leader.reply(upload.origin, Ok(Response::Done));
+    fn handle_flush_request(
+        &mut self,
+        leader: &mut impl Leader<Self>,
+        origin: Origin,
+        request: FlushRequest,
+    ) {
+        // The chunk shards refuse a finished process or a fenced incarnation, and tell it why.
+        let process = leader.state().get_process(request.process);
+        if process.is_none_or(|process| process.incarnation() != request.incarnation) {
+            return leader.reply(origin, Ok(Response::Done));
         }
-        let now = self.clock.now();
-        let free_bytes = self.servers.sum_free_bytes(leader.state().cluster(), now);
-        if !self.checkpoint_space.reserve_space(upload.process, upload.length, free_bytes, now) {
-            return leader.reply(upload.origin, Err(Refusal::Busy(BusyCause::Full)));
-        }
-        if let Some(replaced) = self.admission.enqueue_upload(upload, self.clock.now()) {
-            leader.reply(replaced, Err(Refusal::Busy(BusyCause::Overloaded)));
-        }
-        self.admit_uploads(leader);
+        self.flushes.handle_request(origin, request, self.clock.now());
+        self.grant_permits(leader);
     }
 
-    fn admit_uploads(&mut self, leader: &mut impl Leader<Self>) {
-        let server_count = leader.state().cluster().servers().len();
-        while let Some(origin) = self.admission.admit_next(server_count, self.clock.now()) {
-            leader.reply(origin, Ok(Response::Done));
+    fn grant_permits(&mut self, leader: &mut impl Leader<Self>) {
+        let now = self.clock.now();
+        while let Some((origin, result)) = self.flushes.poll_reply(now) {
+            leader.reply(origin, result.map(|()| Response::Done).map_err(Refusal::Busy));
         }
+        self.next_pacing = self.flushes.poll_timeout(now).map(|delay| leader.now() + delay);
     }
 
     fn propose_cluster_command(

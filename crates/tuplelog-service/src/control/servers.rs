@@ -13,6 +13,7 @@ use tuplelog_protocol::inspect::{ServerState, ServerSummary, ShardSummary};
 use tuplelog_state::control::{Cluster, ClusterCommand, PlacementRecord, Server};
 
 use super::clock::Uptime;
+use super::flush::Capacity;
 use super::health::HealthMonitor;
 use super::planner::{self, Health, LoadMonitor, ServerView};
 use super::replacements::ReplacementLimiter;
@@ -272,15 +273,16 @@ impl ServerMonitor {
         cluster.servers().values().map(summarize).collect()
     }
 
-    /// Returns the free space of the servers that are up, divided by the replica count.
-    pub fn sum_free_bytes(&self, cluster: &Cluster, now: Uptime) -> u64 {
+    pub fn measure_capacity(&self, cluster: &Cluster, now: Uptime) -> Capacity {
         let reports = self.servers.iter().filter(|(store, _)| self.is_up(**store, now));
         let free_bytes = reports
             .map(|(_, report)| report.disk_capacity_bytes.saturating_sub(report.disk_used_bytes));
         let replica_count =
             cluster.settings().map_or(1, |settings| settings.replica_count as usize);
-        let copy_count = free_bytes.clone().count().clamp(1, replica_count);
-        free_bytes.fold(0, u64::saturating_add) / copy_count as u64
+        let server_count = free_bytes.clone().count().max(1);
+        let copy_count = server_count.min(replica_count) as u64;
+        let free_bytes = free_bytes.fold(0, u64::saturating_add) / copy_count;
+        Capacity { server_count: server_count as u64, free_bytes }
     }
 
     pub fn summarize_shards(&self, cluster: &Cluster, now: Uptime) -> Vec<ShardSummary> {

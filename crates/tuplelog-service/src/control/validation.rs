@@ -6,6 +6,7 @@ use std::time::Duration;
 use tuplelog_protocol::cluster::ClusterSettings;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::control::ControlRequest;
+use tuplelog_protocol::flush::FlushRequest;
 use tuplelog_protocol::inspect::ProcessFilter;
 use tuplelog_protocol::job::{ExitCause, ExitReport, JobSpec, Launch, ProcessGroup};
 use tuplelog_protocol::key::{MAX_REPORTED_STRING_COUNT, is_reportable_string};
@@ -41,7 +42,12 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
         ControlRequest::ListProcesses { filter: ProcessFilter::Space(space), .. } => {
             validate_name("space", space)
         }
-        ControlRequest::AdmitCheckpoint { length, .. } => validate_checkpoint_length(*length),
+        &ControlRequest::AcquireFlushPermit(FlushRequest { length, stored_bytes, .. }) => {
+            validate_checkpoint_length(length)?;
+            require(stored_bytes < length, || {
+                format!("stored_bytes is {stored_bytes}; it must be less than the length, {length}")
+            })
+        }
         ControlRequest::CommitCheckpoint { manifest, .. }
         | ControlRequest::CommitDeferredCheckpoint { manifest, .. } => {
             validate_checkpoint_length(manifest.length)

@@ -22,8 +22,16 @@ fn start_checkpoint(script: &mut Script, data: impl Into<Bytes>) -> CheckpointId
 }
 
 fn commit_checkpoint(script: &mut Script) -> (CheckpointManifest, Chunks) {
-    let chunks = accept_chunks(script);
-    let commit = script.take_request();
+    let mut chunks = Chunks::default();
+    let commit = loop {
+        chunks.extend(accept_chunks(script));
+        let request = script.take_request();
+        let ControlRequest::AcquireFlushPermit(flush) = request.get_control_request() else {
+            break request;
+        };
+        assert_eq!(flush.stored_bytes, (chunks.len() * CHUNK_BYTES) as u64);
+        script.reply(&request, Response::Done);
+    };
     let &ControlRequest::CommitCheckpoint { manifest, .. } = commit.get_control_request() else {
         panic!("{commit:?}");
     };
@@ -67,7 +75,7 @@ fn committed_checkpoint_is_restored_by_the_next_incarnation() {
         start_checkpoint(&mut script, data.clone());
         if length > 100 {
             let admit = script.take_request();
-            assert!(matches!(admit.get_control_request(), ControlRequest::AdmitCheckpoint { .. }));
+            assert!(matches!(admit.get_control_request(), ControlRequest::AcquireFlushPermit(_)));
             script.reply(&admit, Response::Done);
         }
         let (manifest, chunks) = commit_checkpoint(&mut script);

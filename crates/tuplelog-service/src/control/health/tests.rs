@@ -44,6 +44,7 @@ impl Model {
                     (StoreId(peer as u64), LinkQuality::Latency(Duration::from_millis(latency_ms)))
                 };
                 let report = HealthReport {
+                    call_latencies: Default::default(),
                     links: (0..5).filter(|&peer| peer != index).map(measure_link).collect(),
                     outages: self.outages.clone(),
                     load: self.loads[index],

@@ -1,6 +1,6 @@
 //! Tests of the control service, in virtual time, on a replica that commits at once.
 
-mod admission;
+mod flushes;
 mod holders;
 mod leases;
 mod requests;
@@ -279,8 +279,11 @@ impl Harness {
 
     fn run_for_seconds(&mut self, seconds: f64) {
         for _ in 0..(seconds / TICK_INTERVAL.as_secs_f64()).round() as u64 {
-            self.leader.now = self.service.poll_timeout().unwrap().max(self.leader.now);
-            self.service.handle_timeout(&mut self.leader);
+            let tick_time = self.service.next_tick;
+            while self.service.next_tick == tick_time {
+                self.leader.now = self.service.poll_timeout().unwrap().max(self.leader.now);
+                self.service.handle_timeout(&mut self.leader);
+            }
             self.commit_proposals();
             self.tick_count += 1;
             if self.tick_count.is_multiple_of(5) {

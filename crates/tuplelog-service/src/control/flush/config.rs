@@ -1,0 +1,73 @@
+//! The tuning of flushes. `journal/flush-pacing.md` gives the reasons for the defaults.
+
+use std::time::Duration;
+
+/// A limit on the mean latency of calls: `baseline * factor + margin`.
+#[derive(Clone, Copy)]
+pub(super) struct LatencyTarget {
+    pub factor: f64,
+    pub margin: Duration,
+}
+
+/// Rates and windows count the bytes of checkpoints, before replication, for each server that is up.
+#[derive(Clone, Copy)]
+pub(super) struct FlushConfig {
+    /// The floor of the rate, in bytes per second. The latency at this rate is the baseline.
+    pub min_rate: f64,
+    /// The rate at which a burst starts, in bytes per second.
+    pub initial_rate: f64,
+    /// How often the rate is adjusted. Each server reports the latency once in this time.
+    pub feedback_interval: Duration,
+    /// The least factor of one adjustment.
+    pub min_gain: f64,
+    /// The greatest factor of one adjustment.
+    pub max_gain: f64,
+    /// The weight of one interval in the moving average that is the baseline.
+    pub baseline_weight: f64,
+    /// The target while the rate meets every deadline of priority `Recovery`.
+    pub normal_target: LatencyTarget,
+    /// The target while it does not.
+    pub late_target: LatencyTarget,
+    /// The rate aims to end a flush this long before its deadline.
+    pub deadline_margin: Duration,
+    /// A flush of priority `Recovery` that is this late is no longer paced.
+    pub max_lateness: Duration,
+    /// How often permits are granted while a flush waits for the rate.
+    pub pacing_interval: Duration,
+    /// An unused rate accumulates for at most this long.
+    pub max_burst_duration: Duration,
+    /// No paced chunk starts while this many bytes are in flight.
+    pub paced_window_bytes: u64,
+    /// No chunk starts while this many bytes are in flight.
+    pub max_window_bytes: u64,
+    /// What a chunk costs however small it is: a sync on a chunk shard and one on the control shard.
+    pub min_charge_bytes: u64,
+    /// A chunk counts as in flight for at most this long.
+    pub permit_timeout: Duration,
+    /// A flush that asks for no further permit keeps its disk space for this long.
+    pub reservation_timeout: Duration,
+}
+
+impl Default for FlushConfig {
+    fn default() -> Self {
+        Self {
+            min_rate: 4e6,
+            initial_rate: 32e6,
+            feedback_interval: Duration::from_millis(500),
+            min_gain: 0.5,
+            max_gain: 1.25,
+            baseline_weight: 0.25,
+            normal_target: LatencyTarget { factor: 1.25, margin: Duration::from_millis(1) },
+            late_target: LatencyTarget { factor: 2.0, margin: Duration::from_millis(5) },
+            deadline_margin: Duration::from_secs(2),
+            max_lateness: Duration::from_secs(10),
+            pacing_interval: Duration::from_millis(5),
+            max_burst_duration: Duration::from_millis(20),
+            paced_window_bytes: 8 << 20,
+            max_window_bytes: 16 << 20,
+            min_charge_bytes: 256 << 10,
+            permit_timeout: Duration::from_secs(5),
+            reservation_timeout: Duration::from_secs(30),
+        }
+    }
+}
