@@ -17,8 +17,10 @@ use super::{BLOCK_BYTES, File};
 const MAX_UNQUEUED_BYTES: usize = 128 << 10;
 /// The window settles where half of the small commits take longer than this.
 const TARGET_COMMIT_DURATION: Duration = Duration::from_micros(2500);
-/// On a slow device the target is this many times its fastest commit, which no window can beat.
+/// On a slow device the target is this many times its fastest recent commit.
 const TARGET_SLOWDOWN_FACTOR: u32 = 4;
+/// A commit is recent during the period in which it ended and the next one that has a commit.
+const MINIMUM_PERIOD: Duration = Duration::from_secs(10);
 /// One commit changes the window by this fraction of the limit.
 const WINDOW_STEP_DIVISOR: usize = 32;
 /// The window keeps this fraction of the limit, so that checkpoints progress on any device.
@@ -26,12 +28,35 @@ const MIN_WINDOW_DIVISOR: usize = 4;
 /// After this long without a small commit, the window is the whole limit.
 const FEEDBACK_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// The least duration of the current and the previous period.
+struct RecentMinimum {
+    previous: Duration,
+    current: Duration,
+    period_ends_at: Instant,
+}
+
+impl RecentMinimum {
+    fn new(now: Instant) -> Self {
+        Self { previous: Duration::MAX, current: Duration::MAX, period_ends_at: now }
+    }
+
+    /// Returns the minimum, `duration` included.
+    fn record_duration(&mut self, now: Instant, duration: Duration) -> Duration {
+        if now >= self.period_ends_at {
+            self.previous = std::mem::replace(&mut self.current, duration);
+            self.period_ends_at = now + MINIMUM_PERIOD;
+        }
+        self.current = self.current.min(duration);
+        self.current.min(self.previous)
+    }
+}
+
 /// The bytes that may be in flight.
 struct Window {
     limit_bytes: usize,
     current_bytes: usize,
     expires_at: Instant,
-    min_commit_duration: Duration,
+    min_commit_duration: RecentMinimum,
 }
 
 impl Window {
@@ -47,9 +72,8 @@ impl Window {
 
     fn record_commit(&mut self, now: Instant, duration: Duration) {
         let (bytes, step_bytes) = (self.get_bytes(now), self.limit_bytes / WINDOW_STEP_DIVISOR);
-        self.min_commit_duration = self.min_commit_duration.min(duration);
-        let is_slow = duration
-            > TARGET_COMMIT_DURATION.max(TARGET_SLOWDOWN_FACTOR * self.min_commit_duration);
+        let min_duration = self.min_commit_duration.record_duration(now, duration);
+        let is_slow = duration > TARGET_COMMIT_DURATION.max(TARGET_SLOWDOWN_FACTOR * min_duration);
         let bytes = if is_slow { bytes - step_bytes } else { bytes.saturating_add(step_bytes) };
         self.current_bytes = bytes.clamp(self.limit_bytes / MIN_WINDOW_DIVISOR, self.limit_bytes);
         self.expires_at = now + FEEDBACK_TIMEOUT;
@@ -77,7 +101,7 @@ impl BulkQueue {
             limit_bytes,
             current_bytes: limit_bytes,
             expires_at: Instant::now(),
-            min_commit_duration: Duration::MAX,
+            min_commit_duration: RecentMinimum::new(Instant::now()),
         };
         let state = State { window, arrived_count: 0, started_count: 0, active_bytes: 0 };
         Self { state: Mutex::new(state), has_changed: Condvar::new() }
@@ -231,6 +255,19 @@ mod tests {
         assert_eq!(get_sizes(&window, now + FEEDBACK_TIMEOUT), (2 << 20, 1 << 20));
         (0..100).for_each(|_| window.record_commit(now, TARGET_COMMIT_DURATION / 2));
         assert_eq!(get_sizes(&window, now), (2 << 20, 1 << 20));
+    }
+
+    #[test]
+    fn device_that_has_become_slow_regains_the_whole_window() {
+        let mut window = BulkQueue::new(2 << 20).state.into_inner().window;
+        let start = Instant::now();
+        window.record_commit(start, TARGET_COMMIT_DURATION / 10);
+        let sizes = [0, 1, 2].map(|period_index| {
+            let now = start + period_index * MINIMUM_PERIOD;
+            (0..100).for_each(|_| window.record_commit(now, 2 * TARGET_COMMIT_DURATION));
+            window.get_bytes(now)
+        });
+        assert_eq!(sizes, [512 << 10, 512 << 10, 2 << 20]);
     }
 
     #[test]
