@@ -12,8 +12,11 @@ pub(super) struct LatencyTarget {
 /// Rates and windows count the bytes of checkpoints, before replication, for each server that is up.
 #[derive(Clone, Copy)]
 pub(super) struct FlushConfig {
-    /// The floor of the rate, in bytes per second. The latency at this rate is the baseline.
+    /// The floor of the rate, in bytes per second.
     pub min_rate: f64,
+    /// The latency at up to this rate is the baseline. At `min_rate` alone, the baseline would stop
+    /// rising as soon as the rate had left its floor.
+    pub baseline_rate: f64,
     /// The rate at which a burst starts, in bytes per second.
     pub initial_rate: f64,
     /// How often the rate is adjusted. Each server reports the latency once in this time.
@@ -52,6 +55,7 @@ impl Default for FlushConfig {
     fn default() -> Self {
         Self {
             min_rate: 4e6,
+            baseline_rate: 8e6,
             initial_rate: 32e6,
             feedback_interval: Duration::from_millis(500),
             min_gain: 0.5,

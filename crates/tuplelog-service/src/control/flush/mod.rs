@@ -196,13 +196,13 @@ impl FlushPacer {
         let interval = std::mem::replace(&mut self.interval, next);
         let server_seconds =
             (now - interval.started_at).as_secs_f64() * self.capacity.server_count as f64;
-        let floor_bytes = (self.config.min_rate * server_seconds) as u64;
+        let baseline_bytes = (self.config.baseline_rate * server_seconds) as u64;
         let active_bytes = interval.initial_in_flight_bytes + interval.granted_bytes;
         self.is_late = self.would_miss_deadline(now);
         self.controller.adjust_rate(&Feedback {
             latency: interval.latencies.get_mean(),
             used_rate: interval.granted_bytes as f64 / server_seconds,
-            excess_bytes: active_bytes.saturating_sub(floor_bytes),
+            excess_bytes: active_bytes.saturating_sub(baseline_bytes),
             is_late: self.is_late,
         });
         tracing::debug!(

@@ -1,6 +1,6 @@
 //! Finds the highest rate of flushes at which the latency of calls stays near its baseline.
 //!
-//! The baseline rises only while flushes are at their floor. If the program itself makes its calls
+//! The baseline rises only while flushes are near their floor. If the program itself makes its calls
 //! slower, the rate therefore falls to the floor, the baseline follows, and the rate recovers.
 
 use std::time::Duration;
@@ -15,7 +15,7 @@ pub(super) struct Feedback {
     pub latency: Option<Duration>,
     /// The bytes per second and server that were granted.
     pub used_rate: f64,
-    /// By how much the bytes that were in flight at any time exceed what the floor allows.
+    /// By how much the bytes that were in flight at any time exceed `baseline_rate`.
     pub excess_bytes: u64,
     /// Whether the rate is too low for a deadline of priority `Recovery`.
     pub is_late: bool,
@@ -25,13 +25,13 @@ pub(super) struct RateController {
     config: FlushConfig,
     rate: f64,
     baseline_seconds: Option<f64>,
-    /// Whether the previous interval was at the floor. Latencies arrive up to one interval late.
-    was_at_floor: bool,
+    /// Whether the previous interval was near the floor. Latencies arrive up to one interval late.
+    was_near_floor: bool,
 }
 
 impl RateController {
     pub fn new(config: FlushConfig) -> Self {
-        Self { config, rate: config.initial_rate, baseline_seconds: None, was_at_floor: true }
+        Self { config, rate: config.initial_rate, baseline_seconds: None, was_near_floor: true }
     }
 
     /// Returns the bytes per second and server.
@@ -42,9 +42,11 @@ impl RateController {
     pub fn adjust_rate(&mut self, feedback: &Feedback) {
         let FlushConfig { min_rate, initial_rate, min_gain, max_gain, .. } = self.config;
         // At any rate, one chunk can cross each end of the interval.
-        let tolerance_bytes = if self.rate <= min_rate { 2 * CHUNK_BYTES as u64 } else { 0 };
-        let is_at_floor = feedback.excess_bytes <= tolerance_bytes;
-        let is_baseline = std::mem::replace(&mut self.was_at_floor, is_at_floor) && is_at_floor;
+        let tolerance_bytes =
+            if self.rate <= self.config.baseline_rate { 2 * CHUNK_BYTES as u64 } else { 0 };
+        let is_near_floor = feedback.excess_bytes <= tolerance_bytes;
+        let is_baseline =
+            std::mem::replace(&mut self.was_near_floor, is_near_floor) && is_near_floor;
         let gain = feedback.latency.map_or(max_gain, |latency| {
             let baseline_seconds = self.update_baseline(latency.as_secs_f64(), is_baseline);
             let target =

@@ -25,7 +25,7 @@ struct Model {
     requests: BTreeMap<ProcessId, FlushRequest>,
     /// The chunks in flight, each with the time at which it is stored.
     chunks: VecDeque<(ProcessId, u64, Uptime)>,
-    busy_step_count: u32,
+    busy_time: Duration,
     /// The mean latency of each feedback interval.
     latencies: Vec<Duration>,
     commits: Vec<(u64, Uptime)>,
@@ -42,7 +42,7 @@ impl Model {
             idle_latency: Some(Duration::from_millis(4)),
             requests: BTreeMap::new(),
             chunks: VecDeque::new(),
-            busy_step_count: 0,
+            busy_time: Duration::ZERO,
             latencies: Vec::new(),
             commits: Vec::new(),
             refusals: Vec::new(),
@@ -60,6 +60,11 @@ impl Model {
         self.pacer.handle_request(create_origin(process), request, self.now);
     }
 
+    /// Returns when the disks have stored the chunks in flight.
+    fn get_idle_time(&self) -> Uptime {
+        self.chunks.back().map_or(self.now, |&(.., stored_at)| stored_at)
+    }
+
     fn run_step(&mut self) {
         while let Some((origin, result)) = self.pacer.poll_reply(self.now) {
             let process = ProcessId(origin.connection.0);
@@ -69,11 +74,11 @@ impl Model {
                 continue;
             }
             let length = self.pacer.permits[&process].flush.get_chunk_bytes();
-            let start = self.chunks.back().map_or(self.now, |&(.., stored_at)| stored_at);
-            let stored_at = start + Duration::from_secs_f64(length as f64 / self.disk_rate);
+            let stored_at =
+                self.get_idle_time() + Duration::from_secs_f64(length as f64 / self.disk_rate);
             self.chunks.push_back((process, length, stored_at));
         }
-        self.busy_step_count += u32::from(!self.chunks.is_empty());
+        self.busy_time += STEP.min(self.get_idle_time() - self.now);
         self.now += STEP;
         while let Some((process, length, _)) = self.chunks.pop_front_if(|chunk| chunk.2 <= self.now)
         {
@@ -97,7 +102,7 @@ impl Model {
     }
 
     fn send_heartbeat(&mut self) {
-        let utilization = f64::from(std::mem::take(&mut self.busy_step_count)) / 100.0;
+        let utilization = std::mem::take(&mut self.busy_time).as_secs_f64() / 0.5;
         let latency = self.idle_latency.map(|latency| latency.div_f64(1.02 - utilization));
         self.latencies.extend(latency);
         self.pacer.handle_heartbeat(self.capacity, latency.map(Into::into).unwrap_or_default());
