@@ -88,6 +88,12 @@ def throttle_process(pid: int) -> Iterator[None]:
         thread.join()
 
 
+def copy_directory(source: Path, destination: Path) -> None:
+    """Replaces `destination`, if it exists."""
+    shutil.rmtree(destination, ignore_errors=True)
+    subprocess.run(["cp", "-aT", "--sparse=always", source, destination], check=True)
+
+
 def corrupt_files(paths: Iterable[Path], generator: random.Random) -> None:
     """Overwrites 16 bytes in every 50 KB of the segments, packs and snapshots among `paths`."""
     for path in paths:

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from audit.probes.space import Space
 
-PROBE_GROUPS = ("api", "parking", "network", "disks")
+PROBE_GROUPS = ("api", "parking", "network", "disks", "jobs", "restores", "checkpoints")
 
 
 def find_probes(group: str) -> dict[str, Callable[[Space], None]]:

@@ -1,6 +1,6 @@
 //! Records what workers send and receive, for the checker that also judges real clusters.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use tuplelog_checker::history::{self, Checkpoint, Entry, Event, Fault, Outcome, Wait};
@@ -11,8 +11,8 @@ use tuplelog_protocol::value::Value;
 use tuplelog_session::{Call, CallOutput};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Violation;
 use crate::program::{format_process_name, list_tuples};
+use crate::{Violation, ensure};
 
 const MACHINE_NAME: &str = "simulated";
 /// The fields that identify a tuple: `(tag, key, qualifier)`, or both fields of the counter.
@@ -51,8 +51,34 @@ impl History {
         let mut violations = report.violations.into_iter();
         match violations.find(|violation| is_complete || violation.check != Check::Completion) {
             Some(found) => Err(Violation(format!("{:?}: {}", found.check, found.description))),
+            None if is_complete => self.check_every_tuple_was_taken(),
             None => Ok(()),
         }
+    }
+
+    /// Every script takes all that it puts. The checker does not know that, so it notices a lost
+    /// tuple only if a later call finds no match.
+    fn check_every_tuple_was_taken(&self) -> Result<(), Violation> {
+        use history::Call::{Put, PutAndTakeEach, Read, ReadAll};
+        let (mut put_tuples, mut taken_ids, mut is_read) = (Vec::new(), BTreeSet::new(), false);
+        for entry in self.files.values().flatten() {
+            match &entry.event {
+                Event::Invoke(call) => {
+                    is_read = matches!(call, Read { .. } | ReadAll { .. });
+                    if let Put(tuples) | PutAndTakeEach(tuples, _) = call {
+                        put_tuples.extend(tuples);
+                    }
+                }
+                Event::Return(Outcome::Tuples(tuples)) if !is_read => {
+                    taken_ids.extend(tuples.iter().map(|tuple| tuple.id));
+                }
+                _ => {}
+            }
+        }
+        for tuple in put_tuples {
+            ensure!(taken_ids.contains(&tuple.id), "P1: nobody took {tuple:?}");
+        }
+        Ok(())
     }
 }
 

@@ -80,9 +80,16 @@ fn corrupt_snapshots(simulation: &Simulation, node: usize, shard: usize) {
 
 #[test]
 fn corrupt_snapshots_of_different_shards_on_every_node_lose_nothing() {
-    for (seed, is_rebooted) in (1..8).map(|seed| (seed, true)).chain([(1, false)]) {
+    let reboots_under_load = (1..8).map(|seed| (seed, true, false));
+    for (seed, is_rebooted, is_idle) in
+        reboots_under_load.chain([(1, false, false), (1, true, true)])
+    {
         let mut simulation = Simulation::new(seed, 3, &[&[0, 1, 2], &[1, 2, 0], &[2, 0, 1]]);
         simulation.run_for(3_000);
+        if is_idle {
+            simulation.load_percent = 0;
+            simulation.run_for(100);
+        }
         for node in 0..3 {
             // An entry that only a retired leader has looks like one that an old disk has forgotten.
             match is_rebooted {

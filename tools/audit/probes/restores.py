@@ -1,0 +1,138 @@
+"""Restored machines, copied clusters, and servers that have lost their file lock."""
+
+import contextlib
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import tuplelog
+from audit.cluster import (
+    Cluster,
+    copy_directory,
+    is_running,
+    kill_processes,
+    pause_processes,
+    wait_until,
+)
+from audit.probes.space import SERVER_OPTIONS, Space, create_block, expect_error
+
+TEMPLATE = ("block", int, bytes)
+BLOCKS = [create_block(index, 50_000 if index % 10 == 0 else 500) for index in range(100)]
+
+
+class Servers(contextlib.ExitStack):
+    """A cluster with `BLOCKS`, whose servers can be started one by one."""
+
+    def __init__(self, space: Space) -> None:
+        super().__init__()
+        self.cluster = Cluster(space.cluster.directory.with_name(space.name))
+        self.cluster.start("--", *SERVER_OPTIONS)
+        self.space, self.nodes = Space(self.cluster, space.name), self.cluster.get_nodes("server")
+        self.pids = [node.pid for node in self.nodes]
+        self._commands = [Path(f"/proc/{pid}/cmdline").read_text() for pid in self.pids]
+        self.callback(self.reboot, 0, 1, 2)
+        with self.space.open("producer") as producer:
+            producer.put_many(BLOCKS)
+        self.cluster.wait_until_healthy()
+
+    def start(self, *indexes: int) -> None:
+        for index in indexes:
+            log_path = self.cluster.directory / f"logs/{self.nodes[index].name}.log"
+            arguments = self._commands[index].split("\0")[:-1]
+            command = ["sh", "-c", '"$@" >> "$0" 2>&1 & echo $!', str(log_path), *arguments]
+            self.pids[index] = int(subprocess.check_output(command, cwd=self.cluster.directory))
+
+    def reboot(self, *indexes: int) -> None:
+        """Leaves the servers stopped."""
+        kill_processes(self.pids[index] for index in indexes)
+        for index in indexes:
+            self.nodes[index].remove_rollback_markers()
+
+
+def probe_restored_machine(space: Space) -> None:
+    """Server 2 misses the takes, and server 0 forgets them."""
+    with Servers(space) as servers:
+        space, directory = servers.space, servers.nodes[0].data_directory
+        kill_processes([servers.pids[2]])
+        with pause_processes([servers.pids[0]]):
+            copy_directory(directory, directory.with_name("backup"))
+        with space.open("first") as taker:
+            for index in range(1, len(BLOCKS)):
+                taker.take(("block", index, bytes))
+        servers.reboot(0, 1)
+        copy_directory(directory.with_name("backup"), directory)
+        # The first start must leave no rollback marker that vouches for the second.
+        for _ in range(2):
+            kill_processes(servers.pids)
+            servers.start(0, 2)
+            with expect_error(tuplelog.UnavailableError):
+                space.open("second", deadline=6).try_take(TEMPLATE)
+        servers.start(1)
+        assert space.read_all(TEMPLATE) == BLOCKS[:1], "the blocks differ"
+        servers.cluster.wait_until_healthy()
+
+
+def probe_lost_server_after_reboot(space: Space) -> None:
+    with Servers(space) as servers:
+        servers.reboot(0, 1, 2)
+        servers.start(1, 2)
+        with expect_error(tuplelog.UnavailableError):
+            servers.space.open(deadline=5)
+        servers.cluster.run_checked("node", "declare-lost", servers.nodes[0].name)
+        assert servers.space.read_all(TEMPLATE) == BLOCKS, "the blocks differ"
+
+
+def probe_lost_file_lock(space: Space) -> None:
+    """The servers are paused within a stream of puts, and resume beside their successors."""
+
+    def put_blocks() -> None:
+        with servers.space.open("stream", deadline=60) as producer:
+            while not is_done:
+                block = create_block(len(blocks), 50_000 if len(blocks) % 10 == 0 else 500)
+                producer.put(block)
+                blocks.append(block)
+
+    def wait_for_puts() -> None:
+        expected_count = len(blocks) + 100
+        assert wait_until(lambda: len(blocks) > expected_count, 60), "the puts have stopped"
+
+    blocks, is_done = list(BLOCKS), False
+    with Servers(space) as servers, ThreadPoolExecutor() as executor:
+        stream = executor.submit(put_blocks)
+        try:
+            for _ in range(3):
+                wait_for_puts()
+                with pause_processes(old_pids := list(servers.pids)):
+                    for node in servers.nodes:
+                        (node.data_directory / "lock").unlink()
+                    servers.start(0, 1, 2)
+                    wait_for_puts()
+                assert wait_until(lambda: not any(map(is_running, old_pids)), 30)
+        finally:
+            is_done = True
+        stream.result()
+        kill_processes(servers.pids)
+        servers.start(0, 1, 2)
+        assert servers.space.read_all(TEMPLATE) == blocks, "the blocks differ"
+        servers.cluster.wait_until_healthy()
+
+
+def probe_copied_cluster(space: Space) -> None:
+    original, copy = space.cluster, Cluster(space.cluster.directory.with_name("copied-cluster"))
+    with space.open("producer") as producer:
+        producer.put_many(BLOCKS)
+    store_ids = original.get_store_ids()
+    original.stop()
+    copy_directory(original.directory, copy.directory)
+    copy.start()
+    with Space(copy, space.name).open("taker") as taker:
+        taker.take_each([("block", index, bytes) for index in range(1, len(BLOCKS))])
+    copy.stop()
+    original.start()
+    assert space.read_all(TEMPLATE) == BLOCKS, "the blocks of the original differ"
+    copy.start()
+    assert Space(copy, space.name).read_all(TEMPLATE) == BLOCKS[:1], "the copy differs"
+    assert space.read_all(TEMPLATE) == BLOCKS, "the original differs while the copy runs"
+    copy.stop()
+    original.wait_until_healthy()
+    assert original.get_store_ids() == store_ids
