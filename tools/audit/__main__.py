@@ -13,7 +13,7 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from audit.campaign import run_campaign
+from audit.campaign import run_campaign, run_standby_campaign
 from audit.checks import measure_recovery_times
 from audit.history import History
 from audit.probes import PROBE_GROUPS, find_probes
@@ -22,7 +22,7 @@ from audit.upgrade import run_upgrade
 
 SHOWN_VIOLATION_COUNT = 3
 PROBE_TIMEOUT_SECONDS = 300
-PARTS = ["campaign", *PROBE_GROUPS]
+PARTS = ["campaign", "standbys", *PROBE_GROUPS]
 
 
 def print_verdict(source: str, text: str, violations: list[str]) -> None:
@@ -33,13 +33,15 @@ def print_verdict(source: str, text: str, violations: list[str]) -> None:
         print(f"      and {len(violations) - SHOWN_VIOLATION_COUNT} more")
 
 
-def print_summary(history: History) -> None:
+def print_summary(name: str, history: History) -> None:
     replay_count = sum(len(call.executions) - 1 for call in history.calls)
     fenced_count = sum("FencedError" in (worker.error or "") for worker in history.workers)
+    standby_count = sum(worker.is_standby for worker in history.workers)
     longest = max((seconds for _, seconds in measure_recovery_times(history)), default=0)
     print(
-        f"{len(history.calls)} calls, {replay_count} repeated executions, "
+        f"{name}: {len(history.calls)} calls, {replay_count} repeated executions, "
         f"{len(history.workers_by_process)} processes, {len(history.failure_times)} lost workers, "
+        f"{history.promotion_count} promoted and {standby_count} other standbys, "
         f"{fenced_count} fenced, {len(history.remaining)} remaining tuples, "
         f"longest recovery {longest:.1f} s, waiter counts {history.waiter_counts}"
     )
@@ -64,26 +66,31 @@ def run_probes(directory: Path, groups: list[str]) -> dict[str, list[str]]:
 
 def run_audit(directory: Path, arguments: argparse.Namespace) -> bool:
     """Returns whether every promise of the selected parts held."""
-    parts, history, failures = arguments.only, None, list[str]()
+    parts, campaigns = arguments.only, {}
     with ThreadPoolExecutor() as executor:
         if arguments.upgrade_from:
             parts = []
-            history, failures = run_upgrade(directory, arguments.seed, arguments.upgrade_from)
+            campaigns["upgrade"] = run_upgrade(directory, arguments.seed, arguments.upgrade_from)
         probes = executor.submit(run_probes, directory, [p for p in parts if p in PROBE_GROUPS])
         if "campaign" in parts:
-            history, failures = run_campaign(directory, arguments.seed)
+            campaigns["campaign"] = run_campaign(directory, arguments.seed)
+        if "standbys" in parts:
+            campaigns["standbys"] = run_standby_campaign(directory / "standbys", arguments.seed)
+    histories = {name: history for name, (history, _) in campaigns.items()}
     verdicts = []
     for source, text, test in PROMISES:
         if isinstance(test, str):
             if test in probes.result():
                 verdicts.append((source, text, probes.result()[test]))
-        elif history:
-            verdicts.append((source, text, list(test(history))))
+        elif histories:
+            found = [f"{name}: {line}" for name in histories for line in test(histories[name])]
+            verdicts.append((source, text, found))
+    failures = [failure for _, failures in campaigns.values() for failure in failures]
     verdicts.append(("audit", "Every command of the audit succeeded", failures))
     for verdict in verdicts:
         print_verdict(*verdict)
-    if history:
-        print_summary(history)
+    for name, history in histories.items():
+        print_summary(name, history)
     return not any(violations for _, _, violations in verdicts)
 
 

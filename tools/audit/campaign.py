@@ -4,7 +4,7 @@ import contextlib
 import json
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import tuplelog
@@ -32,11 +32,13 @@ def write_job_file(path: Path, history_directory: Path, group_sizes: dict[str, i
     path.write_text("\n".join(lines))
 
 
-def start_job(cluster: Cluster, history_directory: Path, group_sizes: dict[str, int]) -> None:
+def start_job(
+    cluster: Cluster, history_directory: Path, group_sizes: dict[str, int], options: Sequence[str]
+) -> None:
     cluster.start(*CLUSTER_OPTIONS.split(), *CACHE_OPTIONS.split())
     job_file = history_directory.with_name("job.toml")
     write_job_file(job_file, history_directory, group_sizes)
-    cluster.run_checked("run", "--detach", str(job_file))
+    cluster.run_checked("run", "--detach", *options, str(job_file))
     wait_until(lambda: len(list(history_directory.iterdir())) >= sum(group_sizes.values()), 60)
 
 
@@ -79,11 +81,12 @@ def run_campaign(
     seed: int,
     group_sizes: dict[str, int] = GROUP_SIZES,
     get_schedule: Callable[[FaultInjector], Schedule] = FaultInjector.get_schedule,
+    job_options: Sequence[str] = (),
 ) -> tuple[History, list[str]]:
     """Also returns the steps that failed, so that the history of a job that hangs is checked."""
     cluster, history_directory = Cluster(directory / "cluster"), directory / "history"
-    history_directory.mkdir()
-    start_job(cluster, history_directory, group_sizes)
+    history_directory.mkdir(parents=True)
+    start_job(cluster, history_directory, group_sizes, job_options)
     injector = FaultInjector(cluster, history_directory, seed)
     failures: list[str] = []
     waiter_counts: list[int] = []
@@ -106,4 +109,14 @@ def run_campaign(
     history.failure_times, history.outages = injector.failure_times, injector.outages
     history.remaining_chunk_count, history.waiter_counts = chunk_count, waiter_counts
     history.final_status = status
+    for ip, silence in injector.silences:
+        history.add_silence(ip, silence)
+    return history, failures
+
+
+def run_standby_campaign(directory: Path, seed: int) -> tuple[History, list[str]]:
+    get_schedule = FaultInjector.get_standby_schedule
+    history, failures = run_campaign(directory, seed, GROUP_SIZES, get_schedule, ["--standby"])
+    if history.promotion_count == 0 or not any(worker.is_standby for worker in history.workers):
+        failures.append("expected both a promoted and a discarded standby")
     return history, failures

@@ -151,7 +151,8 @@ def check_fencing(history: History) -> Iterator[str]:
             if run.is_replay or run.received is None:
                 continue
             for worker in history.workers_by_process[call.process]:
-                if worker.incarnation > run.incarnation and worker.open_time < run.start_time:
+                has_fenced = not worker.is_standby and worker.open_time < run.start_time
+                if has_fenced and worker.incarnation > run.incarnation:
                     yield f"{call} succeeded in the replaced incarnation {run.incarnation}"
 
 

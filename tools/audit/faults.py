@@ -1,12 +1,12 @@
 """The fault schedule. A disk is damaged only while the cluster is healthy, so it is a minority."""
 
+import contextlib
 import json
 import random
 import shutil
 import signal
-import subprocess
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from itertools import permutations
 from pathlib import Path
@@ -15,6 +15,7 @@ from audit.cluster import (
     LOG_KINDS,
     Cluster,
     Node,
+    copy_directory,
     corrupt_files,
     drop_packets,
     is_running,
@@ -30,6 +31,8 @@ from audit.parameters import TAKER_COUNT
 SPACE = "audit"
 #: Longer than the default lease of 10 s.
 LEASE_EXPIRY_SECONDS = 13
+#: For a machine to be heard again, and for the last of its standbys to start.
+RECONNECTION_SECONDS = 5
 TAKER_NAMES = [f"taker-{rank}" for rank in range(TAKER_COUNT)]
 
 
@@ -41,6 +44,8 @@ class FaultInjector:
     def __init__(self, cluster: Cluster, history_directory: Path, seed: int) -> None:
         self.failure_times: dict[int, float] = {}
         self.outages: list[Interval] = []
+        #: The address of each machine that was silent for less than its lease, and when.
+        self.silences: list[tuple[str, Interval]] = []
         self._cluster, self._history_directory = cluster, history_directory
         self._random = random.Random(seed)
 
@@ -66,6 +71,25 @@ class FaultInjector:
             self.degrade_client_links,
             self.throttle_server,
             self.corrupt_different_logs,
+            self.pause_holders,
+            self.kill_holders,
+        ]
+
+    def get_standby_schedule(self) -> list[Callable[[], None]]:
+        return [
+            self.kill_workers,
+            self.silence_machines,
+            self.kill_rack,
+            self.interrupt_promotions,
+            self.partition_servers,
+            self.pause_holders,
+            self.cut_off_machine,
+            self.kill_agent,
+            self.kill_holders,
+            self.interrupt_promotions,
+            self.kill_all_servers,
+            self.restart_suspended_cluster,
+            self.silence_machines,
         ]
 
     def kill_workers(self, count: int = 12) -> None:
@@ -172,7 +196,7 @@ class FaultInjector:
         """Offers a majority that lacks acknowledged calls: the old disk and a server that lags."""
         server = self._stop_one_healthy_server()
         copy = self._cluster.directory / "old-disk"
-        subprocess.run(["cp", "-a", "--sparse=always", server.data_directory, copy], check=True)
+        copy_directory(server.data_directory, copy)
         self._cluster.start()
         self._cluster.wait_until_healthy()
         nodes = {node.name: node for node in self._cluster.get_nodes("server")}
@@ -263,6 +287,45 @@ class FaultInjector:
         self._cluster.start()
         self.kill_workers(6)
 
+    def pause_holders(self) -> None:
+        """Two agents miss checkpoints, and offer their stale copies to the next recoveries."""
+        agents = self._random.sample(self._cluster.get_nodes("agent"), 2)
+        with pause_processes([node.pid for node in agents]):
+            time.sleep(4)
+            self.kill_workers(4)
+        self.kill_workers()
+
+    def kill_holders(self) -> None:
+        """Every peer checkpoint of the killed workers is lost."""
+        kill_processes(node.pid for node in self._cluster.get_nodes("agent"))
+        self.kill_workers(6)
+        self._cluster.start()
+
+    def silence_machines(self) -> None:
+        """Each machine returns at about the time at which its standbys are promoted."""
+        for agent in self._cluster.get_nodes("agent"):
+            with self._silence_machine(agent):
+                time.sleep(self._random.uniform(1, 4))
+            time.sleep(1)
+
+    def interrupt_promotions(self) -> None:
+        """Kills the control leader and half of the standbys, soon after those have started."""
+        for _ in range(3):
+            self._cluster.wait_until_healthy()
+            shards, servers = (
+                self._cluster.get_status()["shards"],
+                self._cluster.get_nodes("server"),
+            )
+            old_workers = self._find_workers().keys()
+            with self._silence_machine(self._choose_busy_agent()):
+                time.sleep(self._random.uniform(1.5, 3.5))
+                kill_processes(node.pid for node in servers if node.name == shards[0]["leader"])
+                victims = sorted(self._find_workers().keys() - old_workers)[::2]
+                self._mark_failed(victims)
+                kill_processes(victims)
+                time.sleep(self._random.uniform(0, 3))
+            self._cluster.start()
+
     def kill_everything(self) -> None:
         """Leaves the cluster stopped."""
         nodes = [*self._cluster.get_nodes("agent"), *self._cluster.get_nodes("server")]
@@ -273,6 +336,17 @@ class FaultInjector:
         workers = self._find_workers()
         self._mark_failed(workers, start_time)
         kill_processes(workers)
+
+    @contextlib.contextmanager
+    def _silence_machine(self, agent: Node) -> Iterator[None]:
+        """The machine first loses one server, so that its batches are left partly applied."""
+        start_time = time.monotonic()
+        with drop_packets(*select_link(agent.ip, self._choose_node("server").ip)):
+            time.sleep(0.3)
+        with drop_packets(f"ip saddr {agent.ip}", f"ip daddr {agent.ip}"):
+            yield
+        end_time = time.monotonic() + RECONNECTION_SECONDS
+        self.silences.append((agent.ip, Interval(start_time, end_time)))
 
     def _stop_one_healthy_server(self) -> Node:
         self._cluster.wait_until_healthy()

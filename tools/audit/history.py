@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -73,7 +74,10 @@ class Call:
 
 @dataclass
 class Worker:
-    """One operating system process. `incarnation` is 0 if its `open` did not return."""
+    """One operating system process. `incarnation` is 0 if its `open` did not return.
+
+    The `open_time` of a standby is that of its first call after its promotion.
+    """
 
     process: str
     pid: int
@@ -86,6 +90,8 @@ class Worker:
     live_time: float = math.inf
     error: str | None = None
     has_finished: bool = False
+    #: It started as a standby, and is not known to have been promoted.
+    is_standby: bool = False
 
 
 class Checkpoint(NamedTuple):
@@ -110,6 +116,7 @@ class History:
     #: The tuples in the space after the job.
     remaining: list[Item] = field(default_factory=list)
     remaining_chunk_count: int = 0
+    promotion_count: int = 0
     #: When each worker was killed, cut off or suspended, by pid.
     failure_times: dict[int, float] = field(default_factory=dict)
     #: The intervals in which no server could reach another.
@@ -133,10 +140,20 @@ class History:
 
     @cached_property
     def workers_by_process(self) -> dict[str, list[Worker]]:
+        """Omits the standbys that had no effect. Their calls are still checked."""
         workers = defaultdict(list)
         for worker in sorted(self.workers, key=lambda worker: worker.start_time):
-            workers[worker.process].append(worker)
+            if worker.has_finished or not worker.is_standby:
+                workers[worker.process].append(worker)
         return dict(workers)
+
+    def add_silence(self, ip: str, silence: Interval) -> None:
+        """A worker on `ip` has failed only if its successor started during `silence`."""
+        for workers in self.workers_by_process.values():
+            for old, new in pairwise(workers):
+                if old.ip == ip and silence.start_time < new.start_time < silence.end_time:
+                    known_time = self.failure_times.get(old.pid, math.inf)
+                    self.failure_times[old.pid] = min(known_time, silence.start_time)
 
     def add_external_put(self, item: Item) -> None:
         """Adds a put at an unknown time. It must precede the first use of `puts`."""
@@ -162,6 +179,12 @@ def build_history(logs: Iterable[list[Event]]) -> History:
                 case "open":
                     worker.incarnation, worker.open_time = event["incarnation"], time
                     worker.restored_index, worker.restored_digest = event["index"], event["digest"]
+                case "standby":
+                    worker.is_standby = True
+                case "promotion":
+                    worker.incarnation, worker.open_time = event["incarnation"], time
+                    worker.is_standby = False
+                    history.promotion_count += 1
                 case "call":
                     identity = (worker.process, event["index"], event["method"])
                     call = calls.setdefault(identity, Call(*identity, event["tag"], event["key"]))

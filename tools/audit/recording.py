@@ -15,6 +15,7 @@ import tuplelog
 from audit.history import Item
 
 Tuple = tuple[Any, ...]
+STANDBY_VARIABLE = "TUPLELOG_STANDBY_FILE"
 
 
 class NewTuple(NamedTuple):
@@ -45,6 +46,8 @@ class EventLog:
         name = os.environ["TUPLELOG_PROCESS"]
         self._file = (directory / f"{name}.{os.getpid()}.jsonl").open("xb", buffering=0)
         self.write("start", process=name, pid=os.getpid(), ip=os.environ["TUPLELOG_SOURCE_IP"])
+        if STANDBY_VARIABLE in os.environ:
+            self.write("standby")
 
     def write(self, kind: str, **fields: object) -> None:
         event = {"kind": kind, "time": time.monotonic(), **fields}
@@ -56,6 +59,7 @@ class RecordedProcess:
 
     def __init__(self, process: tuplelog.Process, log: EventLog) -> None:
         self.process, self._log = process, log
+        self._is_standby = STANDBY_VARIABLE in os.environ
         data = process.restored_checkpoint
         self._index: int
         self.state: dict[str, Any]
@@ -125,6 +129,9 @@ class RecordedProcess:
         key: int | None = None,
         sent: Sequence[Tuple] = (),
     ) -> None:
+        if self._is_standby and not self.process.is_replaying:
+            self._is_standby = False
+            self._log.write("promotion", incarnation=self.process.incarnation)
         self._index += 1
         self._log.write(
             "call",

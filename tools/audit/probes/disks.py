@@ -4,14 +4,13 @@ import contextlib
 import hashlib
 import random
 import shutil
-import subprocess
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import tuplelog
-from audit.cluster import LOG_KINDS, Cluster, corrupt_files, kill_processes
+from audit.cluster import LOG_KINDS, Cluster, copy_directory, corrupt_files, kill_processes
 from audit.probes.space import DISK_QUOTA_BYTES, MIB, SERVER_OPTIONS, Space, create_block
 
 TEMPLATE = ("block", int, bytes)
@@ -60,7 +59,7 @@ def probe_old_copy(space: Space) -> None:
     blocks, store_ids = put_blocks(space, range(20)), cluster.get_store_ids()
     server = cluster.get_nodes("server")[0]
     kill_processes([server.pid])
-    subprocess.run(["cp", "-a", "--sparse=always", server.data_directory, copy], check=True)
+    copy_directory(server.data_directory, copy)
     cluster.start()
     cluster.wait_until_healthy()
     blocks += put_blocks(space, range(20, 40))

@@ -71,7 +71,6 @@ def wait_for_leadership(space: Space, server_name: str) -> None:
         shards = space.cluster.get_status()["shards"]
         return sum(shard.get("leader") == server_name for shard in shards) >= len(shards) // 3
 
-    space.cluster.wait_until_healthy()
     assert wait_until(is_leading, 30), f"{server_name} leads less than a third of the shards"
 
 
@@ -91,6 +90,7 @@ def interrupt_call(
         signal.pause()
 
     server = space.cluster.get_nodes("server")[server_index]
+    space.cluster.wait_until_healthy()
     wait_for_leadership(space, server.name)
     with fork_client(run_client) as pid:
         assert wait_until(marker.exists, 30), f"{name} did not open"
@@ -189,6 +189,7 @@ def probe_forwarding(space: Space) -> None:
                 assert process.try_take((*block[:2], bytes)) == block, f"block {index} differs"
 
     (slow, *others), is_done = space.cluster.get_nodes("server"), False
+    space.cluster.wait_until_healthy()
     wait_for_leadership(space, slow.name)
     with throttle_process(slow.pid), ThreadPoolExecutor(16) as executor:
         results = executor.map(put_and_take, range(16))
@@ -199,6 +200,7 @@ def probe_forwarding(space: Space) -> None:
                     time.sleep(0.6)
                 kill_processes([server.pid])
                 space.cluster.start()
+                # The cluster is not healthy meanwhile, because it evicts the slow server.
                 wait_for_leadership(space, server.name)
         finally:
             is_done = True

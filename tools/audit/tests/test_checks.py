@@ -212,3 +212,16 @@ def test_logs_of_two_incarnations_form_one_call(tmp_path: Path) -> None:
         (tmp_path / f"consumer.{pid}.jsonl").write_text(text[:-9] if pid == 1 else text)
     [joined] = read_history(tmp_path).calls
     assert (joined.start_time, joined.end_time, joined.received) == (1, 3, [FIRST])
+
+
+def test_standby_replaces_a_survivor_only_if_its_machine_was_silent() -> None:
+    history = create_history()
+    history.workers.append(Worker("producer", 4, "", 20, 2, 21, is_standby=True))
+    history.failure_times.clear()
+    for ip, silence, expected_count in (
+        ("other", Interval(40, 42), 1),
+        ("", Interval(30, 32), 1),
+        ("", Interval(40, 42), 0),
+    ):
+        history.add_silence(ip, silence)
+        assert len(list(checks.check_survivors(history))) == expected_count
