@@ -1,6 +1,5 @@
 """Exits without `finish`, stopped processes, worker output, and inputs that could be misread."""
 
-import array
 import ctypes
 import json
 import os
@@ -14,7 +13,7 @@ from typing import Any
 import numpy
 
 from audit.cluster import kill_processes, pause_processes
-from audit.probes.space import Space, expect_error
+from audit.probes.space import Space, expect_error, fork_client
 
 RESUMING_PROGRAM = """
 import os, signal, sys, tuplelog
@@ -92,27 +91,32 @@ def probe_output(space: Space) -> None:
 def probe_stopped_takers(space: Space) -> None:
     """The agent is paused, so the workers outlive the command with their connections open."""
     cluster, count = space.cluster, BLOCKED_PROCESS_COUNT
-    finish = ["process", "finish", "--force", "--space", space.name]
-    for commands in (
-        [["job", "cancel", space.name]],
-        [["job", "suspend", space.name, "--timeout", "1s"]],
-        [["space", "delete", space.name, "--force"]],
-        [[*finish, f"worker-{rank}"] for rank in range(count)],
+    for command in (
+        ["job", "cancel", space.name],
+        ["job", "suspend", space.name, "--timeout", "1s"],
+        ["space", "delete", space.name, "--force"],
     ):
         run_job(space, "--detach", "-n", str(count), "--", sys.executable, "-c", BLOCKING_PROGRAM)
         space.wait_for_counter("waiter_count", KEYED_WAITER_COUNT)
         expected = [("bait", rank, 0) for rank in range(count)]
         with pause_processes([node.pid for node in cluster.get_nodes("agent")]):
-            for command in commands:
-                cluster.run_checked(*command)
+            cluster.run_checked(*command)
             with space.open() as producer:
                 producer.put_many(expected)
             # The workers send their calls again to the new leaders.
             kill_processes(node.pid for node in cluster.get_nodes("server"))
             cluster.start()
             time.sleep(2)
-            assert space.read_all(("bait", int, int)) == expected, commands
+            assert space.read_all(("bait", int, int)) == expected, command
         cluster.run_checked("space", "delete", space.name, "--force")
+
+
+def probe_finished_taker(space: Space) -> None:
+    with fork_client(lambda: space.open("taker").take(("bait", 0, int))), space.open() as producer:
+        space.wait_for_counter("waiter_count", 1)
+        space.cluster.run_checked("process", "finish", "--space", space.name, "taker")
+        producer.put(("bait", 0, 0))
+        assert producer.try_read(("bait", 0, int))
 
 
 def probe_interrupted_take(space: Space) -> None:
@@ -162,7 +166,7 @@ def probe_values_with_references(space: Space) -> None:
         Variant(),
     ]
     process = space.open()
-    process.checkpoint(array.array("B", b"state"), wait=True)
+    process.checkpoint(b"state", wait=True)
     for value in values:
         with expect_error(TypeError, f"the checkpoint {value!r}"):
             process.checkpoint(value, wait=True)

@@ -97,16 +97,18 @@ def probe_lost_file_lock(space: Space) -> None:
         assert wait_until(lambda: len(blocks) > expected_count, 60), "the puts have stopped"
 
     blocks, is_done = list(BLOCKS), False
+    items = [("item", index, 0) for index in range(3000)]
     with Servers(space) as servers, ThreadPoolExecutor() as executor:
         stream = executor.submit(put_blocks)
         try:
-            for _ in range(3):
+            for index in range(3):
                 wait_for_puts()
                 with pause_processes(old_pids := list(servers.pids)):
                     for node in servers.nodes:
                         (node.data_directory / "lock").unlink()
                     servers.start(0, 1, 2)
-                    wait_for_puts()
+                    with servers.space.open(f"producer-{index}", deadline=60) as producer:
+                        producer.put_many(items[index::3])
                 assert wait_until(lambda: not any(map(is_running, old_pids)), 30)
         finally:
             is_done = True
@@ -114,7 +116,19 @@ def probe_lost_file_lock(space: Space) -> None:
         kill_processes(servers.pids)
         servers.start(0, 1, 2)
         assert servers.space.read_all(TEMPLATE) == blocks, "the blocks differ"
+        assert servers.space.read_all(("item", int, int)) == items, "the items differ"
         servers.cluster.wait_until_healthy()
+
+
+def probe_paused_predecessor(space: Space) -> None:
+    """The kernel keeps the connections to a paused server alive."""
+    with Servers(space) as servers, servers.space.open(deadline=60) as process:
+        assert sorted(process.read_all(TEMPLATE)) == BLOCKS, "the blocks differ"
+        with pause_processes(list(servers.pids)):
+            for node in servers.nodes:
+                (node.data_directory / "lock").unlink()
+            servers.start(0, 1, 2)
+            assert sorted(process.read_all(TEMPLATE)) == BLOCKS, "the blocks differ"
 
 
 def probe_copied_cluster(space: Space) -> None:

@@ -1,0 +1,36 @@
+# Review of the tests that changed after 0.1.0
+
+## Problem
+
+A change that makes a test fail can be "fixed" by weakening the test. A model that wrote none of the changes compared every
+hunk that removes a line from a test, a simulator or the checker with release 0.1.0, and compared the lists of test names.
+
+## Strictness that was lost, and is restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| The simulator, whose oracle was replaced by `tools/checker` | The oracle required every tuple that was put to be taken. The checker notices a lost tuple only if a later call finds no match, and the leak check sees only tuples that remain. Every other rule has an equivalent, and the checker adds fencing, early timeouts and restored checkpoints. | `check_every_tuple_was_taken` |
+| `corrupt_snapshots_of_different_shards_on_every_node_lose_nothing` | The idle case, in which no log has a tail to supply, was dropped without need. The loaded case is stricter: 7 seeds, and no override. | The idle case is back. |
+
+## Changed because the required behaviour changed
+
+| Tests | Verdict |
+|---|---|
+| Three replication tests that cut the power and now kill | As strict. A rebooted majority must now block, which `reboots.rs` asserts. A restart within one boot still needs only a majority. |
+| Two that declare dead peers lost after a reboot; two that replace `--ignore-retired-replicas` by a declaration | As strict. The latter also assert that a declaration without `accepts_data_loss` unblocks nothing. The case that one of them avoids by an extra restart has its own test, which requires recovery without loss. |
+| `disk_without_rollback_marker_votes_only_for_log_as_long_as_every_peer_has` | The same assertions. It waits for a condition instead of 20 ms. |
+| The simulated operator declares destroyed stores lost | Sound. It never does so for an old disk, and the history is still checked in full, so a declaration that loses data fails the seed. |
+| The simulator restores a whole machine instead of a disk with its marker | Stricter for disks: no healing, and no answer within 1 s is assumed. A rollback of memory is no longer simulated. It is a stated assumption, and one replication test and one process test keep its detection covered. |
+| `waiters_keep_their_order_across_a_leader_change_*`, `r02_task_that_was_handed_to_a_crashed_taker_is_replayed` | As strict. A disconnect now withdraws waiters. The entry count is still exact, and the second test now asserts that the handover happened. |
+| `data_directory_of_format_1_is_readable` expects no waiter | Weaker by itself. `tuple_logs_of_format_1_apply_as_released` compares whole snapshots byte for byte, so stored waiters stay covered. |
+| Three "nothing is modified" comparisons omit `*.fence` | As strict for data: those files are empty. |
+| `put_waits_on_a_full_shard_after_the_allowance_of_its_process` | The allowance is gone. Its second half is `put_into_a_long_queue_waits_until_the_shard_is_not_full`. |
+| `fill_file_systems_with_other_files` deletes the ballast; three tests expect `Depleted` | As strict: the same state, at the new highest level. |
+| Six scheduler tests moved to the service | The same counts with one agent, and further cases with 40. |
+| Exit code 0 of a complete replay, bool arrays, the message of `spawn`, a take that creates no space, format version 3 | Each asserts the new behaviour exactly. |
+| Two tests of the signature cache, and one of process groups | Removed with the code that they tested. |
+
+## The audit's own changes
+
+`probe_forwarding` waited for `healthy` while it throttled a server. That server is now evicted, and `status` must say so. The
+probe still waits for the restarted server to lead a third of the shards, and checks the same results.
