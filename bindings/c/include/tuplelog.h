@@ -46,6 +46,8 @@ typedef enum {
   TUPLELOG_STATUS_FAILED = 10,
   // A bug in the library.
   TUPLELOG_STATUS_INTERNAL = 11,
+  // The members of a group called different collectives, or their values cannot be combined.
+  TUPLELOG_STATUS_COLLECTIVE = 12,
 } tuplelog_status;
 
 // The type of a field. Types never match across each other.
@@ -91,6 +93,16 @@ typedef enum {
   // The first index varies fastest, as in Fortran.
   TUPLELOG_ORDER_COLUMN_MAJOR = 1,
 } tuplelog_order;
+
+// How `tuplelog_allreduce` combines values.
+typedef enum {
+  TUPLELOG_OPERATION_SUM = 0,
+  TUPLELOG_OPERATION_PRODUCT = 1,
+  TUPLELOG_OPERATION_MIN = 2,
+  TUPLELOG_OPERATION_MAX = 3,
+  TUPLELOG_OPERATION_AND = 4,
+  TUPLELOG_OPERATION_OR = 5,
+} tuplelog_operation;
 
 // One incarnation of a logical process.
 typedef struct tuplelog_process tuplelog_process;
@@ -141,6 +153,17 @@ typedef struct {
   // Private.
   tuplelog_storage *storage;
 } tuplelog_matches;
+
+// The members of a collective. Each gives the same `name` and `size`, and its own `rank`. A null
+// group is that of the process in its job.
+typedef struct {
+  // The name of the group in its space.
+  const char *name;
+  // The index of the caller, from 0.
+  int64_t rank;
+  // The number of members.
+  int64_t size;
+} tuplelog_group;
 
 // What to open. A null string stands for its `TUPLELOG_*` environment variable.
 typedef struct {
@@ -227,6 +250,19 @@ tuplelog_status tuplelog_put_and_take_each(tuplelog_process *process,
                                            size_t template_count,
                                            tuplelog_matches *matches);
 
+// Starts a `tuplelog_put_and_take_each` that continues while the program computes. Until
+// `tuplelog_wait_exchange`, calls and checkpoints are refused.
+tuplelog_status tuplelog_start_exchange(tuplelog_process *process,
+                                        const tuplelog_tuple *tuples,
+                                        size_t tuple_count,
+                                        const tuplelog_tuple *templates,
+                                        size_t template_count);
+
+// Waits until the tuples of `tuplelog_start_exchange` are durable. `matches` gets one tuple for each
+// of its templates.
+tuplelog_status tuplelog_wait_exchange(tuplelog_process *process,
+                                       tuplelog_matches *matches);
+
 // Waits for a match of the template of `fields`, and removes up to `max_count` matches.
 tuplelog_status tuplelog_take_many(tuplelog_process *process,
                                    const tuplelog_field *fields,
@@ -253,6 +289,74 @@ tuplelog_status tuplelog_spawn(tuplelog_process *process,
                                const char *name,
                                const char *const *command,
                                size_t word_count);
+
+// Copies `value` as the variable `name` of the next `tuplelog_checkpoint_variables`.
+tuplelog_status tuplelog_add_variable(tuplelog_process *process,
+                                      const char *name,
+                                      tuplelog_field value);
+
+// Like `tuplelog_checkpoint`, with the variables that were added since the last call of this.
+tuplelog_status tuplelog_checkpoint_variables(tuplelog_process *process, bool wait);
+
+// `matches` gets one tuple, whose only field is the variable `name` of the restored checkpoint.
+// Fails unless it has `field_type`, which is a `tuplelog_type`. An array without dimensions, such as
+// a NumPy scalar, may also be restored as an int, a float or a bool.
+tuplelog_status tuplelog_restore_variable(tuplelog_process *process,
+                                          const char *name,
+                                          uint32_t field_type,
+                                          tuplelog_matches *matches);
+
+// Like `tuplelog_checkpoint`, with the contents of the file `path`, which the program has closed.
+tuplelog_status tuplelog_checkpoint_file(tuplelog_process *process, const char *path, bool wait);
+
+// Replaces the file `path` with the restored checkpoint, and sets `is_restored` to whether there is
+// one.
+tuplelog_status tuplelog_restore_file(tuplelog_process *process,
+                                      const char *path,
+                                      bool *is_restored);
+
+// Returns once every member of `group` has called it. All members must call the same collectives in
+// the same order.
+tuplelog_status tuplelog_barrier(tuplelog_process *process, const tuplelog_group *group);
+
+// `matches` gets one tuple, whose only field is the `value` of rank `root`. The `value` of another
+// member is ignored.
+tuplelog_status tuplelog_broadcast(tuplelog_process *process,
+                                   tuplelog_field value,
+                                   int64_t root,
+                                   const tuplelog_group *group,
+                                   tuplelog_matches *matches);
+
+// `matches` gets one tuple, whose only field combines the values of all members in a fixed order.
+// `operation` is a `tuplelog_operation`.
+tuplelog_status tuplelog_allreduce(tuplelog_process *process,
+                                   tuplelog_field value,
+                                   uint32_t operation,
+                                   const tuplelog_group *group,
+                                   tuplelog_matches *matches);
+
+// At rank `root`, `matches` gets one tuple for each rank, whose only field is the `value` of that
+// rank. At other members it is empty.
+tuplelog_status tuplelog_gather(tuplelog_process *process,
+                                tuplelog_field value,
+                                int64_t root,
+                                const tuplelog_group *group,
+                                tuplelog_matches *matches);
+
+// Like `tuplelog_gather`, but every member gets the tuples.
+tuplelog_status tuplelog_allgather(tuplelog_process *process,
+                                   tuplelog_field value,
+                                   const tuplelog_group *group,
+                                   tuplelog_matches *matches);
+
+// `matches` gets one tuple, whose only field is `values[rank]` of rank `root`. The `values` of
+// another member are ignored.
+tuplelog_status tuplelog_scatter(tuplelog_process *process,
+                                 const tuplelog_field *values,
+                                 size_t value_count,
+                                 int64_t root,
+                                 const tuplelog_group *group,
+                                 tuplelog_matches *matches);
 
 // Returns an int field.
 tuplelog_field tuplelog_int(int64_t value);

@@ -13,7 +13,7 @@ use crate::process::{Handle, convert_seconds, run_call};
 use crate::status::Status;
 
 /// Runs a call that returns tuples. A null `matches` is refused before the call takes anything.
-fn run_matching_call<T: IntoIterator<Item = Tuple>>(
+pub(crate) fn run_matching_call<T: IntoIterator<Item = Tuple>>(
     handle: Option<&mut Handle>,
     matches: Option<&mut MaybeUninit<Matches>>,
     call: impl FnOnce(&mut Process) -> Result<T>,
@@ -159,6 +159,35 @@ pub unsafe extern "C" fn tuplelog_put_and_take_each(
         };
         process.put_and_take_each(tuples, &templates)
     })
+}
+
+/// Starts a `tuplelog_put_and_take_each` that continues while the program computes. Until
+/// `tuplelog_wait_exchange`, calls and checkpoints are refused.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_start_exchange(
+    process: Option<&mut Handle>,
+    tuples: *const TupleView,
+    tuple_count: usize,
+    templates: *const TupleView,
+    template_count: usize,
+) -> Status {
+    run_call(process, |process| {
+        // SAFETY: the contract is the same.
+        let (tuples, templates) = unsafe {
+            (copy_tuples(tuples, tuple_count)?, copy_templates(templates, template_count)?)
+        };
+        process.start_exchange(tuples, &templates)
+    })
+}
+
+/// Waits until the tuples of `tuplelog_start_exchange` are durable. `matches` gets one tuple for each
+/// of its templates.
+#[unsafe(no_mangle)]
+pub extern "C" fn tuplelog_wait_exchange(
+    process: Option<&mut Handle>,
+    matches: Option<&mut MaybeUninit<Matches>>,
+) -> Status {
+    run_matching_call(process, matches, Process::wait_exchange)
 }
 
 /// Waits for a match of the template of `fields`, and removes up to `max_count` matches.

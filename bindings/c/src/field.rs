@@ -124,7 +124,7 @@ impl Field {
         }
     }
 
-    pub(crate) unsafe fn borrow_data(&self, max_length: usize) -> Result<&[u8]> {
+    pub(crate) unsafe fn borrow_data<'a>(&self, max_length: usize) -> Result<&'a [u8]> {
         // SAFETY: the contract covers the pointers in a field.
         unsafe { borrow_slice(self.data.cast(), self.length, max_length, "the data of a field") }
     }
@@ -135,21 +135,30 @@ impl Field {
     }
 
     pub(crate) unsafe fn copy_value(&self) -> Result<Value> {
+        // SAFETY: the contract is the same.
+        unsafe { self.convert_value(MAX_TUPLE_BYTES, Bytes::copy_from_slice) }
+    }
+
+    /// `convert_data` gets the memory of the caller, which is valid until the call returns.
+    pub(crate) unsafe fn convert_value<'a>(
+        &self,
+        max_length: usize,
+        convert_data: fn(&'a [u8]) -> Bytes,
+    ) -> Result<Value> {
         let Some(field_type) = self.get_type()?.filter(|_| !self.is_wildcard) else {
             return Err(reject_argument("a field is a wildcard, which only a template may have"));
         };
         // SAFETY: the contract is the same.
-        let (data, layout) = unsafe { (self.borrow_data(MAX_TUPLE_BYTES)?, self.borrow_layout()?) };
+        let (data, layout) = unsafe { (self.borrow_data(max_length)?, self.borrow_layout()?) };
         Ok(match field_type {
             FieldType::Int => Value::Int(self.integer),
             FieldType::Float => Value::Float(self.real),
             FieldType::Bool => Value::Bool(self.integer != 0),
             FieldType::Str => decode_text(data, "a string field")?.into(),
-            FieldType::Bytes => data.into(),
+            FieldType::Bytes => convert_data(data).into(),
             FieldType::Array => {
                 let Layout { element_type, order, shape } = layout;
-                Array::new(element_type, order, shape.to_vec(), Bytes::copy_from_slice(data))?
-                    .into()
+                Array::new(element_type, order, shape.to_vec(), convert_data(data))?.into()
             }
         })
     }
@@ -162,7 +171,7 @@ impl Field {
         unsafe { self.copy_value() }.map(Pattern::Equal)
     }
 
-    fn get_type(&self) -> Result<Option<FieldType>> {
+    pub(crate) fn get_type(&self) -> Result<Option<FieldType>> {
         decode_enumerator(&FIELD_TYPES, self.field_type, "the type of a field")
     }
 }
@@ -248,7 +257,7 @@ pub unsafe extern "C" fn tuplelog_get_field(
 ) -> Status {
     run_guarded(|| {
         let expected_type = tuplelog_wildcard(field_type).get_type()?;
-        // A checkpoint of the Fortran client may have more fields than a tuple in a space.
+        // The result of a gather in Fortran may have more fields than a tuple in a space.
         let max_count = i32::MAX as usize;
         // SAFETY: the contract covers the pointer in a tuple.
         let fields = unsafe { borrow_slice(tuple.fields, tuple.field_count, max_count, "fields") }?;

@@ -12,6 +12,8 @@
 
 mod array;
 mod calls;
+mod checkpoints;
+mod collectives;
 mod field;
 mod matches;
 mod pointer;

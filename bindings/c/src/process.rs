@@ -7,7 +7,7 @@ use std::ptr;
 use std::time::Duration;
 
 use tuplelog::limits::MAX_CHECKPOINT_BYTES;
-use tuplelog::{OpenOptions, Process, Result};
+use tuplelog::{CheckpointBuilder, OpenOptions, Process, Result};
 
 use crate::pointer::{borrow_bytes, borrow_slice, borrow_text, require_pointer};
 use crate::status::{Status, reject_argument, report_panic, run_guarded};
@@ -15,7 +15,8 @@ use crate::stdio::{enable_line_buffering, flush_stdout};
 
 /// One incarnation of a logical process.
 pub struct Handle {
-    process: Process,
+    pub(crate) process: Process,
+    pub(crate) next_checkpoint: CheckpointBuilder,
     /// The outcome of a call that panicked is unknown, so no call may follow it.
     has_panicked: bool,
 }
@@ -68,13 +69,20 @@ pub(crate) fn run_call(
     handle: Option<&mut Handle>,
     call: impl FnOnce(&mut Process) -> Result<()>,
 ) -> Status {
+    run_with_handle(handle, |handle| call(&mut handle.process))
+}
+
+pub(crate) fn run_with_handle(
+    handle: Option<&mut Handle>,
+    call: impl FnOnce(&mut Handle) -> Result<()>,
+) -> Status {
     if handle.as_ref().is_some_and(|handle| handle.has_panicked) {
         return report_panic();
     }
     run_guarded(|| {
         let handle = require_pointer(handle, "process")?;
         handle.has_panicked = true;
-        let result = call(&mut handle.process);
+        let result = call(handle);
         handle.has_panicked = false;
         result
     })
@@ -93,7 +101,11 @@ pub unsafe extern "C" fn tuplelog_open(
         let options = options.map(|options| unsafe { options.convert() }).transpose()?;
         let process = options.unwrap_or_default().open()?;
         enable_line_buffering();
-        *output = Box::into_raw(Box::new(Handle { process, has_panicked: false }));
+        *output = Box::into_raw(Box::new(Handle {
+            process,
+            next_checkpoint: CheckpointBuilder::new(),
+            has_panicked: false,
+        }));
         Ok(())
     })
 }

@@ -37,6 +37,8 @@ pub enum Status {
     Failed = 10,
     /// A bug in the library.
     Internal = 11,
+    /// The members of a group called different collectives, or their values cannot be combined.
+    Collective = 12,
 }
 
 impl From<&Error> for Status {
@@ -51,6 +53,7 @@ impl From<&Error> for Status {
             Error::Unavailable { .. } => Self::Unavailable,
             Error::Configuration(_) => Self::Configuration,
             Error::ReplayComplete { .. } => Self::ReplayComplete,
+            Error::Collective { .. } => Self::Collective,
             _ => Self::Failed,
         }
     }

@@ -10,7 +10,10 @@ use std::sync::LazyLock;
 use std::time::Duration;
 use std::{env, fs};
 
-use tuplelog::{Array, FieldType, OpenOptions, Order, Process, Template, Tuple, template, tuple};
+use tuplelog::{
+    Array, CheckpointBuilder, FieldType, Group, OpenOptions, Order, Process, Reduction, Template,
+    Tuple, template, tuple,
+};
 use tuplelog_local::{LocalCluster, LocalOptions};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -28,6 +31,8 @@ static BUILD_DIRECTORY: LazyLock<PathBuf> = LazyLock::new(|| {
         cc "$1/c/examples/ring.c" -o programs/ring-c $(pkg-config --cflags --libs tuplelog)
         gfortran -Ofast "$1/fortran/tests/values.f90" -o programs/values-fortran \
             $(pkg-config --cflags --libs tuplelog-fortran)
+        gfortran "$1/../examples/stencil/model.f90" "$1/../examples/stencil/stencil.f90" \
+            -o programs/stencil $(pkg-config --cflags --libs tuplelog-fortran)
         gfortran "$1/fortran/examples/ring.f90" -o programs/ring-fortran \
             $(pkg-config --cflags --libs tuplelog-fortran)"#;
     let directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("bindings");
@@ -84,6 +89,18 @@ impl TestCluster {
         let mut command = Command::new(BUILD_DIRECTORY.join("programs").join(program));
         command.env("TUPLELOG_CLUSTER", self.0.cluster_file()).env("TUPLELOG_PROCESS", name);
         command.envs([("TUPLELOG_SPACE", "test"), ("TUPLELOG_RANK", "0"), ("TUPLELOG_SIZE", "2")]);
+        command
+    }
+
+    /// Returns a command for the program `group` in `language`, under the process name `name`.
+    fn create_group_command(&self, language: &str, name: &str) -> Command {
+        if language != "python" {
+            return self.create_command(format!("group-{language}"), name);
+        }
+        let interpreter =
+            env::var_os("TUPLELOG_TEST_PYTHON").expect("`cargo xtask bindings` sets it");
+        let mut command = self.create_command(interpreter, name);
+        command.arg(format!("{BINDINGS_DIRECTORY}/c/tests/programs/group.py"));
         command
     }
 }
@@ -225,4 +242,93 @@ fn fortran_take_into_an_array_of_another_type_loses_no_tuple() {
     let cluster = TestCluster::start();
     Program::start(cluster.create_command("values-fortran", "worker").arg("mismatch"))
         .expect_success();
+}
+
+/// The test is rank 3. It kills the others while they need its part of an allreduce.
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn group_of_every_language_completes_its_collectives_after_sigkill() {
+    let cluster = TestCluster::start();
+    let start_members = || {
+        ["c", "fortran", "python"].map(|language| {
+            Program::start(cluster.create_group_command(language, language).arg("collectives"))
+        })
+    };
+    let (members, mut process) = (start_members(), cluster.open_process());
+    let group = Group::new("languages", 3, 4).unwrap();
+    let group = Some(&group);
+    assert_eq!(process.broadcast(None, 0, group), Ok(create_grid().into()));
+    assert_eq!(process.broadcast(None, 1, group), Ok(42.into()));
+    assert_eq!(process.scatter(Vec::new(), 1, group), Ok(13.into()));
+    assert_eq!(process.gather(13, 1, group), Ok(None));
+    assert_eq!(process.allgather(13, group), Ok(tuple![10, 11, 12, 13].0));
+
+    drop(members);
+    let members = start_members();
+
+    assert_eq!(process.allreduce(13, Reduction::Max, group), Ok(13.into()));
+    let [parts, sums] =
+        [[1.0, 0.5], [4.0, 2.0]].map(|pair| Array::from_elements(&[2], &pair).unwrap());
+    assert_eq!(process.allreduce(parts, Reduction::Sum, group), Ok(sums.into()));
+    process.barrier(group).unwrap();
+    members.into_iter().for_each(|member| drop(member.expect_success()));
+}
+
+fn create_grid() -> Array {
+    Array::from_elements(&[2, 3], &[1.0_f32, 2.0, 3.0, 4.0, 5.0, 6.0]).unwrap()
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn variables_and_files_are_restored_by_every_other_language() {
+    const LANGUAGES: [&str; 7] = ["fortran", "c", "python", "fortran", "python", "c", "fortran"];
+    let cluster = TestCluster::start();
+    let mut checkpoint = CheckpointBuilder::new();
+    checkpoint.add_value("step", 0).unwrap();
+    checkpoint.add_value("grid", create_grid()).unwrap();
+    cluster.open_process().checkpoint_and_wait(checkpoint).unwrap();
+    for language in LANGUAGES {
+        Program::start(cluster.create_group_command(language, "rust").arg("variables"))
+            .expect_success();
+    }
+    let variables = cluster.open_process().restore_variables().unwrap().unwrap();
+    let grid = variables.get_array("grid").unwrap();
+    assert_eq!((variables.get_int("step"), grid.order()), (Ok(7), Order::ColumnMajor));
+    assert_eq!(grid.to_elements(), Some(vec![1.0_f32, 4.0, 2.0, 5.0, 3.0, 6.0]));
+
+    let [written, restored] = ["written", "restored"].map(|name| BUILD_DIRECTORY.join(name));
+    let mut expected = "rust";
+    fs::write(&written, expected).unwrap();
+    cluster.open_process().checkpoint_file_and_wait(&written).unwrap();
+    for language in ["c", "fortran", "python"] {
+        fs::write(&written, language).unwrap();
+        let mut command = cluster.create_group_command(language, "rust");
+        Program::start(command.arg("file").current_dir(&*BUILD_DIRECTORY)).expect_success();
+        assert_eq!(fs::read_to_string(&restored).unwrap(), expected);
+        expected = language;
+    }
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn stencil_with_a_killed_rank_prints_the_totals_of_an_undisturbed_run() {
+    let [expected, actual] = [false, true].map(|is_killed| {
+        let cluster = TestCluster::start();
+        let start_rank = |rank: u32| {
+            let mut command = cluster.create_command("stencil", &format!("worker-{rank}"));
+            Program::start(command.env("TUPLELOG_RANK", rank.to_string()).args(["600", "50"]))
+        };
+        let (mut first, mut second) = (start_rank(0), start_rank(1));
+        let stdout = BufReader::new(first.0.as_mut().unwrap().stdout.take().unwrap());
+        let mut lines = stdout.lines().map(Result::unwrap);
+        let mut totals: Vec<_> = lines.by_ref().take(2).collect();
+        if is_killed {
+            drop(second);
+            second = start_rank(1);
+        }
+        second.expect_success();
+        totals.extend(lines);
+        totals
+    });
+    assert_eq!((actual.len(), &actual), (6, &expected));
 }

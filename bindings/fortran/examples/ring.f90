@@ -9,17 +9,15 @@ program ring
   implicit none
 
   type(tuplelog_process) :: process
-  type(tuplelog_tuple) :: checkpoint
   real(real64), allocatable :: cells(:), halo(:)
   integer :: rank, neighbor, step
 
   call tuplelog_open(process)
   rank = tuplelog_rank(process)
   neighbor = mod(rank + 1, tuplelog_size(process))
-  call tuplelog_restored_checkpoint(process, checkpoint)
-  if (tuplelog_field_count(checkpoint) > 0) then
-    call tuplelog_get(checkpoint, 1, step)
-    call tuplelog_get(checkpoint, 2, cells)
+  if (tuplelog_has_checkpoint(process)) then
+    call tuplelog_restore_variable(process, "step", step)
+    call tuplelog_restore_allocatable(process, "cells", cells)
   else
     step = 0
     cells = [0, 0, 0, 0]
@@ -32,9 +30,9 @@ program ring
     cells = (cells + halo) / 2 + [0, 1, 2, 3]
     step = step + 1
     if (tuplelog_is_checkpoint_due(process) .or. mod(step, 20) == 0) then
-      checkpoint = tuplelog_fields(step)
-      call tuplelog_add(checkpoint, cells)
-      call tuplelog_checkpoint(process, checkpoint, wait=.true.)
+      call tuplelog_add_variable(process, "step", step)
+      call tuplelog_add_variable(process, "cells", cells)
+      call tuplelog_checkpoint_variables(process, wait=.true.)
     end if
   end do
   print '(a, f0.3)', "last cell: ", cells(4)

@@ -2,11 +2,15 @@
   use, intrinsic :: iso_fortran_env, only: int8, int32, int64, real32, real64
   use tuplelog_c_api
   use tuplelog_calls
+  use tuplelog_checkpoints
+  use tuplelog_collectives
   use tuplelog_errors
   use tuplelog_tuples
   implicit none
   private
   public :: tuplelog_add, tuplelog_get, tuplelog_put, tuplelog_take, tuplelog_read
+  public :: tuplelog_copy_array, tuplelog_broadcast, tuplelog_allreduce
+  public :: tuplelog_add_variable, tuplelog_restore_variable, tuplelog_restore_allocatable
 
   interface tuplelog_add
     module procedure add_rank1, add_rank2, add_rank3, add_rank4
@@ -26,6 +30,36 @@
 
   interface tuplelog_read
     module procedure read_rank1, read_rank2, read_rank3, read_rank4
+  end interface
+
+  interface tuplelog_copy_array
+    module procedure copy_field_rank1, copy_field_rank2
+    module procedure copy_field_rank3, copy_field_rank4
+  end interface
+
+  interface tuplelog_broadcast
+    module procedure broadcast_rank1, broadcast_rank2
+    module procedure broadcast_rank3, broadcast_rank4
+  end interface
+
+  interface tuplelog_allreduce
+    module procedure allreduce_rank1, allreduce_rank2
+    module procedure allreduce_rank3, allreduce_rank4
+  end interface
+
+  interface tuplelog_add_variable
+    module procedure add_variable_rank1, add_variable_rank2
+    module procedure add_variable_rank3, add_variable_rank4
+  end interface
+
+  interface tuplelog_restore_variable
+    module procedure restore_variable_rank1, restore_variable_rank2
+    module procedure restore_variable_rank3, restore_variable_rank4
+  end interface
+
+  interface tuplelog_restore_allocatable
+    module procedure restore_allocatable_rank1, restore_allocatable_rank2
+    module procedure restore_allocatable_rank3, restore_allocatable_rank4
   end interface
 
   ! The size of a logical and the bits of `.true.` depend on the compiler, so it is stored as 0 or 1.
@@ -64,13 +98,86 @@ contains
   integer(c_int) function copy_elements(field, elements, extents)
     type(c_field), intent(in) :: field
     integer(int64), intent(in) :: extents(:)
-    STORED_ELEMENT, intent(out), target :: elements(product(extents))
+    STORED_ELEMENT, intent(inout), target :: elements(product(extents))
     type(c_ptr) :: destination
     destination = c_null_ptr
     if (product(extents) > 0) destination = c_loc(elements)
     copy_elements = c_copy_array(field, ELEMENT_CODE, tuplelog_order_column_major, extents, &
                                  size(extents, kind=c_size_t), destination)
   end function
+
+  !> Copies `field` to `elements`, which stay unchanged if it has another type or shape.
+  subroutine fill_elements(field, elements, extents, stat)
+    type(c_field), intent(in) :: field
+    integer(int64), intent(in) :: extents(:)
+    ELEMENT, intent(inout) :: elements(product(extents))
+    integer, intent(out), optional :: stat
+    integer(c_int) :: status
+#ifdef IS_LOGICAL
+    integer(int8), allocatable :: stored(:)
+    allocate (stored(product(extents)))
+    status = copy_elements(field, stored, extents)
+    if (status == tuplelog_status_ok) elements = stored /= 0
+#else
+    status = copy_elements(field, elements, extents)
+#endif
+    call report_status(status, stat)
+  end subroutine
+
+  !> Copies the one field in `matches` to `elements`, and frees it. After a failed call it changes
+  !> nothing.
+  subroutine copy_only_array(matches, elements, extents, stat)
+    type(c_matches), intent(inout) :: matches
+    integer(int64), intent(in) :: extents(:)
+    ELEMENT, intent(inout) :: elements(product(extents))
+    integer, intent(inout), optional :: stat
+    type(c_field), pointer :: fields(:)
+    if (matches%tuple_count == 0) return
+    fields => view_match(matches, 1)
+    call fill_elements(fields(1), elements, extents, stat)
+    call c_free_matches(matches)
+  end subroutine
+
+  !> Returns a field that borrows `extents`, and `elements` or their stored form in `storage`.
+  type(c_field) function view_elements(elements, extents, storage)
+    integer(int64), intent(in), contiguous, target :: extents(:)
+    ELEMENT, intent(in), target :: elements(product(extents))
+    integer(int8), allocatable, intent(out), target :: storage(:)
+#ifdef IS_LOGICAL
+    storage = merge(1_int8, 0_int8, elements)
+    view_elements = view_array(storage, extents)
+#else
+    allocate (storage(0))
+    view_elements = view_array(elements, extents)
+#endif
+  end function
+
+  !> Replaces `elements` with the result of `collective`, whose root or operation is `argument`.
+  subroutine run_collective(collective, process, elements, extents, argument, group, stat)
+    procedure(broadcast_field) :: collective
+    type(tuplelog_process), intent(inout) :: process
+    integer(int64), intent(in), contiguous, target :: extents(:)
+    ELEMENT, intent(inout), target :: elements(product(extents))
+    integer, intent(in) :: argument
+    type(tuplelog_group), intent(in), optional :: group
+    integer, intent(out), optional :: stat
+    integer(int8), allocatable, target :: storage(:)
+    type(c_matches) :: matches
+    call collective(process, view_elements(elements, extents, storage), argument, matches, group, stat)
+    if (matches%tuple_count == 0) return
+    call copy_only_array(matches, elements, extents, stat)
+    call close_after_failed_copy(process, stat)
+  end subroutine
+
+  subroutine add_variable_elements(process, name, elements, extents, stat)
+    type(tuplelog_process), intent(inout) :: process
+    character(*), intent(in) :: name
+    integer(int64), intent(in), contiguous, target :: extents(:)
+    ELEMENT, intent(in), target :: elements(product(extents))
+    integer, intent(out), optional :: stat
+    integer(int8), allocatable, target :: storage(:)
+    call add_variable_field(process, name, view_elements(elements, extents, storage), stat)
+  end subroutine
 
 #define RANK 1
 #define DIMENSIONS :
@@ -82,6 +189,12 @@ contains
 #define READ_ARRAY read_rank1
 #define MATCH_ARRAY match_rank1
 #define COPY_ARRAY copy_rank1
+#define COPY_FIELD copy_field_rank1
+#define BROADCAST_ARRAY broadcast_rank1
+#define ALLREDUCE_ARRAY allreduce_rank1
+#define ADD_VARIABLE add_variable_rank1
+#define RESTORE_VARIABLE restore_variable_rank1
+#define RESTORE_ALLOCATABLE restore_allocatable_rank1
 #include "rank.inc"
 
 #define RANK 2
@@ -94,6 +207,12 @@ contains
 #define READ_ARRAY read_rank2
 #define MATCH_ARRAY match_rank2
 #define COPY_ARRAY copy_rank2
+#define COPY_FIELD copy_field_rank2
+#define BROADCAST_ARRAY broadcast_rank2
+#define ALLREDUCE_ARRAY allreduce_rank2
+#define ADD_VARIABLE add_variable_rank2
+#define RESTORE_VARIABLE restore_variable_rank2
+#define RESTORE_ALLOCATABLE restore_allocatable_rank2
 #include "rank.inc"
 
 #define RANK 3
@@ -106,6 +225,12 @@ contains
 #define READ_ARRAY read_rank3
 #define MATCH_ARRAY match_rank3
 #define COPY_ARRAY copy_rank3
+#define COPY_FIELD copy_field_rank3
+#define BROADCAST_ARRAY broadcast_rank3
+#define ALLREDUCE_ARRAY allreduce_rank3
+#define ADD_VARIABLE add_variable_rank3
+#define RESTORE_VARIABLE restore_variable_rank3
+#define RESTORE_ALLOCATABLE restore_allocatable_rank3
 #include "rank.inc"
 
 #define RANK 4
@@ -118,6 +243,12 @@ contains
 #define READ_ARRAY read_rank4
 #define MATCH_ARRAY match_rank4
 #define COPY_ARRAY copy_rank4
+#define COPY_FIELD copy_field_rank4
+#define BROADCAST_ARRAY broadcast_rank4
+#define ALLREDUCE_ARRAY allreduce_rank4
+#define ADD_VARIABLE add_variable_rank4
+#define RESTORE_VARIABLE restore_variable_rank4
+#define RESTORE_ALLOCATABLE restore_allocatable_rank4
 #include "rank.inc"
 
 #undef ELEMENT

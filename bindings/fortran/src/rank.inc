@@ -93,6 +93,66 @@
     call c_free_matches(matches)
   end subroutine
 
+  subroutine COPY_FIELD(tuple, index, array, stat)
+    type(tuplelog_tuple), intent(in), target :: tuple
+    integer, intent(in) :: index
+    ELEMENT, intent(inout) :: array(DIMENSIONS)
+    integer, intent(out), optional :: stat
+    type(c_field) :: field
+    if (get_field(tuple, index, tuplelog_type_array, field, stat)) &
+      call fill_elements(field, array, shape(array, int64), stat)
+  end subroutine
+
+  subroutine BROADCAST_ARRAY(process, array, root, group, stat)
+    type(tuplelog_process), intent(inout) :: process
+    ELEMENT, intent(inout) :: array(DIMENSIONS)
+    integer, intent(in) :: root
+    type(tuplelog_group), intent(in), optional :: group
+    integer, intent(out), optional :: stat
+    call run_collective(broadcast_field, process, array, shape(array, int64), root, group, stat)
+  end subroutine
+
+  subroutine ALLREDUCE_ARRAY(process, array, operation, group, stat)
+    type(tuplelog_process), intent(inout) :: process
+    ELEMENT, intent(inout) :: array(DIMENSIONS)
+    integer, intent(in) :: operation
+    type(tuplelog_group), intent(in), optional :: group
+    integer, intent(out), optional :: stat
+    call run_collective(allreduce_field, process, array, shape(array, int64), operation, group, stat)
+  end subroutine
+
+  subroutine ADD_VARIABLE(process, name, array, stat)
+    type(tuplelog_process), intent(inout) :: process
+    character(*), intent(in) :: name
+    ELEMENT, intent(in) :: array(DIMENSIONS)
+    integer, intent(out), optional :: stat
+    call add_variable_elements(process, name, array, shape(array, int64), stat)
+  end subroutine
+
+  subroutine RESTORE_VARIABLE(process, name, array, stat)
+    type(tuplelog_process), intent(inout) :: process
+    character(*), intent(in) :: name
+    ELEMENT, intent(inout) :: array(DIMENSIONS)
+    integer, intent(out), optional :: stat
+    type(c_matches) :: matches
+    call restore_variable_field(process, name, tuplelog_type_array, matches, stat)
+    call copy_only_array(matches, array, shape(array, int64), stat)
+  end subroutine
+
+  subroutine RESTORE_ALLOCATABLE(process, name, array, stat)
+    type(tuplelog_process), intent(inout) :: process
+    character(*), intent(in) :: name
+    ELEMENT, allocatable, intent(inout) :: array(DIMENSIONS)
+    integer, intent(out), optional :: stat
+    type(c_field), pointer :: fields(:)
+    type(c_matches) :: matches
+    call restore_variable_field(process, name, tuplelog_type_array, matches, stat)
+    if (matches%tuple_count == 0) return
+    fields => view_match(matches, 1)
+    call COPY_ARRAY(fields(1), array, stat)
+    call c_free_matches(matches)
+  end subroutine
+
   !> As in an assignment, an `array` that has the shape of `field` keeps its bounds.
   subroutine COPY_ARRAY(field, array, stat)
     type(c_field), intent(in) :: field
@@ -133,3 +193,9 @@
 #undef READ_ARRAY
 #undef MATCH_ARRAY
 #undef COPY_ARRAY
+#undef COPY_FIELD
+#undef BROADCAST_ARRAY
+#undef ALLREDUCE_ARRAY
+#undef ADD_VARIABLE
+#undef RESTORE_VARIABLE
+#undef RESTORE_ALLOCATABLE

@@ -2,6 +2,8 @@
 module tuplelog
   use tuplelog_c_api
   use tuplelog_calls
+  use tuplelog_checkpoints
+  use tuplelog_collectives
   use tuplelog_errors
   use tuplelog_tuples
   use tuplelog_int32_arrays
@@ -19,8 +21,18 @@ module tuplelog
   public :: tuplelog_put_many, tuplelog_take_each, tuplelog_take_many, tuplelog_read_all
   public :: tuplelog_put_and_take_each, tuplelog_record, tuplelog_spawn
   public :: tuplelog_checkpoint, tuplelog_is_checkpoint_due, tuplelog_restored_checkpoint
+  public :: tuplelog_add_variable, tuplelog_checkpoint_variables, tuplelog_restore_variable
+  public :: tuplelog_has_checkpoint, tuplelog_restore_allocatable
+  public :: tuplelog_checkpoint_file, tuplelog_restore_file
+  public :: tuplelog_start_exchange, tuplelog_wait_exchange
+
+  public :: tuplelog_group, tuplelog_barrier, tuplelog_broadcast, tuplelog_allreduce
+  public :: tuplelog_gather, tuplelog_allgather, tuplelog_scatter
+  public :: tuplelog_operation_sum, tuplelog_operation_product, tuplelog_operation_min
+  public :: tuplelog_operation_max, tuplelog_operation_and, tuplelog_operation_or
 
   public :: tuplelog_tuple, tuplelog_fields, tuplelog_add, tuplelog_get, tuplelog_field_count
+  public :: tuplelog_copy_array
   public :: tuplelog_wildcard, tuplelog_any, tuplelog_any_int, tuplelog_any_float
   public :: tuplelog_any_bool, tuplelog_any_str, tuplelog_any_bytes, tuplelog_any_array
 
@@ -29,4 +41,5 @@ module tuplelog
   public :: tuplelog_status_retention_limit, tuplelog_status_authentication
   public :: tuplelog_status_unavailable, tuplelog_status_configuration
   public :: tuplelog_status_replay_complete, tuplelog_status_failed, tuplelog_status_internal
+  public :: tuplelog_status_collective
 end module

@@ -16,6 +16,16 @@ module tuplelog_c_api
     enumerator :: tuplelog_status_replay_complete = 9
     enumerator :: tuplelog_status_failed = 10
     enumerator :: tuplelog_status_internal = 11
+    enumerator :: tuplelog_status_collective = 12
+  end enum
+
+  enum, bind(c)
+    enumerator :: tuplelog_operation_sum = 0
+    enumerator :: tuplelog_operation_product = 1
+    enumerator :: tuplelog_operation_min = 2
+    enumerator :: tuplelog_operation_max = 3
+    enumerator :: tuplelog_operation_and = 4
+    enumerator :: tuplelog_operation_or = 5
   end enum
 
   enum, bind(c)
@@ -69,6 +79,12 @@ module tuplelog_c_api
     type(c_ptr) :: space = c_null_ptr
     type(c_ptr) :: name = c_null_ptr
     real(c_double) :: deadline_seconds = 0
+  end type
+
+  type, bind(c) :: c_group
+    type(c_ptr) :: name = c_null_ptr
+    integer(c_int64_t) :: rank = 0
+    integer(c_int64_t) :: size = 0
   end type
 
   abstract interface
@@ -151,6 +167,72 @@ module tuplelog_c_api
       type(c_matches), intent(out) :: matches
     end function
 
+    integer(c_int) function c_start_exchange(process, tuples, tuple_count, templates, template_count) &
+        bind(c, name="tuplelog_start_exchange")
+      import
+      type(c_ptr), value :: process
+      type(c_tuple), intent(in) :: tuples(*), templates(*)
+      integer(c_size_t), value :: tuple_count, template_count
+    end function
+
+    integer(c_int) function c_wait_exchange(process, matches) &
+        bind(c, name="tuplelog_wait_exchange")
+      import
+      type(c_ptr), value :: process
+      type(c_matches), intent(out) :: matches
+    end function
+
+    integer(c_int) function c_barrier(process, group) &
+        bind(c, name="tuplelog_barrier")
+      import
+      type(c_ptr), value :: process, group
+    end function
+
+    integer(c_int) function c_broadcast(process, field, root, group, matches) &
+        bind(c, name="tuplelog_broadcast")
+      import
+      type(c_ptr), value :: process, group
+      type(c_field), value :: field
+      integer(c_int64_t), value :: root
+      type(c_matches), intent(out) :: matches
+    end function
+
+    integer(c_int) function c_allreduce(process, field, operation, group, matches) &
+        bind(c, name="tuplelog_allreduce")
+      import
+      type(c_ptr), value :: process, group
+      type(c_field), value :: field
+      integer(c_int32_t), value :: operation
+      type(c_matches), intent(out) :: matches
+    end function
+
+    integer(c_int) function c_gather(process, field, root, group, matches) &
+        bind(c, name="tuplelog_gather")
+      import
+      type(c_ptr), value :: process, group
+      type(c_field), value :: field
+      integer(c_int64_t), value :: root
+      type(c_matches), intent(out) :: matches
+    end function
+
+    integer(c_int) function c_allgather(process, field, group, matches) &
+        bind(c, name="tuplelog_allgather")
+      import
+      type(c_ptr), value :: process, group
+      type(c_field), value :: field
+      type(c_matches), intent(out) :: matches
+    end function
+
+    integer(c_int) function c_scatter(process, fields, field_count, root, group, matches) &
+        bind(c, name="tuplelog_scatter")
+      import
+      type(c_ptr), value :: process, group
+      type(c_field), intent(in) :: fields(*)
+      integer(c_size_t), value :: field_count
+      integer(c_int64_t), value :: root
+      type(c_matches), intent(out) :: matches
+    end function
+
     integer(c_int) function c_record(process, field, matches) bind(c, name="tuplelog_record")
       import
       type(c_ptr), value :: process
@@ -172,6 +254,42 @@ module tuplelog_c_api
       integer(c_int8_t), intent(in) :: data(*)
       integer(c_size_t), value :: length
       logical(c_bool), value :: wait
+    end function
+
+    integer(c_int) function c_add_variable(process, name, field) &
+        bind(c, name="tuplelog_add_variable")
+      import
+      type(c_ptr), value :: process, name
+      type(c_field), value :: field
+    end function
+
+    integer(c_int) function c_checkpoint_variables(process, wait) &
+        bind(c, name="tuplelog_checkpoint_variables")
+      import
+      type(c_ptr), value :: process
+      logical(c_bool), value :: wait
+    end function
+
+    integer(c_int) function c_restore_variable(process, name, field_type, matches) &
+        bind(c, name="tuplelog_restore_variable")
+      import
+      type(c_ptr), value :: process, name
+      integer(c_int32_t), value :: field_type
+      type(c_matches), intent(out) :: matches
+    end function
+
+    integer(c_int) function c_checkpoint_file(process, path, wait) &
+        bind(c, name="tuplelog_checkpoint_file")
+      import
+      type(c_ptr), value :: process, path
+      logical(c_bool), value :: wait
+    end function
+
+    integer(c_int) function c_restore_file(process, path, is_restored) &
+        bind(c, name="tuplelog_restore_file")
+      import
+      type(c_ptr), value :: process, path
+      logical(c_bool), intent(out) :: is_restored
     end function
 
     logical(c_bool) function c_is_checkpoint_due(process) bind(c, name="tuplelog_is_checkpoint_due")

@@ -1,9 +1,7 @@
 !> The calls of a process. Each has an optional `stat`; without it, an error stops the program.
 module tuplelog_calls
-  use, intrinsic :: iso_fortran_env, only: int8, output_unit, real64
+  use, intrinsic :: iso_fortran_env, only: output_unit, real64
   use tuplelog_c_api
-  use tuplelog_checkpoint_format
-  use tuplelog_descriptors
   use tuplelog_errors
   use tuplelog_tuples
   implicit none
@@ -12,8 +10,8 @@ module tuplelog_calls
   public :: tuplelog_put, tuplelog_take, tuplelog_read, tuplelog_try_take, tuplelog_try_read
   public :: tuplelog_put_many, tuplelog_take_each, tuplelog_take_many, tuplelog_read_all
   public :: tuplelog_put_and_take_each, tuplelog_record, tuplelog_spawn
-  public :: tuplelog_checkpoint, tuplelog_is_checkpoint_due, tuplelog_restored_checkpoint
-  public :: put_fields, match_fields
+  public :: tuplelog_start_exchange, tuplelog_wait_exchange
+  public :: put_fields, match_fields, get_handle, convert_string, flush_output_unit
 
   !> One incarnation of a logical process. One thread at a time may use it.
   type, public :: tuplelog_process
@@ -36,19 +34,7 @@ module tuplelog_calls
     module procedure read_tuple
   end interface
 
-  !> Copies a tuple or bytes as the state after the last call, and uploads it in the background. With
-  !> `wait` it returns once that is committed. During replay it does nothing.
-  interface tuplelog_checkpoint
-    module procedure checkpoint_tuple, checkpoint_bytes
-  end interface
-
-  !> Copies the checkpoint to resume from. Without one, a tuple has no fields and bytes are not
-  !> allocated.
-  interface tuplelog_restored_checkpoint
-    module procedure restore_tuple, restore_bytes
-  end interface
-
-  type :: c_string
+  type, public :: c_string
     character(:), allocatable :: text
   end type
 
@@ -186,6 +172,29 @@ contains
     call copy_matches(matches, tuples)
   end subroutine
 
+  !> Starts a `tuplelog_put_and_take_each` that continues while the program computes.
+  subroutine tuplelog_start_exchange(process, new_tuples, templates, stat)
+    type(tuplelog_process), intent(inout) :: process
+    type(tuplelog_tuple), intent(in), target :: new_tuples(:), templates(:)
+    integer, intent(out), optional :: stat
+    type(c_field), allocatable, target :: new_fields(:), fields(:)
+    type(c_tuple), allocatable :: new_views(:), views(:)
+    call view_tuples(new_tuples, new_fields, new_views)
+    call view_tuples(templates, fields, views)
+    call report_status(c_start_exchange(process%handle, new_views, &
+      size(new_views, kind=c_size_t), views, size(views, kind=c_size_t)), stat)
+  end subroutine
+
+  !> Waits for the end of `tuplelog_start_exchange`, and returns one match per template.
+  subroutine tuplelog_wait_exchange(process, tuples, stat)
+    type(tuplelog_process), intent(inout) :: process
+    type(tuplelog_tuple), allocatable, intent(out) :: tuples(:)
+    integer, intent(out), optional :: stat
+    type(c_matches) :: matches
+    call report_status(c_wait_exchange(process%handle, matches), stat)
+    call copy_matches(matches, tuples)
+  end subroutine
+
   !> Waits for a match, and removes up to `max_count` matches.
   subroutine tuplelog_take_many(process, template, tuples, max_count, stat)
     type(tuplelog_process), intent(inout) :: process
@@ -212,15 +221,10 @@ contains
     type(tuplelog_process), intent(inout) :: process
     class(*), intent(inout) :: value
     integer, intent(out), optional :: stat
-    type(tuplelog_tuple) :: tuple
-    select type (value)
-    type is (tuplelog_tuple)
-      call record_field(process, value, stat)
-    class default
-      call tuplelog_add(tuple, value)
-      call record_field(process, tuple, stat)
-      call tuplelog_get(tuple, 1, value)
-    end select
+    type(tuplelog_tuple), target :: tuple
+    type(c_matches) :: matches
+    call report_status(c_record(process%handle, view_value(value, tuple), matches), stat)
+    call copy_only_value(matches, value)
   end subroutine
 
   !> Adds the process `name` to the job. It runs the words of `command`, without a shell.
@@ -238,62 +242,10 @@ contains
     call report_status(c_spawn(process%handle, c_name, words, size(words, kind=c_size_t)), stat)
   end subroutine
 
-  subroutine checkpoint_tuple(process, tuple, wait, stat)
-    type(tuplelog_process), intent(inout) :: process
-    type(tuplelog_tuple), intent(in), target :: tuple
-    logical, intent(in), optional :: wait
-    integer, intent(out), optional :: stat
-    integer(int8), allocatable :: bytes(:)
-    call encode_fields(view_fields(tuple), bytes)
-    call store_checkpoint(process, bytes, wait, stat)
-  end subroutine
-
-  subroutine checkpoint_bytes(process, bytes, wait, stat)
-    type(tuplelog_process), intent(inout) :: process
-    integer(int8), intent(in), contiguous :: bytes(:)
-    logical, intent(in), optional :: wait
-    integer, intent(out), optional :: stat
-    call refuse_descriptors(bytes)
-    call store_checkpoint(process, bytes, wait, stat)
-  end subroutine
-
-  subroutine store_checkpoint(process, bytes, wait, stat)
-    type(tuplelog_process), intent(inout) :: process
-    integer(int8), intent(in), contiguous :: bytes(:)
-    logical, intent(in), optional :: wait
-    integer, intent(out), optional :: stat
-    logical(c_bool) :: c_wait
-    c_wait = .false.
-    if (present(wait)) c_wait = wait
-    call flush_output_unit()
-    call report_status(c_checkpoint(process%handle, bytes, size(bytes, kind=c_size_t), c_wait), stat)
-  end subroutine
-
-  !> Returns whether to call `tuplelog_checkpoint` now. The answer must decide nothing else.
-  logical function tuplelog_is_checkpoint_due(process)
+  type(c_ptr) function get_handle(process)
     type(tuplelog_process), intent(in) :: process
-    tuplelog_is_checkpoint_due = c_is_checkpoint_due(process%handle)
+    get_handle = process%handle
   end function
-
-  subroutine restore_tuple(process, tuple)
-    type(tuplelog_process), intent(in) :: process
-    type(tuplelog_tuple), intent(out) :: tuple
-    integer(int8), allocatable :: bytes(:)
-    call restore_bytes(process, bytes)
-    if (allocated(bytes)) call decode_tuple(bytes, tuple)
-  end subroutine
-
-  subroutine restore_bytes(process, bytes)
-    type(tuplelog_process), intent(in) :: process
-    integer(int8), allocatable, intent(out) :: bytes(:)
-    integer(int8), pointer, contiguous :: checkpoint(:)
-    integer(c_size_t) :: length
-    type(c_ptr) :: address
-    address = c_restored_checkpoint(process%handle, length)
-    if (.not. c_associated(address)) return
-    call c_f_pointer(address, checkpoint, [length])
-    bytes = checkpoint
-  end subroutine
 
   !> No replay repeats what was printed before a checkpoint or `tuplelog_finish`.
   subroutine flush_output_unit()
@@ -340,18 +292,6 @@ contains
     status = operation(process%handle, view_fields(template), field_count, limit, matches)
     call report_status(status, stat)
     call copy_matches(matches, tuples)
-  end subroutine
-
-  subroutine record_field(process, tuple, stat)
-    type(tuplelog_process), intent(inout) :: process
-    type(tuplelog_tuple), intent(inout), target :: tuple
-    integer, intent(out), optional :: stat
-    type(c_field) :: fields(1)
-    type(c_matches) :: matches
-    if (tuplelog_field_count(tuple) /= 1) call stop_with_error("a recorded tuple must have 1 field")
-    fields = view_fields(tuple)
-    call report_status(c_record(process%handle, fields(1), matches), stat)
-    if (matches%tuple_count > 0) call copy_match(matches, tuple)
   end subroutine
 
   !> Returns `text` without its trailing blanks as a C string, which `storage` holds.

@@ -49,7 +49,7 @@ contains
       if (any(bytes(first + rank_offset + [-4, -3, -2, -1, 2]) /= 0)) cycle
       if (is_descriptor(transfer(bytes(first:last), [0_int64]))) call stop_with_error( &
         "the bytes hold the address of an allocatable or pointer component, not its elements; " // &
-        "instead of a transfer of the type, pass a tuplelog_tuple with a field for each component")
+        "instead of a transfer of the type, add each component as a variable or a field")
     end do
   end subroutine
 

@@ -8,6 +8,7 @@ module tuplelog_tuples
   private
   public :: tuplelog_tuple, tuplelog_fields, tuplelog_add, tuplelog_get, tuplelog_field_count
   public :: append_field, get_field, view_fields, view_tuples, view_match, copy_match, copy_matches
+  public :: view_value, get_field_type, copy_values, copy_only_value
 
   !> A template field that accepts any value of a type.
   type, public :: tuplelog_wildcard
@@ -254,6 +255,75 @@ contains
     type(tuplelog_tuple), allocatable :: tuples(:)
     call copy_matches(matches, tuples)
     if (size(tuples) > 0) call move_alloc(tuples(1)%fields, tuple%fields)
+  end subroutine
+
+  !> Returns the field for a scalar, or the one field of a tuple. `storage` holds its data.
+  type(c_field) function view_value(value, storage)
+    class(*), intent(in) :: value
+    type(tuplelog_tuple), intent(out), target :: storage
+    type(c_field) :: fields(1)
+    select type (value)
+    type is (tuplelog_tuple)
+      if (tuplelog_field_count(value) /= 1) &
+        call stop_with_error("a tuple that is passed as a value must have 1 field")
+      storage = value
+    class default
+      call add_scalar(storage, value)
+    end select
+    fields = view_fields(storage)
+    view_value = fields(1)
+  end function
+
+  !> Returns the type of the fields that can be copied to `value`, without reading it.
+  integer(c_int) function get_field_type(value)
+    class(*), intent(in) :: value
+    select type (value)
+    type is (integer(int32))
+      get_field_type = tuplelog_type_int
+    type is (integer(int64))
+      get_field_type = tuplelog_type_int
+    type is (real(real32))
+      get_field_type = tuplelog_type_float
+    type is (real(real64))
+      get_field_type = tuplelog_type_float
+    type is (logical)
+      get_field_type = tuplelog_type_bool
+    type is (character(*))
+      get_field_type = tuplelog_type_str
+    class default
+      get_field_type = tuplelog_type_any
+    end select
+  end function
+
+  !> Copies the one field of each tuple of `matches` to a field of `values`, and frees `matches`.
+  subroutine copy_values(matches, values)
+    type(c_matches), intent(inout) :: matches
+    type(tuplelog_tuple), intent(out) :: values
+    type(c_field), pointer :: fields(:)
+    integer :: i
+    allocate (values%fields(matches%tuple_count))
+    do i = 1, size(values%fields)
+      fields => view_match(matches, i)
+      call copy_field(fields(1), values%fields(i))
+    end do
+    call c_free_matches(matches)
+  end subroutine
+
+  !> Copies the one field in `matches` to a scalar or a tuple, and frees it. After a failed call it
+  !> changes nothing.
+  subroutine copy_only_value(matches, value, stat)
+    type(c_matches), intent(inout) :: matches
+    class(*), intent(inout) :: value
+    integer, intent(inout), optional :: stat
+    type(tuplelog_tuple) :: tuple
+    if (matches%tuple_count == 0) return
+    select type (value)
+    type is (tuplelog_tuple)
+      call copy_values(matches, value)
+    class default
+      call copy_values(matches, tuple)
+      call get_scalar(tuple, 1, value, stat)
+    end select
   end subroutine
 
   !> Returns the fields of tuple `index` of `matches`.

@@ -39,14 +39,17 @@ program values
 contains
 
   subroutine save_state()
+    character(8) :: name
     integer :: i
     call tuplelog_checkpoint(process, transfer([(0, i, -1, 1, i=1, 5000)], [0_int8]))
-    tuple = tuplelog_fields("ocean", 0.1_real64)
-    call tuplelog_add(tuple, state%cells)
+    call tuplelog_add_variable(process, "name", "ocean")
+    call tuplelog_add_variable(process, "time", 0.1_real64)
+    call tuplelog_add_variable(process, "cells", state%cells)
     do i = 4, 100
-      call tuplelog_add(tuple, i)
+      write (name, '(i0)') i
+      call tuplelog_add_variable(process, name, i)
     end do
-    call tuplelog_checkpoint(process, tuple, wait=.true.)
+    call tuplelog_checkpoint_variables(process, wait=.true.)
   end subroutine
 
   subroutine restore_state()
@@ -54,11 +57,10 @@ contains
     real(real64) :: time
     character(8) :: name
     integer :: last_field
-    call tuplelog_restored_checkpoint(process, tuple)
-    call tuplelog_get(tuple, 1, name)
-    call tuplelog_get(tuple, 2, time)
-    call tuplelog_get(tuple, 3, cells)
-    call tuplelog_get(tuple, 100, last_field)
+    call tuplelog_restore_variable(process, "name", name)
+    call tuplelog_restore_variable(process, "time", time)
+    call tuplelog_restore_allocatable(process, "cells", cells)
+    call tuplelog_restore_variable(process, "100", last_field)
     if (name /= "ocean" .or. time /= 0.1_real64 .or. last_field /= 100) error stop "a scalar differs"
     if (any(shape(cells) /= 3000) .or. any(cells /= state%cells)) error stop "the array differs"
   end subroutine

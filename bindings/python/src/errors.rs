@@ -10,6 +10,7 @@ pub fn convert_error(py: Python<'_>, error: &Error) -> PyErr {
         Error::InvalidArgument(_) => return PyValueError::new_err(error.to_string()),
         Error::Fenced { .. } => "FencedError",
         Error::Divergence { .. } => "DivergenceError",
+        Error::Collective { .. } => "CollectiveError",
         Error::AlreadyFinished { .. } => "AlreadyFinishedError",
         Error::RetentionLimit { .. } => "RetentionLimitError",
         Error::Authentication(_) => "AuthenticationError",

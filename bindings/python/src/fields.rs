@@ -3,6 +3,7 @@
 //! Built-in types are handled here. `tuplelog/_fields.py` reduces everything else to them, so a
 //! program without arrays never imports NumPy.
 
+use std::fmt;
 use std::sync::OnceLock;
 
 use pyo3::buffer::PyBuffer;
@@ -104,6 +105,12 @@ pub fn extract_value(object: &Bound<'_, PyAny>) -> PyResult<Value> {
     extract_builtin(&reduced)?.map_or_else(|| extract_array(&reduced), Ok)
 }
 
+/// Like [`extract_value`], but a NumPy scalar keeps its dtype.
+pub fn extract_variable(object: &Bound<'_, PyAny>) -> PyResult<Value> {
+    let parts = import_helper!(object.py(), "reduce_numpy_scalar").call1((object,))?;
+    if parts.is_none() { extract_value(object) } else { extract_array(&parts) }
+}
+
 fn is_exact_builtin(object: &Bound<'_, PyAny>) -> bool {
     object.is_exact_instance_of::<PyString>()
         || object.is_exact_instance_of::<PyInt>()
@@ -168,9 +175,9 @@ fn extract_pattern(object: &Bound<'_, PyAny>) -> PyResult<Pattern> {
     Ok(Pattern::Type(FieldType::Array))
 }
 
-/// Puts the index of the refused field or item before the message of `error`.
-fn add_index(py: Python<'_>, error: PyErr, subject: &str, index: usize) -> PyErr {
-    let message = format!("{subject} {index}: {}", error.value(py));
+/// Puts the refused field, item or variable before the message of `error`.
+pub fn add_context(py: Python<'_>, error: PyErr, subject: fmt::Arguments<'_>) -> PyErr {
+    let message = format!("{subject}: {}", error.value(py));
     if error.is_instance_of::<PyTypeError>(py) {
         PyTypeError::new_err(message)
     } else if error.is_instance_of::<PyValueError>(py) {
@@ -186,7 +193,8 @@ fn extract_fields<T>(
     extract: fn(&Bound<'_, PyAny>) -> PyResult<T>,
 ) -> PyResult<Vec<T>> {
     let extract_field = |(index, field)| {
-        extract(&field).map_err(|error| add_index(object.py(), error, "field", index))
+        extract(&field)
+            .map_err(|error| add_context(object.py(), error, format_args!("field {index}")))
     };
     if let Ok(fields) = object.cast::<PyTuple>() {
         fields.iter().enumerate().map(extract_field).collect()
@@ -216,10 +224,10 @@ pub fn extract_each<T: BorrowsArrays>(
     // A generator may refill one array for each item, so its arrays cannot be read later.
     let is_lazy = !iterable.is_instance_of::<PyList>() && !iterable.is_instance_of::<PyTuple>();
     let extract_item = |(index, item): (usize, PyResult<Bound<'_, PyAny>>)| {
-        let mut converted =
-            extract(&item?).map_err(|error| add_index(iterable.py(), error, "item", index))?;
+        let mut converted = extract(&item?)
+            .map_err(|error| add_context(iterable.py(), error, format_args!("item {index}")))?;
         if is_lazy {
-            converted.list_values().for_each(copy_array);
+            converted.copy_arrays();
         }
         Ok(converted)
     };
@@ -228,6 +236,17 @@ pub fn extract_each<T: BorrowsArrays>(
 
 pub trait BorrowsArrays {
     fn list_values(&mut self) -> impl Iterator<Item = &mut Value>;
+
+    /// Lets the program modify the arrays that were read in place.
+    fn copy_arrays(&mut self) {
+        self.list_values().for_each(copy_array);
+    }
+}
+
+impl BorrowsArrays for Value {
+    fn list_values(&mut self) -> impl Iterator<Item = &mut Value> {
+        std::iter::once(self)
+    }
 }
 
 impl BorrowsArrays for Tuple {

@@ -5,8 +5,10 @@
 mod blocking;
 mod errors;
 mod fields;
+mod group;
 mod process;
 mod stdio;
+mod variables;
 mod warnings;
 
 use pyo3::prelude::*;
@@ -17,6 +19,7 @@ fn initialize_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
     // PyO3 would create it at the first exception, in a `PyOnceLock` that a fork could interrupt.
     module.py().get_type::<pyo3::panic::PanicException>();
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
+    module.add_class::<group::Group>()?;
     module.add_class::<process::Process>()?;
     module.add_function(wrap_pyfunction!(process::open, module)?)
 }

@@ -1,21 +1,24 @@
 //! `tuplelog.open` and `tuplelog.Process`. `tuplelog/_native.pyi` has their types.
 
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use pyo3::exceptions::{PyRuntimeError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyString, PyTuple};
-use tuplelog::{OpenOptions, Template, Tuple};
+use pyo3::types::{PyBytes, PyDict, PyMapping, PyString, PyTuple};
+use tuplelog::{Bytes, OpenOptions, Reduction, Template, Tuple, Value};
 
 use crate::blocking::{check_interrupt, run_blocking, run_without_gil};
 use crate::errors::{convert_error, create_exception};
 use crate::fields::{
-    convert_tuple, convert_value, extract_checkpoint, extract_each, extract_template,
-    extract_tuple, extract_value,
+    BorrowsArrays, convert_tuple, convert_value, extract_checkpoint, extract_each,
+    extract_template, extract_tuple, extract_value,
 };
+use crate::group::{Group, convert_rank};
 use crate::stdio::flush_standard_streams;
+use crate::variables::{convert_variables, extract_variables};
 
 type Object<'py> = Bound<'py, PyAny>;
 type OptionalTuple<'py> = PyResult<Option<Bound<'py, PyTuple>>>;
@@ -54,9 +57,8 @@ pub fn open(
         rank: process.rank(),
         size: process.size(),
         incarnation: process.incarnation().0,
-        restored_checkpoint: process
-            .restored_checkpoint()
-            .map(|data| PyBytes::new(py, data).unbind()),
+        checkpoint: process.share_restored_checkpoint(),
+        checkpoint_object: OnceLock::new(),
         owner_pid: std::process::id(),
         handle: Mutex::new(Handle::Open(Box::new(process))),
     })
@@ -89,9 +91,9 @@ pub struct Process {
     /// Counts the opens of the process, from 1. Calls must not depend on it.
     #[pyo3(get)]
     incarnation: u64,
-    /// The last committed checkpoint of an earlier incarnation, or None.
-    #[pyo3(get)]
-    restored_checkpoint: Option<Py<PyBytes>>,
+    checkpoint: Option<Bytes>,
+    /// A copy of `checkpoint`, which a program with variables or a restart file never needs.
+    checkpoint_object: OnceLock<Py<PyBytes>>,
     owner_pid: u32,
     handle: Mutex<Handle>,
 }
@@ -132,6 +134,15 @@ impl Process {
     ) -> PyResult<T> {
         let process = &mut *self.lock_process(py)?;
         run_blocking(py, || call(process))
+    }
+
+    fn resolve_group(&self, py: Python<'_>, group: Option<&Group>) -> PyResult<tuplelog::Group> {
+        match group {
+            Some(Group(group)) => Ok(group.clone()),
+            None => {
+                self.lock_process(py)?.default_group().map_err(|error| convert_error(py, &error))
+            }
+        }
     }
 
     fn run_selection<'py>(
@@ -217,6 +228,107 @@ impl Process {
         self.run_batch(py, |process| process.put_and_take_each(tuples, &templates))
     }
 
+    /// Start a `put_and_take_each` that continues while the program computes. It copies arrays.
+    fn start_exchange(&self, tuples: &Object<'_>, templates: &Object<'_>) -> PyResult<()> {
+        let (py, mut tuples) = (tuples.py(), extract_each(tuples, extract_tuple)?);
+        tuples.iter_mut().for_each(Tuple::copy_arrays);
+        let templates = extract_each(templates, extract_template)?;
+        self.run_call(py, |process| process.start_exchange(tuples, &templates))
+    }
+
+    /// Wait for the end of `start_exchange`, and return one match for each of its templates.
+    fn wait_exchange<'py>(&self, py: Python<'py>) -> Tuples<'py> {
+        self.run_batch(py, tuplelog::Process::wait_exchange)
+    }
+
+    /// Return once every member of `group` has called it. None is the group in the job.
+    #[pyo3(signature = (group=None))]
+    fn barrier(&self, py: Python<'_>, group: Option<&Group>) -> PyResult<()> {
+        let group = self.resolve_group(py, group)?;
+        self.run_call(py, |process| process.barrier(Some(&group)))
+    }
+
+    /// Return the `value` of rank `root`. That of another member is ignored.
+    #[pyo3(signature = (value, root=0, group=None))]
+    fn broadcast<'py>(
+        &self,
+        value: &Object<'py>,
+        root: i128,
+        group: Option<&Group>,
+    ) -> PyResult<Object<'py>> {
+        let py = value.py();
+        let (root, group) = (convert_rank("root", root)?, self.resolve_group(py, group)?);
+        let value = (group.rank() == root).then(|| extract_value(value)).transpose()?;
+        convert_value(
+            py,
+            &self.run_call(py, |process| process.broadcast(value, root, Some(&group)))?,
+        )
+    }
+
+    /// Combine the values of all members in a fixed order, arrays element by element.
+    ///
+    /// `operation` is "sum", "product", "min", "max", "and" or "or".
+    #[pyo3(signature = (value, operation="sum", group=None))]
+    fn allreduce<'py>(
+        &self,
+        value: &Object<'py>,
+        operation: &str,
+        group: Option<&Group>,
+    ) -> PyResult<Object<'py>> {
+        let (py, value) = (value.py(), extract_value(value)?);
+        let operation =
+            operation.parse::<Reduction>().map_err(|error| convert_error(py, &error.into()))?;
+        let group = self.resolve_group(py, group)?;
+        convert_value(
+            py,
+            &self.run_call(py, |process| process.allreduce(value, operation, Some(&group)))?,
+        )
+    }
+
+    /// Return the values of all members in rank order to rank `root`, and None to the others.
+    #[pyo3(signature = (value, root=0, group=None))]
+    fn gather<'py>(
+        &self,
+        value: &Object<'py>,
+        root: i128,
+        group: Option<&Group>,
+    ) -> PyResult<Option<Vec<Object<'py>>>> {
+        let (py, value) = (value.py(), extract_value(value)?);
+        let (root, group) = (convert_rank("root", root)?, self.resolve_group(py, group)?);
+        let values = self.run_call(py, |process| process.gather(value, root, Some(&group)))?;
+        values.map(|values| convert_values(py, &values)).transpose()
+    }
+
+    /// Return the values of all members in rank order.
+    #[pyo3(signature = (value, group=None))]
+    fn allgather<'py>(
+        &self,
+        value: &Object<'py>,
+        group: Option<&Group>,
+    ) -> PyResult<Vec<Object<'py>>> {
+        let (py, value) = (value.py(), extract_value(value)?);
+        let group = self.resolve_group(py, group)?;
+        convert_values(py, &self.run_call(py, |process| process.allgather(value, Some(&group)))?)
+    }
+
+    /// Return `values[rank]` of rank `root`. The `values` of another member are ignored.
+    #[pyo3(signature = (values, root=0, group=None))]
+    fn scatter<'py>(
+        &self,
+        values: &Object<'py>,
+        root: i128,
+        group: Option<&Group>,
+    ) -> PyResult<Object<'py>> {
+        let py = values.py();
+        let (root, group) = (convert_rank("root", root)?, self.resolve_group(py, group)?);
+        let values =
+            if group.rank() == root { extract_each(values, extract_value)? } else { Vec::new() };
+        convert_value(
+            py,
+            &self.run_call(py, |process| process.scatter(values, root, Some(&group)))?,
+        )
+    }
+
     /// Wait for a match of `template`, and take up to `max_count` matches.
     fn take_many<'py>(&self, template: &Object<'py>, max_count: i128) -> Tuples<'py> {
         let (py, template) = (template.py(), extract_template(template)?);
@@ -254,14 +366,49 @@ impl Process {
 
     /// Store `data` as the state after the last call. It does nothing during replay.
     ///
-    /// The upload runs in the background, unless `wait` is true.
+    /// It is a buffer, or a mapping of names to fields. The upload runs in the background, unless
+    /// `wait` is true.
     #[pyo3(signature = (data, wait=false))]
     fn checkpoint(&self, data: &Object<'_>, wait: bool) -> PyResult<()> {
-        let (py, data) = (data.py(), extract_checkpoint(data)?);
+        let py = data.py();
+        let data = match data.cast::<PyMapping>() {
+            Ok(variables) => extract_variables(variables)?,
+            Err(_) => extract_checkpoint(data)?,
+        };
         flush_standard_streams(py)?;
         self.run_call(py, |process| {
             if wait { process.checkpoint_and_wait(data) } else { process.checkpoint(data) }
         })
+    }
+
+    /// Like `checkpoint`, with the contents of the file `path`, which the program has closed.
+    #[pyo3(signature = (path, wait=false))]
+    fn checkpoint_file(&self, py: Python<'_>, path: PathBuf, wait: bool) -> PyResult<()> {
+        flush_standard_streams(py)?;
+        self.run_call(py, |process| {
+            if wait {
+                process.checkpoint_file_and_wait(path)
+            } else {
+                process.checkpoint_file(path)
+            }
+        })
+    }
+
+    /// The last committed checkpoint of an earlier incarnation, or None.
+    #[getter]
+    fn restored_checkpoint(&self, py: Python<'_>) -> Option<&Py<PyBytes>> {
+        let data = self.checkpoint.as_ref()?;
+        Some(self.checkpoint_object.get_or_init(|| PyBytes::new(py, data).unbind()))
+    }
+
+    /// Return a copy of the mapping in the restored checkpoint, or None without a checkpoint.
+    fn restore_variables<'py>(&self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyDict>>> {
+        self.checkpoint.as_ref().map(|data| convert_variables(py, data)).transpose()
+    }
+
+    /// Replace the file `path` with the restored checkpoint, and return whether there is one.
+    fn restore_file(&self, py: Python<'_>, path: PathBuf) -> PyResult<bool> {
+        self.run_call(py, |process| process.restore_file(path))
     }
 
     /// Return whether to call `checkpoint` now. The answer must decide nothing else.
@@ -324,6 +471,10 @@ impl Process {
         let Self { name, space, incarnation, .. } = self;
         format!("<tuplelog.Process {name:?} in space {space:?}, incarnation {incarnation}>")
     }
+}
+
+fn convert_values<'py>(py: Python<'py>, values: &[Value]) -> PyResult<Vec<Object<'py>>> {
+    values.iter().map(|value| convert_value(py, value)).collect()
 }
 
 fn convert_seconds(parameter: &str, seconds: f64) -> PyResult<Duration> {

@@ -12,6 +12,7 @@ exactly where it stopped.
 from tuplelog._errors import (
     AlreadyFinishedError,
     AuthenticationError,
+    CollectiveError,
     ConfigurationError,
     DivergenceError,
     Error,
@@ -22,17 +23,19 @@ from tuplelog._errors import (
     UnavailableError,
 )
 from tuplelog._fields import ANY
-from tuplelog._native import Process, __version__, open
+from tuplelog._native import Group, Process, __version__, open
 
 __all__ = [
     "ANY",
     "AlreadyFinishedError",
     "AuthenticationError",
+    "CollectiveError",
     "ConfigurationError",
     "DivergenceError",
     "Error",
     "FencedError",
     "ForkedError",
+    "Group",
     "Process",
     "ReplayCompleteError",
     "RetentionLimitError",

@@ -13,6 +13,10 @@ class DivergenceError(Error):
     """The program did not repeat its logged calls. Nothing was changed."""
 
 
+class CollectiveError(Error):
+    """The members of a group called different collectives, or their values cannot be combined."""
+
+
 class AlreadyFinishedError(Error):
     """The logical process has ended."""
 

@@ -4,6 +4,7 @@ NumPy is imported only when a field is not of a built-in type, so that other wor
 """
 
 import enum
+import sys
 from typing import Any, Final
 
 from tuplelog._self_contained import check_attributes, view_buffer
@@ -45,7 +46,16 @@ def reduce_field(value: object) -> object:
     )
 
 
-def _reduce_array(array: Any) -> object:
+def reduce_numpy_scalar(value: Any) -> object:
+    """Return a numeric NumPy scalar as a column-major 0-d array, and anything else as None."""
+    numpy = sys.modules.get("numpy")
+    if not (numpy and isinstance(value, numpy.generic) and value.dtype.kind in "biufc"):
+        return None
+    dtype, _, shape, memory = _reduce_array(numpy.asarray(value))
+    return dtype, True, shape, memory
+
+
+def _reduce_array(array: Any) -> tuple[str, bool, tuple[int, ...], object]:
     import numpy
 
     if type(array) is not numpy.ndarray:

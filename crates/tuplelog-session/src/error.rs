@@ -36,6 +36,10 @@ pub enum Error {
         cause: DivergenceCause,
     },
 
+    /// The members of a group called different collectives, or their values cannot be combined.
+    #[error("a collective of group {group:?} failed: {cause}")]
+    Collective { group: String, cause: String },
+
     /// The logical process has ended.
     #[error(
         "process {process:?} has already finished, or its job was cancelled or its space deleted; \

@@ -130,6 +130,14 @@ impl Process {
             && self.checkpointer.is_due(context, now)
     }
 
+    pub fn set_computing(&mut self, now: Instant, is_computing: bool) {
+        if is_computing {
+            self.checkpointer.schedule.start_computing(now);
+        } else if self.stage != Stage::Idle {
+            self.checkpointer.schedule.stop_computing(now);
+        }
+    }
+
     pub fn is_awaiting_agent(&self) -> bool {
         self.checkpointer.is_awaiting_agent()
     }

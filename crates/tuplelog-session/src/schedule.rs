@@ -111,7 +111,7 @@ impl CheckpointSchedule {
     }
 
     pub fn start_computing(&mut self, now: Instant) {
-        self.computing_since = Some(now);
+        self.computing_since.get_or_insert(now);
     }
 
     /// Time spent in calls does not count, because a replay does not wait.

@@ -174,6 +174,19 @@ impl Session {
         self.failure.is_some() && self.context.has_pending(|_| true)
     }
 
+    /// Returns the error that has failed the session.
+    pub fn failure(&self) -> Option<&Error> {
+        self.failure.as_ref()
+    }
+
+    /// Declares whether the program computes during the outstanding call, or waits for it. A replay
+    /// repeats the computation, so that time counts toward the next checkpoint.
+    pub fn set_computing(&mut self, now: Instant, is_computing: bool) {
+        if let Some(process) = &mut self.process {
+            process.set_computing(now, is_computing);
+        }
+    }
+
     /// Returns the id of the process, or 0 before the open has committed.
     pub fn process_id(&self) -> ProcessId {
         self.context.process

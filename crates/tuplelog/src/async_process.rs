@@ -8,10 +8,11 @@ use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId};
 use tuplelog_session::{Call, CallOutput, Durability, Session, SessionOptions};
 use tuplelog_transport::Dialer;
 
-use crate::Result;
+use crate::collectives::{Member, check_take_templates};
 use crate::fork::ProcessLocal;
 use crate::options::{GroupPosition, WorkerEnvironment};
 use crate::session_driver::{Progress, SessionDriver};
+use crate::{ArgumentError, Error, Group, Result};
 
 /// One incarnation of a logical process, for tokio. [`OpenOptions::open_async`] returns it.
 ///
@@ -29,6 +30,8 @@ use crate::session_driver::{Progress, SessionDriver};
 pub struct AsyncProcess {
     driver: ProcessLocal<SessionDriver>,
     pub(crate) identity: Identity,
+    /// From `start_exchange` to `wait_exchange`, however early the call completes.
+    pub(crate) is_exchange_started: bool,
 }
 
 /// What is fixed once the process is open.
@@ -68,7 +71,7 @@ impl AsyncProcess {
         };
         let identity =
             Identity { space, name, id, incarnation, group_position, restored_checkpoint };
-        Ok(Self { driver: ProcessLocal::new(driver), identity })
+        Ok(Self { driver: ProcessLocal::new(driver), identity, is_exchange_started: false })
     }
 
     /// Drops the handle, once the shards have confirmed that an interrupted or failed take can no
@@ -89,9 +92,60 @@ impl AsyncProcess {
         call: Call,
         convert: impl FnOnce(CallOutput) -> Option<T>,
     ) -> Result<T> {
+        self.check_no_exchange()?;
+        check_take_templates(&call)?;
         let start = |session: &mut Session| session.start_call(Instant::now(), call);
         let output = self.driver.get()?.run(start, |_, progress| progress.output.take()).await?;
         Ok(convert(output).expect("a session completes each call with the documented output"))
+    }
+
+    /// Starts `call` and sends its first requests. The background task does the rest.
+    pub(crate) async fn start_overlapped_call(&mut self, call: Call) -> Result<()> {
+        self.check_no_exchange()?;
+        check_take_templates(&call)?;
+        let start = |session: &mut Session| {
+            session.start_call(Instant::now(), call)?;
+            session.set_computing(Instant::now(), true);
+            Ok(())
+        };
+        self.driver.get()?.run(start, |_, _| Some(())).await?;
+        self.is_exchange_started = true;
+        Ok(())
+    }
+
+    pub(crate) async fn wait_for_overlapped_call(&mut self) -> Result<CallOutput> {
+        let is_started = std::mem::take(&mut self.is_exchange_started);
+        let start = |session: &mut Session| {
+            if !is_started {
+                let message = "no exchange is in progress; call start_exchange first";
+                let misuse = ArgumentError::Other(message.into()).into();
+                return Err(session.failure().cloned().unwrap_or(misuse));
+            }
+            session.set_computing(Instant::now(), false);
+            Ok(())
+        };
+        self.driver.get()?.run(start, |_, progress| progress.output.take()).await
+    }
+
+    /// The session would refuse a call only until the exchange completes, which is not deterministic.
+    fn check_no_exchange(&self) -> Result<()> {
+        if self.is_exchange_started {
+            let message = "an exchange is in progress; call wait_exchange first";
+            return Err(ArgumentError::Other(message.into()).into());
+        }
+        Ok(())
+    }
+
+    /// Prepares a collective over `group`, or else over the group of the process in its job.
+    pub(crate) fn join_group(&mut self, group: Option<&Group>) -> Result<Member<'_, Self>> {
+        let group = group.cloned().map_or_else(|| Group::from_job(self), Ok)?;
+        Ok(Member { space: self, group })
+    }
+
+    pub(crate) fn fail_session(&mut self, error: Error) {
+        if let Ok(driver) = self.driver.get() {
+            driver.lock().session_mut().fail(error);
+        }
     }
 
     /// Starts a checkpoint, and waits for its commit if `durability` says so.
@@ -100,6 +154,7 @@ impl AsyncProcess {
         data: Bytes,
         durability: Durability,
     ) -> Result<()> {
+        self.check_no_exchange()?;
         if durability == Durability::Immediate && self.inspect_session(Session::needs_promotion) {
             let start = |session: &mut Session| session.start_promotion(Instant::now());
             self.driver.get()?.run(start, |_, progress| progress.output.take()).await?;

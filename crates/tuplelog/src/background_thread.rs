@@ -34,6 +34,8 @@ struct State {
     is_waiting_for_release: bool,
     has_work: bool,
     is_waiting_for_work: bool,
+    /// Whether the thread must skip its next delay.
+    is_work_urgent: bool,
     is_closed: bool,
     /// Present while the thread runs the runtime. Taking it makes the thread stop.
     runner: Option<Waker>,
@@ -85,6 +87,13 @@ impl BackgroundThread {
         }
         state.has_work = has_work;
     }
+
+    /// Makes the thread run the runtime at once, for a call that continues without its caller.
+    pub fn start_urgent_work(&self) {
+        let mut state = self.shared.lock_state();
+        (state.has_work, state.is_work_urgent) = (true, true);
+        self.shared.condition.notify_one();
+    }
 }
 
 impl Drop for BackgroundThread {
@@ -132,6 +141,7 @@ fn run_between_calls(runtime: &Runtime, shared: &Shared) {
     let mut state = shared.lock_state();
     let mut delay = MIN_DELAY;
     while !state.is_closed {
+        state.is_work_urgent = false;
         if state.is_claim_observed {
             state.is_waiting_for_release = true;
             let is_waiting = |state: &mut State| state.is_waiting_for_release;
@@ -155,9 +165,9 @@ fn run_between_calls(runtime: &Runtime, shared: &Shared) {
         state.is_waiting_for_work = false;
         if !wait.timed_out() {
             delay = if had_work { delay } else { MIN_DELAY };
-            let is_open = |state: &mut State| !state.is_closed;
+            let may_wait = |state: &mut State| !state.is_closed && !state.is_work_urgent;
             (state, _) =
-                shared.condition.wait_timeout_while(state, delay, is_open).expect(NOT_POISONED);
+                shared.condition.wait_timeout_while(state, delay, may_wait).expect(NOT_POISONED);
         }
     }
 }

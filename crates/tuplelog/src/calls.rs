@@ -1,5 +1,6 @@
 //! The calls and accessors of a process, written once for both kinds of handle.
 
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -8,7 +9,8 @@ use tuplelog_protocol::tuple::{Template, Tuple};
 use tuplelog_protocol::value::Value;
 use tuplelog_session::{Call, CallOutput, Durability, RecoveryStatistics, Session};
 
-use crate::{AsyncProcess, Process, Result};
+use crate::restart_file::{read_restart_file, write_restart_file};
+use crate::{AsyncProcess, Group, Process, Reduction, Result, Variables};
 
 /// Defines each call on `AsyncProcess`, where `$this` is the handle and `$body` a future, and a
 /// blocking call of the same name on `Process`.
@@ -91,6 +93,21 @@ define_calls! {
         process.run_call(Call::PutAndTakeEach(tuples, templates.to_vec()), expect_tuples)
     }
 
+    /// Starts a [`put_and_take_each`](Self::put_and_take_each) that continues while the program
+    /// computes. Until [`wait_exchange`](Self::wait_exchange), calls and checkpoints are refused.
+    fn start_exchange(tuples: Vec<Tuple>, templates: &[Template]) -> () {
+        process.start_overlapped_call(Call::PutAndTakeEach(tuples, templates.to_vec()))
+    }
+
+    /// Waits until the tuples of [`start_exchange`](Self::start_exchange) are durable, and returns
+    /// one match for each of its templates.
+    fn wait_exchange() -> Vec<Tuple> {
+        async {
+            let output = process.wait_for_overlapped_call().await?;
+            Ok(expect_tuples(output).expect("the output of an exchange is `Tuples`"))
+        }
+    }
+
     /// Waits for a match of `template`, and removes up to `max_count` matches. It may return fewer
     /// than the space has.
     fn take_many(template: &Template, max_count: usize) -> Vec<Tuple> {
@@ -129,9 +146,58 @@ define_calls! {
         process.run_checkpoint(data.into(), Durability::Immediate)
     }
 
+    /// Like [`checkpoint`](Self::checkpoint), with the contents of the file `path`. The program may
+    /// overwrite the file once this returns.
+    fn checkpoint_file(path: impl Into<PathBuf>) -> () {
+        async { process.checkpoint(read_restart_file(path.into()).await?).await }
+    }
+
+    /// Like [`checkpoint_file`](Self::checkpoint_file), but returns once it is committed.
+    fn checkpoint_file_and_wait(path: impl Into<PathBuf>) -> () {
+        async { process.checkpoint_and_wait(read_restart_file(path.into()).await?).await }
+    }
+
     /// Ends the logical process, and frees its log and checkpoints. Its name cannot be opened again.
     fn finish() -> () {
         process.run_call(Call::Finish, expect_done)
+    }
+}
+
+define_calls! {
+    process;
+
+    /// Returns once every member of `group` has called it.
+    ///
+    /// In every collective, `None` is the group of the process in its job. All members must call the
+    /// same collectives in the same order; see [`Error::Collective`](crate::Error::Collective).
+    fn barrier(group: Option<&Group>) -> () {
+        process.join_group(group)?.barrier()
+    }
+
+    /// Returns the `value` of rank `root`. That of another member is ignored.
+    fn broadcast(value: Option<Value>, root: u32, group: Option<&Group>) -> Value {
+        process.join_group(group)?.broadcast(value, root)
+    }
+
+    /// Returns the reduction of the values of all members, which must have one type and layout. The
+    /// order of the operations depends only on the size of the group, so the bits are reproducible.
+    fn allreduce(value: impl Into<Value>, operation: Reduction, group: Option<&Group>) -> Value {
+        process.join_group(group)?.allreduce(value.into(), operation)
+    }
+
+    /// Returns the values of all members in rank order to rank `root`, and `None` to the others.
+    fn gather(value: impl Into<Value>, root: u32, group: Option<&Group>) -> Option<Vec<Value>> {
+        process.join_group(group)?.gather(value.into(), root)
+    }
+
+    /// Returns the values of all members in rank order.
+    fn allgather(value: impl Into<Value>, group: Option<&Group>) -> Vec<Value> {
+        process.join_group(group)?.allgather(value.into())
+    }
+
+    /// Returns `values[rank]` of rank `root`. The `values` of another member are ignored.
+    fn scatter(values: Vec<Value>, root: u32, group: Option<&Group>) -> Value {
+        process.join_group(group)?.scatter(values, root)
     }
 }
 
@@ -143,10 +209,30 @@ macro_rules! define_accessors {
                 self.as_async().identity.restored_checkpoint.as_deref()
             }
 
+            /// Returns the restored checkpoint as a buffer that may outlive the handle.
+            pub fn share_restored_checkpoint(&self) -> Option<Bytes> {
+                self.as_async().identity.restored_checkpoint.clone()
+            }
+
+            /// Returns the variables of the restored checkpoint, if there is one. It must come from a
+            /// [`CheckpointBuilder`](crate::CheckpointBuilder).
+            pub fn restore_variables(&self) -> Result<Option<Variables>> {
+                self.share_restored_checkpoint().as_ref().map(Variables::decode).transpose()
+            }
+
+            /// Replaces the file `path` with the restored checkpoint, and returns whether there is
+            /// one. It blocks the thread while it writes.
+            pub fn restore_file(&self, path: impl AsRef<Path>) -> Result<bool> {
+                let Some(data) = self.restored_checkpoint() else { return Ok(false) };
+                write_restart_file(path.as_ref(), data).map(|()| true)
+            }
+
             /// Returns whether to call [`checkpoint`](Self::checkpoint) now. The answer is not
             /// logged, so it must decide nothing else.
             pub fn is_checkpoint_due(&self) -> bool {
-                self.as_async().inspect_session(|session| session.is_checkpoint_due(Instant::now()))
+                let process = self.as_async();
+                !process.is_exchange_started
+                    && process.inspect_session(|session| session.is_checkpoint_due(Instant::now()))
             }
 
             /// Returns whether the handle belongs to a standby, and has yet to be promoted. The
@@ -178,6 +264,11 @@ macro_rules! define_accessors {
             /// The number of processes in the group, if `TUPLELOG_SIZE` gives it.
             pub fn size(&self) -> Option<u32> {
                 self.as_async().identity.group_position.map(|position| position.size)
+            }
+
+            /// The group of a collective that names none: that of the process in its job.
+            pub fn default_group(&self) -> Result<Group> {
+                Group::from_job(self.as_async())
             }
 
             /// Counts the opens of the process, from 1. Calls must not depend on it.

@@ -38,14 +38,18 @@ mod agent_link;
 mod async_process;
 mod background_thread;
 mod calls;
+mod collectives;
 mod fork;
 mod options;
 mod process;
 mod replay_result;
+mod restart_file;
 mod session_driver;
+mod variables;
 
 pub use async_process::AsyncProcess;
 pub use bytes::Bytes;
+pub use collectives::{Group, Reduction};
 #[doc(hidden)]
 pub use fork::defer_fork;
 pub use options::OpenOptions;
@@ -56,6 +60,7 @@ pub use tuplelog_protocol::tuple::{ANY, ArgumentError, Pattern, Template, Tuple}
 pub use tuplelog_protocol::value::{Array, Element, ElementType, FieldType, Order, Value};
 pub use tuplelog_protocol::{limits, template, tuple};
 pub use tuplelog_session::{DivergenceCause, Error, OpenMode, RecoveryStatistics};
+pub use variables::{CheckpointBuilder, Variables};
 
 /// The result of an open or a call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;

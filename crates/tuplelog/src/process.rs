@@ -54,7 +54,11 @@ impl Process {
     ) -> Result<T> {
         let executor = self.executor.get_mut()?;
         let result = executor.block_on(call(&mut self.process));
-        executor.thread.set_has_work(self.process.has_background_work());
+        if self.process.is_exchange_started {
+            executor.thread.start_urgent_work();
+        } else {
+            executor.thread.set_has_work(self.process.has_background_work());
+        }
         result
     }
 

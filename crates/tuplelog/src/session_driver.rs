@@ -48,6 +48,10 @@ impl State {
         self.driver.endpoint()
     }
 
+    pub fn session_mut(&mut self) -> &mut Session {
+        self.driver.endpoint_mut()
+    }
+
     fn poll(&mut self, context: &mut Context<'_>) {
         if let Some(link) = &mut self.agent_link {
             link.deliver_events(&mut self.driver);

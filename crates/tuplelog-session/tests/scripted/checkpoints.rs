@@ -109,6 +109,23 @@ fn upload_is_followed_by_the_newest_waiting_checkpoint() {
 }
 
 #[test]
+fn compute_time_during_a_call_makes_a_checkpoint_due() {
+    let mut script = Script::open();
+    start_take(&mut script);
+    script.session.set_computing(script.now, true);
+    script.advance_time(Duration::from_secs(20));
+    script.session.set_computing(script.now, false);
+    script.advance_time(Duration::from_secs(100));
+    complete_take(&mut script, 1);
+    assert!(!is_due(&script));
+    start_take(&mut script);
+    script.session.set_computing(script.now, true);
+    script.advance_time(Duration::from_secs(9));
+    complete_take(&mut script, 1);
+    assert!(is_due(&script));
+}
+
+#[test]
 fn compute_time_makes_a_checkpoint_due_but_waiting_does_not() {
     let mut script = Script::open();
     start_take(&mut script);

@@ -1,0 +1,141 @@
+//! Checkpoints of named variables and of files.
+
+use std::ffi::{OsStr, c_char};
+use std::mem::{self, MaybeUninit};
+use std::os::unix::ffi::OsStrExt;
+
+use tuplelog::limits::MAX_CHECKPOINT_BYTES;
+use tuplelog::{Array, Bytes, Element, Result, Tuple, Value};
+
+use crate::calls::run_matching_call;
+use crate::field::{Field, tuplelog_wildcard};
+use crate::matches::Matches;
+use crate::pointer::{borrow_bytes, borrow_text, require_pointer};
+use crate::process::{Handle, run_call, run_with_handle};
+use crate::status::{Status, reject_argument};
+use crate::stdio::flush_stdout;
+
+/// Copies `value` as the variable `name` of the next `tuplelog_checkpoint_variables`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_add_variable(
+    process: Option<&mut Handle>,
+    name: *const c_char,
+    value: Field,
+) -> Status {
+    run_with_handle(process, |handle| {
+        // SAFETY: the contract is the same. `add_value` copies and drops the value, so the memory of
+        // the caller is not used after this call.
+        let (name, value) = unsafe {
+            let value = value.convert_value(MAX_CHECKPOINT_BYTES as usize, Bytes::from_static)?;
+            (borrow_text(name, "name")?, value)
+        };
+        handle.next_checkpoint.add_value(name, value)
+    })
+}
+
+/// Like `tuplelog_checkpoint`, with the variables that were added since the last call of this.
+#[unsafe(no_mangle)]
+pub extern "C" fn tuplelog_checkpoint_variables(
+    process: Option<&mut Handle>,
+    wait: bool,
+) -> Status {
+    run_with_handle(process, |Handle { process, next_checkpoint, .. }| {
+        if next_checkpoint.is_empty() {
+            let message =
+                "the checkpoint has no variable; call tuplelog_add_variable before each one";
+            return Err(reject_argument(message));
+        }
+        let data = mem::take(next_checkpoint);
+        flush_stdout();
+        if wait { process.checkpoint_and_wait(data) } else { process.checkpoint(data) }
+    })
+}
+
+/// `matches` gets one tuple, whose only field is the variable `name` of the restored checkpoint.
+/// Fails unless it has `field_type`, which is a `tuplelog_type`. An array without dimensions, such as
+/// a NumPy scalar, may also be restored as an int, a float or a bool.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_restore_variable(
+    process: Option<&mut Handle>,
+    name: *const c_char,
+    field_type: u32,
+    matches: Option<&mut MaybeUninit<Matches>>,
+) -> Status {
+    run_matching_call(process, matches, |process| {
+        // SAFETY: the contract is the same.
+        let name = unsafe { borrow_text(name, "name") }?;
+        let variables = process.restore_variables()?.ok_or_else(|| {
+            reject_argument(format!("cannot restore {name:?}: the process has no checkpoint"))
+        })?;
+        let value = variables.get_value(name)?;
+        let actual = value.field_type();
+        let expected = tuplelog_wildcard(field_type).get_type()?.unwrap_or(actual);
+        let mut candidates = [Some(value.clone()), convert_to_scalar(value)].into_iter().flatten();
+        let value = (candidates.find(|value| value.field_type() == expected)).ok_or_else(|| {
+            reject_argument(format!("variable {name:?} is {actual}, not {expected}"))
+        })?;
+        Ok([Tuple(vec![value])])
+    })
+}
+
+/// Returns the element of an array without dimensions, if a scalar holds any of its type exactly.
+fn convert_to_scalar(value: &Value) -> Option<Value> {
+    fn widen_element<T: Element, Wide: From<T> + Into<Value>>(array: &Array) -> Option<Value> {
+        Some(Wide::from(array.to_elements::<T>()?[0]).into())
+    }
+    let conversions = [
+        widen_element::<i8, i64>,
+        widen_element::<i16, i64>,
+        widen_element::<i32, i64>,
+        widen_element::<i64, i64>,
+        widen_element::<u8, i64>,
+        widen_element::<u16, i64>,
+        widen_element::<u32, i64>,
+        widen_element::<f32, f64>,
+        widen_element::<f64, f64>,
+        widen_element::<bool, bool>,
+    ];
+    match value {
+        Value::Array(array) if array.shape().is_empty() => {
+            conversions.iter().find_map(|convert| convert(array))
+        }
+        _ => None,
+    }
+}
+
+/// Like `tuplelog_checkpoint`, with the contents of the file `path`, which the program has closed.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_checkpoint_file(
+    process: Option<&mut Handle>,
+    path: *const c_char,
+    wait: bool,
+) -> Status {
+    run_call(process, |process| {
+        // SAFETY: the contract is the same.
+        let path = unsafe { borrow_path(path) }?;
+        flush_stdout();
+        if wait { process.checkpoint_file_and_wait(path) } else { process.checkpoint_file(path) }
+    })
+}
+
+/// Replaces the file `path` with the restored checkpoint, and sets `is_restored` to whether there is
+/// one.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_restore_file(
+    process: Option<&mut Handle>,
+    path: *const c_char,
+    is_restored: Option<&mut MaybeUninit<bool>>,
+) -> Status {
+    let output = is_restored.map(|output| output.write(false));
+    run_call(process, |process| {
+        let output = require_pointer(output, "is_restored")?;
+        // SAFETY: the contract is the same.
+        *output = process.restore_file(unsafe { borrow_path(path) }?)?;
+        Ok(())
+    })
+}
+
+unsafe fn borrow_path<'a>(path: *const c_char) -> Result<&'a OsStr> {
+    // SAFETY: the contract is the same.
+    require_pointer(unsafe { borrow_bytes(path) }, "path").map(OsStr::from_bytes)
+}

@@ -1,0 +1,172 @@
+//! Collective operations.
+
+use std::ffi::c_char;
+use std::mem::MaybeUninit;
+
+use tuplelog::{Group, Process, Reduction, Result, Tuple, Value};
+
+use crate::calls::run_matching_call;
+use crate::field::{Field, convert_each};
+use crate::matches::Matches;
+use crate::pointer::{borrow_slice, borrow_text, decode_enumerator};
+use crate::process::Handle;
+use crate::status::{Status, reject_argument};
+
+/// How `tuplelog_allreduce` combines values.
+#[repr(C)]
+#[expect(dead_code, reason = "only the header uses it")]
+pub enum OperationCode {
+    Sum = 0,
+    Product = 1,
+    Min = 2,
+    Max = 3,
+    And = 4,
+    Or = 5,
+}
+
+/// The members of a collective. Each gives the same `name` and `size`, and its own `rank`. A null
+/// group is that of the process in its job.
+#[repr(C)]
+pub struct GroupView {
+    /// The name of the group in its space.
+    pub name: *const c_char,
+    /// The index of the caller, from 0.
+    pub rank: i64,
+    /// The number of members.
+    pub size: i64,
+}
+
+fn convert_rank(number: i64, name: &str) -> Result<u32> {
+    let describe_error = || format!("{name} is {number}; it must be 0 to {}", u32::MAX);
+    number.try_into().map_err(|_| reject_argument(describe_error()))
+}
+
+/// Runs `call`, and returns each of its values as a tuple of one field.
+unsafe fn run_collective(
+    handle: Option<&mut Handle>,
+    group: Option<&GroupView>,
+    matches: Option<&mut MaybeUninit<Matches>>,
+    call: impl FnOnce(&mut Process, &Group) -> Result<Vec<Value>>,
+) -> Status {
+    run_matching_call(handle, matches, |process| {
+        let group = match group {
+            Some(&GroupView { name, rank, size }) => {
+                // SAFETY: the contract covers the name of a group.
+                let name = unsafe { borrow_text(name, "the name of the group") }?;
+                Group::new(name, convert_rank(rank, "rank")?, convert_rank(size, "size")?)?
+            }
+            None => process.default_group()?,
+        };
+        Ok(call(process, &group)?.into_iter().map(|value| Tuple(vec![value])))
+    })
+}
+
+/// Returns once every member of `group` has called it. All members must call the same collectives in
+/// the same order.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_barrier(
+    process: Option<&mut Handle>,
+    group: Option<&GroupView>,
+) -> Status {
+    let call =
+        |process: &mut Process, group: &Group| process.barrier(Some(group)).map(|()| Vec::new());
+    // SAFETY: the contract is the same.
+    unsafe { run_collective(process, group, Some(&mut MaybeUninit::uninit()), call) }
+}
+
+/// `matches` gets one tuple, whose only field is the `value` of rank `root`. The `value` of another
+/// member is ignored.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_broadcast(
+    process: Option<&mut Handle>,
+    value: Field,
+    root: i64,
+    group: Option<&GroupView>,
+    matches: Option<&mut MaybeUninit<Matches>>,
+) -> Status {
+    // SAFETY: the contract is the same.
+    unsafe {
+        run_collective(process, group, matches, |process, group| {
+            let root = convert_rank(root, "root")?;
+            let value = (group.rank() == root).then(|| value.copy_value()).transpose()?;
+            Ok(vec![process.broadcast(value, root, Some(group))?])
+        })
+    }
+}
+
+/// `matches` gets one tuple, whose only field combines the values of all members in a fixed order.
+/// `operation` is a `tuplelog_operation`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_allreduce(
+    process: Option<&mut Handle>,
+    value: Field,
+    operation: u32,
+    group: Option<&GroupView>,
+    matches: Option<&mut MaybeUninit<Matches>>,
+) -> Status {
+    // SAFETY: the contract is the same.
+    unsafe {
+        run_collective(process, group, matches, |process, group| {
+            let operation = decode_enumerator(&Reduction::ALL, operation, "operation")?;
+            Ok(vec![process.allreduce(value.copy_value()?, operation, Some(group))?])
+        })
+    }
+}
+
+/// At rank `root`, `matches` gets one tuple for each rank, whose only field is the `value` of that
+/// rank. At other members it is empty.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_gather(
+    process: Option<&mut Handle>,
+    value: Field,
+    root: i64,
+    group: Option<&GroupView>,
+    matches: Option<&mut MaybeUninit<Matches>>,
+) -> Status {
+    // SAFETY: the contract is the same.
+    unsafe {
+        run_collective(process, group, matches, |process, group| {
+            let root = convert_rank(root, "root")?;
+            Ok(process.gather(value.copy_value()?, root, Some(group))?.unwrap_or_default())
+        })
+    }
+}
+
+/// Like `tuplelog_gather`, but every member gets the tuples.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_allgather(
+    process: Option<&mut Handle>,
+    value: Field,
+    group: Option<&GroupView>,
+    matches: Option<&mut MaybeUninit<Matches>>,
+) -> Status {
+    // SAFETY: the contract is the same.
+    unsafe {
+        run_collective(process, group, matches, |process, group| {
+            process.allgather(value.copy_value()?, Some(group))
+        })
+    }
+}
+
+/// `matches` gets one tuple, whose only field is `values[rank]` of rank `root`. The `values` of
+/// another member are ignored.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_scatter(
+    process: Option<&mut Handle>,
+    values: *const Field,
+    value_count: usize,
+    root: i64,
+    group: Option<&GroupView>,
+    matches: Option<&mut MaybeUninit<Matches>>,
+) -> Status {
+    // SAFETY: the contract is the same.
+    unsafe {
+        run_collective(process, group, matches, |process, group| {
+            let root = convert_rank(root, "root")?;
+            let value_count = if group.rank() == root { value_count } else { 0 };
+            let fields = borrow_slice(values, value_count, usize::MAX, "values")?;
+            let values = convert_each("value", fields, |field| field.copy_value())?;
+            Ok(vec![process.scatter(values, root, Some(group))?])
+        })
+    }
+}

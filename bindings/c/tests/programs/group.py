@@ -1,0 +1,29 @@
+"""Runs the case that its argument names, as group.c does. In collectives it is rank 2."""
+
+import sys
+
+import numpy
+
+import tuplelog
+
+GRID = [[1, 2, 3], [4, 5, 6]]
+
+process = tuplelog.open()
+if sys.argv[1] == "collectives":
+    group = tuplelog.Group("languages", 2, 4)
+    assert process.broadcast(None, 0, group).tolist() == GRID
+    assert process.broadcast(None, 1, group) == 42
+    assert process.scatter(None, 1, group) == 12
+    assert process.gather(12, 1, group) is None
+    assert process.allgather(12, group) == [10, 11, 12, 13]
+    assert process.allreduce(12, "max", group) == 13
+    assert process.allreduce(numpy.array([1, 0.5]), "sum", group).tolist() == [4, 2]
+    process.barrier(group)
+elif sys.argv[1] == "variables":
+    variables = process.restore_variables()
+    assert variables is not None
+    assert variables["grid"].tolist() == GRID
+    process.checkpoint({**variables, "step": numpy.int32(variables["step"] + 1)}, wait=True)
+else:
+    assert process.restore_file("restored")
+    process.checkpoint_file("written", wait=True)

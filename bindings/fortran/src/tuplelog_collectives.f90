@@ -1,0 +1,182 @@
+!> Collective operations. A value is a scalar, or a tuple whose one field is the value. Without
+!> `group`, the members are those of the group of the process in its job.
+module tuplelog_collectives
+  use tuplelog_c_api
+  use tuplelog_calls
+  use tuplelog_errors
+  use tuplelog_tuples
+  implicit none
+  private
+  public :: tuplelog_barrier, tuplelog_broadcast, tuplelog_allreduce
+  public :: tuplelog_gather, tuplelog_allgather, tuplelog_scatter
+  public :: broadcast_field, allreduce_field, close_after_failed_copy
+
+  !> Each member gives the same `name` and `size`, and its own `rank`, from 0.
+  type, public :: tuplelog_group
+    ! A name that does not fit is refused for its length, instead of being truncated to a valid one.
+    character(256) :: name
+    integer :: rank, size
+  end type
+
+  !> Replaces a value or an array with that of rank `root`.
+  interface tuplelog_broadcast
+    module procedure broadcast_value
+  end interface
+
+  !> Replaces a value or an array with the combination of those of all members.
+  interface tuplelog_allreduce
+    module procedure allreduce_value
+  end interface
+
+  type :: group_storage
+    type(c_string) :: name
+    type(c_group) :: view
+  end type
+
+contains
+
+  !> Returns once every member has called it.
+  subroutine tuplelog_barrier(process, group, stat)
+    type(tuplelog_process), intent(inout) :: process
+    type(tuplelog_group), intent(in), optional :: group
+    integer, intent(out), optional :: stat
+    type(group_storage), target :: storage
+    call report_status(c_barrier(get_handle(process), convert_group(group, storage)), stat)
+  end subroutine
+
+  subroutine broadcast_value(process, value, root, group, stat)
+    type(tuplelog_process), intent(inout) :: process
+    class(*), intent(inout) :: value
+    integer, intent(in) :: root
+    type(tuplelog_group), intent(in), optional :: group
+    integer, intent(out), optional :: stat
+    type(tuplelog_tuple), target :: tuple
+    type(c_field) :: field
+    type(c_matches) :: matches
+    if (get_rank(process, group) == root) field = view_value(value, tuple)
+    call broadcast_field(process, field, root, matches, group, stat)
+    call receive_value(process, matches, value, stat)
+  end subroutine
+
+  subroutine allreduce_value(process, value, operation, group, stat)
+    type(tuplelog_process), intent(inout) :: process
+    class(*), intent(inout) :: value
+    integer(c_int), intent(in) :: operation
+    type(tuplelog_group), intent(in), optional :: group
+    integer, intent(out), optional :: stat
+    type(tuplelog_tuple), target :: tuple
+    type(c_matches) :: matches
+    call allreduce_field(process, view_value(value, tuple), operation, matches, group, stat)
+    call receive_value(process, matches, value, stat)
+  end subroutine
+
+  !> At rank `root`, field `i + 1` of `values` becomes the value of rank `i`. At other members,
+  !> `values` has no fields.
+  subroutine tuplelog_gather(process, value, values, root, group, stat)
+    type(tuplelog_process), intent(inout) :: process
+    class(*), intent(in) :: value
+    type(tuplelog_tuple), intent(out) :: values
+    integer, intent(in) :: root
+    type(tuplelog_group), intent(in), optional :: group
+    integer, intent(out), optional :: stat
+    type(tuplelog_tuple), target :: tuple
+    type(group_storage), target :: storage
+    type(c_matches) :: matches
+    call report_status(c_gather(get_handle(process), view_value(value, tuple), &
+                                int(root, c_int64_t), convert_group(group, storage), matches), stat)
+    call copy_values(matches, values)
+  end subroutine
+
+  !> Like `tuplelog_gather`, but every member gets `values`.
+  subroutine tuplelog_allgather(process, value, values, group, stat)
+    type(tuplelog_process), intent(inout) :: process
+    class(*), intent(in) :: value
+    type(tuplelog_tuple), intent(out) :: values
+    type(tuplelog_group), intent(in), optional :: group
+    integer, intent(out), optional :: stat
+    type(tuplelog_tuple), target :: tuple
+    type(group_storage), target :: storage
+    type(c_matches) :: matches
+    call report_status(c_allgather(get_handle(process), view_value(value, tuple), &
+                                   convert_group(group, storage), matches), stat)
+    call copy_values(matches, values)
+  end subroutine
+
+  !> At rank `i`, `value` becomes field `i + 1` of the `values` of rank `root`.
+  subroutine tuplelog_scatter(process, values, value, root, group, stat)
+    type(tuplelog_process), intent(inout) :: process
+    type(tuplelog_tuple), intent(in), target :: values
+    class(*), intent(inout) :: value
+    integer, intent(in) :: root
+    type(tuplelog_group), intent(in), optional :: group
+    integer, intent(out), optional :: stat
+    type(group_storage), target :: storage
+    type(c_matches) :: matches
+    integer(c_size_t) :: value_count
+    value_count = tuplelog_field_count(values)
+    call report_status(c_scatter(get_handle(process), view_fields(values), value_count, &
+                                 int(root, c_int64_t), convert_group(group, storage), matches), stat)
+    call receive_value(process, matches, value, stat)
+  end subroutine
+
+  subroutine broadcast_field(process, field, root, matches, group, stat)
+    type(tuplelog_process), intent(inout) :: process
+    type(c_field), intent(in) :: field
+    integer, intent(in) :: root
+    type(c_matches), intent(out) :: matches
+    type(tuplelog_group), intent(in), optional :: group
+    integer, intent(out), optional :: stat
+    type(group_storage), target :: storage
+    call report_status(c_broadcast(get_handle(process), field, int(root, c_int64_t), &
+                                   convert_group(group, storage), matches), stat)
+  end subroutine
+
+  subroutine allreduce_field(process, field, operation, matches, group, stat)
+    type(tuplelog_process), intent(inout) :: process
+    type(c_field), intent(in) :: field
+    integer, intent(in) :: operation
+    type(c_matches), intent(out) :: matches
+    type(tuplelog_group), intent(in), optional :: group
+    integer, intent(out), optional :: stat
+    type(group_storage), target :: storage
+    call report_status(c_allreduce(get_handle(process), field, int(operation, c_int32_t), &
+                                   convert_group(group, storage), matches), stat)
+  end subroutine
+
+  subroutine receive_value(process, matches, value, stat)
+    type(tuplelog_process), intent(inout) :: process
+    type(c_matches), intent(inout) :: matches
+    class(*), intent(inout) :: value
+    integer, intent(inout), optional :: stat
+    if (matches%tuple_count == 0) return
+    call copy_only_value(matches, value, stat)
+    call close_after_failed_copy(process, stat)
+  end subroutine
+
+  !> Only the log has a result that did not fit its variable, so no checkpoint or finish may follow.
+  subroutine close_after_failed_copy(process, stat)
+    type(tuplelog_process), intent(inout) :: process
+    integer, intent(inout), optional :: stat
+    if (.not. present(stat)) return
+    if (stat == tuplelog_status_ok) return
+    call tuplelog_close(process)
+    stat = tuplelog_status_collective
+  end subroutine
+
+  integer function get_rank(process, group)
+    type(tuplelog_process), intent(in) :: process
+    type(tuplelog_group), intent(in), optional :: group
+    get_rank = tuplelog_rank(process)
+    if (present(group)) get_rank = group%rank
+  end function
+
+  !> Returns null without `group`, and otherwise its form in C, which `storage` holds.
+  type(c_ptr) function convert_group(group, storage)
+    type(tuplelog_group), intent(in), optional :: group
+    type(group_storage), intent(out), target :: storage
+    convert_group = c_null_ptr
+    if (.not. present(group)) return
+    storage%view = c_group(convert_string(group%name, storage%name), group%rank, group%size)
+    convert_group = c_loc(storage%view)
+  end function
+end module

@@ -1,0 +1,78 @@
+! Runs the case that its argument names, as group.c does. In collectives it is rank 1.
+program group_member
+  use, intrinsic :: iso_fortran_env, only: real32, real64
+  use tuplelog
+  implicit none
+  real(real32), parameter :: expected_grid(2, 3) = reshape([1, 4, 2, 5, 3, 6], [2, 3])
+  type(tuplelog_process) :: process
+  character(32) :: case_name
+  logical :: is_restored
+
+  call get_command_argument(1, case_name)
+  call tuplelog_open(process)
+  select case (case_name)
+  case ("collectives")
+    call run_collectives(tuplelog_group("languages", 1, 4))
+  case ("variables")
+    call check_and_store_variables()
+  case default
+    call tuplelog_restore_file(process, "restored", is_restored)
+    if (.not. is_restored) error stop "no file is restored"
+    call tuplelog_checkpoint_file(process, "written", wait=.true.)
+  end select
+  call tuplelog_close(process)
+
+contains
+
+  subroutine run_collectives(group)
+    type(tuplelog_group), intent(in) :: group
+    type(tuplelog_tuple) :: values
+    real(real32) :: grid(2, 3)
+    real(real64) :: parts(3)
+    logical :: flags(2)
+    integer :: number, stat
+    grid = 0
+    call tuplelog_broadcast(process, grid, 0, group)
+    if (any(grid /= expected_grid)) error stop "broadcast differs"
+    number = 42
+    call tuplelog_broadcast(process, number, 1, group)
+    values = tuplelog_fields(10, 11, 12, 13)
+    call tuplelog_scatter(process, values, number, 1, group)
+    if (number /= 11) error stop "scatter differs"
+    call tuplelog_gather(process, 11, values, 1, group)
+    call tuplelog_get(values, 4, number)
+    if (number /= 13) error stop "gather differs"
+    call tuplelog_allgather(process, 11, values, group)
+    call tuplelog_get(values, 1, number)
+    if (number /= 10) error stop "allgather differs"
+    call tuplelog_allreduce(process, number, tuplelog_operation_max, group)
+    if (number /= 13) error stop "allreduce of a scalar differs"
+    parts = [1.0, 7.0, 0.5]
+    call tuplelog_allreduce(process, parts(::2), tuplelog_operation_sum, group)
+    if (any(parts /= [4, 7, 2])) error stop "allreduce of a strided section differs"
+    flags = [.true., .false.]
+    call tuplelog_allreduce(process, flags, tuplelog_operation_or, tuplelog_group("self", 0, 1))
+    if (.not. flags(1) .or. flags(2)) error stop "allreduce of logicals differs"
+    call tuplelog_barrier(process, group)
+
+    call tuplelog_broadcast(process, parts, 0, tuplelog_group("both", 0, 2))
+    call tuplelog_broadcast(process, grid, 0, tuplelog_group("both", 1, 2), stat)
+    if (stat /= tuplelog_status_collective) error stop "an array of another type is accepted"
+    call tuplelog_finish(process, stat)
+    if (stat == tuplelog_status_ok) error stop "finish freed a value that the program never got"
+  end subroutine
+
+  subroutine check_and_store_variables()
+    real(real32) :: grid(0:3, 3)
+    integer :: step, stat
+    grid = -1
+    call tuplelog_restore_variable(process, "grid", grid, stat)
+    if (stat /= tuplelog_status_invalid_argument .or. any(grid /= -1)) error stop "shape ignored"
+    call tuplelog_restore_variable(process, "grid", grid(1:2, :))
+    if (any(grid(1:2, :) /= expected_grid)) error stop "the array differs"
+    call tuplelog_restore_variable(process, "step", step)
+    call tuplelog_add_variable(process, "step", step + 1)
+    call tuplelog_add_variable(process, "grid", grid(1:2, :))
+    call tuplelog_checkpoint_variables(process, wait=.true.)
+  end subroutine
+end program
