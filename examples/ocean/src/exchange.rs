@@ -14,12 +14,10 @@ pub trait Exchange {
     fn take(&mut self, template: &Template) -> Result<Tuple>;
     /// Removes one match of each template, waiting for them if necessary.
     fn take_each(&mut self, templates: &[Template]) -> Result<Vec<Tuple>>;
-    /// Adds `tuples`, and removes one match of each template, in one round trip.
-    fn put_and_take_each(
-        &mut self,
-        tuples: Vec<Tuple>,
-        templates: &[Template],
-    ) -> Result<Vec<Tuple>>;
+    /// Starts to add `tuples`, and to remove one match of each template.
+    fn start_exchange(&mut self, tuples: Vec<Tuple>, templates: &[Template]) -> Result<()>;
+    /// Returns the matches of the exchange, waiting for them if necessary.
+    fn wait_exchange(&mut self) -> Result<Vec<Tuple>>;
     /// Returns one match of `template`, waiting for it if necessary.
     fn read(&mut self, template: &Template) -> Result<Tuple>;
     /// Returns the state in the last checkpoint, if this process has been restarted and has one.
@@ -41,12 +39,12 @@ impl Exchange for Process {
         Ok(Process::take_each(self, templates)?)
     }
 
-    fn put_and_take_each(
-        &mut self,
-        tuples: Vec<Tuple>,
-        templates: &[Template],
-    ) -> Result<Vec<Tuple>> {
-        Ok(Process::put_and_take_each(self, tuples, templates)?)
+    fn start_exchange(&mut self, tuples: Vec<Tuple>, templates: &[Template]) -> Result<()> {
+        Ok(Process::start_exchange(self, tuples, templates)?)
+    }
+
+    fn wait_exchange(&mut self) -> Result<Vec<Tuple>> {
+        Ok(Process::wait_exchange(self)?)
     }
 
     fn read(&mut self, template: &Template) -> Result<Tuple> {

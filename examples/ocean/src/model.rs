@@ -10,6 +10,8 @@ pub const COLUMN_COUNT: usize = 256;
 /// The number of rows that one step reads beyond each edge of a tile.
 const HALO_ROW_COUNT: usize = 2;
 const HALO_LENGTH: usize = HALO_ROW_COUNT * COLUMN_COUNT;
+/// The boundary rows, and as many on each side of them.
+const STRIP_LENGTH: usize = 3 * HALO_LENGTH;
 
 const CELL_METERS: f64 = 10_000.0;
 const STEP_SECONDS: f64 = 600.0;
@@ -39,6 +41,15 @@ pub struct Tile {
     eastward: Vec<f64>,
     /// The velocity through the south face of each cell.
     northward: Vec<f64>,
+}
+
+/// The boundary rows at one edge before a step, as a tile of their own.
+#[derive(Debug)]
+pub struct Strip {
+    edge: Edge,
+    /// The index of its first value in each field of the whole tile.
+    offset: usize,
+    tile: Tile,
 }
 
 type Row = [f64; COLUMN_COUNT];
@@ -113,9 +124,32 @@ impl Tile {
             Edge::South => 0,
             Edge::North => self.height.len() - HALO_LENGTH,
         };
-        let fields = [&mut self.height, &mut self.eastward, &mut self.northward];
-        for (field, values) in fields.into_iter().zip(boundary.chunks(HALO_LENGTH)) {
+        for (field, values) in self.get_fields_mut().into_iter().zip(boundary.chunks(HALO_LENGTH)) {
             field[start..][..HALO_LENGTH].copy_from_slice(values);
+        }
+    }
+
+    /// Computes one time step of the rows that need no halo. Returns the south and the north strip,
+    /// with which [`Self::advance_boundary`] completes the step.
+    pub fn advance_interior(&mut self) -> [Strip; 2] {
+        let north_offset = self.height.len() - STRIP_LENGTH;
+        let strips = [(Edge::South, 0), (Edge::North, north_offset)].map(|(edge, offset)| {
+            let values = self.get_fields().map(|field| &field[offset..][..STRIP_LENGTH]).concat();
+            Strip { edge, offset, tile: Self::from_values(&values) }
+        });
+        self.advance_step();
+        strips
+    }
+
+    /// Computes the step of the rows in `strip`, given the `boundary` of the neighbor.
+    pub fn advance_boundary(&mut self, Strip { edge, offset, mut tile }: Strip, boundary: &[f64]) {
+        tile.set_halo(edge, boundary);
+        tile.advance_step();
+        // The halo is copied too, so that the discarded results of `advance_interior` stay finite.
+        let start = if edge == Edge::South { 0 } else { HALO_LENGTH };
+        for (field, values) in self.get_fields_mut().into_iter().zip(tile.get_fields()) {
+            let values = &values[start..][..2 * HALO_LENGTH];
+            field[offset + start..][..values.len()].copy_from_slice(values);
         }
     }
 
@@ -158,6 +192,10 @@ impl Tile {
             }
         }
         next
+    }
+
+    fn get_fields_mut(&mut self) -> [&mut [f64]; 3] {
+        [&mut self.height, &mut self.eastward, &mut self.northward]
     }
 
     fn get_fields(&self) -> [&[f64]; 3] {

@@ -89,10 +89,11 @@ fn run_tile(space: &mut impl Exchange, config: &Config, index: u32) -> Result<()
             template!["halo", index, "south", step, ANY],
             template!["halo", index, "north", step, ANY],
         ];
-        let halos = space.put_and_take_each(boundaries, &templates)?;
-        tile.set_halo(Edge::South, &get_values(&halos[0], 4)?);
-        tile.set_halo(Edge::North, &get_values(&halos[1], 4)?);
-        tile.advance_step();
+        space.start_exchange(boundaries, &templates)?;
+        let strips = tile.advance_interior();
+        for (strip, halo) in strips.into_iter().zip(space.wait_exchange()?) {
+            tile.advance_boundary(strip, &get_values(&halo, 4)?);
+        }
         step += 1;
 
         if step % config.cycle_step_count == 0 {

@@ -52,7 +52,7 @@ pub async fn run_ocean(bench: &Bench, options: &OceanOptions) -> Result<Report> 
 fn compare_exchanges(model: Model, options: &OpenOptions) -> Result<Report> {
     let expected = reference::run_reference(&model.config);
     let memory = Arc::new(MemorySpace::default());
-    let baseline = model.run_threads(|_| Ok(MemoryExchange(memory.clone())))?;
+    let baseline = model.run_threads(|_| Ok(MemoryExchange::new(memory.clone())))?;
     let durable =
         model.run_threads(|rank| Ok(options.clone().name(format!("ocean-{rank}")).open()?))?;
 
@@ -123,16 +123,23 @@ impl Model {
             return Ok((Some(program::observe_run(&mut inner, &self.config, drop)?), Vec::new()));
         }
         let compute_time = self.compute_time;
-        let mut exchange = TimedExchange { inner, compute_time, samples: Vec::new() };
+        let mut exchange = TimedExchange {
+            inner,
+            compute_time,
+            start_duration: Duration::ZERO,
+            samples: Vec::new(),
+        };
         program::run_process(&mut exchange, &self.config, rank, size)?;
         Ok((None, exchange.samples))
     }
 }
 
-/// Times each halo exchange, and adds `compute_time` to the step that follows it.
+/// Times the two calls of each halo exchange, and adds `compute_time` between them.
 struct TimedExchange<E> {
     inner: E,
     compute_time: Duration,
+    /// How long the last `start_exchange` took.
+    start_duration: Duration,
     samples: Vec<Sample>,
 }
 
@@ -149,13 +156,17 @@ impl<E: Exchange> Exchange for TimedExchange<E> {
         self.inner.take_each(templates)
     }
 
-    fn put_and_take_each(
-        &mut self,
-        tuples: Vec<Tuple>,
-        templates: &[Template],
-    ) -> Result<Vec<Tuple>> {
+    fn start_exchange(&mut self, tuples: Vec<Tuple>, templates: &[Template]) -> Result<()> {
         let started_at = Instant::now();
-        let halos = self.inner.put_and_take_each(tuples, templates)?;
+        self.inner.start_exchange(tuples, templates)?;
+        self.start_duration = started_at.elapsed();
+        thread::sleep(self.compute_time);
+        Ok(())
+    }
+
+    fn wait_exchange(&mut self) -> Result<Vec<Tuple>> {
+        let started_at = Instant::now() - self.start_duration;
+        let halos = self.inner.wait_exchange()?;
         let fields = halos.iter().flat_map(|halo| &halo.0);
         // The tile put as many halos as it took.
         self.samples.push(Sample {
@@ -165,7 +176,6 @@ impl<E: Exchange> Exchange for TimedExchange<E> {
             operation_count: 2 * halos.len() as u64,
             byte_count: 2 * fields.map(Value::content_length).sum::<usize>() as u64,
         });
-        thread::sleep(self.compute_time);
         Ok(halos)
     }
 
@@ -189,20 +199,28 @@ struct MemorySpace {
     has_new_tuples: Condvar,
 }
 
-struct MemoryExchange(Arc<MemorySpace>);
+struct MemoryExchange {
+    space: Arc<MemorySpace>,
+    /// The templates of the last `start_exchange`.
+    templates: Vec<Template>,
+}
 
 impl MemoryExchange {
+    fn new(space: Arc<MemorySpace>) -> Self {
+        Self { space, templates: Vec::new() }
+    }
+
     /// Waits for a match of `template`, and returns `access(tuples, index of the match)`.
     fn wait_for_match(
         &self,
         template: &Template,
         access: fn(&mut Vec<Tuple>, usize) -> Tuple,
     ) -> Tuple {
-        let mut tuples = self.0.tuples.lock();
+        let mut tuples = self.space.tuples.lock();
         loop {
             match tuples.iter().position(|tuple| is_match(template, tuple)) {
                 Some(index) => return access(&mut tuples, index),
-                None => self.0.has_new_tuples.wait(&mut tuples),
+                None => self.space.has_new_tuples.wait(&mut tuples),
             }
         }
     }
@@ -219,8 +237,8 @@ fn is_match(template: &Template, tuple: &Tuple) -> bool {
 
 impl Exchange for MemoryExchange {
     fn put_many(&mut self, tuples: Vec<Tuple>) -> Result<()> {
-        self.0.tuples.lock().extend(tuples);
-        self.0.has_new_tuples.notify_all();
+        self.space.tuples.lock().extend(tuples);
+        self.space.has_new_tuples.notify_all();
         Ok(())
     }
 
@@ -232,13 +250,14 @@ impl Exchange for MemoryExchange {
         templates.iter().map(|template| self.take(template)).collect()
     }
 
-    fn put_and_take_each(
-        &mut self,
-        tuples: Vec<Tuple>,
-        templates: &[Template],
-    ) -> Result<Vec<Tuple>> {
-        self.put_many(tuples)?;
-        self.take_each(templates)
+    fn start_exchange(&mut self, tuples: Vec<Tuple>, templates: &[Template]) -> Result<()> {
+        self.templates = templates.to_vec();
+        self.put_many(tuples)
+    }
+
+    fn wait_exchange(&mut self) -> Result<Vec<Tuple>> {
+        let templates = std::mem::take(&mut self.templates);
+        self.take_each(&templates)
     }
 
     fn read(&mut self, template: &Template) -> Result<Tuple> {
@@ -270,7 +289,7 @@ mod tests {
             };
             let memory = Arc::new(MemorySpace::default());
             let model = Model { config, compute_time: Duration::ZERO };
-            let timing = model.run_threads(|_| Ok(MemoryExchange(memory.clone()))).unwrap();
+            let timing = model.run_threads(|_| Ok(MemoryExchange::new(memory.clone()))).unwrap();
             assert_eq!(timing.outcome, reference::run_reference(&config));
             assert_eq!(*memory.tuples.lock(), []);
         }
