@@ -330,6 +330,10 @@ impl Job {
                         execution.program.call_count >= execution.min_restored_call_count,
                         "P6: process {process_index} lost a committed checkpoint"
                     );
+                    // A restored peer checkpoint commits before any that the program starts.
+                    execution
+                        .checkpoint_call_counts
+                        .insert(CheckpointId::default(), execution.program.call_count);
                     execution.next_call_at = Some(environment.now);
                 }
                 SessionEvent::Promoted => {
@@ -376,8 +380,9 @@ impl Job {
                     }
                 }
                 SessionEvent::CheckpointCommitted(id) => {
-                    process.committed_call_count =
-                        process.committed_call_count.max(execution.checkpoint_call_counts[&id]);
+                    let mut call_counts = execution.checkpoint_call_counts.range(..=id);
+                    let (_, &call_count) = call_counts.next_back().expect("the open adds an entry");
+                    process.committed_call_count = process.committed_call_count.max(call_count);
                 }
                 SessionEvent::Failed(error) => {
                     match error {
