@@ -11,7 +11,7 @@ use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::flush::FlushPriority;
 use tuplelog_protocol::ids::{CheckpointId, Digest};
-use tuplelog_protocol::peer::{CheckpointCopy, CheckpointLabel};
+use tuplelog_protocol::peer::{CallFootprint, CheckpointCopy, CheckpointLabel};
 
 use crate::agent::AgentEvent;
 use crate::context::{CheckpointRequest, Context};
@@ -20,6 +20,7 @@ use crate::event::Event;
 use crate::flush::Flusher;
 use crate::schedule::{CheckpointSchedule, Usage};
 use crate::sharing::Sharing;
+use crate::step::Expectation;
 
 /// Whether the program waits for a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +52,8 @@ pub(crate) struct Checkpointer {
     /// A peer checkpoint of an earlier incarnation, until the frontier call has been checked.
     restored: Option<(CheckpointCopy, Usage)>,
     newest: Option<SavedCheckpoint>,
+    /// The footprint of the last call.
+    footprint: CallFootprint,
     last_counter: u64,
     committed_counter: u64,
     /// The checkpoints up to this counter are flushed without delay.
@@ -72,6 +75,7 @@ impl Checkpointer {
             sharing: context.options.peer_checkpoints.map(|_| Sharing::default()),
             restored: None,
             newest: None,
+            footprint: CallFootprint::default(),
             last_counter: 0,
             committed_counter: 0,
             requested_counter: 0,
@@ -81,9 +85,15 @@ impl Checkpointer {
         }
     }
 
+    pub fn record_call(&mut self, Expectation { determinant_count, shard_count, .. }: Expectation) {
+        self.footprint = CallFootprint { determinant_count, shard_count };
+        self.schedule.record_call(determinant_count);
+    }
+
     /// Learns that the replay starts from `copy`, which is newer than the durable checkpoint.
     pub fn record_restored(&mut self, copy: CheckpointCopy) {
         let usage = self.schedule.record_restore(&copy.header);
+        self.footprint = copy.header.label.footprint;
         self.restored = Some((copy, usage));
     }
 
@@ -99,6 +109,7 @@ impl Checkpointer {
         let Some((CheckpointCopy { header, data }, usage)) = self.restored.take() else { return };
         let checkpoint = self.add_checkpoint(context, header.label.last_call, data, usage);
         checkpoint.digest = Some(header.digest);
+        checkpoint.label.footprint = header.label.footprint;
         self.requested_counter = self.last_counter;
     }
 
@@ -144,6 +155,8 @@ impl Checkpointer {
             process: context.process,
             id: CheckpointId { incarnation: context.incarnation, counter: self.last_counter },
             last_call,
+            footprint: self.footprint,
+            open_token: context.open_token,
             untrimmed_log: self.schedule.measure_untrimmed_log(usage),
         };
         self.newest.insert(SavedCheckpoint {

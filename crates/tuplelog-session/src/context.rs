@@ -77,6 +77,7 @@ pub(crate) struct Context {
     pub incarnation: Incarnation,
     /// Present until the promotion, which starts `incarnation`.
     pub standby: Option<AssignmentId>,
+    pub open_token: u64,
     pub router: Router,
     pub backpressure: Backpressure,
     pub random: fastrand::Rng,
@@ -104,6 +105,7 @@ impl Context {
             process: ProcessId::default(),
             incarnation: Incarnation::default(),
             standby: options.standby.filter(|_| options.mode == OpenMode::Recover),
+            open_token: 0,
             router: Router::new(options.handle, random.u64(..)),
             backpressure: Backpressure::default(),
             options,
@@ -118,6 +120,7 @@ impl Context {
     pub fn adopt_identity(&mut self, opened: &Opened) {
         self.space = opened.space.id;
         self.process = opened.process;
+        self.open_token = opened.lineage.get_current_token();
         self.incarnation =
             if self.is_standby() { opened.incarnation.next() } else { opened.incarnation };
     }

@@ -233,7 +233,7 @@ impl Executor {
                 self.tuples.push(tuple.map_err(|cause| Error::InvalidResponse(cause.to_string()))?);
             }
         }
-        checkpointer.schedule.record_call(current.expectation.determinant_count);
+        checkpointer.record_call(current.expectation);
         self.statistics.replayed_call_count += u64::from(is_replayed);
         self.last_call = current.call;
         self.current = None;

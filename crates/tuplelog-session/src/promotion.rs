@@ -49,6 +49,7 @@ impl PendingPromotion {
             return Err(reject_response(ShardId::CONTROL, "the result of a promotion"));
         };
         context.record_promotion();
+        context.adopt_identity(&opened);
         self.gather = Some(Gather::start(context, &opened, self.last_call));
         Ok(opened)
     }

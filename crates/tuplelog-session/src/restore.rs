@@ -51,6 +51,9 @@ impl Restore {
             end_id: CheckpointId { incarnation, counter: 0 },
         };
         let mut restore = Self { opened: opened.clone(), query, step: None };
+        if context.is_read_only() {
+            restore.opened.lineage.add_incarnation(0);
+        }
         restore.request_copy(context, fetcher);
         restore
     }
@@ -94,7 +97,9 @@ impl Restore {
         };
         let label = copy.header.label;
         self.query.end_id = label.id;
-        if CopyHeader::compute(label, &copy.data) != copy.header {
+        if CopyHeader::compute(label, &copy.data) != copy.header
+            || !self.opened.lineage.contains(label.open_token, label.last_call.sequence)
+        {
             return self.request_copy(context, fetcher);
         }
         let gather = Gather::start(context, &self.opened, label.last_call);
@@ -144,7 +149,9 @@ impl Restore {
             return Ok(None);
         };
         let (gather, source) = *gathering;
-        if matches!(source, Source::Peer(_)) && !gather.contains_restore_point() {
+        if let Source::Peer(copy) = &source
+            && !gather.contains_restore_point(copy.header.label.footprint)
+        {
             self.request_copy(context, fetcher);
             return self.poll_result(context, fetcher);
         }

@@ -59,6 +59,8 @@ pub(crate) struct Expectation {
     pub min_match_count: u64,
     /// Matches beyond this many are dropped.
     pub max_match_count: u64,
+    /// The number of tuple shards that get a part, if the step puts anything.
+    pub shard_count: usize,
     /// Whether the matches are removed from the space.
     pub is_take: bool,
 }
@@ -84,7 +86,8 @@ impl Step {
             _ => None,
         };
         let is_take = selector.is_some_and(|selector| selector.access == Access::Take);
-        Expectation { determinant_count, min_match_count, max_match_count, is_take }
+        let shard_count = self.count_put_shards();
+        Expectation { determinant_count, min_match_count, max_match_count, shard_count, is_take }
     }
 
     /// Iterates over the shards on which the step changes something that leaves no determinant.
@@ -95,6 +98,19 @@ impl Step {
         };
         let control_shard = matches!(self, Self::Spawn { .. }).then_some(ShardId::CONTROL);
         tuples.iter().map(|(shard, _)| *shard).chain(control_shard)
+    }
+
+    fn count_put_shards(&self) -> usize {
+        let (tuples, selectors) = match self {
+            Self::Put(tuples) => (tuples, &[][..]),
+            Self::PutAndWait { tuples, selectors } => (tuples, &selectors[..]),
+            _ => return 0,
+        };
+        let mut shards: SmallVec<[ShardId; 16]> = tuples.iter().map(|(shard, _)| *shard).collect();
+        shards.extend(selectors.iter().map(|(shard, _)| *shard));
+        shards.sort_unstable();
+        shards.dedup();
+        shards.len()
     }
 
     /// Returns the identity of this step when it follows `previous`. `buffer` is scratch space.

@@ -11,6 +11,7 @@ pub mod control;
 pub mod ids;
 pub mod job;
 pub mod key;
+pub mod lineage;
 pub mod space;
 pub mod tuple;
 pub mod value;

@@ -13,6 +13,7 @@ use crate::ids::{
 use crate::inspect::{ClusterStatus, JobSummary, ProcessFilter, ProcessSummary};
 use crate::job::{AgentDescriptor, Assignment, AssignmentId, AssignmentList, ExitReport, JobSpec};
 use crate::key::{StringDigest, StringTable};
+use crate::lineage::Lineage;
 use crate::peer::{CopyReport, Holder, HolderPlan};
 use crate::space::{Space, SpaceLimits, SpaceSettings};
 pub use crate::stored::control::*;
@@ -156,6 +157,8 @@ pub struct Opened {
     /// A peer checkpoint with a lower id is older than `checkpoint` or than the last stop of the
     /// job, and must not be restored (R19).
     pub min_peer_checkpoint: CheckpointId,
+    /// The incarnations whose peer checkpoints belong to the log, this one included (R19).
+    pub lineage: Lineage,
     /// The last `spawn` of the process (R15).
     pub last_call: LastCall,
 }

@@ -21,6 +21,15 @@ pub struct LogSize {
     pub retained_bytes: u64,
 }
 
+/// What one completed call has left in the log, at least.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallFootprint {
+    /// The number of its determinants.
+    pub determinant_count: usize,
+    /// The number of tuple shards whose session rows it advanced.
+    pub shard_count: usize,
+}
+
 /// Says whose state a checkpoint is, and after which call. It is not a
 /// [`CheckpointMark`](crate::call::CheckpointMark), because only a durable checkpoint trims (R18).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +42,10 @@ pub struct CheckpointLabel {
     pub id: CheckpointId,
     /// The last call that it includes.
     pub last_call: LastCall,
+    /// The evidence that this call has completed.
+    pub footprint: CallFootprint,
+    /// The token of the open of the incarnation; see [`Lineage`](crate::lineage::Lineage).
+    pub open_token: u64,
     /// An upper bound on the log between the durable checkpoint and this one.
     pub untrimmed_log: LogSize,
 }

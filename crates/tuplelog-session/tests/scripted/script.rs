@@ -82,6 +82,7 @@ pub fn create_opened(incarnation: u64) -> Opened {
         job_revision: 0,
         min_peer_checkpoint: CheckpointId { incarnation: Incarnation(1), counter: 0 },
         uses_standbys: false,
+        lineage: Default::default(),
         checkpoint: None,
         last_call,
     }

@@ -10,6 +10,7 @@ use tuplelog_protocol::ids::{
     AgentId, AssignmentEpoch, CheckpointId, Incarnation, JobId, ProcessId, SpaceId,
 };
 use tuplelog_protocol::inspect::ProcessState;
+use tuplelog_protocol::lineage::Lineage;
 use tuplelog_protocol::message::Refusal;
 
 use super::ControlState;
@@ -31,6 +32,7 @@ pub struct Process {
     /// The last incarnation before the job last stopped. Another program may resume the job, so the
     /// peer checkpoints up to this incarnation are void (R19).
     pub(super) stopped_incarnation: Incarnation,
+    pub(super) lineage: Lineage,
     pub(super) last_call: LastCall,
     pub(super) replay: Option<RecoveryProgress>,
     pub(super) job: Option<JobId>,
@@ -67,6 +69,11 @@ impl Process {
     /// Returns whether the process has finished.
     pub fn is_finished(&self) -> bool {
         self.state == ProcessState::Finished
+    }
+
+    /// Returns the last incarnations.
+    pub fn lineage(&self) -> &Lineage {
+        &self.lineage
     }
 
     /// Returns the lowest id of a peer checkpoint that a recovery may use (R19). A copy of the
@@ -126,6 +133,7 @@ impl ControlState {
             open_token: None,
             checkpoint: None,
             stopped_incarnation: Incarnation(0),
+            lineage: Lineage::default(),
             last_call: LastCall::default(),
             replay: None,
             job: None,
@@ -208,7 +216,11 @@ impl ControlState {
 
     pub(super) fn start_incarnation(&mut self, id: ProcessId, token: u64) -> Result<(), Refusal> {
         self.end_standby(id);
+        let has_lineage = !self.is_applying_format_1;
         let process = self.get_unfinished(id)?;
+        if has_lineage {
+            process.lineage.add_incarnation(token);
+        }
         let is_restart = process.open_token.replace(token).is_some();
         process.incarnation = process.incarnation.next();
         process.replay = None;
@@ -240,6 +252,7 @@ impl ControlState {
             uses_standbys: self.is_eligible_for_standby(id),
             checkpoint: process.checkpoint,
             min_peer_checkpoint: process.get_min_peer_checkpoint(),
+            lineage: process.lineage.clone(),
             last_call: process.last_call,
         })
     }
@@ -254,6 +267,7 @@ impl ControlState {
         match progress {
             RecoveryProgress::Live => process.mark_live(),
             RecoveryProgress::Replaying { frontier, .. } => {
+                process.lineage.record_frontier(frontier);
                 // A report that arrives after the exit says nothing about that exit.
                 if process.replay.replace(progress).is_none() && process.is_open() {
                     process.failures.record_frontier(frontier);

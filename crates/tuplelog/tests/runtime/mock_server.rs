@@ -147,6 +147,7 @@ fn answer_open(open: Open) -> ControlResponse {
         job_revision: 0,
         uses_standbys: false,
         min_peer_checkpoint: Default::default(),
+        lineage: Default::default(),
         checkpoint: None,
         last_call: Default::default(),
     })

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tuplelog_protocol::ids::{AgentId, JobId, ProcessId};
 use tuplelog_protocol::inspect::ProcessSummary;
 use tuplelog_protocol::message::{BusyCause, Refusal};
-use tuplelog_protocol::peer::{CopyHeader, CopyReport, Holder, HolderPlan};
+use tuplelog_protocol::peer::{CheckpointLabel, CopyHeader, CopyReport, Holder, HolderPlan};
 use tuplelog_state::control::ControlState;
 
 use super::clock::Uptime;
@@ -210,10 +210,10 @@ impl Holders {
 
 /// Returns whether a recovery could still use the copy of `header` (R19).
 fn is_usable(state: &ControlState, header: &CopyHeader) -> bool {
-    let id = header.label.id;
+    let CheckpointLabel { id, open_token, last_call, .. } = header.label;
     state.get_process(header.label.process).is_some_and(|process| {
         !process.is_finished()
             && id >= process.get_min_peer_checkpoint()
-            && id.incarnation <= process.incarnation()
+            && process.lineage().contains(open_token, last_call.sequence)
     })
 }

@@ -88,7 +88,7 @@ define_frozen_structs! {
         restarted_epoch: Option<AssignmentEpoch>,
         is_displaced: bool,
         failures: FailureCounter,
-    } + { standby_agent: None, standby_epoch: AssignmentEpoch(0), stopped_incarnation: Incarnation(0) }
+    } + { standby_agent: None, standby_epoch: AssignmentEpoch(0), stopped_incarnation: Incarnation(0), lineage: Default::default() }
     FailureCounter => failures::FailureCounter {
         frontier: Sequence,
         settled_weight: u64,

@@ -6,7 +6,7 @@ use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{CallHash, Sequence, ShardId, SpaceId};
 use tuplelog_protocol::space::SpaceLimits;
 use tuplelog_scenarios::{Client, Cluster, Message};
-use tuplelog_session::{Durability, Error, Event};
+use tuplelog_session::{Call, Durability, Error, Event};
 
 use crate::support::*;
 
@@ -142,6 +142,78 @@ fn r19_copy_from_a_history_that_the_shards_lack_is_not_restored() {
         assert_eq!(checkpoint.unwrap(), "step 2");
         (3..=5).for_each(|step| run_step(&mut cluster, worker, step));
     }
+}
+
+/// Returns a cluster that was restored from a backup made after `run_before_backup`, with the peer
+/// checkpoint that its worker saved after `run_after_backup`.
+fn restore_backup(
+    run_before_backup: impl Fn(&mut Cluster, Client),
+    run_after_backup: impl Fn(&mut Cluster, Client),
+) -> Cluster {
+    let [(mut original, _), (mut restored, worker)] = [(); 2].map(|()| {
+        let mut cluster = Cluster::with_peer_checkpoints();
+        let worker = cluster.open_process("worker");
+        run_before_backup(&mut cluster, worker);
+        (cluster, worker)
+    });
+    run_after_backup(&mut original, worker);
+    original.start_checkpoint(worker, "discarded");
+    restored.hold_messages(|_| false);
+    restored.crash_client(worker);
+    restored.peer_copies_mut().append(original.peer_copies_mut());
+    restored
+}
+
+#[test]
+fn r19_copy_from_after_a_backup_stays_void_when_the_new_history_passes_it() {
+    let mut cluster = restore_backup(
+        |cluster, worker| run_step(cluster, worker, 1),
+        |cluster, worker| run_step(cluster, worker, 2),
+    );
+    for _ in 0..2 {
+        let (worker, checkpoint) = cluster.recover_process("worker");
+        assert_eq!(checkpoint, None);
+        (1..=3).for_each(|step| run_step(&mut cluster, worker, step));
+    }
+}
+
+#[test]
+fn r19_copy_after_a_take_that_was_blocked_at_the_backup_is_not_restored() {
+    let mut cluster = restore_backup(
+        |cluster, worker| cluster.start_call(worker, make_take(item_template())),
+        |cluster, _| {
+            let producer = cluster.open_process("producer");
+            cluster.put_tuple(producer, &make_item(1));
+        },
+    );
+    assert_eq!(cluster.recover_process("worker").1, None);
+}
+
+#[test]
+fn r19_copy_at_the_frontier_is_restored_only_if_every_shard_has_its_put() {
+    let start_partial_put = |cluster: &mut Cluster, worker| {
+        let tuples = vec![make_task(cluster, 0, 1), make_task(cluster, 1, 1)];
+        cluster.hold_messages(|message| is_put(message) && message.shard.number == 1);
+        cluster.start_call(worker, Call::Put(tuples));
+    };
+    let complete_put = |cluster: &mut Cluster, _| {
+        let put = cluster.stop_holding();
+        cluster.deliver_messages(&put);
+    };
+    assert_eq!(restore_backup(start_partial_put, complete_put).recover_process("worker").1, None);
+
+    let run_put = |cluster: &mut Cluster, worker| {
+        start_partial_put(cluster, worker);
+        complete_put(cluster, worker);
+    };
+    assert!(restore_backup(run_put, |_, _| {}).recover_process("worker").1.is_some());
+}
+
+#[test]
+fn r19_copy_of_another_process_with_the_same_id_is_not_restored() {
+    let mut cluster = crash_after_peer_checkpoints();
+    cluster.peer_copies_mut()[2].header.label.open_token += 1;
+    assert_eq!(cluster.recover_process("worker").1.unwrap(), "step 2");
 }
 
 #[test]

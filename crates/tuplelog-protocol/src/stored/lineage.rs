@@ -1,0 +1,78 @@
+//! Which incarnations made the history that the log of a process holds now.
+//!
+//! A cluster that is restored from a backup uses process ids, incarnations and sequence numbers again,
+//! for other calls, while agents may still have peer checkpoints of the discarded history. So such a
+//! checkpoint names the random token of its open, and is used only as far as the log is known to be
+//! the work of that incarnation (R19).
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::Sequence;
+
+/// Each incarnation publishes the checkpoint that it restored as its own, so few are needed.
+const MAX_INCARNATION_COUNT: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Ancestor {
+    open_token: u64,
+    /// The frontier that the next incarnation has reported.
+    frontier: Option<Sequence>,
+}
+
+/// The last incarnations of a process, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage(Vec<Ancestor>);
+
+impl Lineage {
+    /// Adds a new current incarnation.
+    pub fn add_incarnation(&mut self, open_token: u64) {
+        // Without a report, nobody knows at which call the last incarnation took over.
+        if let Some(index) = self.0.len().checked_sub(2)
+            && self.0[index].frontier.is_none()
+        {
+            self.0.remove(index);
+        } else if self.0.len() == MAX_INCARNATION_COUNT {
+            self.0.remove(0);
+        }
+        self.0.push(Ancestor { open_token, frontier: None });
+    }
+
+    /// Records the `frontier` that the current incarnation has gathered.
+    pub fn record_frontier(&mut self, frontier: Sequence) {
+        if let [.., predecessor, _] = &mut self.0[..] {
+            predecessor.frontier.get_or_insert(frontier);
+        }
+    }
+
+    /// Returns the token of the current incarnation, or 0 if there is none.
+    pub fn get_current_token(&self) -> u64 {
+        self.0.last().map_or(0, |current| current.open_token)
+    }
+
+    /// Returns whether the state of the incarnation `open_token` after the call `sequence` can belong
+    /// to this history. It does if the log also shows that this call has completed.
+    pub fn contains(&self, open_token: u64, sequence: Sequence) -> bool {
+        self.0.iter().any(|ancestor| {
+            ancestor.open_token == open_token
+                && ancestor.frontier.is_none_or(|frontier| sequence < frontier)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ancestor_counts_only_before_the_frontier_that_its_successor_reported() {
+        let mut lineage = Lineage::default();
+        [10, 20].into_iter().for_each(|token| lineage.add_incarnation(token));
+        assert!(lineage.contains(10, Sequence(9)) && !lineage.contains(11, Sequence(1)));
+
+        lineage.record_frontier(Sequence(5));
+        [30, 40].into_iter().for_each(|token| lineage.add_incarnation(token));
+
+        assert!(lineage.contains(10, Sequence(4)) && !lineage.contains(10, Sequence(5)));
+        assert!(!lineage.contains(20, Sequence(1)) && lineage.contains(30, Sequence(9)));
+    }
+}
