@@ -34,10 +34,23 @@ pub(super) fn judge_exit(
     let is_provisional = !matches!(report.cause, ExitCause::MachineFault(_))
         && (state.get_failure_history(report.process))
             .is_some_and(|earlier| earlier.counts.get(&agent) == history.counts.get(&agent));
-    if is_provisional {
-        FailureAction::Restart
-    } else {
-        choose_action(config, state, agent, &history)
+    let action = choose_action(config, state, agent, &history);
+    if is_provisional && !is_move_after_kills(&action, &history) {
+        return FailureAction::Restart;
+    }
+    log_quarantine(state, agent, &action);
+    action
+}
+
+/// Kills from outside may be days apart, and the worker that follows them may be healthy. So they
+/// move a process only at its next exit.
+fn is_move_after_kills(action: &FailureAction, history: &FailureHistory<'_>) -> bool {
+    matches!(action, FailureAction::Move(_)) && history.last_cause.is_external()
+}
+
+fn log_quarantine(state: &ControlState, agent: AgentId, action: &FailureAction) {
+    if let FailureAction::Move(reason) = action {
+        tracing::warn!(agent = ?state.agents()[&agent].descriptor.name, ?reason, "quarantining an agent");
     }
 }
 
@@ -53,12 +66,13 @@ pub(super) fn judge_frontier(
     if matches!(history.last_cause, ExitCause::MachineFault(_) | ExitCause::LaunchFailed(_)) {
         return None;
     }
-    let action = choose_action(config, state, process.get_restarting_agent()?, &history);
-    (action != FailureAction::Restart).then(|| ControlCommand::HandleFailures {
-        process: id,
-        epoch: process.epoch(),
-        action,
-    })
+    let agent = process.get_restarting_agent()?;
+    let action = choose_action(config, state, agent, &history);
+    if action == FailureAction::Restart || is_move_after_kills(&action, &history) {
+        return None;
+    }
+    log_quarantine(state, agent, &action);
+    Some(ControlCommand::HandleFailures { process: id, epoch: process.epoch(), action })
 }
 
 fn choose_action(
@@ -97,7 +111,6 @@ fn choose_action(
     {
         let reason =
             format!("{} of job {} failed there: {}", history.name, history.job, history.last_cause);
-        tracing::warn!(agent = ?state.agents()[&agent].descriptor.name, ?reason, "quarantining an agent");
         return FailureAction::Move(reason);
     }
     FailureAction::Restart
