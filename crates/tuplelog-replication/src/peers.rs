@@ -30,6 +30,8 @@ pub(crate) struct Peer {
     /// The response of the peer in this boot. Until then the replica exchanges nothing else with it,
     /// so the peer cannot overwrite its evidence with a mark that an old disk reported.
     pub check: Option<CheckResponse>,
+    /// The boot of the peer that gave `check`.
+    pub check_boot_id: u64,
     /// The tick of the last check request.
     pub check_request_tick: Option<u64>,
     /// The tick of the last message other than a check, unless the connection has failed since.
@@ -67,6 +69,7 @@ impl Peers {
                 member,
                 unverified_boot: None,
                 check: None,
+                check_boot_id: 0,
                 check_request_tick: None,
                 heard_tick: None,
                 pressure: Pressure::Normal,

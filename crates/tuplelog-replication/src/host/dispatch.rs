@@ -99,6 +99,11 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         let (boot_id, store) = (message.mark.boot_id, &self.context.resources.store);
         let retired =
             store.get_retired_replica(message.shard).filter(|own| own.replica == message.to);
+        // A superseded process takes the marks of its successor for proof of an old disk. It can
+        // sync nothing, so it never reports that retirement.
+        if retired.is_some() && !store.is_retirement_durable() {
+            return;
+        }
         let tail = retired.as_ref().and_then(|_| store.get_salvaged_tail(message.shard));
         let mut response = match (self.replicas.get(&message.shard), &retired) {
             (Some(replica), _) => replica.build_check_response(store, from, boot_id),

@@ -11,11 +11,26 @@ use crate::config::count_ticks;
 use crate::context::{Context, Resources};
 use crate::job::ReplicaFault;
 use crate::message::{Body, CheckResponse, CheckStage, LogPosition, ReplicaView};
-use crate::peers::UnverifiedBoot;
+use crate::peers::{Peer, UnverifiedBoot};
 use crate::raft_message::MAX_COUNTER;
 
 const CHECK_INTERVAL_TICKS: u64 = count_ticks(100);
 const SAVE_MARKS_INTERVAL_TICKS: u64 = count_ticks(500);
+
+/// Updates what `peer` has reported with a `response` of its boot `peer_boot_id`.
+///
+/// A superseded process can answer beside its successor, from an outdated log. Only a process that
+/// has synced the mark of the requester has shown that it still owned the log then.
+fn record_response(peer: &mut Peer, peer_boot_id: u64, response: CheckResponse) {
+    let is_other_boot = peer.check_boot_id != peer_boot_id;
+    let check = match peer.check.clone() {
+        Some(earlier) if is_other_boot && earlier.needs_announcement => response,
+        Some(_) if is_other_boot && response.needs_announcement => return,
+        Some(earlier) => merge_responses(earlier, response),
+        None => response,
+    };
+    (peer.check, peer.check_boot_id) = (Some(check), peer_boot_id);
+}
 
 /// Combines two responses of one peer to the same boot, in the order of their arrival.
 fn merge_responses(earlier: CheckResponse, mut later: CheckResponse) -> CheckResponse {
@@ -84,7 +99,7 @@ impl<M: StateMachine, T> Replica<M, T> {
                 let index = self.append_entries([Bytes::new()]);
                 boot.barrier = Some(LogPosition { term, index });
             }
-            CheckStage::Announcing if boot.mark_ticket.is_none() => {
+            CheckStage::Announcing | CheckStage::CatchingUp(_) if boot.mark_ticket.is_none() => {
                 self.peers.marks.record_mark(from, mark);
                 self.save_marks(resources);
                 boot.mark_ticket = Some(resources.store.flush_lazy_record(self.address.shard));
@@ -138,6 +153,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         &mut self,
         context: &mut Context<M, T>,
         from: Member,
+        mark: LogMark,
         response: CheckResponse,
     ) -> Result<(), ReplicaFault> {
         let Resources { store, tick, .. } = &context.resources;
@@ -149,10 +165,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             && let Some(peer) = self.peers.register_peer(from, *tick)
         {
             self.leader_barrier = self.leader_barrier.or(response.barrier);
-            peer.check = Some(match peer.check.take() {
-                Some(earlier) => merge_responses(earlier, response),
-                None => response,
-            });
+            record_response(peer, mark.boot_id, response);
             self.finish_checking(context);
         }
         Ok(())

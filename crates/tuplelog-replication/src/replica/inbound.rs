@@ -27,7 +27,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         }
         let Some(peer) = self.peers.register_peer(from, tick) else { return Ok(()) };
         if let Body::CheckResponse(response) = message.body {
-            return self.handle_check_response(context, from, response);
+            return self.handle_check_response(context, from, message.mark, response);
         }
         if peer.check.is_none() || self.admission == Admission::Checking {
             self.check_peers(context);

@@ -27,6 +27,8 @@ pub(super) struct Retirement {
     pub pinned_files: Vec<FileId>,
     /// The tails of the replicas that this open retired although their entries are intact.
     pub salvaged_tails: BTreeMap<ShardId, SalvagedTail>,
+    /// The write of the newest retirement of this open.
+    pub last_ticket: Option<WriteTicket>,
 }
 
 impl Retirement {
@@ -88,7 +90,13 @@ impl LogStore {
         self.replicas.remove(&shard);
         self.add_retired_replica(shard, state);
         self.pin_all_files();
-        self.write_manifest()
+        let ticket = self.write_manifest();
+        *self.retirement.last_ticket.insert(ticket)
+    }
+
+    /// Returns whether every retirement has been synced.
+    pub fn is_retirement_durable(&self) -> bool {
+        self.retirement.last_ticket <= Some(self.get_durable_ticket())
     }
 
     /// Returns what remains of the replica of `shard`, if it is retired.
