@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 
 use super::recovery::{RackOptions, finish_job, run_rack_fault};
 use crate::driver::{Bench, Run};
-use crate::plan::{CYCLE_STEP_COUNT, Group, Pattern};
+use crate::plan::{CYCLE_STEP_COUNT, CheckpointPolicy, Group, Pattern};
 use crate::report::Report;
 
 /// The options of `ensemble`.
@@ -25,6 +25,7 @@ pub async fn run_ensemble(bench: &Bench, options: &EnsembleOptions) -> Result<Re
         pattern: Pattern::Ensemble,
         initial_item_count: 0,
         rate: None,
+        checkpoint_policy: CheckpointPolicy::WhenDue,
         ..options.rack.job.create_group(&bench.options)
     };
     let ideal_cycle_time = group.compute_time * CYCLE_STEP_COUNT as u32;
