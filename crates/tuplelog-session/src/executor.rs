@@ -215,6 +215,7 @@ impl Executor {
                 return Ok(false);
             };
             current.live = None;
+            checkpointer.schedule.fetch_rate.start_timer(context.now);
             current.unfetched_count = limit_matches(&mut determinants, current.expectation)?;
             self.fetcher.push_determinants(determinants);
         }
@@ -223,7 +224,7 @@ impl Executor {
             let Some(payload) = self.fetcher.poll_payload(context)? else { return Ok(false) };
             current.unfetched_count -= 1;
             if (self.tuples.len() as u64) < current.expectation.max_match_count {
-                checkpointer.schedule.record_match(payload.len());
+                checkpointer.schedule.record_match(context.now, payload.len());
                 if current.expectation.is_take {
                     context.backpressure.record_take(payload.len());
                 }

@@ -2,7 +2,7 @@
 //!
 //! A [`Session`] does no I/O and reads no clock. A transport or the simulator carries its messages
 //! through [`Endpoint`], starts one [`Call`] at a time, and collects the results as [`Event`]s.
-//! `docs/recovery.md` explains the protocol and defines the rules I1-I5 and R1-R17.
+//! `docs/recovery.md` explains the protocol and defines the rules I1-I5 and R1-R24.
 //!
 //! This crate depends on `tuplelog-protocol` and `tuplelog-router`.
 
@@ -16,6 +16,7 @@ mod error;
 mod event;
 mod executor;
 mod fetch;
+mod fetch_rate;
 mod flush;
 mod gather;
 mod live;

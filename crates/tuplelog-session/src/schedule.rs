@@ -9,6 +9,7 @@ use tuplelog_protocol::peer::{CopyHeader, LogSize};
 use tuplelog_protocol::space::SpaceLimits;
 
 use crate::context::Context;
+use crate::fetch_rate::FetchRate;
 use crate::period::CheckpointPeriod;
 
 /// What a determinant or a match retains besides payload. It makes the retention limit bound the
@@ -16,8 +17,6 @@ use crate::period::CheckpointPeriod;
 const RECORD_OVERHEAD_BYTES: u64 = 128;
 /// A checkpoint is due before the log has this many determinants.
 const MAX_DETERMINANT_COUNT: u64 = 250_000;
-/// The assumed download rate of one process while its whole rack recovers.
-const FETCH_BYTES_PER_SECOND: f64 = 100e6;
 /// The assumed cost of answering one call from the log.
 const REPLAY_SECONDS_PER_CALL: f64 = 5e-6;
 /// How long the shards may take to learn of a checkpoint and to report the pressure after it.
@@ -45,9 +44,9 @@ pub(crate) struct Usage {
 }
 
 impl Usage {
-    fn estimate_replay_time(self) -> Duration {
+    fn estimate_replay_time(self, fetch_rate: &FetchRate) -> Duration {
         self.compute_time
-            + estimate_fetch_time(self.retained_bytes)
+            + fetch_rate.estimate_time(self.retained_bytes)
             + Duration::from_secs_f64(self.call_count as f64 * REPLAY_SECONDS_PER_CALL)
     }
 }
@@ -66,6 +65,7 @@ impl Sub for Usage {
 }
 
 pub(crate) struct CheckpointSchedule {
+    pub fetch_rate: FetchRate,
     limits: SpaceLimits,
     usage: Usage,
     /// Since when the program has been computing; `None` while it waits for the session.
@@ -93,6 +93,7 @@ impl CheckpointSchedule {
         let Context { now, created_at, .. } = *context;
         let peer_config = context.options.peer_checkpoints;
         let mut schedule = Self {
+            fetch_rate: FetchRate::default(),
             limits,
             usage: Usage::default(),
             computing_since: None,
@@ -106,7 +107,11 @@ impl CheckpointSchedule {
             due_fraction: MAX_DUE_FRACTION,
             period: peer_config.map(|config| CheckpointPeriod::new(config, created_at, now)),
         };
-        schedule.record_commit(context, Usage::default(), estimate_fetch_time(checkpoint_bytes));
+        schedule.record_commit(
+            context,
+            Usage::default(),
+            schedule.fetch_rate.estimate_time(checkpoint_bytes),
+        );
         schedule
     }
 
@@ -127,7 +132,8 @@ impl CheckpointSchedule {
         self.usage.retained_bytes += determinant_count as u64 * RECORD_OVERHEAD_BYTES;
     }
 
-    pub fn record_match(&mut self, length: usize) {
+    pub fn record_match(&mut self, now: Instant, length: usize) {
+        self.fetch_rate.record_payload(now, length);
         self.usage.retained_bytes += length as u64 + RECORD_OVERHEAD_BYTES;
     }
 
@@ -218,8 +224,9 @@ impl CheckpointSchedule {
 
     /// Returns the time until a replay from the durable checkpoint could exceed the budget.
     pub fn get_remaining_budget(&self, now: Instant) -> Duration {
-        let replay_time = (self.get_usage(now) - self.committed_usage).estimate_replay_time();
-        let recovery_time = replay_time + estimate_fetch_time(self.checkpoint_bytes);
+        let replay_time =
+            (self.get_usage(now) - self.committed_usage).estimate_replay_time(&self.fetch_rate);
+        let recovery_time = replay_time + self.fetch_rate.estimate_time(self.checkpoint_bytes);
         self.limits.replay_budget.saturating_sub(recovery_time)
     }
 
@@ -232,7 +239,7 @@ impl CheckpointSchedule {
     /// Returns whether a checkpoint is due in order to shorten the replay.
     pub fn is_due_for_replay(&self, now: Instant) -> bool {
         let unsaved = self.get_usage(now) - self.started_usage;
-        let replay_time = unsaved.estimate_replay_time();
+        let replay_time = unsaved.estimate_replay_time(&self.fetch_rate);
         let has_period_ended = self.period.as_ref().is_some_and(|period| {
             now >= period.ends_at() && replay_time >= period.duration() / MAX_PERIOD_PER_REPLAY
         });
@@ -266,7 +273,7 @@ impl CheckpointSchedule {
         let time = match &self.period {
             // A download from a holder is no slower than the paced transfer to it.
             Some(period) if !period.transfer_time().is_zero() => 2 * period.transfer_time(),
-            _ => self.flush_time + estimate_fetch_time(self.checkpoint_bytes),
+            _ => self.flush_time + self.fetch_rate.estimate_time(self.checkpoint_bytes),
         };
         // Without the cap, a large checkpoint would be due again as soon as it has arrived.
         time.min(self.limits.replay_budget / 2)
@@ -289,10 +296,6 @@ impl CheckpointSchedule {
         let elapsed = self.computing_since.map_or(Duration::ZERO, |since| now - since);
         Usage { compute_time: self.usage.compute_time + elapsed, ..self.usage }
     }
-}
-
-fn estimate_fetch_time(length: u64) -> Duration {
-    Duration::from_secs_f64(length as f64 / FETCH_BYTES_PER_SECOND)
 }
 
 fn draw_due_fraction(random: &mut fastrand::Rng) -> f64 {

@@ -2,7 +2,7 @@
 //!
 //! It connects real client sessions to real services and state machines, without Raft, disks or
 //! sockets. The tests in `tests/scenarios` use it to replay the interleaving behind each of the rules
-//! R1-R17. Nothing depends on this crate. Its functions panic when a scenario cannot proceed.
+//! R1-R24. Nothing depends on this crate. Its functions panic when a scenario cannot proceed.
 
 mod agents;
 mod client;
