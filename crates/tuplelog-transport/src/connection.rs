@@ -173,6 +173,12 @@ impl Connection {
         self.socket.peer_addr()
     }
 
+    /// Returns by how much the round-trip time of TCP exceeds its minimum. That is time in the queues of
+    /// the network, whether or not the peer is busy.
+    pub fn measure_queue_delay(&self) -> Result<std::time::Duration, ConnectionError> {
+        Ok(crate::socket::measure_queue_delay(&self.socket)?)
+    }
+
     pub(crate) fn socket(&self) -> &TcpStream {
         &self.socket
     }

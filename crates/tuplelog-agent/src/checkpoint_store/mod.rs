@@ -8,6 +8,7 @@
 mod config;
 mod context;
 mod copies;
+mod pacer;
 mod replication;
 mod search;
 #[cfg(test)]
@@ -28,6 +29,7 @@ use tuplelog_router::{Completion, Endpoint, Transmit};
 pub use self::config::StoreConfig;
 use self::context::Context;
 pub use self::context::{SearchId, StoreAction, WorkerId};
+pub use self::pacer::{Pacer, PacerConfig};
 use self::replication::Replicator;
 use self::search::Search;
 

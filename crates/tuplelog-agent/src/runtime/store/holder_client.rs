@@ -1,9 +1,9 @@
 //! Sends copies to holders, at a limited rate, and downloads copies from them.
 
-use std::time::Duration;
+use std::time::Instant;
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{sleep_until, timeout};
 use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::peer::{
     CheckpointCopy, CopyHeader, CopyQuery, Holder, HolderRequest, HolderResponse,
@@ -11,24 +11,22 @@ use tuplelog_protocol::peer::{
 use tuplelog_transport::{Connection, Dialer, MemoryWriter, SealedMemory};
 
 use super::{PIECE_BYTES, PROGRESS_TIMEOUT, TransferError, WINDOW_PIECE_COUNT};
+use crate::checkpoint_store::{Pacer, PacerConfig};
 
 /// The most connections that are kept open between transfers.
 const MAX_IDLE_CONNECTION_COUNT: usize = 64;
-/// The unused rate of this much time may be spent at once, which makes up for late timers.
-const BURST_TIME: Duration = Duration::from_millis(10);
 
 pub(super) struct HolderClient {
     dialer: Dialer,
     /// Least recently used first.
     idle_connections: Mutex<Vec<(Holder, Connection)>>,
-    bytes_per_second: u64,
-    next_send_at: Mutex<Instant>,
+    pacer: Mutex<Pacer>,
 }
 
 impl HolderClient {
     pub fn new(dialer: Dialer, bytes_per_second: u64) -> Self {
-        let next_send_at = Mutex::new(Instant::now());
-        Self { dialer, idle_connections: Mutex::default(), bytes_per_second, next_send_at }
+        let pacer = Mutex::new(Pacer::new(Instant::now(), PacerConfig::new(bytes_per_second)));
+        Self { dialer, idle_connections: Mutex::default(), pacer }
     }
 
     pub async fn push_copy(
@@ -47,6 +45,8 @@ impl HolderClient {
                 expect_done(receive_response(&mut connection).await?)?;
             }
             self.wait_for_rate(piece.len()).await;
+            let queue_delay = connection.measure_queue_delay()?;
+            self.pacer.lock().record_queue_delay(Instant::now(), queue_delay);
             connection.queue(&HolderRequest::Write(Payload(data.slice_ref(piece))))?;
             timeout(PROGRESS_TIMEOUT, connection.flush()).await??;
         }
@@ -139,16 +139,10 @@ impl HolderClient {
     }
 
     async fn wait_for_rate(&self, length: usize) {
-        let (now, send_at);
-        {
-            let mut next_send_at = self.next_send_at.lock();
-            now = Instant::now();
-            send_at = (*next_send_at).max(now - BURST_TIME);
-            *next_send_at =
-                send_at + Duration::from_secs_f64(length as f64 / self.bytes_per_second as f64);
-        }
+        let now = Instant::now();
+        let send_at = self.pacer.lock().reserve_bytes(now, length);
         if send_at > now {
-            sleep_until(send_at).await;
+            sleep_until(send_at.into()).await;
         }
     }
 }

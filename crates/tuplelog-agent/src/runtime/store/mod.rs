@@ -25,9 +25,9 @@ use crate::checkpoint_store::{CheckpointStore, StoreAction, StoreConfig};
 use crate::error::AgentError;
 
 /// The data of one `Write` or `Read`.
-const PIECE_BYTES: usize = 512 << 10;
-/// The unanswered pieces of one transfer. This bounds the queue that a call can find on its link.
-const WINDOW_PIECE_COUNT: usize = 4;
+const PIECE_BYTES: usize = 128 << 10;
+/// The unanswered pieces of one transfer.
+const WINDOW_PIECE_COUNT: usize = 16;
 /// A transfer fails after this long without a message.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 /// About what one thread can send while it receives as much.
