@@ -78,7 +78,8 @@ pub(crate) struct Process {
     pub record_times: FxHashMap<(u64, i64), u64>,
     /// The first time that each checkpoint was written.
     pub checkpoint_times: FxHashMap<Checkpoint, u64>,
-    /// The times at which checkpoints were known to be committed, and their call counts.
+    /// The times at which checkpoints were known to be committed, and their call counts. A restored
+    /// checkpoint may have been on agents alone, so it is not among them.
     pub commits: Vec<(u64, u64)>,
 }
 
@@ -136,7 +137,6 @@ impl Process {
             (Event::Open { incarnation: number, checkpoint }, false, _) => {
                 (incarnation.number, incarnation.open_ns) = (number, time_ns);
                 incarnation.restored = checkpoint;
-                self.commits.push((time_ns, incarnation.get_first_index()));
             }
             (Event::Standby, false, _) => incarnation.promotion_ns = Some(NEVER),
             (Event::Promoted, true, _) if incarnation.promotion_ns == Some(NEVER) => {

@@ -330,6 +330,11 @@ impl Job {
                         execution.program.call_count >= execution.min_restored_call_count,
                         "P6: process {process_index} lost a committed checkpoint"
                     );
+                    let scenario = &environment.scenario;
+                    if scenario.agent_count == 0 || scenario.peer_checkpoint_period.is_none() {
+                        process.committed_call_count =
+                            process.committed_call_count.max(execution.program.call_count);
+                    }
                     // A restored peer checkpoint commits before any that the program starts.
                     execution
                         .checkpoint_call_counts
