@@ -34,6 +34,11 @@ Killing all descendants at once would lose what `| grep` has buffered. So proces
 A pseudo-terminal would make every language line-buffered, but it also turns on colours, progress bars and pagers. Two
 variables, `setvbuf` in `tuplelog_open`, and a flush in `checkpoint` and `finish` were enough.
 
+A shim took 9 MB of private memory, most of it committed eagerly by mimalloc; with that turned off it takes 2.2 MB.
+`MIMALLOC_ALLOW_THP=0` gives the same, but the worker inherits its `prctl` and loses huge pages. From a kill to the next start,
+the median of 7 restarts went from 16 ms (worst 22) to 32 ms (worst 219). That was one run each, before the memory change, on 32
+cores with a load average above 100, so it gives only the order of magnitude.
+
 ## Output directories
 
 Always adding a unique subdirectory is simplest, but it would move the documented `DIR/NAME.EPOCH.log`. Looking for old files

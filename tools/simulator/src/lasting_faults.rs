@@ -8,6 +8,7 @@ use tuplelog_protocol::cluster::Member;
 
 use crate::disk_faults::SETTLING_TIME;
 use crate::environment::Node;
+use crate::submitter::Submitter;
 use crate::world::World;
 use crate::{Violation, ensure};
 
@@ -144,6 +145,13 @@ impl World {
         let fault = self.inject_lasting_fault(kind);
         let mut progress = (self.job.count_completed_calls(), self.environment.now);
         while let Some(job) = self.describe_running_job() {
+            // A worker that is cut off from the reply to its `finish` is left to wait. It may have results
+            // to write, and it would never be started again.
+            if kind == LastingFaultKind::IsolatedWorkers
+                && self.submitter.as_ref().is_some_and(Submitter::have_processes_finished)
+            {
+                break;
+            }
             let (call_count, now) = (self.job.count_completed_calls(), self.environment.now);
             if call_count > progress.0 {
                 progress = (call_count, now);

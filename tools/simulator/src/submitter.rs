@@ -69,6 +69,11 @@ impl Submitter {
         (!has_ended).then(|| format!("the job did not end: {:?}", self.job))
     }
 
+    /// Returns whether every process has finished, even if its worker has not exited.
+    pub fn have_processes_finished(&self) -> bool {
+        self.job.as_ref().is_some_and(|job| job.finished_count == job.process_count)
+    }
+
     pub fn handle_event(
         &mut self,
         environment: &mut Environment,

@@ -17,7 +17,7 @@ use tokio::process::Command;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tuplelog_protocol::job::{ExitCause, environment};
 
-use super::{CAUSE_KEY, SHIM_SUBCOMMAND, TAIL_KEY};
+use super::{CAUSE_KEY, EAGER_COMMIT_VARIABLE, SHIM_SUBCOMMAND, TAIL_KEY};
 use crate::core::{StopSignal, WorkerExit};
 use crate::directory::{DataDirectory, WorkerMetadata, list_workers};
 use crate::error::AgentError;
@@ -39,6 +39,7 @@ pub fn spawn_shim(directory: &DataDirectory, metadata: &WorkerMetadata) -> Resul
     }
     // This path works even after an upgrade has replaced the executable.
     let mut command = Command::new("/proc/self/exe");
+    command.env(EAGER_COMMIT_VARIABLE, "0");
     command.arg0("tuplelog").arg(SHIM_SUBCOMMAND);
     command.env_remove(environment::READ_ONLY_REPLAY).env_remove(environment::STANDBY_FILE);
     command.stdin(fifo).stdout(record).stderr(Stdio::null()).process_group(0);

@@ -39,6 +39,9 @@ pub const SHIM_SUBCOMMAND: &str = "shim";
 const CAUSE_KEY: &str = "cause=";
 const TAIL_KEY: &str = "output_tail=";
 
+/// Set to 0 for a shim and not for its worker. It lowers the memory of a shim from 9 MB to 2 MB.
+const EAGER_COMMIT_VARIABLE: &str = "MIMALLOC_ARENA_EAGER_COMMIT";
+
 /// A start that takes longer than this is stuck on a file system.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a filter such as `| grep` may take to write its buffer, once its input has been killed.

@@ -12,7 +12,7 @@ use rustix::process::{self, WaitOptions};
 use tuplelog_protocol::job::{ExitCause, Launch};
 
 use super::relay::{OutputTail, Relay};
-use super::{Event, set_signal_mask};
+use super::{EAGER_COMMIT_VARIABLE, Event, set_signal_mask};
 use crate::directory::WorkerMetadata;
 use crate::process::{ProcessHandle, Signal, convert_wait_status};
 
@@ -49,7 +49,10 @@ pub(super) fn run_worker(
 fn spawn_worker(launch: &Launch, record: File, output: &PipeWriter) -> io::Result<ProcessHandle> {
     let (program, arguments) = launch.command.split_first().ok_or(io::ErrorKind::InvalidInput)?;
     let mut command = Command::new(program);
-    command.args(arguments).envs(launch.environment.iter().cloned());
+    command
+        .args(arguments)
+        .env_remove(EAGER_COMMIT_VARIABLE)
+        .envs(launch.environment.iter().cloned());
     command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output.try_clone()?);
     if let Some(directory) = &launch.working_directory {
         command.current_dir(directory);
