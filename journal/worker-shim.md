@@ -53,3 +53,13 @@ get a subdirectory.
   test runner now removes it.
 - "Each epoch starts at most once" is false after a power loss, because records are not synced. It is harmless: the first worker
   died with the machine, and `open` fences it anyway. A sync would delay every restart, so the simulator allows this one case.
+
+## Servers restored from a backup
+
+An agent ignored lists with a lower version, and epochs that it had passed, so after a restore its job never started. It now
+asks for a confirmed list when it gets an older one. If that is older too, or has a lower epoch than a record on disk, the agent
+kills its workers without reporting them and starts afresh. This needs no new state, but misses a restored cluster whose version
+has already reached the agent's; a history id would not.
+
+The first test left the worker running through the restore. It sent its later calls to the restored shards before the agent
+killed it, and every replay then failed with `Divergence` at the gap. That is not fixed: workers must be stopped before a restore.

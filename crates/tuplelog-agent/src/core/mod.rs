@@ -22,7 +22,7 @@ use tuplelog_router::{Endpoint, Transmit};
 pub use self::action::{Action, StopSignal, WorkerExit};
 pub use self::config::AgentConfig;
 use self::context::{Context, Purpose};
-use self::registration::Registration;
+use self::registration::{ListUpdate, Registration};
 use self::supervisor::{Supervisor, Target};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,6 +43,8 @@ pub struct Agent {
     registration: Registration,
     supervisors: BTreeMap<ProcessId, Supervisor>,
     phase: Phase,
+    /// The records of the previous agent, until the first list has been compared with them.
+    recorded_workers: Vec<AssignmentId>,
 }
 
 impl Agent {
@@ -55,11 +57,13 @@ impl Agent {
         recorded_workers: impl IntoIterator<Item = AssignmentId>,
         seed: u64,
     ) -> Self {
+        let recorded_workers = Vec::from_iter(recorded_workers);
         let adopt = |worker: AssignmentId| (worker.process, Supervisor::adopt_worker(now, worker));
         Self {
             context: Context::new(now, config, seed),
             registration: Registration::new(now, descriptor),
-            supervisors: recorded_workers.into_iter().map(adopt).collect(),
+            supervisors: recorded_workers.iter().copied().map(adopt).collect(),
+            recorded_workers,
             phase: Phase::Running,
         }
     }
@@ -135,8 +139,8 @@ impl Agent {
             let context = &mut self.context;
             match purpose {
                 Purpose::Poll => {
-                    if let Some(list) = self.registration.handle_poll_response(context, result) {
-                        self.apply_list(list);
+                    if let Some(update) = self.registration.handle_poll_response(context, result) {
+                        self.handle_list_update(update);
                     }
                 }
                 Purpose::Withdrawal => {
@@ -151,6 +155,29 @@ impl Agent {
                 }
             }
         }
+    }
+
+    fn handle_list_update(&mut self, update: ListUpdate) {
+        match update {
+            ListUpdate::Newer(list) => self.apply_list(list),
+            ListUpdate::First(list) if !self.has_obsolete_workers(&list) => self.apply_list(list),
+            ListUpdate::First(_) | ListUpdate::Rollback => {
+                tracing::warn!("the servers were restored from a backup; restarting the workers");
+                self.supervisors.values_mut().for_each(|own| own.target = Target::Obsolete);
+                self.registration.forget_version(&self.context);
+            }
+        }
+        self.recorded_workers.clear();
+    }
+
+    /// Returns whether obsolete workers are still ending, or a record is ahead of `first_list`.
+    fn has_obsolete_workers(&self, first_list: &AssignmentList) -> bool {
+        let is_ahead = |record: &AssignmentId| {
+            let mut listed = first_list.assignments.iter();
+            listed.any(|listed| listed.process == record.process && listed.epoch < record.epoch)
+        };
+        self.recorded_workers.iter().any(is_ahead)
+            || self.supervisors.values().any(|own| matches!(own.target, Target::Obsolete))
     }
 
     fn apply_list(&mut self, list: AssignmentList) {

@@ -19,9 +19,22 @@ enum PollState {
     Stopped,
 }
 
+/// What a poll has shown.
+pub(super) enum ListUpdate {
+    /// The first list, which the leader has confirmed to be current.
+    First(AssignmentList),
+    Newer(AssignmentList),
+    /// A confirmed list is older than an earlier one, so the servers were restored from a backup.
+    Rollback,
+}
+
 pub(super) struct Registration {
     descriptor: AgentDescriptor,
     known_version: Option<u64>,
+    /// Whether the last list was older than `known_version`. A deposed leader sends such lists too,
+    /// so the next poll names no version, which makes the leader confirm its answer.
+    is_confirming: bool,
+    is_registered: bool,
     poll: PollState,
     renewal: Option<RequestId>,
     renew_at: Instant,
@@ -34,6 +47,8 @@ impl Registration {
         Self {
             descriptor,
             known_version: None,
+            is_confirming: false,
+            is_registered: false,
             poll,
             renewal: None,
             renew_at: now,
@@ -42,7 +57,7 @@ impl Registration {
     }
 
     pub fn is_registered(&self) -> bool {
-        self.known_version.is_some()
+        self.is_registered
     }
 
     pub fn poll_timeout(&self) -> Instant {
@@ -55,7 +70,8 @@ impl Registration {
 
     pub fn send_due_requests(&mut self, context: &mut Context) {
         if matches!(self.poll, PollState::Due(time) if time <= context.now) {
-            let (agent, known_version) = (self.descriptor.clone(), self.known_version);
+            let agent = self.descriptor.clone();
+            let known_version = self.known_version.filter(|_| !self.is_confirming);
             let request = ControlRequest::PollAssignments { agent, known_version };
             self.poll = PollState::Sent(context.send_control(request, Purpose::Poll));
         }
@@ -80,23 +96,28 @@ impl Registration {
         context.router.report_outage(context.now, OutageReport::IsolatedWorker(self.descriptor.id));
     }
 
-    /// Schedules the next poll, and returns the list in `result` if it is newer than the last one.
+    /// Schedules the next poll, and returns what is new in `result`.
     pub fn handle_poll_response(
         &mut self,
         context: &mut Context,
         result: ControlResult,
-    ) -> Option<AssignmentList> {
+    ) -> Option<ListUpdate> {
         self.poll = PollState::Due(context.now + context.config.poll_retry_delay);
         match result {
             Ok(Some(ControlResponse::Assignments(list))) => {
+                self.is_registered = true;
+                let is_confirmed = std::mem::take(&mut self.is_confirming);
                 match Some(list.version).cmp(&self.known_version) {
-                    Ordering::Less => {}
+                    Ordering::Less if is_confirmed => return Some(ListUpdate::Rollback),
+                    Ordering::Less => self.is_confirming = true,
                     // The leader holds a poll only for a limited time.
                     Ordering::Equal => self.poll = PollState::Due(context.now),
                     Ordering::Greater => {
                         self.poll = PollState::Due(context.now);
-                        self.known_version = Some(list.version);
-                        return Some(list);
+                        return Some(match self.known_version.replace(list.version) {
+                            None => ListUpdate::First(list),
+                            Some(_) => ListUpdate::Newer(list),
+                        });
                     }
                 }
             }
@@ -107,6 +128,12 @@ impl Registration {
             result => tracing::warn!(?result, "the control shard did not return the assignments"),
         }
         None
+    }
+
+    /// Makes the next poll, after a delay, ask for a first list again.
+    pub fn forget_version(&mut self, context: &Context) {
+        self.known_version = None;
+        self.poll = PollState::Due(context.now + context.config.poll_retry_delay);
     }
 
     /// Stops polling, and keeps new processes from being assigned until the lease expires.

@@ -21,6 +21,8 @@ pub(super) enum Target {
     Assigned(Assignment),
     /// The latest list does not have the process.
     Unassigned,
+    /// The servers were restored from a backup, and may use the same ids for other assignments.
+    Obsolete,
     /// The agent is stopping.
     Shutdown { kill_at: Instant },
 }
@@ -74,7 +76,10 @@ impl Supervisor {
 
     /// Returns whether nothing remains to be done for the process.
     pub fn is_done(&self) -> bool {
-        matches!((&self.state, &self.target), (WorkerState::Reported, Target::Unassigned))
+        matches!(
+            (&self.state, &self.target),
+            (WorkerState::Reported, Target::Unassigned | Target::Obsolete)
+        )
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -139,6 +144,10 @@ impl Supervisor {
             }
             // The record stays, so that the next agent reports the exit.
             (_, Target::Shutdown { .. }) => {}
+            (
+                WorkerState::Exited { send_at: Some(_), .. } | WorkerState::Restarting { .. },
+                Target::Obsolete,
+            ) => self.state = WorkerState::Reported,
             (WorkerState::Exited { report, send_at }, _) => {
                 if send_at.take_if(|time| *time <= now).is_some() {
                     let request = ControlRequest::ReportExit(report.clone());

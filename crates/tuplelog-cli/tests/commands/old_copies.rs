@@ -228,3 +228,34 @@ fn temporary_cluster_leaves_no_rollback_markers() {
     drop(cluster);
     assert!(directories.iter().all(|directory| find_markers(directory).is_none()));
 }
+
+#[test]
+fn agent_with_a_later_epoch_than_the_restored_servers_restarts_its_worker() {
+    for is_agent_restarted in [false, true] {
+        let mut cluster = TestCluster::start(1);
+        cluster.spawn_job("--detach").expect_exit(0);
+        assert_eq!(cluster.add_term(0, 1), 1);
+        SERVERS.iter().for_each(|name| back_up_server(&cluster, name));
+        cluster.0.start_stopped_nodes().unwrap();
+        cluster.find_worker("worker-0").handle.send_signal(tuplelog_local::Signal::KILL);
+        assert_eq!(cluster.add_term(0, 10), 11);
+
+        SERVERS.iter().for_each(|name| cluster.0.kill_node(name).unwrap());
+        if is_agent_restarted {
+            cluster.0.stop_node("agent-0").unwrap();
+        } else {
+            // A running worker would send its later calls to the restored shards, and leave a gap.
+            cluster.find_worker("worker-0").handle.send_signal(tuplelog_local::Signal::STOP);
+        }
+        for name in SERVERS {
+            restore_server(&cluster, name);
+            cluster.0.remove_rollback_markers(name).unwrap();
+        }
+        cluster.0.start_stopped_nodes().unwrap();
+
+        wait_until("the process opens again", || {
+            (cluster.get_json("process inspect worker-0")["incarnation"] != 1).then_some(())
+        });
+        assert_eq!(cluster.add_term(0, 100), 101);
+    }
+}
