@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
@@ -167,8 +167,9 @@ impl OpenOptions {
         let is_own_process = (space, name) == (default_space.as_ref(), default_name.as_ref());
         let own_variables = |variable: &str| variables(variable).filter(|_| is_own_process);
         // No process of a standby may be changed before the promotion, whatever its name.
-        let standby_variables =
-            |variable: &str| variables(environment::STANDBY_FILE).and(variables(variable));
+        let is_standby =
+            variables(environment::STANDBY_FILE).is_some_and(|path| !is_removed(path.as_ref()));
+        let standby_variables = |variable: &str| variables(variable).filter(|_| is_standby);
         let rank = parse_variable(&own_variables, environment::RANK)?;
         let size = parse_variable(&own_variables, environment::SIZE)?;
         // Not from a generator in memory, whose state the children of a fork would share.
@@ -202,6 +203,11 @@ type Variables<'a> = dyn Fn(&str) -> Option<String> + 'a;
 
 fn read_environment(variable: &str) -> Option<String> {
     env::var(variable).ok()
+}
+
+/// A file whose directory is not visible, as in a container, does not count as removed.
+fn is_removed(path: &Path) -> bool {
+    matches!(path.try_exists(), Ok(false)) && path.parent().is_some_and(Path::exists)
 }
 
 fn parse_variable<T: FromStr<Err: Display>>(
@@ -258,6 +264,24 @@ mod tests {
         for options in [OpenOptions::new().name("observer"), OpenOptions::new().space("other")] {
             let (session, worker) = options.resolve_session(&read_worker_variable).unwrap();
             assert_eq!((session.assignment, worker.group_position), (None, None));
+        }
+    }
+
+    #[test]
+    fn every_handle_is_a_standby_until_the_standby_file_is_removed() {
+        for (file_name, is_standby) in
+            [("Cargo.toml", true), ("hidden/file", true), ("removed", false)]
+        {
+            let variables = |variable: &str| match variable {
+                environment::STANDBY_FILE => {
+                    Some(format!("{}/{file_name}", env!("CARGO_MANIFEST_DIR")))
+                }
+                _ => read_worker_variable(variable),
+            };
+            for options in [OpenOptions::new(), OpenOptions::new().name("observer")] {
+                let (session, _) = options.resolve_session(&variables).unwrap();
+                assert_eq!(session.standby.is_some(), is_standby, "{file_name}");
+            }
         }
     }
 

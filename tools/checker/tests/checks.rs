@@ -323,3 +323,17 @@ fn tuple_that_is_taken_twice_is_found_under_any_clock_uncertainty() {
     let second = Worker::open("b").add_take([30, 40], &[1]).add_finish();
     assert_eq!(find_failures_of_clocks(&[first, second], u64::MAX), [Check::ExactlyOnce]);
 }
+
+#[test]
+fn standby_fences_and_completes_new_calls_only_after_its_promotion() {
+    let original = Worker::open("a").add_put([10, 20], 1);
+    let mut standby = Worker::reopen("a", 2, 30, None).add_put([40, 50], 1);
+    standby.0.insert(1, Entry { event: Event::Standby, ..standby.0[0] });
+    let promoted = standby.clone().add_event(55, Event::Promoted);
+    let add_new_call = |worker: &Worker| worker.clone().add_put([60, 70], 2).add_finish();
+    let check = |left, right: &Worker| find_failures(&[left, right.clone(), create_kill("a", 25)]);
+    assert_eq!(check(add_new_call(&original), &standby), []);
+    assert_eq!(check(add_new_call(&original), &promoted), [Check::Fencing]);
+    assert_eq!(check(add_new_call(&standby), &original), [Check::Fencing]);
+    assert_eq!(check(add_new_call(&promoted), &original), []);
+}

@@ -116,6 +116,8 @@ pub(crate) struct Environment {
     pub lasting_fault: Option<LastingFault>,
     /// The machine of each execution that an agent started.
     pub worker_machines: BTreeMap<usize, usize>,
+    /// A machine that loses its heartbeats and nothing else, and the end of that fault.
+    pub muted_machine: Option<(usize, Instant)>,
     pub replica_states: ReplicaStates,
     pub counts: BTreeMap<&'static str, u64>,
     events: BTreeMap<(Instant, u64), (Node, Event)>,
@@ -136,6 +138,7 @@ impl Environment {
             losses: BTreeMap::new(),
             lasting_fault: None,
             worker_machines: BTreeMap::new(),
+            muted_machine: None,
             replica_states: ReplicaStates::default(),
             counts: BTreeMap::new(),
             events: BTreeMap::new(),
@@ -257,6 +260,9 @@ impl Environment {
     /// Sends the output of `endpoint`, and sets its timer.
     pub fn flush_endpoint(&mut self, from: Address, endpoint: &mut impl Endpoint) {
         while let Some(Transmit { store, channel, message }) = endpoint.poll_transmit() {
+            if self.is_heartbeat_lost(from.node, &message) {
+                continue;
+            }
             let frame = codec::encode(&*message);
             let create_event = || {
                 Event::Server(ServerEvent::Request { from, store, channel, frame: frame.clone() })

@@ -94,6 +94,13 @@ impl World {
         if self.faults.disks_empty_at.take_if(|time| *time <= now).is_some() {
             self.restore_disk_capacity();
         }
+        if self.environment.scenario.uses_standbys
+            && self.environment.get_muted_machine().is_none()
+            && self.environment.random.bool()
+        {
+            self.mute_machine();
+            return Ok(());
+        }
         let random = &mut self.environment.random;
         let Some(&kind) = random.choice(&self.environment.scenario.fault_kinds) else {
             return Ok(());

@@ -26,6 +26,7 @@ mod script;
 mod server;
 mod submitter;
 mod supervision;
+mod suspicion;
 mod worker;
 mod world;
 

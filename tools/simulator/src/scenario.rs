@@ -142,7 +142,7 @@ impl Scenario {
             peer_checkpoint_period: choose(random, [None, Some(100), Some(2000), Some(2000)])
                 .map(Duration::from_millis),
             copy_damage_probability: choose(random, [0.0, 0.0, 0.3]),
-            uses_standbys: agent_count > 1 && random.bool(),
+            uses_standbys: agent_count > 1 && random.u8(..3) > 0,
         }
     }
 }

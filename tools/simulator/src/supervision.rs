@@ -169,6 +169,7 @@ impl SupervisionHistory {
             let timeout =
                 if environment.scenario.uses_standbys { SUSPICION_TIMEOUT } else { lease };
             worker.may_be_replaced |= worker.silence.add_sample(is_silent, elapsed, timeout)
+                || environment.get_muted_machine() == Some(worker.machine_index)
                 || is_impaired(worker.machine_index);
         }
     }

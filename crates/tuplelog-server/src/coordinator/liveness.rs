@@ -84,3 +84,26 @@ impl LivenessReporter {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tuplelog_protocol::ids::AgentId;
+
+    use super::*;
+
+    #[test]
+    fn sender_is_listed_for_one_second_not_counting_a_pause() {
+        let (mut reporter, mut router) = (LivenessReporter::default(), Router::new(0, 0));
+        let heard_at = Instant::now();
+        reporter.record_heartbeat(heard_at, LeaseHolder::Agent(AgentId(1)));
+        let resumed_at = heard_at + Duration::from_secs(60);
+        let mut now = resumed_at;
+        while !reporter.senders.is_empty() {
+            reporter.handle_timeout(now, &mut router, StoreId(1));
+            now = reporter.poll_timeout().unwrap();
+        }
+        assert_eq!(now - resumed_at, Duration::from_secs(1));
+        reporter.handle_timeout(now, &mut router, StoreId(1));
+        assert_eq!(reporter.poll_timeout(), None);
+    }
+}
