@@ -41,6 +41,7 @@ fn main() -> Result<()> {
             run_lints(&python)?;
             run_cargo("test --workspace --no-fail-fast")?;
             run_faults(&[])?;
+            run_faults(&["--standby".into()])?;
             python.run_tests()?;
             run_binding_tests(&python)
         }

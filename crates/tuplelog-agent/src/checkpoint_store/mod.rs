@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 use tuplelog_protocol::message::{Channel, RequestId, Response, ServerMessage};
 use tuplelog_protocol::peer::{
     AgentMessage, CheckpointCopy, CheckpointLabel, CopyHeader, CopyQuery, CopyReport, Holder,
@@ -41,6 +41,8 @@ pub struct CheckpointStore<D> {
     last_search: SearchId,
     pending_report: Option<RequestId>,
     report_at: Instant,
+    /// The term of the control leader that got the last report. A new one knows of no copy.
+    reported_term: Option<Term>,
 }
 
 impl<D: Clone> CheckpointStore<D> {
@@ -53,6 +55,7 @@ impl<D: Clone> CheckpointStore<D> {
             last_search: SearchId(0),
             pending_report: None,
             report_at: now,
+            reported_term: None,
         }
     }
 
@@ -164,7 +167,10 @@ impl<D: Clone> CheckpointStore<D> {
         }
         self.searches.retain(|_, search| search.advance(&mut self.context));
         self.replicator.start_pushes(&mut self.context);
-        if self.pending_report.is_none() && self.report_at <= now {
+        let term = self.context.router.get_route(ShardId::CONTROL).map(|route| route.term);
+        if self.pending_report.is_none() && (self.report_at <= now || term > self.reported_term) {
+            self.reported_term = self.reported_term.max(term);
+            self.context.router.query_replicas(ShardId::CONTROL);
             self.send_report();
         }
     }

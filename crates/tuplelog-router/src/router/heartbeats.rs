@@ -19,9 +19,6 @@ impl Router {
     /// Sends a heartbeat of `sender` to every server of the control shard. They are in different racks,
     /// and the next control leader is one of them.
     pub fn broadcast_heartbeat(&mut self, sender: LeaseHolder) {
-        let stores = self.routes.get(ShardId::CONTROL).map(|route| route.replicas.clone());
-        for store in stores.unwrap_or_default() {
-            self.send_untracked(store, ServerRequest::Heartbeat(sender));
-        }
+        self.send_to_replicas(ShardId::CONTROL, &ServerRequest::Heartbeat(sender));
     }
 }

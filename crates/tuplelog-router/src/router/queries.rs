@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::ShardRoute;
-use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::message::ServerRequest;
 
 use super::Router;
@@ -43,6 +43,19 @@ impl RouteQueries {
 }
 
 impl Router {
+    /// Asks every replica of `shard` for its route. That keeps the list of replicas current, and a
+    /// connection open to each, on which the next leader announces itself.
+    pub fn query_replicas(&mut self, shard: ShardId) {
+        self.send_to_replicas(shard, &ServerRequest::GetRoutes(vec![shard]));
+    }
+
+    pub(super) fn send_to_replicas(&mut self, shard: ShardId, request: &ServerRequest) {
+        let stores = self.routes.get(shard).map(|route| route.replicas.clone());
+        for store in stores.unwrap_or_default() {
+            self.send_untracked(store, request.clone());
+        }
+    }
+
     /// Returns how long a new request to `store` waits before it causes a query.
     pub(super) fn get_first_query_delay(&self, store: StoreId) -> Duration {
         (2 * self.queries.mean_latency)

@@ -306,7 +306,13 @@ impl ControlService {
                     .reply(origin, plan.map(|plan| ControlResponse::HolderPlan(plan).into()));
             }
             Request::LocateCopies { process } => {
-                let holders = self.holders.locate_copies(leader.state(), process, self.clock.now());
+                let holders = self
+                    .holders
+                    .locate_copies(leader.state(), process, self.clock.now())
+                    .map(|mut holders| {
+                        holders.retain(|holder| !self.standbys.is_suspected(holder.agent));
+                        holders
+                    });
                 return leader
                     .reply(origin, holders.map(|list| ControlResponse::Holders(list).into()));
             }

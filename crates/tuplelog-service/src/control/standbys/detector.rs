@@ -76,7 +76,7 @@ impl Detector {
 
     /// Returns the verdict of the last [`Self::classify_machines`].
     pub fn get_liveness(&self, agent: AgentId) -> Liveness {
-        self.machines[&agent].liveness
+        self.machines.get(&agent).map_or(Liveness::Alive, |machine| machine.liveness)
     }
 
     /// Visits every agent, but only the processes of those that no server has heard.

@@ -28,6 +28,11 @@ impl Standbys {
         self.detector.record_report(report, now);
     }
 
+    /// Returns whether a recovery should not wait for `agent`.
+    pub fn is_suspected(&self, agent: AgentId) -> bool {
+        self.detector.get_liveness(agent) == Liveness::Suspected
+    }
+
     pub fn record_exit(&mut self, state: &ControlState, report: &ExitReport) {
         let ExitReport { process, epoch, ref cause, ref output_tail } = *report;
         if state.get_standby_agent(AssignmentId { process, epoch }).is_some()
@@ -45,8 +50,8 @@ impl Standbys {
             let (host, epoch) = process.get_standby()?;
             let original = self.detector.get_liveness(process.agent()?);
             (matches!(original, Liveness::Alive | Liveness::Unsupervised)
-                || self.detector.get_liveness(host) == Liveness::Suspected)
-                .then_some(AssignmentId { process: id, epoch })
+                || self.is_suspected(host))
+            .then_some(AssignmentId { process: id, epoch })
         };
         state
             .agents()
@@ -64,7 +69,7 @@ impl Standbys {
                 && !self.failed_processes.get(&agent).is_some_and(|failed| failed.contains(&id))
         };
         (state.agents().iter())
-            .filter(|(id, _)| self.detector.get_liveness(**id) == Liveness::Suspected)
+            .filter(|(id, _)| self.is_suspected(**id))
             .flat_map(|(&id, agent)| agent.processes().map(move |process| (process, id)))
             .filter(needs_standby)
             .collect()
@@ -79,9 +84,7 @@ impl ControlService {
         }
         standbys.detector.classify_machines(state, now);
         let detector = &standbys.detector;
-        standbys.failed_processes.retain(|id, _| {
-            state.agents().contains_key(id) && detector.get_liveness(*id) == Liveness::Suspected
-        });
+        standbys.failed_processes.retain(|id, _| detector.get_liveness(*id) == Liveness::Suspected);
         let ended = standbys.list_obsolete_standbys(state);
         let started = self.scheduler.place_standbys(
             state,
