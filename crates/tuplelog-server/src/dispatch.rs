@@ -166,6 +166,9 @@ impl Dispatcher {
                 CoordinatorEvent::EvictionChanged(cause) => {
                     self.broadcast_input(|| EngineInput::Eviction(cause));
                 }
+                CoordinatorEvent::CheckpointReserveChanged(reserve_bytes) => {
+                    self.broadcast_input(|| EngineInput::CheckpointReserve(reserve_bytes));
+                }
                 CoordinatorEvent::LeadersChanged(routes) => self.announce_leaders(&routes),
                 CoordinatorEvent::Founded => self.deliveries.push_back(Delivery::Founded),
             }

@@ -18,6 +18,7 @@ use crate::context::{CheckpointRequest, Context};
 use crate::error::Error;
 use crate::event::Event;
 use crate::flush::Flusher;
+use crate::recovery_monitor::RecoveryMonitor;
 use crate::schedule::{CheckpointSchedule, Usage};
 use crate::sharing::Sharing;
 use crate::step::Expectation;
@@ -47,6 +48,8 @@ pub(crate) struct SavedCheckpoint {
 pub(crate) struct Checkpointer {
     pub schedule: CheckpointSchedule,
     flusher: Flusher,
+    /// `None` until the process is live.
+    recovery_monitor: Option<RecoveryMonitor>,
     /// `None` without an agent.
     sharing: Option<Sharing>,
     /// A peer checkpoint of an earlier incarnation, until the frontier call has been checked.
@@ -71,7 +74,8 @@ impl Checkpointer {
         let length = opened.checkpoint.map_or(0, |manifest| manifest.length);
         Self {
             schedule: CheckpointSchedule::new(context, opened.space.settings.limits, length),
-            flusher: Flusher::new(opened.space.chunk_shard_count),
+            flusher: Flusher::new(opened.space.chunk_shard_count, length),
+            recovery_monitor: None,
             sharing: context.options.peer_checkpoints.map(|_| Sharing::default()),
             restored: None,
             newest: None,
@@ -103,9 +107,12 @@ impl Checkpointer {
         self.restored.take_if(|(copy, _)| copy.header.label.id < min_id);
     }
 
+    /// Starts to check the replay budget.
+    ///
     /// Makes the restored peer checkpoint the first of this incarnation, and flushes it (R18). The
     /// frontier call must have been checked, so that a divergent replay replaces nothing (R8).
-    pub fn adopt_restored(&mut self, context: &Context) {
+    pub fn handle_frontier(&mut self, context: &Context) {
+        self.recovery_monitor = Some(RecoveryMonitor::new(context.now));
         let Some((CheckpointCopy { header, data }, usage)) = self.restored.take() else { return };
         let checkpoint = self.add_checkpoint(context, header.label.last_call, data, usage);
         checkpoint.digest = Some(header.digest);
@@ -159,6 +166,9 @@ impl Checkpointer {
             open_token: context.open_token,
             untrimmed_log: self.schedule.measure_untrimmed_log(usage),
         };
+        if let Some(monitor) = &mut self.recovery_monitor {
+            monitor.record_checkpoint(label.id, usage);
+        }
         self.newest.insert(SavedCheckpoint {
             label,
             data,
@@ -176,6 +186,9 @@ impl Checkpointer {
 
     /// Offers the newest checkpoint to the agent, and starts its flush, if either is due.
     pub fn advance(&mut self, context: &mut Context) {
+        if let Some(monitor) = &mut self.recovery_monitor {
+            monitor.check_budget(context, &self.schedule);
+        }
         let is_flushed = self.last_counter == self.committed_counter;
         if let Some(sharing) = &mut self.sharing {
             let may_share =
@@ -212,6 +225,12 @@ impl Checkpointer {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
+        let monitor = self.recovery_monitor.as_ref();
+        let check_time = monitor.and_then(|monitor| monitor.poll_timeout(&self.schedule));
+        check_time.into_iter().chain(self.poll_sharing_timeout()).min()
+    }
+
+    fn poll_sharing_timeout(&self) -> Option<Instant> {
         let sharing = self.sharing.as_ref()?;
         let flush_times = [self.get_holder_timeout(), Some(self.schedule.idle_flush_at())];
         let can_flush = self.get_unflushed().is_some() && self.flusher.is_idle();
@@ -223,6 +242,9 @@ impl Checkpointer {
     }
 
     pub fn handle_agent_event(&mut self, context: &Context, event: AgentEvent) {
+        if let (Some(monitor), AgentEvent::Held(id)) = (&mut self.recovery_monitor, &event) {
+            monitor.record_replication(context.now, *id);
+        }
         if let (Some(sharing), Some(newest)) = (&mut self.sharing, &mut self.newest)
             && let Some(transfer_time) = sharing.handle_event(context, event, newest)
         {
@@ -241,6 +263,9 @@ impl Checkpointer {
         self.committed_counter = id.counter;
         self.schedule.record_commit(context, committed.usage, flush_time);
         context.events.push_back(Event::CheckpointCommitted(id));
+        if let Some(monitor) = &mut self.recovery_monitor {
+            monitor.record_replication(context.now, id);
+        }
         if let Some(sharing) = &mut self.sharing {
             sharing.record_replication(context.now, id, newest);
         }

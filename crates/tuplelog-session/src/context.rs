@@ -37,6 +37,7 @@ pub(crate) enum Purpose {
     Lease,
     Report,
     ReportStrings,
+    ReportSlowRecovery,
     /// Withdraws the call that was outstanding when the session failed.
     Revoke,
     /// Tests a shard on which a request is blocked.

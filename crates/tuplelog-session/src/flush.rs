@@ -17,6 +17,9 @@ use crate::checkpoint::SavedCheckpoint;
 use crate::context::{CheckpointRequest, Context, Purpose};
 use crate::upload::Upload;
 
+/// A small checkpoint needs no permit unless it stores this much more than its commit frees.
+const MAX_UNPERMITTED_GROWTH_BYTES: u64 = 8 << 10;
+
 /// Returns where the chunks of a checkpoint are.
 pub(crate) fn locate_checkpoint(
     process: ProcessId,
@@ -101,12 +104,13 @@ impl Flush {
 
 pub(crate) struct Flusher {
     chunk_shard_count: u32,
+    committed_length: u64,
     flush: Option<Box<Flush>>,
 }
 
 impl Flusher {
-    pub fn new(chunk_shard_count: u32) -> Self {
-        Self { chunk_shard_count, flush: None }
+    pub fn new(chunk_shard_count: u32, committed_length: u64) -> Self {
+        Self { chunk_shard_count, committed_length, flush: None }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -145,7 +149,10 @@ impl Flusher {
                     upload: None,
                 };
                 let flush = self.flush.insert(Box::new(flush));
-                if newest.data.len() as u64 > SMALL_CHECKPOINT_BYTES {
+                let freed_bytes = self.committed_length + newest.label.untrimmed_log.retained_bytes;
+                let max_length =
+                    SMALL_CHECKPOINT_BYTES.min(freed_bytes + MAX_UNPERMITTED_GROWTH_BYTES);
+                if newest.data.len() as u64 > max_length {
                     flush.request_permit(context, newest);
                 } else {
                     self.handle_acknowledgement(context, CheckpointRequest::Permit, newest);
@@ -180,6 +187,7 @@ impl Flusher {
             }
             CheckpointRequest::Commit => {
                 let result = (upload.checkpoint.clone(), context.now - flush.requested_at);
+                self.committed_length = result.0.data.len() as u64;
                 self.flush = None;
                 return Some(result);
             }

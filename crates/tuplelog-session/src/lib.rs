@@ -27,6 +27,7 @@ mod period;
 mod plan;
 mod process;
 mod promotion;
+mod recovery_monitor;
 mod replay;
 mod restore;
 mod scatter;

@@ -173,7 +173,10 @@ impl Process {
                 };
                 self.executor.watches.handle_hint(context, slot, shard, idle_taker_count);
             }
-            Purpose::DeclineHint | Purpose::HealthCheck | Purpose::ReportStrings => {}
+            Purpose::DeclineHint
+            | Purpose::HealthCheck
+            | Purpose::ReportStrings
+            | Purpose::ReportSlowRecovery => {}
             Purpose::DemandQuery => {
                 let Response::Demand(demand) = response else {
                     return Err(reject_response(shard, "the demand for a put"));
@@ -269,7 +272,7 @@ impl Process {
             self.has_reported_live = true;
             self.supervision.report_progress(context, RecoveryProgress::Live);
             if !context.is_read_only() {
-                self.checkpointer.adopt_restored(context);
+                self.checkpointer.handle_frontier(context);
             }
         }
         self.checkpointer.advance(context);

@@ -224,10 +224,23 @@ impl CheckpointSchedule {
 
     /// Returns the time until a replay from the durable checkpoint could exceed the budget.
     pub fn get_remaining_budget(&self, now: Instant) -> Duration {
-        let replay_time =
-            (self.get_usage(now) - self.committed_usage).estimate_replay_time(&self.fetch_rate);
-        let recovery_time = replay_time + self.fetch_rate.estimate_time(self.checkpoint_bytes);
+        let recovery_time = self.estimate_recovery_time(now, self.committed_usage);
         self.limits.replay_budget.saturating_sub(recovery_time)
+    }
+
+    /// Returns the time to fetch a checkpoint that covers `saved_usage`, and to replay from there.
+    pub fn estimate_recovery_time(&self, now: Instant, saved_usage: Usage) -> Duration {
+        let replay_time =
+            (self.get_usage(now) - saved_usage).estimate_replay_time(&self.fetch_rate);
+        replay_time + self.fetch_rate.estimate_time(self.checkpoint_bytes)
+    }
+
+    pub fn get_replay_budget(&self) -> Duration {
+        self.limits.replay_budget
+    }
+
+    pub fn is_computing(&self) -> bool {
+        self.computing_since.is_some()
     }
 
     /// Returns whether a checkpoint is due even if one is uploading. Otherwise a program that

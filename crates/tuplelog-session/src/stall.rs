@@ -154,6 +154,7 @@ fn list_awaited_requests(
             | Purpose::DemandQuery
             | Purpose::Lease
             | Purpose::ReportStrings
+            | Purpose::ReportSlowRecovery
             | Purpose::Report => {
                 return None;
             }

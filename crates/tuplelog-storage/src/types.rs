@@ -180,6 +180,8 @@ pub struct DiskUsage {
     pub used_bytes: u64,
     /// What the quota and the file system still allow.
     pub available_bytes: u64,
+    /// The part of `available_bytes` that may be written before the pressure is `Depleted`.
+    pub checkpoint_room_bytes: u64,
     /// The total length of the retained payloads.
     pub live_bytes: u64,
     /// The bytes that the log writer has written since open.

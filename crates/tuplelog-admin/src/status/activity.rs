@@ -14,6 +14,7 @@ use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::key::{FieldKey, StringTable, TemplateKey};
 use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 
+use super::flushes::SlowRecoveryRow;
 use super::report::StatusReport;
 use super::stragglers::{StragglerRow, list_stragglers};
 use super::{declaration, format_variant, inspect_shards};
@@ -41,6 +42,10 @@ pub struct ActivityReport {
     pub stragglers: Vec<StragglerRow>,
     /// The processes that pin the most bytes.
     pub retention: Vec<RetentionRow>,
+    /// How fast takes add to the retained bytes, which only flushes free.
+    pub retention_bytes_per_second: u64,
+    /// The processes whose recovery would exceed its budget, the slowest first.
+    pub slow_recoveries: Vec<SlowRecoveryRow>,
     /// The busiest routing keys.
     pub hot_keys: Vec<KeyRow>,
     /// The busiest templates that do not bind their routing key.
@@ -118,6 +123,7 @@ pub async fn get_activity(admin: &Admin, status: &StatusReport) -> ActivityRepor
         let Some(Report::Activity(shard)) = report else { continue };
         activity.blocked.extend(shard.blocked);
         activity.retention.extend(shard.retention);
+        activity.retention_bytes_per_second += shard.retention_bytes_per_second;
         activity.hot_keys.extend(shard.hot_keys);
         activity.scatters.extend(shard.scatters);
     }
@@ -125,7 +131,11 @@ pub async fn get_activity(admin: &Admin, status: &StatusReport) -> ActivityRepor
     if names.has_control_answered {
         names.long_strings = fetch_long_strings(admin, &activity).await.unwrap_or_default();
     }
-    summarize_activity(&names, &activity)
+    let slow_recoveries = (status.flushes.slow_recoveries.iter())
+        .filter(|report| !names.has_finished(report.process))
+        .map(|report| SlowRecoveryRow::new(names.get_process_names(report.process), report))
+        .collect();
+    ActivityReport { slow_recoveries, ..summarize_activity(&names, &activity) }
 }
 
 /// Returns the strings of which the templates in `activity` hold only a digest.
@@ -207,6 +217,8 @@ fn summarize_activity(names: &Names, activity: &ShardActivity) -> ActivityReport
     hot_keys.retain(|row| row.operations_per_second >= MIN_HOT_KEY_RATE);
     ActivityReport {
         process_counts,
+        retention_bytes_per_second: activity.retention_bytes_per_second,
+        slow_recoveries: Vec::new(),
         blocked_spaces: list_blocked_spaces(names, activity),
         unassigned_process_count: processes
             .clone()

@@ -49,6 +49,7 @@ pub async fn get_status(admin: &Admin) -> Result<StatusReport, RequestError> {
             .iter()
             .filter_map(|shard| shard.statistics)
             .fold(Default::default(), add_statistics),
+        flushes: cluster.as_ref().map(|cluster| cluster.flushes.clone().into()).unwrap_or_default(),
         servers: cluster.as_ref().map(describe_servers).unwrap_or_default(),
         removed_servers: removed_servers.map(|server| server.name.clone()).collect(),
         agents: cluster.as_ref().map(describe_agents).unwrap_or_default(),

@@ -2,12 +2,14 @@
 
 mod activity;
 mod declaration;
+mod flushes;
 mod health;
 mod links;
 mod report;
 mod stragglers;
 
 pub use activity::{ActivityReport, BlockedRow, KeyRow, RecoveryRow, RetentionRow, get_activity};
+pub use flushes::{FlushReport, SlowRecoveryRow};
 use futures_util::future::join_all;
 pub use health::{describe_agents, describe_servers, get_status};
 pub use report::{AgentRow, Rates, ServerRow, ShardRow, StatusReport};

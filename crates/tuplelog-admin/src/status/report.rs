@@ -6,6 +6,8 @@ use serde::Serialize;
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::inspect::ShardStatistics;
 
+use super::flushes::FlushReport;
+
 /// What the control shard reports, and the counters of every other shard.
 #[derive(Clone, Debug, Serialize)]
 pub struct StatusReport {
@@ -22,6 +24,9 @@ pub struct StatusReport {
     /// The sums over the shards that answered. A quorum confirmed each term.
     #[serde(flatten)]
     pub totals: ShardStatistics,
+    /// The flushes of checkpoints.
+    #[serde(flatten)]
+    pub flushes: FlushReport,
     /// Every server. Empty if the control shard did not answer.
     pub servers: Vec<ServerRow>,
     /// The names of the servers that an operator removed. They hold nothing until activated.

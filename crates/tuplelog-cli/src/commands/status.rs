@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::Serialize;
 use tuplelog_admin::Admin;
-use tuplelog_admin::status::{ActivityReport, Rates, StatusReport, get_activity, get_status};
+use tuplelog_admin::status::{
+    ActivityReport, FlushReport, Rates, StatusReport, get_activity, get_status,
+};
 use tuplelog_protocol::inspect::ShardStatistics;
 use tuplelog_transport::config_value::parse_duration;
 
@@ -87,6 +89,7 @@ impl Overview {
         let sections = [
             Some(self.format_summary()),
             format_section("Recoveries in progress", &activity.recoveries),
+            format_section("Recoveries that would exceed their budget", &activity.slow_recoveries),
             format_section("Servers", &status.servers),
             format_section("Agents", &shown_agents.collect::<Vec<_>>()),
             format_section("Stragglers", &activity.stragglers),
@@ -123,6 +126,14 @@ impl Overview {
             ));
             lines.push(("Log", format_log_size(totals)));
         }
+        if !activity.process_counts.is_empty() {
+            let flushes = &status.flushes;
+            lines.push(("Flushes", format_flushes(flushes, activity.retention_bytes_per_second)));
+            let suspension = flushes.suspension_seconds;
+            lines.extend(
+                suspension.map(|seconds| ("Suspension", format!("would take about {seconds} s"))),
+            );
+        }
         lines.extend(self.rates.map(|Rates { operations_per_second, scatter_attempts_per_second }| {
             ("Rates", format!("{operations_per_second} operations/s, {scatter_attempts_per_second} scatter attempts/s"))
         }));
@@ -158,6 +169,19 @@ fn format_log_size(totals: &ShardStatistics) -> String {
     )
 }
 
+fn format_flushes(flushes: &FlushReport, retention_bytes_per_second: u64) -> String {
+    let growth = format!("retention grows by {}/s", ByteSize(retention_bytes_per_second));
+    let waiting_count = flushes.waiting_flush_count;
+    match flushes.flush_round_seconds {
+        None => format!("no round measured yet, {waiting_count} waiting; {growth}"),
+        Some(seconds) => format!(
+            "a round takes {seconds} s at {}/s, {waiting_count} waiting; {growth}, {} a round",
+            ByteSize(flushes.flush_bytes_per_second),
+            ByteSize(retention_bytes_per_second * seconds),
+        ),
+    }
+}
+
 fn list_warnings(
     status: &StatusReport,
     activity: &ActivityReport,
@@ -183,6 +207,15 @@ fn list_warnings(
     let unassigned = Some(activity.unassigned_process_count)
         .filter(|&count| count > 0)
         .map(|count| format!("there is no free slot for {count} processes; start another agent"));
+    let slow_recoveries = activity.slow_recoveries.first().map(|slowest| {
+        format!(
+            "the recovery of {} processes would exceed the replay budget; {:?} would replay for {} s; \
+             checkpoint whenever one is due, or add servers if flushes wait",
+            activity.slow_recoveries.len(),
+            slowest.process,
+            slowest.replay_seconds,
+        )
+    });
     let quarantined = status.agents.iter().filter_map(|agent| {
         Some(format!("{} is quarantined: {}", agent.name, agent.quarantine_reason.as_ref()?))
     });
@@ -193,6 +226,7 @@ fn list_warnings(
         .chain(straggler)
         .chain(failed)
         .chain(unassigned)
+        .chain(slow_recoveries)
         .chain(quarantined.take(MAX_ROW_COUNT))
         .chain(nearly_full)
         .collect()

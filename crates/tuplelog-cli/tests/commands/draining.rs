@@ -96,6 +96,29 @@ fn consumer_with_large_checkpoints_drains_a_full_quota() {
 }
 
 #[test]
+fn consumer_with_large_checkpoints_drains_the_backlog_of_many_producers() {
+    Pipeline { producer_count: 100, consumer_checkpoint_bytes: 24 * MIB, ..SMALL_PIPELINE }.run();
+}
+
+#[test]
+fn producers_leave_room_for_a_checkpoint_of_a_quarter_of_the_quota() {
+    const ITEM_COUNT: i64 = 200;
+    let cluster = start_cluster("--disk-quota 256MiB");
+    let (mut consumer, state) = (open_process(&cluster, "consumer"), create_payload(0, 64 * MIB));
+    consumer.checkpoint_and_wait(state.clone()).unwrap();
+    let producers = Producers::start(&cluster, ITEM_COUNT, MIB);
+    producers.wait_until_blocked(&cluster);
+    let template = template!["item", FieldType::Int, FieldType::Bytes];
+    for _ in 0..ITEM_COUNT {
+        let item = consumer.take_timeout(&template, TAKE_TIMEOUT).unwrap().unwrap();
+        assert!(item == create_item(item.get_int(1).unwrap(), MIB));
+        checkpoint_if_due(&mut consumer, &state);
+    }
+    consumer.finish().unwrap();
+    producers.join(&cluster);
+}
+
+#[test]
 fn workers_that_take_and_put_drain_a_full_quota() {
     Pipeline { payload_lengths: &[400_000, 400_000], ..SMALL_PIPELINE }.run();
 }

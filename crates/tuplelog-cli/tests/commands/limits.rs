@@ -93,6 +93,36 @@ fn chunked_tuples_wait_at_the_disk_quota_until_takes_free_it() {
 }
 
 #[test]
+fn first_small_checkpoints_wait_at_the_disk_quota_while_polls_continue() {
+    const CHECKPOINT_BYTES: usize = 64 << 10;
+    const THREAD_COUNT: usize = 16;
+    run_within_quota(|cluster| {
+        let producers = Producers::start(cluster, 250, 1 << 20);
+        producers.wait_until_blocked(cluster);
+        let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("idle");
+        let is_refused = |name: String| {
+            let options = options.clone().name(name).deadline(Duration::from_secs(5));
+            let state = create_payload(0, CHECKPOINT_BYTES);
+            let result = options.open().and_then(|mut process| process.checkpoint_and_wait(state));
+            result.is_err_and(|error| error.to_string().contains("out of disk"))
+        };
+        std::thread::scope(|scope| {
+            for thread_index in 0..THREAD_COUNT {
+                let max_count = QUOTA_BYTES as usize / CHECKPOINT_BYTES / THREAD_COUNT;
+                let mut names = (0..max_count).map(move |index| format!("{thread_index}-{index}"));
+                scope.spawn(move || assert!(names.any(is_refused)));
+            }
+        });
+        let mut poller = open_process(cluster, "poller");
+        for key in 0..2000 {
+            assert_eq!(poller.try_take(&template!["absent", key]).unwrap(), None);
+        }
+        poller.finish().unwrap();
+        producers.drain(cluster);
+    });
+}
+
+#[test]
 fn puts_wait_at_the_memory_limit_until_takes_free_it() {
     let cluster = start_cluster("--memory-limit 16MiB");
     let producers = Producers::start(&cluster, 300_000, 20);

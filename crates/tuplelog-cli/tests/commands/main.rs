@@ -13,6 +13,7 @@ mod disks;
 mod draining;
 mod exits;
 mod fencing;
+mod flushes;
 mod health;
 mod hung_disk;
 mod hung_workers;

@@ -152,6 +152,8 @@ pub struct ServerHeartbeat {
     pub disk_used_bytes: u64,
     /// The bytes that the store may occupy.
     pub disk_capacity_bytes: u64,
+    /// The bytes of checkpoints that the store admits before it is `Depleted`.
+    pub checkpoint_room_bytes: u64,
     /// What the sender and its clients have measured.
     pub health: HealthReport,
     /// The highest pressure on the sender.
@@ -161,6 +163,8 @@ pub struct ServerHeartbeat {
 /// The response to a [`ServerHeartbeat`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeartbeatReply {
+    /// The most that the receiver would store of the largest checkpoint.
+    pub checkpoint_reserve_bytes: u64,
     /// The current map, if it is newer than the sender's.
     pub map: Option<ClusterMap>,
     /// Present while the receiver should lead no shard.

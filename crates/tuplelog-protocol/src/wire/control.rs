@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::call::{CallHeader, LastCall};
 use crate::chunk::CheckpointManifest;
 use crate::cluster::{HeartbeatReply, LivenessReport, ServerHeartbeat};
-use crate::flush::FlushRequest;
+use crate::flush::{FlushRequest, SlowRecovery};
 use crate::ids::{
     AgentId, AssignmentEpoch, CheckpointId, FeedVersion, Incarnation, JobId, ProcessId, SpaceId,
     StoreId,
@@ -36,6 +36,8 @@ pub enum ControlRequest {
     ReportRecovery { process: ProcessId, incarnation: Incarnation, progress: RecoveryProgress },
     /// Reports strings of which match keys hold only a digest, for status. It is not logged.
     ReportStrings(Vec<String>),
+    /// Reports that a recovery would exceed the replay budget, for status. It is not logged.
+    ReportSlowRecovery(SlowRecovery),
     /// Waits for the permit to store one chunk of a checkpoint. It is not logged.
     AcquireFlushPermit(FlushRequest),
     /// Commits a checkpoint whose chunks are stored (R3).

@@ -61,3 +61,36 @@ impl AddAssign for LatencySamples {
         self.sum = self.sum.saturating_add(other.sum);
     }
 }
+
+/// How often a process repeats its [`SlowRecovery`] while that is true.
+pub const SLOW_RECOVERY_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Says that the recovery of a process would exceed its replay budget, if its machine died now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlowRecovery {
+    /// The sender.
+    pub process: ProcessId,
+    /// Its incarnation.
+    pub incarnation: Incarnation,
+    /// The time to fetch its newest checkpoint that another machine has, and to replay from there.
+    pub replay_time: Duration,
+    /// The budget. A `replay_time` within it withdraws the previous report.
+    pub replay_budget: Duration,
+}
+
+/// What the control leader has measured of flushes during its term.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlushStatus {
+    /// The number of flushes that wait for a permit.
+    pub waiting_count: u64,
+    /// The rate at which the open processes have been committing checkpoints.
+    pub bytes_per_second: u64,
+    /// The time in which that rate flushes each of their checkpoints once.
+    pub round_time: Option<Duration>,
+    /// The rate while any chunk was in flight. Unpaced flushes reach at least that.
+    pub busy_bytes_per_second: Option<u64>,
+    /// How long the flushes would take if every job were suspended now.
+    pub suspension_time: Option<Duration>,
+    /// The current reports, the longest replay first.
+    pub slow_recoveries: Vec<SlowRecovery>,
+}

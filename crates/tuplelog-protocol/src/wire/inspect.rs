@@ -8,6 +8,7 @@ use crate::call::{Access, CheckpointMark, Match};
 use crate::chunk::CheckpointManifest;
 use crate::cluster::{ClusterSettings, Pressure, ServerDescriptor, ShardPlacement, WorkerActivity};
 use crate::control::RecoveryProgress;
+use crate::flush::FlushStatus;
 use crate::health::{BrokenLink, EvictionCause};
 use crate::ids::{
     AgentId, AssignmentEpoch, FeedVersion, Incarnation, JobId, LogIndex, ProcessId, Sequence,
@@ -38,6 +39,8 @@ pub struct ClusterStatus {
     pub agents: Vec<AgentSummary>,
     /// Every shard.
     pub shards: Vec<ShardSummary>,
+    /// The flushes of checkpoints.
+    pub flushes: FlushStatus,
     /// The newest version of the control feed.
     pub feed_version: FeedVersion,
 }
@@ -233,6 +236,8 @@ pub struct ShardActivity {
     pub blocked: Vec<BlockedCall>,
     /// The sessions that pin the most bytes.
     pub retention: Vec<SessionRetention>,
+    /// The recent rate at which takes have added to the retained bytes.
+    pub retention_bytes_per_second: u64,
     /// The busiest routing keys, from a sample.
     pub hot_keys: Vec<KeyRate>,
     /// The busiest scatter templates, from a sample.

@@ -246,6 +246,7 @@ impl ControlRequest {
             | Self::ListJobs
             | Self::GetJobSpec { .. }
             | Self::ReportStrings(_)
+            | Self::ReportSlowRecovery(_)
             | Self::ResolveDigests(_)
             | Self::ListProcesses { .. }
             | Self::CreateSpace { .. }

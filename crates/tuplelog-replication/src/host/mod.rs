@@ -228,6 +228,11 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         self.is_store_active = true;
     }
 
+    /// Makes puts leave `reserve_bytes` more of the disk to checkpoints.
+    pub fn set_checkpoint_reserve_bytes(&mut self, reserve_bytes: u64) {
+        self.context.resources.store.set_checkpoint_reserve_bytes(reserve_bytes);
+    }
+
     /// Changes the limit on the files of the log, so that several hosts can share one quota.
     pub fn set_quota_bytes(&mut self, quota_bytes: Option<u64>) {
         self.context.resources.store.set_quota_bytes(quota_bytes);

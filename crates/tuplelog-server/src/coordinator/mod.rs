@@ -60,6 +60,8 @@ pub enum CoordinatorEvent {
     LeadersChanged(Vec<ShardRoute>),
     /// Tell every engine why this server should lead no shard, or that it may again.
     EvictionChanged(Option<EvictionCause>),
+    /// Tell every engine to keep this many bytes free for the largest checkpoint.
+    CheckpointReserveChanged(u64),
 }
 
 /// See the [module documentation](self).
@@ -75,6 +77,7 @@ pub struct Coordinator {
     directory: RouteDirectory,
     renewals: BTreeMap<LeaseHolder, Option<WorkerActivity>>,
     is_founded: bool,
+    checkpoint_reserve_bytes: u64,
     pending_heartbeat: Option<RequestId>,
     last_heartbeat_at: Option<Instant>,
     fast_heartbeats_until: Instant,
@@ -109,6 +112,7 @@ impl Coordinator {
             reports: BTreeMap::new(),
             renewals: BTreeMap::new(),
             is_founded: false,
+            checkpoint_reserve_bytes: 0,
             pending_heartbeat: None,
             last_heartbeat_at: None,
             fast_heartbeats_until: now + FAST_HEARTBEAT_DURATION,
@@ -244,6 +248,8 @@ impl Coordinator {
         let reports = self.reports.values();
         let disk_used_bytes = reports.clone().map(|report| report.disk_used_bytes).sum();
         let available_bytes = reports.clone().map(|report| report.disk_available_bytes).min();
+        let chunk_reports = reports.clone().filter(|report| report.engine.kind == ShardKind::Chunk);
+        let room_bytes = chunk_reports.map(|report| report.checkpoint_room_bytes).min();
         let heartbeat = ServerHeartbeat {
             server: self.server.clone(),
             settings: self.settings.clone(),
@@ -256,6 +262,8 @@ impl Coordinator {
             renewals: std::mem::take(&mut self.renewals).into_iter().collect(),
             disk_used_bytes,
             disk_capacity_bytes: disk_used_bytes + available_bytes.unwrap_or(0),
+            // A log that is still opening holds up no flush.
+            checkpoint_room_bytes: room_bytes.unwrap_or(u64::MAX),
             health: self.health.take_report(now),
             pressure: self.get_pressure(),
         };
@@ -274,6 +282,10 @@ impl Coordinator {
             self.events.push_back(CoordinatorEvent::MapChanged(Arc::clone(&self.map)));
         }
         self.health.prober.select_peers(self.server.store, &self.stores);
+        let reserve_bytes = reply.checkpoint_reserve_bytes;
+        if std::mem::replace(&mut self.checkpoint_reserve_bytes, reserve_bytes) != reserve_bytes {
+            self.events.push_back(CoordinatorEvent::CheckpointReserveChanged(reserve_bytes));
+        }
         self.health.set_eviction(now, reply.eviction);
         self.directory.replace_remote_routes(now, reply.routes, reply.silent_stores);
     }

@@ -49,6 +49,8 @@ pub enum EngineInput {
     Loss(LossDeclaration),
     /// The bytes of the disk quota that the other engines leave to this one.
     Quota(u64),
+    /// The disk space to keep free for the largest checkpoint.
+    CheckpointReserve(u64),
 }
 
 /// Something for the driver of an engine to do.
@@ -88,6 +90,8 @@ pub struct EngineReport {
     pub disk_used_bytes: u64,
     /// The bytes by which its log may still grow.
     pub disk_available_bytes: u64,
+    /// The part of those bytes that checkpoints may use.
+    pub checkpoint_room_bytes: u64,
     /// How close it is to the limit of its disk or memory.
     pub pressure: Pressure,
 }

@@ -242,6 +242,7 @@ impl<S: Service> ShardEngine<S> {
             transferred_bytes: usage.written_bytes + self.fetched_bytes,
             disk_used_bytes: usage.used_bytes,
             disk_available_bytes: usage.available_bytes,
+            checkpoint_room_bytes: usage.checkpoint_room_bytes,
             pressure: host.get_local_pressure(),
         }
     }
@@ -268,6 +269,9 @@ impl<S: Service> Engine for ShardEngine<S> {
             EngineInput::Disk(completion) => self.replicas.host.handle_disk_completion(completion),
             EngineInput::Map(map) => self.handle_map(&map),
             EngineInput::Loss(declaration) => self.replicas.host.declare_loss(declaration),
+            EngineInput::CheckpointReserve(reserve_bytes) => {
+                self.replicas.host.set_checkpoint_reserve_bytes(reserve_bytes)
+            }
             EngineInput::Quota(quota_bytes) => {
                 self.replicas.host.set_quota_bytes(Some(quota_bytes))
             }

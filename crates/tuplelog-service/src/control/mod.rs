@@ -18,17 +18,17 @@ mod replacements;
 mod scheduler;
 mod servers;
 mod standbys;
+mod suspensions;
 #[cfg(test)]
 mod tests;
 mod validation;
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::{HeartbeatReply, LeaseHolder, ServerDescriptor, ServerHeartbeat};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::flush::FlushRequest;
-use tuplelog_protocol::ids::{JobId, LogIndex, MapVersion};
+use tuplelog_protocol::ids::{LogIndex, MapVersion};
 use tuplelog_protocol::inspect::ClusterStatus;
 use tuplelog_protocol::job::AgentDescriptor;
 use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
@@ -37,7 +37,7 @@ use tuplelog_state::control::{
 };
 
 use self::clock::{Clock, Uptime};
-use self::flush::FlushPacer;
+use self::flush::{ChunkShares, FlushMonitor, FlushPacer};
 use self::holders::Holders;
 use self::leases::Leases;
 use self::long_strings::LongStringCache;
@@ -46,6 +46,7 @@ use self::progress::ProgressMonitor;
 use self::scheduler::Scheduler;
 use self::servers::ServerMonitor;
 use self::standbys::Standbys;
+use self::suspensions::Suspensions;
 use crate::{ConnectionId, Leader, Origin, Service};
 
 /// How often leases and timeouts are checked.
@@ -70,8 +71,8 @@ pub struct ControlService {
     standbys: Standbys,
     scheduler: Scheduler,
     flushes: FlushPacer,
-    /// When this leader first saw each suspension, by job and revision.
-    suspension_starts: BTreeMap<(JobId, u64), Uptime>,
+    flush_monitor: FlushMonitor,
+    suspensions: Suspensions,
     /// Planning waits for these, so that it never works from an outdated placement.
     unapplied_cluster_command_count: usize,
     is_expiry_unapplied: bool,
@@ -99,7 +100,8 @@ impl Service for ControlService {
             standbys: Standbys::default(),
             scheduler: Scheduler::default(),
             flushes: FlushPacer::default(),
-            suspension_starts: BTreeMap::new(),
+            flush_monitor: FlushMonitor::default(),
+            suspensions: Suspensions::default(),
             unapplied_cluster_command_count: 0,
             is_expiry_unapplied: false,
         }
@@ -131,10 +133,13 @@ impl Service for ControlService {
             let holder = LeaseHolder::Process(opened.process, opened.incarnation);
             self.leases.renew_lease(leader.state(), holder, now);
             self.flushes.end_flush(opened.process);
+            self.flush_monitor.record_open(opened.process, now);
         }
         match output.event {
             Some(ControlEvent::UploadEnded(process)) if output.result.is_ok() => {
+                self.flushes.complete_permit(process, now);
                 self.flushes.end_flush(process);
+                self.flush_monitor.record_commit(process, now);
                 self.grant_permits(leader);
             }
             Some(ControlEvent::StandbysChanged) => self.standbys.is_change_unapplied = false,
@@ -292,6 +297,10 @@ impl ControlService {
                 self.standbys.record_liveness(report, self.clock.now());
                 return leader.reply(origin, Ok(Response::Done));
             }
+            Request::ReportSlowRecovery(report) => {
+                self.flush_monitor.handle_report(report, self.clock.now());
+                return leader.reply(origin, Ok(Response::Done));
+            }
             Request::ReportStrings(strings) => {
                 self.long_strings.insert_strings(strings);
                 return leader.reply(origin, Ok(Response::Done));
@@ -351,7 +360,9 @@ impl ControlService {
         for command in self.servers.handle_heartbeat(cluster, leader.store_id(), &heartbeat, now) {
             self.propose_cluster_command(leader, command, None);
         }
-        let capacity = self.servers.measure_capacity(leader.state().cluster(), now);
+        self.flush_monitor.scan_if_due(leader.state(), &self.holders, now);
+        let shares = ChunkShares::new(leader.state().cluster());
+        let capacity = self.servers.measure_capacity(&shares, now);
         self.flushes.handle_heartbeat(capacity, heartbeat.health.call_latencies);
         if !was_up && !leader.state().cluster().is_initialized() {
             self.plan_placement(leader);
@@ -360,6 +371,10 @@ impl ControlService {
         let is_outdated = heartbeat.map_version < state.cluster().map_version();
         let has_map = !state.cluster().placements().is_empty();
         let reply = HeartbeatReply {
+            checkpoint_reserve_bytes: shares.compute_max_share_bytes(
+                heartbeat.server.store,
+                self.flush_monitor.get_max_length(),
+            ),
             map: (is_outdated && has_map).then(|| state.build_map()),
             eviction: self.servers.health.get_eviction(heartbeat.server.store),
             routes: self.servers.list_routes(state.cluster()),
@@ -402,6 +417,7 @@ impl ControlService {
         if process.is_none_or(|process| process.incarnation() != request.incarnation) {
             return leader.reply(origin, Ok(Response::Done));
         }
+        self.flush_monitor.record_request(request.length);
         self.flushes.handle_request(origin, request, self.clock.now());
         self.grant_permits(leader);
     }
@@ -462,21 +478,14 @@ impl ControlService {
     }
 
     fn check_suspensions(&mut self, leader: &mut impl Leader<Self>) {
-        let now = self.clock.now();
-        let old_starts = std::mem::take(&mut self.suspension_starts);
-        for (job, revision, timeout) in leader.state().suspensions().collect::<Vec<_>>() {
-            let start = old_starts.get(&(job, revision)).copied().unwrap_or(now);
-            if now - start >= timeout
-                || self.holders.has_flushed_survivors(leader.state(), job, start, now)
-            {
-                leader.propose(ControlCommand::EndSuspension { job, revision }, None);
-            } else {
-                self.suspension_starts.insert((job, revision), start);
-            }
+        let (state, now) = (leader.state(), self.clock.now());
+        for (job, revision) in self.suspensions.take_ended(state, &self.flushes, &self.holders, now)
+        {
+            leader.propose(ControlCommand::EndSuspension { job, revision }, None);
         }
     }
 
-    fn build_status(&self, state: &ControlState) -> Result<ClusterStatus, Refusal> {
+    fn build_status(&mut self, state: &ControlState) -> Result<ClusterStatus, Refusal> {
         let (cluster, now) = (state.cluster(), self.clock.now());
         Ok(ClusterStatus {
             settings: cluster.settings().ok_or(Refusal::Busy(BusyCause::Initializing))?.clone(),
@@ -487,6 +496,7 @@ impl ControlService {
             removed_servers: cluster.removed_servers().cloned().collect(),
             agents: self.leases.summarize_agents(state, now),
             shards: self.servers.summarize_shards(cluster, now),
+            flushes: self.flush_monitor.build_status(state, &self.flushes, &self.holders, now),
             feed_version: state.feed_version(),
         })
     }

@@ -13,7 +13,7 @@ use tuplelog_protocol::inspect::{ServerState, ServerSummary, ShardSummary};
 use tuplelog_state::control::{Cluster, ClusterCommand, PlacementRecord, Server};
 
 use super::clock::Uptime;
-use super::flush::Capacity;
+use super::flush::{Capacity, ChunkShares};
 use super::health::HealthMonitor;
 use super::planner::{self, Health, LoadMonitor, ServerView};
 use super::replacements::ReplacementLimiter;
@@ -40,6 +40,7 @@ struct ServerReport {
     received_at: Uptime,
     disk_used_bytes: u64,
     disk_capacity_bytes: u64,
+    checkpoint_room_bytes: u64,
     pressure: Pressure,
     failed_replicas: Vec<(ShardId, ReplicaId)>,
 }
@@ -71,6 +72,7 @@ impl ServerMonitor {
             received_at: now,
             disk_used_bytes,
             disk_capacity_bytes,
+            checkpoint_room_bytes: heartbeat.checkpoint_room_bytes,
             pressure,
             failed_replicas,
         };
@@ -273,16 +275,18 @@ impl ServerMonitor {
         cluster.servers().values().map(summarize).collect()
     }
 
-    pub fn measure_capacity(&self, cluster: &Cluster, now: Uptime) -> Capacity {
+    /// As in the admission of a leader, a server that is evicted for being full holds up nothing.
+    pub fn measure_capacity(&self, shares: &ChunkShares, now: Uptime) -> Capacity {
         let reports = self.servers.iter().filter(|(store, _)| self.is_up(**store, now));
-        let free_bytes = reports
-            .map(|(_, report)| report.disk_capacity_bytes.saturating_sub(report.disk_used_bytes));
-        let replica_count =
-            cluster.settings().map_or(1, |settings| settings.replica_count as usize);
-        let server_count = free_bytes.clone().count().max(1);
-        let copy_count = server_count.min(replica_count) as u64;
-        let free_bytes = free_bytes.fold(0, u64::saturating_add) / copy_count;
-        Capacity { server_count: server_count as u64, free_bytes }
+        let get_room_bytes = |(&store, report): (&StoreId, &ServerReport)| {
+            let cause = self.health.get_eviction(store).map(|eviction| eviction.cause);
+            let room_bytes = shares.scale_to_cluster(store, report.checkpoint_room_bytes);
+            room_bytes.filter(|_| cause != Some(EvictionCause::Full))
+        };
+        Capacity {
+            server_count: reports.clone().count().max(1) as u64,
+            room_bytes: reports.filter_map(get_room_bytes).min().unwrap_or(0),
+        }
     }
 
     pub fn summarize_shards(&self, cluster: &Cluster, now: Uptime) -> Vec<ShardSummary> {

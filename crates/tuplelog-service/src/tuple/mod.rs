@@ -154,6 +154,7 @@ impl TupleService {
         }
         self.reads.admit_call(leader, origin, &call)?;
         self.sampler.sample_call(&call);
+        self.sampler.record_removed_bytes(leader.state().removed_bytes());
         self.timed_call.get_or_insert_with(|| (origin, leader.now()));
         leader.propose(TupleCommand::Call(call), Some(origin));
         Ok(())
@@ -227,6 +228,9 @@ impl TupleService {
                     .take(MAX_PAGE_LENGTH)
                     .collect(),
                 retention: state.list_retention(),
+                retention_bytes_per_second: self
+                    .sampler
+                    .compute_removal_rate(leader.now(), state.removed_bytes()),
                 hot_keys: self.sampler.list_hot_keys(leader.now()),
                 scatters: self.sampler.list_scatters(leader.now()),
             }),

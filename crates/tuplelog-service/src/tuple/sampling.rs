@@ -1,4 +1,4 @@
-//! Estimates which routing keys and scatter templates are the busiest.
+//! Estimates which routing keys and scatter templates are the busiest, and how fast retention grows.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -39,11 +39,18 @@ struct Window {
     start: Instant,
     routing_keys: FrequentKeys,
     scatters: FrequentKeys,
+    /// The removed bytes of the state at the first call in the window.
+    first_removed_bytes: Option<u64>,
 }
 
 impl Window {
     fn new(start: Instant) -> Self {
-        Self { start, routing_keys: FrequentKeys::default(), scatters: FrequentKeys::default() }
+        Self {
+            start,
+            routing_keys: FrequentKeys::default(),
+            scatters: FrequentKeys::default(),
+            first_removed_bytes: None,
+        }
     }
 }
 
@@ -76,6 +83,18 @@ impl Sampler {
                 self.current.scatters.add_sample(header.space, template.clone());
             }
         }
+    }
+
+    pub fn record_removed_bytes(&mut self, removed_bytes: u64) {
+        self.current.first_removed_bytes.get_or_insert(removed_bytes);
+    }
+
+    /// Returns the bytes per second by which the removed bytes have grown to `removed_bytes`.
+    pub fn compute_removal_rate(&self, now: Instant, removed_bytes: u64) -> u64 {
+        let first_bytes = self.previous.first_removed_bytes.or(self.current.first_removed_bytes);
+        let byte_count = first_bytes.map_or(0, |first_bytes| removed_bytes - first_bytes);
+        let seconds = (now - self.previous.start).as_secs_f64().max(1.0);
+        (byte_count as f64 / seconds).ceil() as u64
     }
 
     pub fn list_hot_keys(&self, now: Instant) -> Vec<KeyRate> {

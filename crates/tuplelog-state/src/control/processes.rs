@@ -66,6 +66,16 @@ impl Process {
         self.agent
     }
 
+    /// Returns the job of the process.
+    pub fn job(&self) -> Option<JobId> {
+        self.job
+    }
+
+    /// Returns the length of the last committed checkpoint, or 0.
+    pub fn get_checkpoint_length(&self) -> u64 {
+        self.checkpoint.map_or(0, |manifest| manifest.length)
+    }
+
     /// Returns whether the process has finished.
     pub fn is_finished(&self) -> bool {
         self.state == ProcessState::Finished

@@ -1,6 +1,6 @@
 //! Read-only views of the state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::space::Space;
 
 use super::spaces::iterate_ids;
-use super::{Agent, ControlState, SlotKind};
+use super::{Agent, ControlState, Process, SlotKind};
 
 /// The most processes in one page. Each may carry 4 KiB of output.
 const PROCESS_PAGE_LENGTH: usize = 1024;
@@ -84,6 +84,17 @@ impl ControlState {
                 Some((id, self.get_process(id).filter(|row| !row.is_finished())?.agent?, timeout))
             })
         })
+    }
+
+    /// Returns the processes for whose checkpoints the suspension of `job` waits.
+    pub fn get_awaited_processes(&self, job: JobId) -> Option<&BTreeSet<ProcessId>> {
+        Some(&self.tables.jobs.suspensions.get(&job)?.awaited)
+    }
+
+    /// Iterates over the processes that have not finished.
+    pub fn unfinished_processes(&self) -> impl Iterator<Item = (ProcessId, &Process)> {
+        let processes = self.tables.processes.iter().map(|(id, process)| (*id, process));
+        processes.filter(|(_, process)| !process.is_finished())
     }
 
     /// Returns every space.

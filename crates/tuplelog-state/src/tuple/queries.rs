@@ -64,6 +64,11 @@ impl TupleState {
         self.store.get_queue_bytes(queue)
     }
 
+    /// Returns the size of the tuples that were removed since this replica loaded its state.
+    pub fn removed_bytes(&self) -> u64 {
+        self.store.removed_bytes()
+    }
+
     /// Returns whether a blocked take or read matches the tuple with `key`.
     pub fn has_waiter(&self, space: SpaceId, key: &TupleKey) -> bool {
         self.waiters.has_recipient(space, key)

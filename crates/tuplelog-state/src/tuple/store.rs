@@ -103,6 +103,9 @@ pub(super) struct TupleStore {
     live_bytes: u64,
     retained_bytes: u64,
     key_heap_bytes: u64,
+    /// Everything that was added to `retained_bytes` since the store was loaded.
+    #[serde(skip)]
+    removed_bytes: u64,
     #[serde(skip)]
     queues: QueueLengths,
 }
@@ -244,6 +247,7 @@ impl TupleStore {
         self.live_bytes -= length;
         self.queues.remove_tuple(QueueId::new(space, key.fields()), length);
         self.retained_bytes += length;
+        self.removed_bytes += length;
         self.key_heap_bytes -= key.measure_heap_bytes();
         if pin_count == 0 {
             self.free(id, length, payload_changes);
@@ -269,6 +273,10 @@ impl TupleStore {
 
     pub fn acknowledge_releases(&mut self, end: OutboxPosition) {
         while self.outbox.pop_first_if(|position| position < end).is_some() {}
+    }
+
+    pub fn removed_bytes(&self) -> u64 {
+        self.removed_bytes
     }
 
     pub fn get_statistics(&self) -> ShardStatistics {

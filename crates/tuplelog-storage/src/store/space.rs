@@ -26,6 +26,7 @@ pub(super) struct Space {
     has_exceeded_quota: bool,
     /// The length of the files that wait for reuse.
     recyclable_bytes: u64,
+    checkpoint_reserve_bytes: u64,
     pressure: Pressure,
     head_segment_bytes: u64,
     is_preparing_spare: bool,
@@ -38,6 +39,7 @@ impl LogStore {
         DiskUsage {
             used_bytes,
             available_bytes: self.get_available_bytes(),
+            checkpoint_room_bytes: self.get_checkpoint_room_bytes(),
             live_bytes: self
                 .replicas
                 .values()
@@ -71,6 +73,13 @@ impl LogStore {
     /// share one quota.
     pub fn set_quota_bytes(&mut self, quota_bytes: Option<u64>) {
         self.options.quota_bytes = quota_bytes;
+        self.update_pressure();
+    }
+
+    /// Makes every level of pressure below [`Pressure::Depleted`] begin `reserve_bytes` earlier, but
+    /// by at most a third of the capacity.
+    pub fn set_checkpoint_reserve_bytes(&mut self, reserve_bytes: u64) {
+        self.space.checkpoint_reserve_bytes = reserve_bytes;
         self.update_pressure();
     }
 
@@ -117,7 +126,9 @@ impl LogStore {
         self.space.recyclable_bytes =
             self.files.list_recyclable().map(|(_, info)| info.length).sum();
         let capacity_bytes = self.get_capacity_bytes();
-        let pressure = match self.get_available_bytes().checked_sub(self.get_reserve_bytes()) {
+        let reserve_bytes =
+            self.get_reserve_bytes() + self.space.checkpoint_reserve_bytes.min(capacity_bytes / 3);
+        let pressure = match self.get_available_bytes().checked_sub(reserve_bytes) {
             None if self.get_checkpoint_room_bytes() == 0 => Pressure::Depleted,
             None => Pressure::Exhausted,
             Some(room_bytes) if room_bytes < capacity_bytes / 20 => Pressure::Critical,

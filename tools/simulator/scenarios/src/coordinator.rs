@@ -139,6 +139,7 @@ impl Cluster {
             health: Default::default(),
             disk_used_bytes: 0,
             disk_capacity_bytes: 1 << 40,
+            checkpoint_room_bytes: 1 << 39,
             pressure: Pressure::Normal,
         }
     }

@@ -167,6 +167,7 @@ impl TestStore {
                 health: Default::default(),
                 disk_used_bytes: 0,
                 disk_capacity_bytes: 0,
+                checkpoint_room_bytes: 0,
                 pressure: Pressure::Normal,
             };
             let response = self.query_control(ControlRequest::ServerHeartbeat(heartbeat));

@@ -49,6 +49,10 @@ pub(super) struct FlushConfig {
     pub permit_timeout: Duration,
     /// A flush that asks for no further permit keeps its disk space for this long.
     pub reservation_timeout: Duration,
+    /// The busy time after which a chunk has half of its weight in the measured throughput.
+    pub throughput_half_life: Duration,
+    /// How long a process may take to learn of a suspension: a heartbeat and a lease renewal.
+    pub suspension_delay: Duration,
 }
 
 impl Default for FlushConfig {
@@ -72,6 +76,8 @@ impl Default for FlushConfig {
             min_charge_bytes: 256 << 10,
             permit_timeout: Duration::from_secs(5),
             reservation_timeout: Duration::from_secs(30),
+            throughput_half_life: Duration::from_secs(30),
+            suspension_delay: Duration::from_secs(3),
         }
     }
 }

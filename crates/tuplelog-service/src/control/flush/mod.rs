@@ -4,23 +4,30 @@
 //! from its next request.
 
 mod config;
+mod monitor;
 mod queue;
 mod rate;
+mod shares;
 mod space;
 #[cfg(test)]
 mod tests;
+mod throughput;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tuplelog_protocol::flush::{FlushPriority, FlushRequest, LatencySamples};
 use tuplelog_protocol::ids::ProcessId;
+use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::BusyCause;
 
 use self::config::FlushConfig;
+pub(super) use self::monitor::FlushMonitor;
 use self::queue::{Flush, FlushQueue};
 use self::rate::{Feedback, RateController};
+pub(super) use self::shares::ChunkShares;
 use self::space::CheckpointSpace;
+use self::throughput::BusyThroughput;
 use super::clock::Uptime;
 use crate::{ConnectionId, Origin};
 
@@ -29,8 +36,8 @@ use crate::{ConnectionId, Origin};
 pub(super) struct Capacity {
     /// At least 1.
     pub server_count: u64,
-    /// Their free space, divided by the replica count.
-    pub free_bytes: u64,
+    /// The bytes of checkpoints, before replication, at which the first of them is `Depleted`.
+    pub room_bytes: u64,
 }
 
 /// A chunk that is in flight.
@@ -61,6 +68,7 @@ pub(super) struct FlushPacer {
     /// Whether the rate is too low for a deadline of priority `Recovery`.
     is_late: bool,
     interval: Interval,
+    throughput: BusyThroughput,
     replies: VecDeque<(Origin, Result<(), BusyCause>)>,
 }
 
@@ -69,7 +77,7 @@ impl Default for FlushPacer {
         let config = FlushConfig::default();
         Self {
             config,
-            capacity: Capacity { server_count: 1, free_bytes: 0 },
+            capacity: Capacity { server_count: 1, room_bytes: 0 },
             controller: RateController::new(config),
             queue: FlushQueue::default(),
             space: CheckpointSpace::default(),
@@ -78,6 +86,7 @@ impl Default for FlushPacer {
             next_permit_at: Uptime::ZERO,
             is_late: false,
             interval: Interval::default(),
+            throughput: BusyThroughput::default(),
             replies: VecDeque::new(),
         }
     }
@@ -90,7 +99,7 @@ impl FlushPacer {
         if permitted.is_some_and(|flush| flush.request.stored_bytes == request.stored_bytes) {
             return self.replies.push_back((origin, Ok(())));
         }
-        self.release_permit(request.process);
+        self.complete_permit(request.process, now);
         let replaced = self.queue.remove_flush(request.process);
         if let Some(replaced) = replaced.filter(|replaced| replaced.origin != origin) {
             self.replies.push_back((replaced.origin, Err(BusyCause::Overloaded)));
@@ -103,6 +112,31 @@ impl FlushPacer {
             let expires_at = now + self.config.reservation_timeout;
             self.space.reserve_space(request.process, request.length, expires_at);
         }
+    }
+
+    /// Learns that the chunk of `process` is stored, if it has a permit.
+    pub fn complete_permit(&mut self, process: ProcessId, now: Uptime) {
+        if let Some(Permit { flush, granted_at }) = self.permits.get(&process) {
+            let half_life = self.config.throughput_half_life;
+            self.throughput.record_chunk(flush.get_chunk_bytes(), *granted_at, now, half_life);
+        }
+        self.release_permit(process);
+    }
+
+    pub fn is_flushing(&self, process: ProcessId) -> bool {
+        self.queue.contains_process(process) || self.permits.contains_key(&process)
+    }
+
+    pub fn last_stored_at(&self) -> Uptime {
+        self.throughput.last_stored_at()
+    }
+
+    fn estimate_suspension_time(&self, byte_count: u64) -> Option<Duration> {
+        let seconds = match byte_count {
+            0 => 0,
+            _ => byte_count.div_ceil(self.throughput.get_bytes_per_second()?),
+        };
+        Some(self.config.suspension_delay + Duration::from_secs(seconds))
     }
 
     /// Learns that `process` has committed a checkpoint or has a new incarnation. A request that
@@ -147,7 +181,7 @@ impl FlushPacer {
             unpaced.or_else(|| self.select_paced().filter(|_| self.next_permit_at <= now))?;
         let FlushRequest { process, length, stored_bytes, .. } = flush.request;
         self.queue.remove_flush(process);
-        if stored_bytes == 0 && !self.space.has_room(process, length, self.capacity.free_bytes) {
+        if stored_bytes == 0 && !self.has_room(process, length) {
             return Some((flush.origin, Err(BusyCause::Full)));
         }
         self.space.reserve_space(process, length, now + self.config.reservation_timeout);
@@ -161,6 +195,16 @@ impl FlushPacer {
         let replaced = self.permits.insert(process, Permit { flush, granted_at: now });
         assert!(replaced.is_none(), "the request of process {process} has returned its permit");
         Some((flush.origin, Ok(())))
+    }
+
+    /// No chunk shard refuses a small checkpoint, so those that free less than they store wait here.
+    /// The room is up to one feedback interval old.
+    fn has_room(&self, process: ProcessId, length: u64) -> bool {
+        let room_bytes = self.capacity.room_bytes;
+        match length {
+            0..=SMALL_CHECKPOINT_BYTES => self.interval.granted_bytes + length <= room_bytes,
+            _ => self.space.has_room(process, length, room_bytes),
+        }
     }
 
     fn select_unpaced(&self, now: Uptime) -> Option<Flush> {

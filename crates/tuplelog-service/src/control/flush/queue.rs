@@ -39,6 +39,10 @@ impl FlushQueue {
         self.flushes.contains_key(&process)
     }
 
+    pub fn count_flushes(&self) -> usize {
+        self.flushes.len()
+    }
+
     pub fn insert_flush(&mut self, flush: Flush) {
         let FlushRequest { process, priority, .. } = flush.request;
         let replaced = self.flushes.insert(process, flush);

@@ -16,13 +16,14 @@ pub(super) struct CheckpointSpace {
 }
 
 impl CheckpointSpace {
-    /// Returns whether `process` may start to flush `length` bytes. `free_bytes` is the free space
-    /// of the cluster, divided by its replica count.
-    pub fn has_room(&self, process: ProcessId, length: u64, free_bytes: u64) -> bool {
-        // A server that producers have filled is `Depleted` with about a third of this space left.
+    /// Returns whether `process` may start to flush `length` bytes into `room_bytes`.
+    pub fn has_room(&self, process: ProcessId, length: u64, room_bytes: u64) -> bool {
+        // Several checkpoints can have their chunks on the same servers.
+        let usable_bytes =
+            if self.reservations.is_empty() { room_bytes } else { room_bytes / 3 * 2 };
         length <= CHUNK_BYTES as u64
             || self.reservations.contains_key(&process)
-            || self.reserved_bytes + length <= free_bytes / 3 * 2
+            || self.reserved_bytes + length <= usable_bytes
     }
 
     pub fn reserve_space(&mut self, process: ProcessId, length: u64, expires_at: Uptime) {

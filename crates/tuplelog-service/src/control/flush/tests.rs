@@ -37,7 +37,7 @@ impl Model {
         let mut model = Self {
             pacer: FlushPacer::default(),
             now: Uptime::ZERO,
-            capacity: Capacity { server_count: SERVER_COUNT, free_bytes: u64::MAX },
+            capacity: Capacity { server_count: SERVER_COUNT, room_bytes: u64::MAX },
             disk_rate,
             idle_latency: Some(Duration::from_millis(4)),
             requests: BTreeMap::new(),
@@ -211,7 +211,7 @@ fn new_leader_continues_started_flushes_even_without_free_space() {
     let mut model = Model::new(80e6);
     model.start_flush(0, 400 * MIB, Urgent, 0);
     model.run_for_seconds(1);
-    (model.pacer, model.capacity.free_bytes) = (FlushPacer::default(), 0);
+    (model.pacer, model.capacity.room_bytes) = (FlushPacer::default(), 0);
     model.run_until_idle();
     assert_eq!(model.list_committed(), [0]);
 }
@@ -219,15 +219,15 @@ fn new_leader_continues_started_flushes_even_without_free_space() {
 #[test]
 fn flush_starts_only_if_it_fits_beside_those_in_progress_however_slow_they_are() {
     let mut model = Model::new(1e6);
-    model.capacity.free_bytes = 150 * MIB;
+    model.capacity.room_bytes = 150 * MIB;
     model.run_for_seconds(1);
-    model.start_flush(0, 101 * MIB, Urgent, 0);
+    model.start_flush(0, 151 * MIB, Urgent, 0);
     model.start_flush(1, 60 * MIB, Urgent, 0);
     model.run_for_seconds(40);
     model.start_flush(2, 60 * MIB, Urgent, 0);
     model.start_flush(3, 4 * MIB, Urgent, 0);
     model.run_until_idle();
-    model.start_flush(4, 100 * MIB, Urgent, 0);
+    model.start_flush(4, 150 * MIB, Urgent, 0);
     model.run_until_idle();
     assert_eq!((model.list_committed(), model.refusals), (vec![3, 1, 4], vec![0, 2]));
 }
@@ -235,7 +235,7 @@ fn flush_starts_only_if_it_fits_beside_those_in_progress_however_slow_they_are()
 #[test]
 fn reservation_of_a_silent_process_expires() {
     let mut model = Model::new(80e6);
-    model.capacity.free_bytes = 150 * MIB;
+    model.capacity.room_bytes = 150 * MIB;
     model.start_flush(0, 100 * MIB, Urgent, 0);
     model.run_step();
     model.chunks.clear();

@@ -178,6 +178,12 @@ impl Holders {
         }
     }
 
+    /// Returns the length of the newest checkpoint of `process` that an agent has reported.
+    pub fn get_newest_length(&self, process: ProcessId) -> Option<u64> {
+        let headers = self.iterate_copies(process).map(|(_, header)| header);
+        headers.max_by_key(|header| header.label.id).map(|header| header.length)
+    }
+
     fn iterate_copies(&self, process: ProcessId) -> impl Iterator<Item = (AgentId, &CopyHeader)> {
         let keys = (process, AgentId(0))..=(process, AgentId(u64::MAX));
         self.copies.range(keys).map(|((_, agent), header)| (*agent, header))

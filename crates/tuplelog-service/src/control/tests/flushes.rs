@@ -1,9 +1,12 @@
 use tuplelog_protocol::call::CheckpointMark;
 use tuplelog_protocol::chunk::CheckpointManifest;
+use tuplelog_protocol::control::JobChange;
 use tuplelog_protocol::flush::FlushPriority;
 use tuplelog_protocol::ids::{CallHash, CheckpointId, Digest, Sequence};
+use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::limits::CHUNK_BYTES;
 
+use super::leases::start_job;
 use super::*;
 
 /// One server has four urgent chunks of this length in flight.
@@ -82,4 +85,48 @@ fn request_past_the_end_of_its_checkpoint_is_invalid() {
     let request = FlushRequest { stored_bytes: LENGTH + 1, ..request };
     let result = harness.call(ControlRequest::AcquireFlushPermit(request));
     assert!(matches!(result, Err(Refusal::Invalid(_))));
+}
+
+/// Flushes a checkpoint of the process with `rank` at one chunk per second.
+fn run_flush(harness: &mut Harness, rank: usize, chunk_count: u64) {
+    let mut request = FlushRequest {
+        process: harness.list_assignments(0)[rank].process,
+        incarnation: Incarnation(1),
+        length: chunk_count * LENGTH,
+        stored_bytes: 0,
+        priority: FlushPriority::Urgent,
+        deadline: Duration::ZERO,
+    };
+    for _ in 0..chunk_count {
+        harness.call(ControlRequest::AcquireFlushPermit(request)).unwrap();
+        harness.run_for_seconds(1.0);
+        request.stored_bytes += LENGTH;
+    }
+    commit_checkpoint(harness, request, 1);
+}
+
+#[test]
+fn suspension_outlasts_its_timeout_only_while_flushes_progress() {
+    let mut harness = start_job(1);
+    let change = JobChange::Suspend { timeout: Duration::from_secs(20) };
+    harness.call_control(ControlRequest::ChangeJob { job: JobId(1), revision: 0, change });
+    (0..2).for_each(|rank| run_flush(&mut harness, rank, 30));
+    harness.run_for_seconds(9.5);
+    assert_eq!(harness.leader.state.list_jobs()[0].state, JobState::Suspending);
+    harness.run_for_seconds(1.0);
+    assert_eq!(harness.leader.state.list_jobs()[0].state, JobState::Suspended);
+}
+
+#[test]
+fn round_includes_idle_time_and_the_estimate_of_a_suspension_does_not() {
+    let mut harness = start_job(1);
+    for _ in 0..2 {
+        for rank in 0..8 {
+            run_flush(&mut harness, rank, 4);
+            harness.run_for_seconds(6.0);
+        }
+    }
+    let status = harness.get_status().flushes;
+    assert_eq!(status.round_time.unwrap().as_secs_f64().round(), 80.0);
+    assert_eq!(status.suspension_time, Some(Duration::from_secs(3 + 8 * 4)));
 }

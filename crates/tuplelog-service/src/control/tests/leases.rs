@@ -4,7 +4,7 @@ use tuplelog_protocol::job::JobState;
 use super::*;
 
 /// Returns a cluster whose agents each run 8 open processes that renew their own leases.
-fn start_job(agent_count: u64) -> Harness {
+pub(super) fn start_job(agent_count: u64) -> Harness {
     let mut harness = Harness::start(3);
     (0..agent_count).for_each(|agent| harness.start_agent(agent));
     let spec = build_job(8 * agent_count as u32);

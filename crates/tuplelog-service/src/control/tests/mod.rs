@@ -8,7 +8,7 @@ mod scheduler;
 mod servers;
 mod standbys;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use tuplelog_protocol::cluster::{
@@ -17,7 +17,8 @@ use tuplelog_protocol::cluster::{
 use tuplelog_protocol::control::{Open, OpenGuard, Opened, SpaceTableVersion};
 use tuplelog_protocol::ids::SpaceId;
 use tuplelog_protocol::ids::{
-    AgentId, AssignmentEpoch, Incarnation, MapVersion, PayloadId, ReplicaId, ShardId, StoreId, Term,
+    AgentId, AssignmentEpoch, Incarnation, JobId, MapVersion, PayloadId, ReplicaId, ShardId,
+    StoreId, Term,
 };
 use tuplelog_protocol::job::{Assignment, JobSpec, Launch, ProcessGroup};
 use tuplelog_protocol::message::RequestId;
@@ -261,6 +262,7 @@ impl Harness {
             health: Default::default(),
             disk_used_bytes: 0,
             disk_capacity_bytes: 1 << 40,
+            checkpoint_room_bytes: 1 << 39,
             pressure: Pressure::Normal,
         }
     }

@@ -1,0 +1,65 @@
+//! How checkpoints reach the servers, and what a suspension or a recovery would cost.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use tuplelog_protocol::flush::{FlushStatus, SlowRecovery};
+
+/// The flushes of checkpoints. A figure is `None` until the current control leader has measured it.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct FlushReport {
+    /// The number of flushes that wait for a permit.
+    pub waiting_flush_count: u64,
+    /// The rate at which the open processes have been committing checkpoints.
+    pub flush_bytes_per_second: u64,
+    /// The time in which that rate flushes each of their checkpoints once.
+    pub flush_round_seconds: Option<u64>,
+    /// The rate while any chunk was in flight. A suspension reaches at least that.
+    pub busy_flush_bytes_per_second: Option<u64>,
+    /// How long a suspension of every job would take, beyond the current step of each program.
+    pub suspension_seconds: Option<u64>,
+    /// What [`SlowRecoveryRow`] shows with names.
+    #[serde(skip)]
+    pub slow_recoveries: Vec<SlowRecovery>,
+}
+
+impl From<FlushStatus> for FlushReport {
+    fn from(status: FlushStatus) -> Self {
+        Self {
+            waiting_flush_count: status.waiting_count,
+            flush_bytes_per_second: status.bytes_per_second,
+            flush_round_seconds: status.round_time.map(round_up_to_seconds),
+            busy_flush_bytes_per_second: status.busy_bytes_per_second,
+            suspension_seconds: status.suspension_time.map(round_up_to_seconds),
+            slow_recoveries: status.slow_recoveries,
+        }
+    }
+}
+
+/// A process whose recovery would exceed its replay budget.
+#[derive(Clone, Debug, Serialize)]
+pub struct SlowRecoveryRow {
+    /// The name of its space.
+    pub space: String,
+    /// Its name.
+    pub process: String,
+    /// The time to fetch its newest checkpoint that another machine has, and to replay from there.
+    pub replay_seconds: u64,
+    /// The replay budget of its space.
+    pub budget_seconds: u64,
+}
+
+impl SlowRecoveryRow {
+    pub(super) fn new((space, process): (String, String), report: &SlowRecovery) -> Self {
+        Self {
+            space,
+            process,
+            replay_seconds: round_up_to_seconds(report.replay_time),
+            budget_seconds: round_up_to_seconds(report.replay_budget),
+        }
+    }
+}
+
+fn round_up_to_seconds(duration: Duration) -> u64 {
+    duration.as_secs_f64().ceil() as u64
+}

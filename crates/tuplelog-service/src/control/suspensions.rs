@@ -1,0 +1,60 @@
+//! Decides when a suspension stops waiting for checkpoints.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tuplelog_protocol::ids::JobId;
+use tuplelog_state::control::ControlState;
+
+use super::clock::Uptime;
+use super::flush::FlushPacer;
+use super::holders::Holders;
+
+/// After its timeout, a suspension ends once its flushes have made no progress for this long, or
+/// for its timeout if that is shorter.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy)]
+struct Progress {
+    /// When this leader first saw the suspension.
+    started_at: Uptime,
+    last_progress_at: Uptime,
+    awaited_count: usize,
+}
+
+/// The suspensions in progress, by job and revision.
+#[derive(Default)]
+pub(super) struct Suspensions(BTreeMap<(JobId, u64), Progress>);
+
+impl Suspensions {
+    /// Returns the job and the revision of each suspension that should end now.
+    pub fn take_ended(
+        &mut self,
+        state: &ControlState,
+        flushes: &FlushPacer,
+        holders: &Holders,
+        now: Uptime,
+    ) -> Vec<(JobId, u64)> {
+        let (known, mut ended) = (std::mem::take(&mut self.0), Vec::new());
+        for (job, revision, timeout) in state.suspensions() {
+            let awaited = state.get_awaited_processes(job).expect("the job is suspending");
+            let new = Progress { started_at: now, last_progress_at: now, awaited_count: 0 };
+            let mut progress = known.get(&(job, revision)).copied().unwrap_or(new);
+            if std::mem::replace(&mut progress.awaited_count, awaited.len()) > awaited.len() {
+                progress.last_progress_at = now;
+            } else if awaited.iter().any(|&process| flushes.is_flushing(process)) {
+                // A flush that waits behind those of other jobs advances with each of their chunks.
+                progress.last_progress_at = progress.last_progress_at.max(flushes.last_stored_at());
+            }
+            let has_timed_out = now - progress.started_at >= timeout
+                && now - progress.last_progress_at >= timeout.min(PROGRESS_TIMEOUT);
+            if has_timed_out || holders.has_flushed_survivors(state, job, progress.started_at, now)
+            {
+                ended.push((job, revision));
+            } else {
+                self.0.insert((job, revision), progress);
+            }
+        }
+        ended
+    }
+}

@@ -1,0 +1,75 @@
+//! Tells the control shard while a recovery of the process would exceed its replay budget.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use tuplelog_protocol::control::ControlRequest;
+use tuplelog_protocol::flush::{SLOW_RECOVERY_INTERVAL, SlowRecovery};
+use tuplelog_protocol::ids::CheckpointId;
+
+use crate::context::{Context, Purpose};
+use crate::schedule::{CheckpointSchedule, Usage};
+
+/// Beyond this many, a checkpoint replaces the one before it, which can only raise the estimate.
+const MAX_UNREPLICATED_COUNT: usize = 16;
+/// The check comes this long after the budget could have been exceeded.
+const CHECK_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) struct RecoveryMonitor {
+    /// What the newest checkpoint on a holder or on the servers covers.
+    replicated_usage: Usage,
+    /// The checkpoints after that one, oldest first.
+    unreplicated: VecDeque<(CheckpointId, Usage)>,
+    check_at: Instant,
+    is_over_budget: bool,
+}
+
+impl RecoveryMonitor {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            replicated_usage: Usage::default(),
+            unreplicated: VecDeque::new(),
+            check_at: now,
+            is_over_budget: false,
+        }
+    }
+
+    pub fn record_checkpoint(&mut self, id: CheckpointId, usage: Usage) {
+        self.unreplicated.truncate(MAX_UNREPLICATED_COUNT - 1);
+        self.unreplicated.push_back((id, usage));
+    }
+
+    /// Learns that a holder or the servers have the checkpoint `id`.
+    pub fn record_replication(&mut self, now: Instant, id: CheckpointId) {
+        while let Some((_, usage)) = self.unreplicated.pop_front_if(|(saved, _)| *saved <= id) {
+            self.replicated_usage = usage;
+        }
+        if self.is_over_budget {
+            self.check_at = now;
+        }
+    }
+
+    /// The estimate does not grow while the process waits in a call.
+    pub fn poll_timeout(&self, schedule: &CheckpointSchedule) -> Option<Instant> {
+        (self.is_over_budget || schedule.is_computing()).then_some(self.check_at)
+    }
+
+    pub fn check_budget(&mut self, context: &mut Context, schedule: &CheckpointSchedule) {
+        let Context { now, process, incarnation, .. } = *context;
+        if now < self.check_at {
+            return;
+        }
+        let replay_time = schedule.estimate_recovery_time(now, self.replicated_usage);
+        let replay_budget = schedule.get_replay_budget();
+        let remaining_time = replay_budget.checked_sub(replay_time);
+        self.check_at =
+            now + remaining_time.map_or(SLOW_RECOVERY_INTERVAL, |time| time + CHECK_DELAY);
+        let was_over_budget = std::mem::replace(&mut self.is_over_budget, remaining_time.is_none());
+        if self.is_over_budget || was_over_budget {
+            context.cancel(|purpose| matches!(purpose, Purpose::ReportSlowRecovery));
+            let report = SlowRecovery { process, incarnation, replay_time, replay_budget };
+            let request = ControlRequest::ReportSlowRecovery(report);
+            context.send_control(request, Purpose::ReportSlowRecovery);
+        }
+    }
+}
