@@ -112,7 +112,7 @@ impl Checkpointer {
     /// Makes the restored peer checkpoint the first of this incarnation, and flushes it (R18). The
     /// frontier call must have been checked, so that a divergent replay replaces nothing (R8).
     pub fn handle_frontier(&mut self, context: &Context) {
-        self.recovery_monitor = Some(RecoveryMonitor::new(context.now));
+        self.recovery_monitor = Some(RecoveryMonitor::new(context.now, &self.schedule));
         let Some((CheckpointCopy { header, data }, usage)) = self.restored.take() else { return };
         let checkpoint = self.add_checkpoint(context, header.label.last_call, data, usage);
         checkpoint.digest = Some(header.digest);

@@ -25,11 +25,11 @@ pub(crate) struct RecoveryMonitor {
 }
 
 impl RecoveryMonitor {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, schedule: &CheckpointSchedule) -> Self {
         Self {
             replicated_usage: Usage::default(),
             unreplicated: VecDeque::new(),
-            check_at: now,
+            check_at: now + schedule.get_remaining_budget(now) + CHECK_DELAY,
             is_over_budget: false,
         }
     }

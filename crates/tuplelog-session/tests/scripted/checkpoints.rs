@@ -7,6 +7,7 @@ use tuplelog_protocol::call::Gathered;
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::{ControlRequest, Opened};
+use tuplelog_protocol::flush::{FlushPriority, FlushRequest};
 use tuplelog_protocol::ids::{CheckpointId, JobId, Sequence};
 use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_protocol::message::{Request, Response};
@@ -89,6 +90,31 @@ fn committed_checkpoint_is_restored_by_the_next_incarnation() {
         assert!(script.take_events() == [Event::Opened { restored_checkpoint }]);
         assert_eq!(script.session.sequence(), Sequence(1));
     }
+}
+
+#[test]
+fn flush_that_waits_for_a_permit_takes_a_newer_checkpoint_and_its_priority() {
+    let mut script = Script::open();
+    script.advance_time(Duration::from_secs(10));
+    start_checkpoint(&mut script, create_bytes(100_000));
+    let first = script.take_request();
+    script.advance_time(Duration::from_secs(29));
+    assert!(is_due(&script));
+    let report = script.take_request();
+    assert!(matches!(report.get_control_request(), ControlRequest::ReportSlowRecovery(_)));
+
+    let data = create_bytes(200_000).into();
+    script.session.start_checkpoint(script.now, data, Durability::Immediate).unwrap();
+    let second = script.take_request();
+    let requests = [&first, &second].map(|sent| match *sent.get_control_request() {
+        ControlRequest::AcquireFlushPermit(FlushRequest { priority, deadline, .. }) => {
+            (priority, deadline.as_secs())
+        }
+        _ => panic!("{sent:?}"),
+    });
+    assert_eq!(requests, [(FlushPriority::Recovery, 19), (FlushPriority::Urgent, 0)]);
+    script.reply(&second, Response::Done);
+    assert_eq!(commit_checkpoint(&mut script).0.length, 200_000);
 }
 
 #[test]

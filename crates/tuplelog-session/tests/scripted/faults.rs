@@ -149,13 +149,13 @@ fn only_a_process_with_a_job_renews_a_lease() {
 }
 
 #[test]
-fn completed_call_leaves_no_timer() {
+fn completed_call_leaves_no_timer_within_the_replay_budget() {
     let mut script = Script::open();
     script.start_call(Call::Put(vec![tuple!["lock", 1]]));
     assert!(script.session.poll_timeout().is_some());
     let put = script.take_request();
     script.reply(&put, Response::Done);
-    assert_eq!(script.session.poll_timeout(), None);
+    assert!(script.session.poll_timeout().unwrap() > script.now + Duration::from_secs(30));
 }
 
 #[test]
