@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_protocol::call::LastCall;
+use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::flush::FlushPriority;
 use tuplelog_protocol::ids::{CheckpointId, Digest};
@@ -307,6 +308,9 @@ impl Checkpointer {
             let process = context.get_name();
             return Err(Error::RetentionLimit { process, retained_bytes, limit_bytes });
         }
-        Ok(retained_bytes <= limit_bytes)
+        // A blocked take admits overdue puts, which would use up the space of the flush.
+        let must_yield = self.flusher.needs_disk_space()
+            && context.router.get_pressure(context.now) == Pressure::Exhausted;
+        Ok(retained_bytes <= limit_bytes && !must_yield)
     }
 }

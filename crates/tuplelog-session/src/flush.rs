@@ -122,6 +122,14 @@ impl Flusher {
         self.flush.as_ref().is_some_and(|flush| flush.upload.is_some())
     }
 
+    /// Returns whether a flush has started to store chunks that a full shard could refuse.
+    pub fn needs_disk_space(&self) -> bool {
+        let upload = self.flush.as_ref().and_then(|flush| flush.upload.as_ref());
+        upload.is_some_and(|CheckpointUpload { checkpoint, upload, .. }| {
+            checkpoint.data.len() as u64 > SMALL_CHECKPOINT_BYTES && !upload.is_complete()
+        })
+    }
+
     /// Starts a flush that should end within `deadline`, or raises the priority of the current one.
     pub fn request_flush(
         &mut self,

@@ -118,6 +118,20 @@ fn flush_that_waits_for_a_permit_takes_a_newer_checkpoint_and_its_priority() {
 }
 
 #[test]
+fn take_waits_for_the_chunks_of_its_own_flush_on_exhausted_disks() {
+    let mut script = Script::open();
+    script.pressure = Pressure::Exhausted;
+    start_checkpoint(&mut script, create_bytes(100_000));
+    let permit = script.take_request();
+    script.reply(&permit, Response::Done);
+    start_take(&mut script);
+    let chunk = script.take_request();
+    assert!(matches!(chunk.request, Request::StoreChunk(_)));
+    script.reply(&chunk, Response::Done);
+    complete_take(&mut script, 1);
+}
+
+#[test]
 fn upload_is_followed_by_the_newest_waiting_checkpoint() {
     let mut script = Script::open();
     let first = start_checkpoint(&mut script, "first");
