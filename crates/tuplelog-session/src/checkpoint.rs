@@ -108,10 +108,9 @@ impl Checkpointer {
         self.restored.take_if(|(copy, _)| copy.header.label.id < min_id);
     }
 
-    /// Starts to check the replay budget.
-    ///
-    /// Makes the restored peer checkpoint the first of this incarnation, and flushes it (R18). The
-    /// frontier call must have been checked, so that a divergent replay replaces nothing (R8).
+    /// Starts to check the replay budget, makes a restored peer checkpoint the first of this
+    /// incarnation, and flushes it (R18). The frontier call must have been checked, so that a
+    /// divergent replay replaces nothing (R8).
     pub fn handle_frontier(&mut self, context: &Context) {
         self.recovery_monitor = Some(RecoveryMonitor::new(context.now, &self.schedule));
         let Some((CheckpointCopy { header, data }, usage)) = self.restored.take() else { return };

@@ -37,7 +37,8 @@ pub enum Arguments {
     Suspend {
         #[command(flatten)]
         reference: JobReference,
-        /// How long to wait for checkpoints; a process without one replays more when it resumes
+        /// How long to wait for checkpoints, and longer while their flushes make progress; a process
+        /// without one replays more when it resumes
         #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]
         timeout: Duration,
     },

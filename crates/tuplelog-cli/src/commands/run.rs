@@ -74,7 +74,8 @@ pub struct Arguments {
     /// Return once the job is submitted
     #[arg(long)]
     detach: bool,
-    /// How long the suspension after SIGTERM waits for checkpoints
+    /// How long the suspension after SIGTERM waits for checkpoints, and longer while their flushes
+    /// make progress
     #[arg(long, value_name = "DURATION", default_value = "25s", value_parser = parse_duration)]
     suspend_timeout: Duration,
     #[command(flatten, next_help_heading = "Settings of a new space")]
