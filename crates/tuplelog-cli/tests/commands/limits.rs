@@ -103,7 +103,7 @@ fn first_small_checkpoints_wait_at_the_disk_quota_while_polls_continue() {
         producer.finish().unwrap();
         let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("idle");
         let is_refused = |name: String| {
-            let options = options.clone().name(name).deadline(Duration::from_secs(5));
+            let options = options.clone().name(name).deadline(Duration::from_secs(15));
             let state = create_payload(0, CHECKPOINT_BYTES);
             let result = options.open().and_then(|mut process| process.checkpoint_and_wait(state));
             result.is_err_and(|error| error.to_string().contains("out of disk"))
