@@ -25,16 +25,23 @@ pub(super) struct FlushConfig {
     pub min_gain: f64,
     /// The greatest factor of one adjustment.
     pub max_gain: f64,
+    /// A latency of this many times its target shows that the disks are saturated.
+    pub saturation_ratio: f64,
+    /// The rate grows freely up to this fraction of the last one that saturated the disks.
+    pub safe_fraction: f64,
+    /// Above that, the greatest factor starts at 1 and grows by this much in each interval.
+    pub probe_acceleration: f64,
     /// The weight of one interval in the moving average that is the baseline.
     pub baseline_weight: f64,
     /// The target while the rate meets every deadline of priority `Recovery`.
     pub normal_target: LatencyTarget,
     /// The target while it does not.
     pub late_target: LatencyTarget,
+    /// The target while such a deadline has passed. Saturated disks would flush little more, and
+    /// stall the job for as long as they are too slow.
+    pub overdue_target: LatencyTarget,
     /// The rate aims to end a flush this long before its deadline.
     pub deadline_margin: Duration,
-    /// A flush of priority `Recovery` that is this late is no longer paced.
-    pub max_lateness: Duration,
     /// How often permits are granted while a flush waits for the rate.
     pub pacing_interval: Duration,
     /// An unused rate accumulates for at most this long.
@@ -64,11 +71,14 @@ impl Default for FlushConfig {
             feedback_interval: Duration::from_millis(500),
             min_gain: 0.5,
             max_gain: 1.25,
+            saturation_ratio: 1.5,
+            safe_fraction: 0.75,
+            probe_acceleration: 0.001,
             baseline_weight: 0.25,
             normal_target: LatencyTarget { factor: 1.25, margin: Duration::from_millis(1) },
             late_target: LatencyTarget { factor: 2.0, margin: Duration::from_millis(5) },
+            overdue_target: LatencyTarget { factor: 3.0, margin: Duration::from_millis(10) },
             deadline_margin: Duration::from_secs(2),
-            max_lateness: Duration::from_secs(10),
             pacing_interval: Duration::from_millis(5),
             max_burst_duration: Duration::from_millis(20),
             paced_window_bytes: 8 << 20,

@@ -24,7 +24,7 @@ use tuplelog_protocol::message::BusyCause;
 use self::config::FlushConfig;
 pub(super) use self::monitor::FlushMonitor;
 use self::queue::{Flush, FlushQueue};
-use self::rate::{Feedback, RateController};
+use self::rate::{Feedback, Lateness, RateController};
 pub(super) use self::shares::ChunkShares;
 use self::space::CheckpointSpace;
 use self::throughput::BusyThroughput;
@@ -65,8 +65,7 @@ pub(super) struct FlushPacer {
     in_flight_bytes: u64,
     /// When the rate has paid for the paced chunks so far.
     next_permit_at: Uptime,
-    /// Whether the rate is too low for a deadline of priority `Recovery`.
-    is_late: bool,
+    lateness: Lateness,
     interval: Interval,
     throughput: BusyThroughput,
     replies: VecDeque<(Origin, Result<(), BusyCause>)>,
@@ -84,7 +83,7 @@ impl Default for FlushPacer {
             permits: BTreeMap::new(),
             in_flight_bytes: 0,
             next_permit_at: Uptime::ZERO,
-            is_late: false,
+            lateness: Lateness::OnTime,
             interval: Interval::default(),
             throughput: BusyThroughput::default(),
             replies: VecDeque::new(),
@@ -176,7 +175,7 @@ impl FlushPacer {
         if let Some(reply) = self.replies.pop_front() {
             return Some(reply);
         }
-        let unpaced = self.select_unpaced(now);
+        let unpaced = self.select_unpaced();
         let flush =
             unpaced.or_else(|| self.select_paced().filter(|_| self.next_permit_at <= now))?;
         let FlushRequest { process, length, stored_bytes, .. } = flush.request;
@@ -207,24 +206,21 @@ impl FlushPacer {
         }
     }
 
-    fn select_unpaced(&self, now: Uptime) -> Option<Flush> {
-        let is_overdue =
-            |flush: &Flush| now.saturating_sub(flush.due_at) >= self.config.max_lateness;
-        let overdue = self.get_earliest(FlushPriority::Recovery).filter(is_overdue);
-        let candidates = [overdue, self.get_earliest(FlushPriority::Urgent)];
-        self.select_earliest(candidates, self.config.max_window_bytes)
+    fn select_unpaced(&self) -> Option<Flush> {
+        let urgent = self.get_earliest(FlushPriority::Urgent);
+        urgent.filter(|_| self.is_window_open(self.config.max_window_bytes))
     }
 
     fn select_paced(&self) -> Option<Flush> {
         let recovery = self.get_earliest(FlushPriority::Recovery);
-        let background = self.get_earliest(FlushPriority::Background);
-        let candidates = [recovery, background.filter(|_| !self.is_late || recovery.is_none())];
-        self.select_earliest(candidates, self.config.paced_window_bytes)
+        let background = (self.get_earliest(FlushPriority::Background))
+            .filter(|_| self.lateness == Lateness::OnTime || recovery.is_none());
+        let earliest = recovery.into_iter().chain(background).min_by_key(|flush| flush.due_at);
+        earliest.filter(|_| self.is_window_open(self.config.paced_window_bytes))
     }
 
-    fn select_earliest(&self, candidates: [Option<Flush>; 2], window_bytes: u64) -> Option<Flush> {
-        let has_room = self.in_flight_bytes < window_bytes * self.capacity.server_count;
-        candidates.into_iter().flatten().min_by_key(|flush| flush.due_at).filter(|_| has_room)
+    fn is_window_open(&self, window_bytes: u64) -> bool {
+        self.in_flight_bytes < window_bytes * self.capacity.server_count
     }
 
     fn get_earliest(&self, priority: FlushPriority) -> Option<Flush> {
@@ -242,18 +238,22 @@ impl FlushPacer {
             (now - interval.started_at).as_secs_f64() * self.capacity.server_count as f64;
         let baseline_bytes = (self.config.baseline_rate * server_seconds) as u64;
         let active_bytes = interval.initial_in_flight_bytes + interval.granted_bytes;
-        self.is_late = self.would_miss_deadline(now);
+        self.lateness = match self.get_earliest(FlushPriority::Recovery) {
+            Some(flush) if flush.due_at <= now => Lateness::Overdue,
+            _ if self.would_miss_deadline(now) => Lateness::Late,
+            _ => Lateness::OnTime,
+        };
         self.controller.adjust_rate(&Feedback {
             latency: interval.latencies.get_mean(),
             used_rate: interval.granted_bytes as f64 / server_seconds,
             excess_bytes: active_bytes.saturating_sub(baseline_bytes),
-            is_late: self.is_late,
+            lateness: self.lateness,
         });
         tracing::debug!(
             latency = ?interval.latencies.get_mean(),
             granted_bytes = interval.granted_bytes,
             in_flight_bytes = self.in_flight_bytes,
-            is_late = self.is_late,
+            lateness = ?self.lateness,
             rate = self.controller.rate() as u64,
             "flush rate adjusted"
         );

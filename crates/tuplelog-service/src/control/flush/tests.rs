@@ -22,6 +22,8 @@ struct Model {
     disk_rate: f64,
     /// The latency of a call on idle disks, or `None` if there are no calls.
     idle_latency: Option<Duration>,
+    /// If present, the disks are throttled: calls wait only for a queue that is longer than this.
+    burst_time: Option<Duration>,
     requests: BTreeMap<ProcessId, FlushRequest>,
     /// The chunks in flight, each with the time at which it is stored.
     chunks: VecDeque<(ProcessId, u64, Uptime)>,
@@ -40,6 +42,7 @@ impl Model {
             capacity: Capacity { server_count: SERVER_COUNT, room_bytes: u64::MAX },
             disk_rate,
             idle_latency: Some(Duration::from_millis(4)),
+            burst_time: None,
             requests: BTreeMap::new(),
             chunks: VecDeque::new(),
             busy_time: Duration::ZERO,
@@ -103,7 +106,12 @@ impl Model {
 
     fn send_heartbeat(&mut self) {
         let utilization = std::mem::take(&mut self.busy_time).as_secs_f64() / 0.5;
-        let latency = self.idle_latency.map(|latency| latency.div_f64(1.02 - utilization));
+        let latency = self.idle_latency.map(|latency| match self.burst_time {
+            Some(burst_time) => {
+                latency + self.get_idle_time().saturating_sub(self.now + burst_time)
+            }
+            None => latency.div_f64(1.02 - utilization),
+        });
         self.latencies.extend(latency);
         self.pacer.handle_heartbeat(self.capacity, latency.map(Into::into).unwrap_or_default());
     }
@@ -162,11 +170,24 @@ fn recovery_deadline_raises_the_rate() {
 }
 
 #[test]
-fn urgent_and_overdue_flushes_saturate_the_disks() {
+fn urgent_flushes_saturate_the_disks_and_overdue_ones_nearly() {
     for (priority, max_seconds) in [(Urgent, 30.5), (Recovery, 40.0)] {
         let mut model = Model::new(800e6);
         (0..240).for_each(|process| model.start_flush(process, 100_000_000, priority, 0));
         assert!(model.run_until_idle() < max_seconds);
+    }
+}
+
+#[test]
+fn throttled_disks_that_are_too_slow_for_the_deadlines_rarely_delay_calls() {
+    for priority in [Background, Recovery] {
+        let mut model = Model::new(60e6);
+        model.burst_time = Some(Duration::from_millis(100));
+        (0..72).for_each(|process| model.start_flush(process, 100_000_000, priority, 20));
+        let seconds = model.run_until_idle();
+        let mean_latency = model.latencies.iter().sum::<Duration>() / model.latencies.len() as u32;
+        println!("{priority:?}: {seconds} s at {mean_latency:?}");
+        assert!(seconds < 180.0 && mean_latency < Duration::from_millis(10));
     }
 }
 
