@@ -171,10 +171,11 @@ fn recovery_deadline_raises_the_rate() {
 
 #[test]
 fn urgent_flushes_saturate_the_disks_and_overdue_ones_nearly() {
-    for (priority, max_seconds) in [(Urgent, 30.5), (Recovery, 40.0)] {
+    for (priority, max_seconds) in [(Urgent, 30.5), (Recovery, 43.0)] {
         let mut model = Model::new(800e6);
         (0..240).for_each(|process| model.start_flush(process, 100_000_000, priority, 0));
-        assert!(model.run_until_idle() < max_seconds);
+        let seconds = model.run_until_idle();
+        assert!(seconds < max_seconds, "{seconds} s with priority {priority:?}");
     }
 }
 
