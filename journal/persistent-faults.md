@@ -1,0 +1,41 @@
+# Persistent faults in the harness, and what the long runs found
+
+The harness healed every fault within 15 s, and excused most partial ones as outages. So it could not see a job that stands
+still for as long as a link is broken. A persistent round now lasts 65 to 75 s and excuses nothing. These rounds have a random
+generator of their own, so a seed keeps its ordinary rounds.
+
+The checker timed each call within one incarnation. A worker that stalled for minutes and was then replaced had no slow call.
+It now times the logical call, from its first invocation to its first return. Before the job had a `progress_timeout`, a hung
+worker failed this check with 74 s, as it should.
+
+Longest call in the first run of each fault (5 servers, a quiet 4-core machine):
+
+| Fault | Seconds |
+|---|---|
+| workers cut off, but not their agent | 9.8 |
+| no client reaches one server; one machine does not | 7.9; 7.2 |
+| slow consumer | 4.7 |
+| large packets dropped | 4.0 |
+| full disk; 3% loss; stopped for 450 ms of 500 | 0.9; 0.5; 0.5 |
+| the command fails on one machine | 0.1 |
+
+## A healthy worker was moved for old kills
+
+Four of twelve runs of 300 s, and one simulator seed in 1,300, replaced a worker 0.1 s after it had opened. The process was
+blocked in one take throughout, so five unrelated kills counted as failures at one call. The position of a failure is known only
+when the next worker reports its frontier, and the leader moved the process at that moment. The first reading was a gap in the
+check, and an excuse for this case was written. It was dropped: the worker was healthy. Kills now move a process only at its next exit.
+
+## A superseded server lowered a vote floor
+
+Seed 2004941 at 6701a58, one of 36,000, lost an acknowledged `open`. It needs a restored disk and a superseded server together.
+
+1. The superseded process received a check response with a mark of its successor, and took its own disk for old.
+2. It retired its replicas in memory, and answered checks with their commit index as the bound. That needs no disk job, so no
+   fence was checked.
+3. A rebooted peer took that bound, beside the equally low one of the restored disk, and elected itself.
+
+A retirement is now reported only once it is synced, which a superseded process cannot do. The same process could also answer
+with an outdated log position, and responses were merged by their minimum. So a response of a boot that has synced the
+requester's mark now replaces those of other boots, and is not replaced by them. The seed passes with only this change applied to
+that commit.
