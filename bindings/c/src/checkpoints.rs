@@ -7,7 +7,6 @@ use std::os::unix::ffi::OsStrExt;
 use tuplelog::limits::MAX_CHECKPOINT_BYTES;
 use tuplelog::{Array, Bytes, Element, Result, Tuple, Value};
 
-use crate::calls::run_matching_call;
 use crate::field::{Field, tuplelog_wildcard};
 use crate::matches::Matches;
 use crate::pointer::{borrow_bytes, borrow_text, require_pointer};
@@ -61,10 +60,15 @@ pub unsafe extern "C" fn tuplelog_restore_variable(
     field_type: u32,
     matches: Option<&mut MaybeUninit<Matches>>,
 ) -> Status {
-    run_matching_call(process, matches, |process| {
+    let matches = matches.map(|matches| matches.write(Matches::EMPTY));
+    run_with_handle(process, |Handle { process, variables, .. }| {
+        let matches = require_pointer(matches, "matches")?;
         // SAFETY: the contract is the same.
         let name = unsafe { borrow_text(name, "name") }?;
-        let variables = process.restore_variables()?.ok_or_else(|| {
+        if variables.is_none() {
+            *variables = process.restore_variables()?;
+        }
+        let variables = variables.as_ref().ok_or_else(|| {
             reject_argument(format!("cannot restore {name:?}: the process has no checkpoint"))
         })?;
         let value = variables.get_value(name)?;
@@ -74,7 +78,8 @@ pub unsafe extern "C" fn tuplelog_restore_variable(
         let value = (candidates.find(|value| value.field_type() == expected)).ok_or_else(|| {
             reject_argument(format!("variable {name:?} is {actual}, not {expected}"))
         })?;
-        Ok([Tuple(vec![value])])
+        *matches = Matches::new(vec![Tuple(vec![value])]);
+        Ok(())
     })
 }
 

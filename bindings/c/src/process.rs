@@ -7,7 +7,7 @@ use std::ptr;
 use std::time::Duration;
 
 use tuplelog::limits::MAX_CHECKPOINT_BYTES;
-use tuplelog::{CheckpointBuilder, OpenOptions, Process, Result};
+use tuplelog::{CheckpointBuilder, OpenOptions, Process, Result, Variables};
 
 use crate::pointer::{borrow_bytes, borrow_slice, borrow_text, require_pointer};
 use crate::status::{Status, reject_argument, report_panic, run_guarded};
@@ -17,6 +17,8 @@ use crate::stdio::{enable_line_buffering, flush_stdout};
 pub struct Handle {
     pub(crate) process: Process,
     pub(crate) next_checkpoint: CheckpointBuilder,
+    /// The restored checkpoint, once a variable has been restored from it.
+    pub(crate) variables: Option<Variables>,
     /// The outcome of a call that panicked is unknown, so no call may follow it.
     has_panicked: bool,
 }
@@ -104,6 +106,7 @@ pub unsafe extern "C" fn tuplelog_open(
         *output = Box::into_raw(Box::new(Handle {
             process,
             next_checkpoint: CheckpointBuilder::new(),
+            variables: None,
             has_panicked: false,
         }));
         Ok(())
