@@ -2,8 +2,8 @@
 ! all of them have completed.
 program stencil_mpi
   use model
+  use mpi
   implicit none
-  include "mpif.h"
   integer :: own_rank, rank_count, side, requests(4), unit, error
   character(64) :: path
 

@@ -1,6 +1,6 @@
 //! Installs the C and Fortran clients, and runs programs that use them on a local cluster.
 //!
-//! The tests need CMake, pkg-config, gfortran, a C++ compiler and the Python client, so plain
+//! The tests need CMake, pkg-config, gfortran, MPI, a C++ compiler and the Python client, so plain
 //! `cargo test` skips them.
 
 use std::io::{BufRead, BufReader};
@@ -331,4 +331,41 @@ fn stencil_with_a_killed_rank_prints_the_totals_of_an_undisturbed_run() {
         totals
     });
     assert_eq!((actual.len(), &actual), (6, &expected));
+}
+
+/// The test is member 1 of the ensemble and adds 0, so the sums are the totals of plain MPI.
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn ensemble_member_resumes_after_one_of_its_mpi_ranks_is_killed() {
+    const SCRIPT: &str = r#"
+        mpifort "$1/model.f90" "$1/stencil_mpi.f90" -o plain
+        mpifort "$1/model.f90" "$1/stencil_member.f90" -o member \
+            $(PKG_CONFIG_PATH="$PWD/../prefix/lib/pkgconfig" pkg-config --cflags --libs tuplelog-fortran)
+        mpiexec -n 2 ./plain 300 50
+        mpiexec -n 2 ./plain 800 50"#;
+    let (cluster, directory) = (TestCluster::start(), BUILD_DIRECTORY.join("mpi"));
+    fs::create_dir(&directory).unwrap();
+    let mut command = Command::new("sh");
+    command.args(["-ec", SCRIPT, "sh", &format!("{BINDINGS_DIRECTORY}/../examples/stencil")]);
+    let output = Program::start(command.current_dir(&directory)).expect_success();
+    assert_eq!(output.lines().count(), 8, "{output}");
+
+    let mut command = cluster.create_command("/bin/sh", "worker-0");
+    let script =
+        "exec mpiexec -n 1 ./member 800 50 : -n 1 sh -c 'echo $$ >pid; exec ./member 800 50'";
+    command.args(["-c", script]).current_dir(&directory);
+    let (mut member, mut process) = (Program::start(&mut command), cluster.open_process());
+    let group = Group::new("worker", 1, 2).unwrap();
+    for (index, line) in output.lines().enumerate() {
+        if index == 5 {
+            let mut kill = Command::new("sh");
+            Program::start(kill.args(["-c", "kill -9 $(cat pid)"]).current_dir(&directory))
+                .expect_success();
+            assert!(!member.0.take().unwrap().wait_with_output().unwrap().status.success());
+            member = Program::start(&mut command);
+        }
+        let expected: f64 = line.rsplit(' ').next().unwrap().parse().unwrap();
+        assert_eq!(process.allreduce(0.0, Reduction::Sum, Some(&group)), Ok(expected.into()));
+    }
+    member.expect_success();
 }
