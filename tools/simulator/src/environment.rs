@@ -56,6 +56,7 @@ pub(crate) struct Address {
 /// What happens to a server.
 pub(crate) enum ServerEvent {
     Request { from: Address, store: StoreId, channel: Channel, frame: Bytes },
+    Datagram { from: Address, datagram: Vec<u8> },
     ClientClosed { from: Address, channel: Channel },
     Peer { from: StoreId, to: StoreId, frame: Bytes },
     PeerUnreachable(StoreId),
@@ -68,6 +69,7 @@ pub(crate) enum ServerEvent {
 /// What happens to the client side of a node.
 pub(crate) enum EndpointEvent {
     Message(StoreId, Bytes),
+    Datagram(StoreId, Vec<u8>),
     Disconnect(StoreId, Channel),
 }
 
@@ -79,6 +81,7 @@ impl EndpointEvent {
                 from,
                 codec::decode(&frame).expect("servers send valid frames"),
             ),
+            Self::Datagram(..) => unreachable!("only an endpoint with paths gets datagrams"),
             Self::Disconnect(store, channel) => endpoint.handle_disconnect(now, store, channel),
         }
     }
@@ -227,6 +230,13 @@ impl Environment {
         }
     }
 
+    /// Like [`Self::transmit`], with further loss that lasts beyond the faults, as a firewall does.
+    pub fn transmit_datagram(&mut self, from: Node, to: Node, create_event: impl Fn() -> Event) {
+        if self.random.f64() >= self.scenario.datagram_loss_probability {
+            self.transmit(from, to, create_event);
+        }
+    }
+
     pub fn transmit_to_endpoint(
         &mut self,
         from: Node,
@@ -259,24 +269,28 @@ impl Environment {
 
     /// Sends the output of `endpoint`, and sets its timer.
     pub fn flush_endpoint(&mut self, from: Address, endpoint: &mut impl Endpoint) {
-        while let Some(Transmit { store, channel, message }) = endpoint.poll_transmit() {
-            if self.is_heartbeat_lost(from.node, &message) {
-                continue;
-            }
-            let frame = codec::encode(&*message);
-            let create_event = || {
-                Event::Server(ServerEvent::Request { from, store, channel, frame: frame.clone() })
-            };
-            let server = Node::Server(self.stores[&store]);
-            self.transmit(from.node, server, create_event);
-            if self.is_link_cut(from.node, server) {
-                let event = EndpointEvent::Disconnect(store, channel);
-                let event = Event::Endpoint { boot_count: from.boot_count, event };
-                self.schedule(self.now + CONNECT_TIMEOUT, from.node, event);
-            }
+        while let Some(transmit) = endpoint.poll_transmit() {
+            self.send_request(from, transmit);
         }
         if let Some(timeout) = endpoint.poll_timeout() {
             self.set_timer(from.node, timeout);
+        }
+    }
+
+    /// Sends a message on a connection, which fails if its link is cut.
+    pub fn send_request(&mut self, from: Address, Transmit { store, channel, message }: Transmit) {
+        if self.is_heartbeat_lost(from.node, &message) {
+            return;
+        }
+        let frame = codec::encode(&*message);
+        let create_event =
+            || Event::Server(ServerEvent::Request { from, store, channel, frame: frame.clone() });
+        let server = Node::Server(self.stores[&store]);
+        self.transmit(from.node, server, create_event);
+        if self.is_link_cut(from.node, server) {
+            let event = EndpointEvent::Disconnect(store, channel);
+            let event = Event::Endpoint { boot_count: from.boot_count, event };
+            self.schedule(self.now + CONNECT_TIMEOUT, from.node, event);
         }
     }
 

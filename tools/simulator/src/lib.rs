@@ -9,6 +9,7 @@
 //! Nothing depends on this crate.
 
 mod checkpoint_store;
+mod client_paths;
 mod disk;
 mod disk_faults;
 mod environment;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tuplelog_agent::core::AgentConfig;
+use tuplelog_datagram::{MAX_DATAGRAM_BYTES, PathConfig};
 use tuplelog_protocol::cluster::ClusterSettings;
 use tuplelog_replication::HostConfig;
 use tuplelog_server::engine::TupleLimits;
@@ -47,6 +48,9 @@ pub struct Scenario {
     pub(crate) network_latency: Duration,
     pub(crate) disk_latency: Duration,
     pub(crate) loss_probability: f64,
+    pub(crate) path: PathConfig,
+    pub(crate) max_datagram_bytes: usize,
+    pub(crate) datagram_loss_probability: f64,
     pub(crate) duplicate_probability: f64,
     /// The probability that a message or a disk job takes up to seconds.
     pub(crate) delay_probability: f64,
@@ -139,6 +143,12 @@ impl Scenario {
             quota_bytes_per_log: choose(random, [None, None, Some(512 << 10), Some(1 << 20)])
                 .filter(|_| !has_large_values),
             tuple_limits: choose(random, [TupleLimits::PRODUCTION, TupleLimits::TINY]),
+            path: PathConfig {
+                max_packets_per_key: choose(random, [16, 1 << 23]),
+                ..PathConfig::default()
+            },
+            max_datagram_bytes: choose(random, [200, MAX_DATAGRAM_BYTES, MAX_DATAGRAM_BYTES]),
+            datagram_loss_probability: choose(random, [0.0, 0.0, 0.02, 0.2, 1.0]),
             peer_checkpoint_period: choose(random, [None, Some(100), Some(2000), Some(2000)])
                 .map(Duration::from_millis),
             copy_damage_probability: choose(random, [0.0, 0.0, 0.3]),

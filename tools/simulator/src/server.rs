@@ -1,5 +1,6 @@
 //! A server machine: its disks, and the engines and the coordinator that run on it.
 
+mod paths;
 mod superseded;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -7,6 +8,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tuplelog_datagram::ServerPath;
 use tuplelog_protocol::cluster::{Pressure, ServerDescriptor};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{LogIndex, ShardId, ShardKind, StoreId};
@@ -52,6 +54,7 @@ struct Process {
     connection_ids: BTreeMap<(Address, Channel), ConnectionId>,
     /// Indexed by connection id; `None` once closed.
     connections: Vec<Option<(Address, Channel)>>,
+    paths: BTreeMap<ConnectionId, ServerPath>,
 }
 
 pub(crate) struct Server {
@@ -250,6 +253,7 @@ impl Server {
             known_store_count: 0,
             connection_ids: BTreeMap::new(),
             connections: Vec::new(),
+            paths: BTreeMap::new(),
         });
         Ok(())
     }
@@ -306,6 +310,9 @@ impl Server {
             ServerEvent::Request { from, store, channel, .. } if !self.is_destroyed => {
                 environment
                     .transmit_to_endpoint(node, from, || EndpointEvent::Disconnect(store, channel));
+            }
+            ServerEvent::Datagram { from, datagram } => {
+                self.handle_datagram(environment, from, datagram)
             }
             ServerEvent::ClientClosed { from, channel } => self.close_connection(from, channel),
             ServerEvent::Peer { from, to, frame } if Some(to) == own_store => {
@@ -368,7 +375,9 @@ impl Server {
                 let Process { dispatcher, coordinator, .. } = process;
                 dispatcher.handle_request(environment.now, coordinator, origin, request);
             }
-            Destination::Path(_) => {}
+            Destination::Path(request) => {
+                self.handle_path_request(environment, from, connection, request)
+            }
             Destination::Refused(reply) => panic!("{from:?} sent a forbidden request: {reply:?}"),
         }
     }
@@ -377,6 +386,7 @@ impl Server {
         let Some(process) = &mut self.process else { return };
         if let Some(connection) = process.connection_ids.remove(&(client, channel)) {
             process.connections[connection.0 as usize] = None;
+            process.paths.remove(&connection);
             // As in the runtime, it follows the requests of the connection.
             for slot in &mut process.engines {
                 slot.requests.push_back(EngineInput::Disconnected(connection));
@@ -407,13 +417,16 @@ impl Server {
     }
 
     fn send_message(
-        &self,
+        &mut self,
         environment: &mut Environment,
         connection: ConnectionId,
-        message: ServerMessage,
+        mut message: ServerMessage,
     ) {
-        let Some(process) = &self.process else { return };
-        self.send_from_process(environment, process, connection, message);
+        if self.send_datagram_reply(environment, connection, &mut message).is_none()
+            && let Some(process) = &self.process
+        {
+            self.send_from_process(environment, process, connection, message);
+        }
     }
 
     fn send_from_process(

@@ -12,6 +12,7 @@ use tuplelog_session::{
 };
 
 use crate::checkpoint_store::{LOCAL_LATENCY, StoreEvent};
+use crate::client_paths::ClientPaths;
 use crate::environment::{Address, Environment, Event, Node};
 use crate::finish::FinishHistory;
 use crate::history::{History, describe_call, describe_checkpoint, describe_output};
@@ -38,6 +39,7 @@ pub(crate) struct LogicalProcess {
 struct Execution {
     process_index: usize,
     session: Session,
+    paths: ClientPaths,
     known_store_count: usize,
     program: Program,
     next_call_at: Option<Instant>,
@@ -170,6 +172,7 @@ impl Job {
         let execution = Execution {
             process_index,
             session: Session::new(options, environment.now).expect("the names are valid"),
+            paths: ClientPaths::default(),
             known_store_count: 0,
             program: Program::default(),
             next_call_at: None,
@@ -218,7 +221,9 @@ impl Job {
         }
         environment.discover_stores(&mut execution.session, &mut execution.known_store_count);
         match event {
-            Event::Endpoint { event, .. } => event.deliver(environment.now, &mut execution.session),
+            Event::Endpoint { event, .. } => {
+                execution.paths.deliver_event(environment.now, event, &mut execution.session)
+            }
             Event::Agent(event) => execution.session.handle_agent_event(environment.now, *event),
             _ => {}
         }
@@ -228,7 +233,11 @@ impl Job {
         self.handle_session_events(environment, index)?;
         if let Some(execution) = self.executions.get_mut(&index) {
             let node = Node::Worker(index);
-            environment.flush_endpoint(Address { node, boot_count: 0 }, &mut execution.session);
+            execution.paths.flush_endpoint(
+                environment,
+                Address { node, boot_count: 0 },
+                &mut execution.session,
+            );
             if execution.session.poll_isolation()
                 && let Some(&machine_index) = environment.worker_machines.get(&index)
             {
