@@ -107,7 +107,7 @@ impl Context {
             incarnation: Incarnation::default(),
             standby: options.standby.filter(|_| options.mode == OpenMode::Recover),
             open_token: 0,
-            router: Router::new(options.handle, random.u64(..)),
+            router: Router::new(0, random.u64(..)),
             backpressure: Backpressure::default(),
             options,
             random,

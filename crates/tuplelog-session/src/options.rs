@@ -47,15 +47,13 @@ pub struct SessionOptions {
     /// shards. With fewer, most tuples would arrive at another shard and the attempt would be
     /// cancelled again. Only tests change it, so that a few processes park.
     pub min_idle_takers_per_shard: u32,
-    /// Tells this session apart from the others on the same connections.
-    pub handle: u32,
     /// The only source of randomness. It yields the token of the open, so two sessions of one
     /// process must never have the same seed: the second would not fence the first.
     pub seed: u64,
 }
 
 impl SessionOptions {
-    /// Returns the default options for the process `name` in `space`, with `handle` 0.
+    /// Returns the default options for the process `name` in `space`.
     pub fn new(space: impl Into<String>, name: impl Into<String>, seed: u64) -> Self {
         Self {
             space: space.into(),
@@ -68,7 +66,6 @@ impl SessionOptions {
             mode: OpenMode::default(),
             deadline: None,
             min_idle_takers_per_shard: 4,
-            handle: 0,
             seed,
         }
     }

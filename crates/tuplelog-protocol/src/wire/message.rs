@@ -52,7 +52,8 @@ impl From<ShardKind> for Channel {
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct RequestId {
-    /// Tells apart the handles that share a connection.
+    /// Tells apart the senders that share a connection, such as the router and the link probes of a
+    /// server.
     pub handle: u32,
     /// Unique within the handle. A retransmission keeps it.
     pub number: u64,
