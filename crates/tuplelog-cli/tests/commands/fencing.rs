@@ -56,3 +56,15 @@ fn superseded_servers_exit_and_every_acknowledged_tuple_survives() {
     cluster.0.start_stopped_nodes().unwrap();
     take_items(&cluster, 2100, |_| PAYLOAD_BYTES);
 }
+
+#[test]
+fn connected_client_leaves_frozen_servers_for_their_successors() {
+    let cluster = start_cluster("");
+    let mut producer = open_process(&cluster, "producer");
+    put_items(&mut producer, 0..100);
+    SERVERS.iter().for_each(|name| cluster.0.pause_node(name).unwrap());
+    let _successors = SERVERS.map(|name| spawn_successor(&cluster, name));
+    put_items(&mut producer, 100..200);
+    producer.finish().unwrap();
+    take_items(&cluster, 200, |_| PAYLOAD_BYTES);
+}

@@ -1,6 +1,7 @@
 //! The connection and the datagram path for one store and channel, across reconnections.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Instant;
@@ -14,6 +15,7 @@ use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::{Channel, ClientMessage, ServerMessage};
 
 use super::datagrams::{DatagramRoute, DatagramSockets};
+use super::silence::SilenceTimer;
 use crate::backoff::Backoff;
 use crate::connection::Connection;
 use crate::dialer::Dialer;
@@ -36,6 +38,8 @@ enum State {
 
 struct OpenLink {
     connection: Connection,
+    address: SocketAddr,
+    silence: SilenceTimer,
     path: ClientPath,
     /// Without one the probes of `path` are lost, so it uses the connection.
     route: Option<DatagramRoute>,
@@ -90,7 +94,18 @@ impl Link {
     /// Returns when the link must be polled, even if nothing wakes it.
     pub fn poll_timeout(&self) -> Option<Instant> {
         let State::Open(link) = &self.state else { return None };
-        link.path.poll_timeout()
+        link.path.poll_timeout().into_iter().chain(link.silence.poll_timeout()).min()
+    }
+
+    /// Returns the address of the server, if that has been silent for so long that it may be stale.
+    pub fn poll_silent_address(&mut self, now: Instant) -> Option<SocketAddr> {
+        let State::Open(link) = &mut self.state else { return None };
+        link.silence.poll_check(now).then_some(link.address)
+    }
+
+    /// Returns whether the link is connected to another address than `dialer` knows for its store.
+    pub fn has_stale_address(&self, dialer: &Dialer) -> bool {
+        matches!(&self.state, State::Open(link) if dialer.get_address(self.store) != Some(link.address))
     }
 
     /// Connects if needed, writes the queued messages, and passes on those that have arrived.
@@ -131,12 +146,22 @@ impl Link {
             && let Poll::Ready(connection) = attempt.poll_unpin(context)?
         {
             let path = ClientPath::new(now, self.path_id, PathConfig::default());
-            let link = OpenLink { connection, path, route: None, messages: VecDeque::new() };
+            let link = OpenLink {
+                address: connection.get_peer_address()?,
+                connection,
+                silence: SilenceTimer::default(),
+                path,
+                route: None,
+                messages: VecDeque::new(),
+            };
             self.state = State::Open(Box::new(link));
         }
         let State::Open(link) = &mut self.state else { return Ok(()) };
         link.path.handle_timeout(now);
-        self.messages.drain(..).for_each(|message| link.path.send_message(now, message));
+        for message in self.messages.drain(..) {
+            link.silence.record_request(now, &message);
+            link.path.send_message(now, message);
+        }
         link.send_outputs(context, sockets)?;
         while let Poll::Ready(frame) = link.connection.poll_receive(context)? {
             let message = codec::decode(&frame).map_err(ConnectionError::from)?;
@@ -149,6 +174,7 @@ impl Link {
                 Some(message) => handle_message(message),
                 None => link.send_outputs(context, sockets)?,
             }
+            link.silence.record_answer();
             // Only a server that answers ends the backoff, not one that accepts and then closes.
             self.backoff = Backoff::default();
         }

@@ -3,6 +3,7 @@
 mod datagrams;
 mod link;
 mod ready_list;
+mod silence;
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -44,7 +45,8 @@ pub struct Driver<E> {
     /// The indexes of the links that may have a timeout, which spares a scan of all for each call.
     timed_link_indexes: Vec<usize>,
     datagrams: DatagramSockets,
-    /// Present until a server is found. Later, each failed connection refreshes the addresses.
+    /// Present until a server is found, and while the address of a silent one is checked. Each
+    /// failed connection also refreshes the addresses.
     discovery: Option<BoxFuture<'static, Result<(), ConnectError>>>,
     /// What the endpoint was last told.
     servers: Vec<StoreId>,
@@ -188,6 +190,12 @@ impl<E: Endpoint> Driver<E> {
         let (store, channel, was_open) = (link.store, link.channel, link.is_open());
         let handle_message = |message| self.endpoint.handle_message(now, store, message);
         let result = link.poll(now, &self.dialer, &mut self.datagrams, handle_message);
+        if let Some(address) = link.poll_silent_address(now) {
+            self.dialer.book().mark_failed(store, address);
+            self.discovery
+                .get_or_insert_with(|| wait_for_servers(self.dialer.clone(), None).boxed());
+            self.ready_list.create_waker(Source::Discovery).wake();
+        }
         if link.poll_timeout().is_some() && !self.timed_link_indexes.contains(&index) {
             self.timed_link_indexes.push(index);
         }
@@ -222,6 +230,7 @@ impl<E: Endpoint> Driver<E> {
             Poll::Pending => {}
             Poll::Ready(Ok(())) => {
                 self.discovery = None;
+                self.close_stale_links(now);
                 self.report_servers(now);
             }
             Poll::Ready(Err(cause)) => {
@@ -230,6 +239,13 @@ impl<E: Endpoint> Driver<E> {
                 self.permanent_error = Some(cause);
                 waker.wake();
             }
+        }
+    }
+
+    fn close_stale_links(&mut self, now: Instant) {
+        for link in self.links.iter_mut().filter(|link| link.has_stale_address(&self.dialer)) {
+            link.close();
+            self.endpoint.handle_disconnect(now, link.store, link.channel);
         }
     }
 

@@ -1,0 +1,45 @@
+//! Notices a server that has stopped answering, although its connection lasts.
+//!
+//! The kernel of a frozen server still acknowledges data. If another process has taken over its
+//! store at another address, no failed connection would make the client look for that address.
+
+use std::time::{Duration, Instant};
+
+use tuplelog_protocol::message::{ClientMessage, ClientMessageBody};
+
+/// The time between checks of the address equals the length of the silence, within these limits.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(3);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub(super) struct SilenceTimer {
+    /// When the first unanswered request was sent, and when to check the address next.
+    silence: Option<(Instant, Instant)>,
+}
+
+impl SilenceTimer {
+    /// Only a request that a server answers by itself counts. One to a shard may wait for a tuple.
+    pub fn record_request(&mut self, now: Instant, message: &ClientMessage) {
+        if let ClientMessageBody::Server(_) = message.body {
+            self.silence.get_or_insert((now, now + MIN_CHECK_INTERVAL));
+        }
+    }
+
+    pub fn record_answer(&mut self) {
+        self.silence = None;
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.silence.map(|(_, check_at)| check_at)
+    }
+
+    /// Returns whether to check the address now.
+    pub fn poll_check(&mut self, now: Instant) -> bool {
+        let Some((since, _)) = self.silence.filter(|&(_, check_at)| check_at <= now) else {
+            return false;
+        };
+        let interval = (now - since).clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL);
+        self.silence = Some((since, now + interval));
+        true
+    }
+}
