@@ -1,11 +1,14 @@
 //! TCP sockets and their options.
 
 use std::io;
+use std::mem::MaybeUninit;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::{sleep, timeout};
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
@@ -20,6 +23,8 @@ const DIALER_KEEPALIVE_TIME: Duration = Duration::from_secs(10);
 /// Both timeouts on the accepting side, which only has to release the resources of dead peers.
 const LISTENER_TIMEOUT: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// The time between the SYNs of a connection attempt. The kernel repeats one only after a second.
+const SYN_INTERVAL: Duration = Duration::from_millis(400);
 /// What the kernel takes beyond the data in flight. Without a limit, each connection that waits for
 /// its peer holds a copy of a whole chunk there.
 #[cfg(target_os = "linux")]
@@ -47,7 +52,44 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
+/// The first attempt lasts, for a network that is slow. Beside it, a second one starts over every
+/// `SYN_INTERVAL`, for a network that returns from an outage.
 pub(crate) async fn connect(
+    address: SocketAddr,
+    source: Option<IpAddr>,
+    user_timeout: Duration,
+) -> io::Result<TcpStream> {
+    let start_attempt = || connect_once(address, source, user_timeout);
+    let repeat_attempts = async {
+        sleep(SYN_INTERVAL).await;
+        loop {
+            if let Ok(result) = timeout(SYN_INTERVAL, start_attempt()).await {
+                return result;
+            }
+        }
+    };
+    tokio::select! {
+        result = start_attempt() => result,
+        result = repeat_attempts => result,
+    }
+}
+
+pub(crate) fn read_tcp_info(socket: &TcpStream) -> io::Result<libc::tcp_info> {
+    let mut info = MaybeUninit::<libc::tcp_info>::zeroed();
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    let (descriptor, pointer) = (socket.as_raw_fd(), info.as_mut_ptr().cast());
+    // SAFETY: the descriptor is open, and `pointer` and `length` describe `info`. That has only
+    // integers, so it is valid however much of it the kernel fills.
+    unsafe {
+        match libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut length)
+        {
+            0 => Ok(info.assume_init()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}
+
+async fn connect_once(
     address: SocketAddr,
     source: Option<IpAddr>,
     user_timeout: Duration,
@@ -111,8 +153,6 @@ fn create_socket(
 /// share one. Otherwise a source address has only about 28,000 connections in all.
 #[cfg(target_os = "linux")]
 fn defer_port_choice(socket: &TcpSocket) -> io::Result<()> {
-    use std::os::fd::AsRawFd;
-
     let enabled: libc::c_int = 1;
     // SAFETY: the descriptor is open, and the pointer and the length describe `enabled`.
     let status = unsafe {

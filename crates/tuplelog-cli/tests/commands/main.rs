@@ -26,6 +26,7 @@ mod metrics;
 mod network;
 mod old_copies;
 mod operations;
+mod outages;
 mod output;
 mod peer_checkpoints;
 mod placement;

@@ -15,6 +15,7 @@ use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::{Channel, ClientMessage, ServerMessage};
 
 use super::datagrams::{DatagramRoute, DatagramSockets};
+use super::outage::OutageMonitor;
 use super::silence::SilenceTimer;
 use crate::backoff::Backoff;
 use crate::connection::Connection;
@@ -40,6 +41,7 @@ struct OpenLink {
     connection: Connection,
     address: SocketAddr,
     silence: SilenceTimer,
+    outage: OutageMonitor,
     path: ClientPath,
     /// Without one the probes of `path` are lost, so it uses the connection.
     route: Option<DatagramRoute>,
@@ -94,7 +96,10 @@ impl Link {
     /// Returns when the link must be polled, even if nothing wakes it.
     pub fn poll_timeout(&self) -> Option<Instant> {
         let State::Open(link) = &self.state else { return None };
-        link.path.poll_timeout().into_iter().chain(link.silence.poll_timeout()).min()
+        [link.path.poll_timeout(), link.silence.poll_timeout(), link.outage.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Returns the address of the server, if that has been silent for so long that it may be stale.
@@ -130,6 +135,10 @@ impl Link {
         }
         self.poll_connection(now, sockets, handle_message).map_err(|cause| {
             self.messages.clear();
+            // An attempt that timed out has waited already, and the outage may end at any moment.
+            if let ConnectError::Timeout = cause {
+                self.backoff = Backoff::default();
+            }
             self.state = State::Closed { retry_at: Some(now + self.backoff.next_delay()) };
             Disconnect::Failed(cause)
         })
@@ -150,6 +159,7 @@ impl Link {
                 address: connection.get_peer_address()?,
                 connection,
                 silence: SilenceTimer::default(),
+                outage: OutageMonitor::Idle,
                 path,
                 route: None,
                 messages: VecDeque::new(),
@@ -162,7 +172,7 @@ impl Link {
             link.silence.record_request(now, &message);
             link.path.send_message(now, message);
         }
-        link.send_outputs(context, sockets)?;
+        link.send_outputs(context, now, sockets)?;
         while let Poll::Ready(frame) = link.connection.poll_receive(context)? {
             let message = codec::decode(&frame).map_err(ConnectionError::from)?;
             if let ServerMessage::Path(PathNotice::Offer(offer)) = &message {
@@ -172,13 +182,14 @@ impl Link {
             }
             match link.path.handle_message(now, message) {
                 Some(message) => handle_message(message),
-                None => link.send_outputs(context, sockets)?,
+                None => link.send_outputs(context, now, sockets)?,
             }
             link.silence.record_answer();
+            link.outage = OutageMonitor::Idle;
             // Only a server that answers ends the backoff, not one that accepts and then closes.
             self.backoff = Backoff::default();
         }
-        Ok(())
+        Ok(link.outage.poll(context, now, &link.connection)?)
     }
 }
 
@@ -186,11 +197,15 @@ impl OpenLink {
     fn send_outputs(
         &mut self,
         context: &mut Context<'_>,
+        now: Instant,
         sockets: &DatagramSockets,
     ) -> Result<(), ConnectionError> {
         while let Some(output) = self.path.poll_output() {
             match (output, self.route) {
-                (ClientOutput::Message(message), _) => self.messages.push_back(message),
+                (ClientOutput::Message(message), _) => {
+                    self.outage.record_write(now);
+                    self.messages.push_back(message);
+                }
                 (ClientOutput::Datagram(bytes), Some(route)) => {
                     sockets.send_datagram(route, &bytes)
                 }

@@ -2,6 +2,7 @@
 
 mod datagrams;
 mod link;
+mod outage;
 mod ready_list;
 mod silence;
 
