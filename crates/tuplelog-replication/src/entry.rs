@@ -38,6 +38,8 @@ pub(crate) struct EntryBuilder {
     /// Space for the header, then the commands.
     buffer: Vec<u8>,
     command_count: usize,
+    /// The capacity that the next entry starts with, so that growing it rarely copies it.
+    expected_length: usize,
 }
 
 impl EntryBuilder {
@@ -45,7 +47,7 @@ impl EntryBuilder {
     pub fn push_command(&mut self, command: &impl Serialize) -> usize {
         let length = codec::measure_encoded_length(command);
         if self.is_empty() {
-            self.buffer.reserve(MAX_HEADER_BYTES + length);
+            self.buffer.reserve((MAX_HEADER_BYTES + length).max(self.expected_length));
             self.buffer.resize(MAX_HEADER_BYTES, 0);
         }
         self.buffer.reserve(length);
@@ -64,7 +66,10 @@ impl EntryBuilder {
 
     /// Returns the data of the entry, and leaves the builder empty.
     pub fn take_data(&mut self) -> Bytes {
-        let Self { mut buffer, command_count } = std::mem::take(self);
+        let Self { mut buffer, command_count, .. } = std::mem::take(self);
+        if command_count > 1 {
+            self.expected_length = buffer.len() + buffer.len() / 8;
+        }
         let header = codec::encode(&(COMMANDS_TAG, command_count));
         let start = MAX_HEADER_BYTES - header.len();
         buffer[start..MAX_HEADER_BYTES].copy_from_slice(&header);
