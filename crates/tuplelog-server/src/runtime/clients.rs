@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Instant;
 
@@ -51,6 +52,12 @@ struct Client {
     /// A request that waits for room at its destination. The connection is not read meanwhile.
     blocked_request: Option<BoxFuture<'static, ()>>,
     has_new_replies: bool,
+}
+
+impl Client {
+    fn is_interactive_client(&self) -> bool {
+        (self.role, self.channel) == (Role::Client, Channel::Interactive)
+    }
 }
 
 pub(super) struct Clients {
@@ -121,6 +128,7 @@ impl Clients {
     pub fn send_replies(&mut self, context: &mut Context<'_>) -> Progress {
         self.receive_mail(context);
         let mut replies = std::mem::take(&mut self.replies);
+        let has_worked = self.intake.take_has_submitted() || !replies.is_empty();
         for (id, message) in &mut replies {
             raise_pressure(message, self.server_pressure);
             if self.datagrams.as_mut().is_some_and(|paths| paths.send_reply(PathId(id.0), message))
@@ -157,7 +165,7 @@ impl Clients {
                 return Progress::Busy;
             }
         }
-        if self.ready_ids.is_empty() { Progress::Idle } else { Progress::Busy }
+        if self.ready_ids.is_empty() { Progress::Idle { has_worked } } else { Progress::Busy }
     }
 
     fn receive_mail(&mut self, context: &mut Context<'_>) {
@@ -196,13 +204,20 @@ impl Clients {
             blocked_request: None,
             has_new_replies: false,
         };
+        self.mailboxes
+            .client_count
+            .fetch_add(client.is_interactive_client().into(), Ordering::Relaxed);
         self.clients.insert(id, client);
         self.ready_ids.push_back(id);
         self.metrics.connection_count.inc();
     }
 
     fn close_connection(&mut self, id: ConnectionId, cause: &ConnectionError) {
-        let Some(Client { connection, .. }) = self.clients.remove(&id) else { return };
+        let Some(client) = self.clients.remove(&id) else { return };
+        self.mailboxes
+            .client_count
+            .fetch_sub(client.is_interactive_client().into(), Ordering::Relaxed);
+        let connection = client.connection;
         if matches!(cause, ConnectionError::Decode(_) | ConnectionError::FrameTooLarge { .. }) {
             let address = connection.get_peer_address().ok().map(tracing::field::display);
             tracing::warn!(address, %cause, "closing a connection after an invalid frame");

@@ -77,6 +77,7 @@ impl EngineDriver {
             self.is_round_open = self.receive_requests(context, now, pacer);
         }
         self.engine.process(now, &mut self.outputs);
+        let has_worked = !self.outputs.is_empty();
         self.dispatch_outputs(now)?;
         self.hand_over_replies(clients);
         for store in self.peers.flush(context, now) {
@@ -85,7 +86,7 @@ impl EngineDriver {
         let is_busy = has_more_messages
             || self.is_round_open && !self.engine.is_saturated()
             || self.poll_timer(context, now).is_ready();
-        Ok(if is_busy { Progress::Busy } else { Progress::Idle })
+        Ok(if is_busy { Progress::Busy } else { Progress::Idle { has_worked } })
     }
 
     fn receive_mail(&mut self, context: &mut Context<'_>, now: Instant) {

@@ -8,6 +8,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use super::ServerError;
+use super::busy_poll::BusyPoller;
 use super::clients::Clients;
 use super::disk::Task;
 use super::engine_driver::EngineDriver;
@@ -16,7 +17,7 @@ use super::pacing::{Pacer, PacingConfig};
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Progress {
     /// Every source of input will wake the task.
-    Idle,
+    Idle { has_worked: bool },
     /// Another pass is needed without any further input.
     Busy,
 }
@@ -39,6 +40,7 @@ pub(super) struct EventLoop {
     clients: Option<Clients>,
     engine: Option<EngineDriver>,
     pacer: Pacer,
+    busy_poller: Option<BusyPoller>,
 }
 
 impl EventLoop {
@@ -46,8 +48,9 @@ impl EventLoop {
         clients: Option<Clients>,
         engine: Option<EngineDriver>,
         pacing: PacingConfig,
+        busy_poller: Option<BusyPoller>,
     ) -> Self {
-        Self { clients, engine, pacer: Pacer::new(Instant::now(), pacing) }
+        Self { clients, engine, pacer: Pacer::new(Instant::now(), pacing), busy_poller }
     }
 
     pub fn may_write_inline(&self) -> bool {
@@ -81,14 +84,29 @@ impl EventLoop {
 
     fn poll_step(&mut self, context: &mut Context<'_>) -> Poll<Result<Step, ServerError>> {
         let is_round_due = self.pacer.start_pass(Instant::now());
-        let wait = match self.run_pass(context, is_round_due)? {
-            Progress::Idle => self.pacer.get_wait(Instant::now()),
+        let progress = self.run_pass(context, is_round_due)?;
+        let now = Instant::now();
+        if let Some(poller) = &mut self.busy_poller
+            && progress != (Progress::Idle { has_worked: false })
+        {
+            poller.record_work(now);
+        }
+        let wait = match progress {
+            Progress::Idle { .. } => self.pacer.get_wait(now),
             Progress::Busy => Wait::Sleep(Duration::ZERO),
         };
         match (self.engine.as_mut().and_then(|engine| engine.disk.start_write(wait)), wait) {
             (Some(task), _) => Poll::Ready(Ok(Step::Write(task))),
             (None, Wait::Sleep(duration)) => Poll::Ready(Ok(Step::Sleep(duration))),
-            (None, Wait::Input) => Poll::Pending,
+            (None, Wait::Input) => match &mut self.busy_poller {
+                Some(poller) if poller.is_polling(now) => {
+                    // Any other thread that is runnable on this core goes first.
+                    std::thread::yield_now();
+                    poller.record_yield(now, now.elapsed());
+                    Poll::Ready(Ok(Step::Sleep(Duration::ZERO)))
+                }
+                _ => Poll::Pending,
+            },
         }
     }
 
@@ -97,7 +115,7 @@ impl EventLoop {
         context: &mut Context<'_>,
         is_round_due: bool,
     ) -> Result<Progress, ServerError> {
-        let mut progress = Progress::Idle;
+        let mut progress = Progress::Idle { has_worked: false };
         if let Some(clients) = &mut self.clients {
             clients.read_requests(Instant::now(), &mut self.pacer);
         }

@@ -36,12 +36,13 @@ pub(super) struct Intake {
     mailboxes: Arc<Mailboxes>,
     /// The requests that are not yet handed over, for each engine.
     batches: Vec<RequestBatch>,
+    has_submitted: bool,
 }
 
 impl Intake {
     pub fn new(mailboxes: Arc<Mailboxes>) -> Self {
         let batches = mailboxes.engines.iter().map(|_| RequestBatch::default()).collect();
-        Self { mailboxes, batches }
+        Self { mailboxes, batches, has_submitted: false }
     }
 
     pub fn submit_frame(
@@ -106,10 +107,16 @@ impl Intake {
     pub fn hand_over_batches(&mut self, now: Instant, pacer: &mut Pacer) {
         for (batch, engine) in self.batches.iter_mut().zip(&self.mailboxes.engines) {
             if !batch.inputs.is_empty() {
+                self.has_submitted = true;
                 pacer.record_requests(now, &batch.inputs);
                 let _ = engine.requests.send(std::mem::take(batch));
             }
         }
+    }
+
+    /// Returns whether an engine has been sent requests since the last call.
+    pub fn take_has_submitted(&mut self) -> bool {
+        std::mem::take(&mut self.has_submitted)
     }
 
     fn submit_request(

@@ -94,6 +94,8 @@ pub(super) struct Mailboxes {
     /// One for each thread that serves client connections: the data threads, then the bulk threads.
     networks: Vec<UnboundedSender<NetworkMail>>,
     pub threads: ThreadLayout,
+    /// The number of open interactive connections with `Role::Client`.
+    pub client_count: Arc<AtomicUsize>,
     /// The number of connections so far, indexed by `Channel`.
     assigned_counts: [AtomicUsize; 2],
     coordinator: UnboundedSender<CoordinatorMail>,
@@ -130,6 +132,7 @@ impl Mailboxes {
             engines,
             networks,
             threads,
+            client_count: Arc::default(),
             assigned_counts: Default::default(),
             coordinator,
             coordinator_budget: Arc::new(Semaphore::new(1024)),

@@ -6,6 +6,7 @@
 //! thread; reads and background disk jobs run on two shared pools.
 
 mod bootstrap;
+mod busy_poll;
 mod clients;
 mod coordination;
 mod data_directory;
@@ -39,6 +40,7 @@ use tuplelog_storage::OpenError;
 use tuplelog_storage::fs::{Ballast, BulkQueue, LogTraffic, RealFileSystem};
 use tuplelog_transport::{ClusterFile, ClusterFileError, DatagramServer, Dialer};
 
+use self::busy_poll::BusyPoller;
 use self::clients::Clients;
 use self::coordination::Coordination;
 use self::data_directory::DataDirectory;
@@ -147,7 +149,7 @@ fn run_store(
         let disk_pools = DiskPools::start(scope, &mailboxes);
         let spawn_unpaced_loop = |name, clients, engine| {
             let pacing = PacingConfig::new(Duration::ZERO);
-            let event_loop = EventLoop::new(clients, engine, pacing);
+            let event_loop = EventLoop::new(clients, engine, pacing, None);
             spawn_event_loop(scope, &mailboxes, name, Duration::ZERO, event_loop);
         };
         let mut tuple_engines = Vec::new();
@@ -169,7 +171,12 @@ fn run_store(
             if index < data_thread_count {
                 let engine = tuple_engines.next();
                 let name = format!("{}-{index}", if engine.is_some() { "tuple" } else { "data" });
-                let event_loop = EventLoop::new(Some(clients), engine, config.pacing);
+                let poller = BusyPoller::new(
+                    Instant::now(),
+                    config.busy_poll,
+                    Arc::clone(&mailboxes.client_count),
+                );
+                let event_loop = EventLoop::new(Some(clients), engine, config.pacing, Some(poller));
                 spawn_event_loop(scope, &mailboxes, name, config.time_slice, event_loop);
             } else {
                 spawn_unpaced_loop(

@@ -14,6 +14,7 @@ use tuplelog_replication::HostConfig;
 use tuplelog_transport::{ClusterFile, ServiceTimes};
 
 use super::ServerError;
+use super::busy_poll::BusyPollConfig;
 use super::pacing::PacingConfig;
 use crate::engine::EngineLayout;
 
@@ -21,6 +22,8 @@ use crate::engine::EngineLayout;
 const MIN_DISK_QUOTA: ByteSize = ByteSize::mib(256);
 /// Under a small quota segments shrink, so that the share of each log holds this many.
 const MIN_SEGMENT_COUNT: u64 = 32;
+/// With fewer cores, a polling thread would occupy one that another thread of the call needs.
+const MIN_BUSY_POLL_CORE_COUNT: u32 = 4;
 /// Limits the options that delay a thread to half of the heartbeat interval of Raft.
 const MAX_THREAD_DELAY: Duration = Duration::from_millis(50);
 
@@ -73,6 +76,10 @@ pub struct ServerOptions {
     /// call at once, which costs more packets, syncs and processor time
     #[arg(long = "max-round", value_name = "DURATION", default_value = "4ms", value_parser = tuplelog_transport::config_value::parse_duration)]
     pub max_round_duration: Duration,
+    /// How long a thread polls for its next input before it blocks, while a server with at least 4
+    /// cores has frequent calls and no more clients than cores; 0s saves that processor time
+    #[arg(long = "busy-poll", value_name = "DURATION", default_value = "1ms", value_parser = tuplelog_transport::config_value::parse_duration)]
+    pub busy_poll_duration: Duration,
     /// The scheduler time slice of the threads that serve small calls (Linux 6.12 or later); 0s
     /// keeps the default of the kernel
     #[arg(long, value_name = "DURATION", default_value = "200us", value_parser = tuplelog_transport::config_value::parse_duration)]
@@ -109,6 +116,7 @@ pub(super) struct ServerConfig {
     pub metrics_address: Option<SocketAddr>,
     pub thread_count: NonZeroU32,
     pub pacing: PacingConfig,
+    pub busy_poll: BusyPollConfig,
     pub time_slice: Duration,
     pub max_inline_write_duration: Duration,
     /// `None` if the server offers no datagram paths.
@@ -135,6 +143,7 @@ impl ServerConfig {
         }
         for (option, duration) in [
             ("--max-round", options.max_round_duration),
+            ("--busy-poll", options.busy_poll_duration),
             ("--time-slice", options.time_slice),
             ("--max-inline-write", options.max_inline_write_duration),
         ] {
@@ -157,6 +166,10 @@ impl ServerConfig {
             rack,
             thread_count,
             pacing: PacingConfig::new(options.max_round_duration),
+            busy_poll: match thread_count.get() {
+                ..MIN_BUSY_POLL_CORE_COUNT => BusyPollConfig::new(Duration::ZERO, 0),
+                core_count => BusyPollConfig::new(options.busy_poll_duration, core_count as usize),
+            },
             time_slice: options.time_slice,
             max_inline_write_duration: options.max_inline_write_duration,
             datagrams: (!options.no_datagrams).then_some(service_times),

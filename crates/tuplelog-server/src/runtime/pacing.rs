@@ -41,7 +41,7 @@ impl PacingConfig {
             min_round_duration: Duration::from_millis(2).min(max_round_duration),
             period_divisor: 4,
             min_round_call_count: 8,
-            round_poll_count: 8,
+            round_poll_count: 4,
             window_duration: Duration::from_millis(100),
             max_probe_count: 512,
             probe_timeout: Duration::from_secs(2),

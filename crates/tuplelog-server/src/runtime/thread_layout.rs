@@ -26,13 +26,15 @@ impl ThreadLayout {
     pub fn new(core_count: NonZeroU32, engines: EngineLayout) -> Self {
         let core_count = core_count.get() as usize;
         let engine_count = engines.tuple_engine_count.get() as usize;
-        let spare_count = core_count.saturating_sub(engine_count).min(MAX_CHANNEL_THREAD_COUNT);
+        let channel_count = (core_count / 2)
+            .clamp(MIN_CHANNEL_THREAD_COUNT, MAX_CHANNEL_THREAD_COUNT)
+            .min(core_count);
+        let spare_count = core_count.saturating_sub(engine_count).min(channel_count);
         let data_count = engine_count + spare_count;
         let first_index = if spare_count < MIN_CHANNEL_THREAD_COUNT { 0 } else { engine_count };
-        let bulk_count = (core_count / 2).clamp(MIN_CHANNEL_THREAD_COUNT, MAX_CHANNEL_THREAD_COUNT);
         Self {
             interactive_indexes: first_index..data_count,
-            bulk_indexes: data_count..data_count + bulk_count.min(core_count),
+            bulk_indexes: data_count..data_count + channel_count,
         }
     }
 
