@@ -33,6 +33,8 @@ const MAX_PERIOD_PER_REPLAY: u32 = 8;
 /// However large a checkpoint is, one is flushed within this many replay budgets.
 const MAX_BUDGETS_PER_FLUSH: u32 = 10;
 const HOLDER_TIMEOUTS_PER_BUDGET: u32 = 3;
+/// The share of one process in the rate of a machine on a congested network.
+const MIN_TRANSFER_BYTES_PER_SECOND: u64 = 5_000_000;
 
 /// What a process has done since it was opened.
 #[derive(Clone, Copy, Default)]
@@ -217,9 +219,13 @@ impl CheckpointSchedule {
         Duration::from_secs(seconds).clamp(budget, budget * MAX_BUDGETS_PER_FLUSH)
     }
 
-    /// Returns how long a checkpoint may take to reach a holder before it is flushed.
+    /// Returns how long a checkpoint may take to reach a holder before it is flushed. A large one
+    /// gets longer, because its flush would only slow a transfer that is waiting for the same link.
     pub fn get_holder_timeout(&self) -> Duration {
-        self.limits.replay_budget / HOLDER_TIMEOUTS_PER_BUDGET
+        let budget = self.limits.replay_budget;
+        let transfer_time =
+            Duration::from_secs(self.checkpoint_bytes / MIN_TRANSFER_BYTES_PER_SECOND);
+        budget.min(budget / HOLDER_TIMEOUTS_PER_BUDGET + transfer_time)
     }
 
     /// Returns the time until a replay from the durable checkpoint could exceed the budget.
@@ -283,13 +289,14 @@ impl CheckpointSchedule {
 
     /// Returns how long the next checkpoint should take to leave this machine, and then to download.
     fn estimate_transfer_time(&self) -> Duration {
-        let time = match &self.period {
-            // A download from a holder is no slower than the paced transfer to it.
-            Some(period) if !period.transfer_time().is_zero() => 2 * period.transfer_time(),
-            _ => self.flush_time + self.fetch_rate.estimate_time(self.checkpoint_bytes),
+        // Without a cap, a large checkpoint would be due again before it has arrived. The lower one
+        // leaves room for a period of over half the budget.
+        let (send_time, max_fraction) = match &self.period {
+            Some(period) => (period.transfer_time(), 0.4),
+            None => (self.flush_time, 0.5),
         };
-        // Without the cap, a large checkpoint would be due again as soon as it has arrived.
-        time.min(self.limits.replay_budget / 2)
+        let time = send_time + self.fetch_rate.estimate_time(self.checkpoint_bytes);
+        time.min(self.limits.replay_budget.mul_f64(max_fraction))
     }
 
     /// The other half of the limit is for the calls that are made during the flush.

@@ -50,9 +50,18 @@ impl<D> CopyTable<D> {
         self.entries.values().map(|entry| entry.copy.header).collect()
     }
 
-    /// Returns whether `length` bytes were free. The copy that they will replace stays until they
-    /// have all arrived.
-    pub fn reserve_bytes(&mut self, length: u64) -> bool {
+    /// Returns whether the copy of `header` fits. The one that it will replace stays until it has
+    /// arrived, unless only one of them fits: a full holder must not be stuck with ever older copies.
+    pub fn reserve_room(&mut self, &CopyHeader { label, length, .. }: &CopyHeader) -> bool {
+        let missing_bytes = length.saturating_sub(self.get_free_bytes());
+        let replaced_bytes = self.get_entry(label.process).map_or(0, Entry::get_charged_bytes);
+        if (1..=replaced_bytes).contains(&missing_bytes) {
+            self.remove_copy(label.process, label.id);
+        }
+        self.reserve_bytes(length)
+    }
+
+    fn reserve_bytes(&mut self, length: u64) -> bool {
         let has_room = length <= self.get_free_bytes();
         self.charged_bytes += if has_room { length } else { 0 };
         has_room

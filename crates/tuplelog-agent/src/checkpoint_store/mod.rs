@@ -83,7 +83,7 @@ impl<D: Clone> CheckpointStore<D> {
     /// Reserves memory for a copy from another agent, if the quota allows it. If this returns true,
     /// [`Self::end_reception`] must follow.
     pub fn begin_reception(&mut self, header: &CopyHeader) -> bool {
-        self.context.copies.reserve_bytes(header.length)
+        self.context.copies.reserve_room(header)
     }
 
     /// Ends a reception, with its `data` unless it failed.

@@ -131,6 +131,7 @@ fn quota_covers_held_and_arriving_copies_until_they_are_obsolete() {
 
     assert_eq!(store.list_headers(), [build_copy(1, 1, 0).header, build_copy(2, 2, 0).header]);
     assert!(receive_copy(&mut store, 5, 1));
+    assert!(receive_copy(&mut store, 5, 2), "a full holder still replaces its copies");
 }
 
 #[test]

@@ -41,7 +41,7 @@ pub struct AgentOptions {
     #[arg(long, value_name = "IP")]
     pub source_ip: Option<IpAddr>,
     /// The most memory for the checkpoints of other machines; 0 turns peer checkpoints off on this
-    /// one [default: a quarter of the memory of the machine or the cgroup]
+    /// one [default: a third of the memory of the machine or the cgroup]
     #[arg(long, value_name = "SIZE")]
     pub checkpoint_memory: Option<ByteSize>,
     /// The most checkpoint bytes that this machine sends to others in a second [default: 75MB for
@@ -65,7 +65,7 @@ impl AgentOptions {
         agent: &AgentDescriptor,
         memory_bytes: u64,
     ) -> Option<StoreOptions> {
-        let quota_bytes = self.checkpoint_memory.map_or(memory_bytes / 4, |size| size.0);
+        let quota_bytes = self.checkpoint_memory.map_or(memory_bytes / 3, |size| size.0);
         let default_rate = CHECKPOINT_RATE_PER_SLOT * agent.slot_count.max(MIN_RATE_SLOT_COUNT);
         (quota_bytes > 0).then(|| StoreOptions {
             config: StoreConfig::new(quota_bytes),
