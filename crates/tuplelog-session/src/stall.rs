@@ -135,7 +135,12 @@ impl StallMonitor {
         }
         if self.health_check_at.take_if(|due_at| *due_at <= context.now).is_some() {
             for shard in shards {
-                context.send(shard, Request::Inspect(Inspection::FeedCursor), Purpose::HealthCheck);
+                if shard == ShardId::CONTROL {
+                    context.send_describe(Purpose::HealthCheck);
+                } else {
+                    let request = Request::Inspect(Inspection::FeedCursor);
+                    context.send(shard, request, Purpose::HealthCheck);
+                }
             }
         }
         self.health_check_at = self.health_check_at.or(context.now.checked_add(interval));

@@ -96,7 +96,7 @@ fn chunked_tuples_wait_at_the_disk_quota_until_takes_free_it() {
 fn first_small_checkpoints_wait_at_the_disk_quota_while_polls_continue() {
     const CHECKPOINT_BYTES: usize = 64 << 10;
     const THREAD_COUNT: usize = 32;
-    const ITEM_COUNT: i64 = 160;
+    const ITEM_COUNT: i64 = 170;
     run_within_quota(|cluster| {
         let mut producer = open_process(cluster, "producer");
         (0..ITEM_COUNT).for_each(|id| producer.put(create_item(id, 1 << 20)).unwrap());
@@ -106,7 +106,8 @@ fn first_small_checkpoints_wait_at_the_disk_quota_while_polls_continue() {
             let options = options.clone().name(name).deadline(Duration::from_secs(15));
             let state = create_payload(0, CHECKPOINT_BYTES);
             let result = options.open().and_then(|mut process| process.checkpoint_and_wait(state));
-            result.is_err_and(|error| error.to_string().contains("out of disk"))
+            let error = result.err().map(|error| error.to_string());
+            error.inspect(|error| assert!(error.contains("out of disk"), "{error}")).is_some()
         };
         std::thread::scope(|scope| {
             for thread_index in 0..THREAD_COUNT {

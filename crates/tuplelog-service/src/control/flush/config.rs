@@ -7,6 +7,8 @@ use std::time::Duration;
 pub(super) struct LatencyTarget {
     pub factor: f64,
     pub margin: Duration,
+    /// Above the safe rate, the greatest gain starts at 1 and grows by this much in each interval.
+    pub probe_acceleration: f64,
 }
 
 /// Rates and windows count the bytes of checkpoints, before replication, for each server that is up.
@@ -29,8 +31,6 @@ pub(super) struct FlushConfig {
     pub saturation_ratio: f64,
     /// The rate grows freely up to this fraction of the last one that saturated the disks.
     pub safe_fraction: f64,
-    /// Above that, the greatest factor starts at 1 and grows by this much in each interval.
-    pub probe_acceleration: f64,
     /// The weight of one interval in the moving average that is the baseline.
     pub baseline_weight: f64,
     /// The target while the rate meets every deadline of priority `Recovery`.
@@ -73,11 +73,22 @@ impl Default for FlushConfig {
             max_gain: 1.25,
             saturation_ratio: 1.5,
             safe_fraction: 0.75,
-            probe_acceleration: 0.001,
             baseline_weight: 0.25,
-            normal_target: LatencyTarget { factor: 1.25, margin: Duration::from_millis(1) },
-            late_target: LatencyTarget { factor: 2.0, margin: Duration::from_millis(5) },
-            overdue_target: LatencyTarget { factor: 3.0, margin: Duration::from_millis(10) },
+            normal_target: LatencyTarget {
+                factor: 1.25,
+                margin: Duration::from_millis(1),
+                probe_acceleration: 0.001,
+            },
+            late_target: LatencyTarget {
+                factor: 2.0,
+                margin: Duration::from_millis(5),
+                probe_acceleration: 0.002,
+            },
+            overdue_target: LatencyTarget {
+                factor: 3.0,
+                margin: Duration::from_millis(10),
+                probe_acceleration: 0.004,
+            },
             deadline_margin: Duration::from_secs(2),
             pacing_interval: Duration::from_millis(5),
             max_burst_duration: Duration::from_millis(20),

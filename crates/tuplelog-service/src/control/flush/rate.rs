@@ -72,13 +72,13 @@ impl RateController {
         let is_near_floor = feedback.excess_bytes <= tolerance_bytes;
         let is_baseline =
             std::mem::replace(&mut self.was_near_floor, is_near_floor) && is_near_floor;
+        let target = match feedback.lateness {
+            Lateness::OnTime => self.config.normal_target,
+            Lateness::Late => self.config.late_target,
+            Lateness::Overdue => self.config.overdue_target,
+        };
         let gain = feedback.latency.map_or(max_gain, |latency| {
             let baseline_seconds = self.update_baseline(latency.as_secs_f64(), is_baseline);
-            let target = match feedback.lateness {
-                Lateness::OnTime => self.config.normal_target,
-                Lateness::Late => self.config.late_target,
-                Lateness::Overdue => self.config.overdue_target,
-            };
             let target_seconds = baseline_seconds * target.factor + target.margin.as_secs_f64();
             (target_seconds / latency.as_secs_f64()).clamp(min_gain, max_gain)
         });
@@ -90,7 +90,7 @@ impl RateController {
         let safe_rate = self.safe_rate.unwrap_or(f64::INFINITY);
         self.probe_count =
             if self.rate < safe_rate { 0 } else { self.probe_count.saturating_add(1) };
-        let probe_gain = 1.0 + self.config.probe_acceleration * f64::from(self.probe_count);
+        let probe_gain = 1.0 + target.probe_acceleration * f64::from(self.probe_count);
         // A rate that was not used has not been shown to be harmless.
         let proven_rate = initial_rate.min(safe_rate).max(feedback.used_rate * max_gain * max_gain);
         let max_rate = proven_rate.min(safe_rate.max(self.rate * probe_gain));
