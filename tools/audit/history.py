@@ -76,7 +76,7 @@ class Call:
 class Worker:
     """One operating system process. `incarnation` is 0 if its `open` did not return.
 
-    The `open_time` of a standby is that of its first call after its promotion.
+    The `open_time` of a standby is the return of its first call past the log, which promoted it.
     """
 
     process: str

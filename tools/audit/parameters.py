@@ -6,6 +6,7 @@ TASKS_PER_BATCH = 60
 SOLVERS_PER_BATCH = 2
 ARRAY_WORKER_COUNT = 3
 RING_SIZE = 3
+REDUCER_COUNT = 4
 #: Attempts park from four idle takers per candidate shard on, and there are 12 tuple shards.
 TAKER_COUNT = 64
 #: More waiters than the other workloads can have, so some of them are parked attempts.
@@ -24,6 +25,7 @@ GROUP_SIZES = {
     "relay": 1,
     "observer": 2,
     "ring": RING_SIZE,
+    "reducer": REDUCER_COUNT,
     "dispatcher": 1,
     "taker": TAKER_COUNT,
 }

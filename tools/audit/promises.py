@@ -93,5 +93,8 @@ PROMISES = [Promise(*row) for row in (
     ("holders", "A copy ahead of a restored cluster is not used", "probe_copy_past_the_frontier"),
     ("holders", "Nor is it once the log has grown past it", "probe_overtaken_copy"),
     ("holders", "Nor by another process that gets the same id", "probe_reused_process_id"),
+    ("holders", "Nor if its holder was silent during the restore", "probe_hidden_copy"),
+    ("holders", "Nor by a standby", "probe_standby_on_discarded_copy"),
+    ("holders", "Nor if its last call is logged without a result", "probe_copy_at_the_frontier"),
 )]
 # fmt: on

@@ -59,7 +59,7 @@ class RecordedProcess:
 
     def __init__(self, process: tuplelog.Process, log: EventLog) -> None:
         self.process, self._log = process, log
-        self._is_standby = STANDBY_VARIABLE in os.environ
+        self._is_standby, self._is_promoting = STANDBY_VARIABLE in os.environ, False
         data = process.restored_checkpoint
         self._index: int
         self.state: dict[str, Any]
@@ -90,11 +90,20 @@ class RecordedProcess:
         return items
 
     def put_and_take_each(self, new_tuples: list[NewTuple], keys: list[int]) -> list[Item]:
-        """The templates have the tag of the first tuple."""
+        """The templates have the tag of the first tuple. Every second call is made in halves."""
         tuples, tag = self._add_identities(new_tuples), new_tuples[0].tag
         self._begin_call("put_and_take_each", tag, sent=tuples)
         templates = [create_template(tag, key) for key in keys]
-        return self._end_call(self.process.put_and_take_each(tuples, templates))
+        if self._index % 2:
+            return self._end_call(self.process.put_and_take_each(tuples, templates))
+        self.process.start_exchange(tuples, templates)
+        return self._end_call(self.process.wait_exchange())
+
+    def compute_sum(self, terms: list[int]) -> list[int]:
+        self._begin_call("allreduce")
+        sums: list[int] = self.process.allreduce(numpy.array(terms), "sum").tolist()
+        self._end_call([], sums)
+        return sums
 
     def record(self, value: int) -> int:
         self._begin_call("record")
@@ -129,9 +138,7 @@ class RecordedProcess:
         key: int | None = None,
         sent: Sequence[Tuple] = (),
     ) -> None:
-        if self._is_standby and not self.process.is_replaying:
-            self._is_standby = False
-            self._log.write("promotion", incarnation=self.process.incarnation)
+        self._is_promoting = self._is_standby and not self.process.is_replaying
         self._index += 1
         self._log.write(
             "call",
@@ -145,5 +152,8 @@ class RecordedProcess:
 
     def _end_call(self, tuples: Sequence[Tuple], value: object = None) -> list[Item]:
         items = [create_item(fields) for fields in tuples]
+        if self._is_promoting:
+            self._is_standby = False
+            self._log.write("promotion", incarnation=self.process.incarnation)
         self._log.write("return", received=items, value=value)
         return items

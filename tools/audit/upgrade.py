@@ -12,8 +12,10 @@ from audit.faults import FaultInjector
 from audit.history import History
 from audit.parameters import GROUP_SIZES
 
-#: The first release has no `put_and_take_each`.
-OLD_GROUP_SIZES = {role: count for role, count in GROUP_SIZES.items() if role != "ring"}
+#: Release 0.1.0 has neither `start_exchange` nor collectives.
+OLD_GROUP_SIZES = {
+    role: count for role, count in GROUP_SIZES.items() if role not in ("ring", "reducer")
+}
 #: Enough for snapshots in every kind of log.
 OLD_RELEASE_SECONDS = 45
 

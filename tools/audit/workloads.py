@@ -19,6 +19,7 @@ from audit.parameters import (
     ARRAY_WORKER_COUNT,
     END_VALUE,
     INITIAL_BALANCE,
+    REDUCER_COUNT,
     RING_SIZE,
     SOLVERS_PER_BATCH,
     TAKER_COUNT,
@@ -139,6 +140,15 @@ def exchange_edges(client: RecordedProcess, step: int) -> bool:
     return not is_last and not any(item.value for item in items)
 
 
+def reduce_terms(client: RecordedProcess, step: int) -> bool:
+    """Each rank has its own bit, so that a repeated or missing term changes the sum."""
+    rank = client.process.rank or 0
+    is_last = rank == 0 and step % 10 == 0 and is_stop_requested(client)
+    total, stop_count = client.compute_sum([step << rank, int(is_last)])
+    assert total == step * (2**REDUCER_COUNT - 1), f"the sum of step {step} is {total}"
+    return stop_count == 0
+
+
 def dispatch_jobs(client: RecordedProcess, step: int) -> bool:
     """Keeps a bag nearly empty. Bursts over all shards make the takers park; others hit one."""
     if step % 10 == 0 and is_stop_requested(client):
@@ -186,6 +196,7 @@ ROLES: dict[str, Callable[[RecordedProcess, int], bool]] = {
     "solver": solve_task,
     "array": exchange_arrays,
     "ring": exchange_edges,
+    "reducer": reduce_terms,
     "dispatcher": dispatch_jobs,
     "taker": take_job,
     "relay": move_token,

@@ -5,6 +5,7 @@ import json
 import shutil
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from audit.cluster import Cluster, Node, copy_directory, kill_processes, pause_processes, wait_until
@@ -101,6 +102,16 @@ class Accumulator(contextlib.ExitStack):
             node.remove_rollback_markers()
         self.cluster.start()
 
+    def discard_terms(self, terms: str) -> None:
+        """Starts the job, and returns it to the state `aDb` once a holder has `terms` too."""
+        self.submit_job()
+        self.add_terms("aDb")
+        self.space.wait_for_counter("waiter_count", 1)
+        self.back_up_servers()
+        self.add_terms(terms)
+        self.wait_until_held(len("aDb" + terms))
+        self.restore_servers()
+
 
 def probe_stale_holders(space: Space) -> None:
     """The holders miss a durable checkpoint, which trims the log behind their copies."""
@@ -134,24 +145,14 @@ def probe_lost_holders(space: Space) -> None:
 
 def probe_copy_past_the_frontier(space: Space) -> None:
     with Accumulator(space) as job:
-        job.submit_job()
-        job.add_terms("aDb")
-        job.back_up_servers()
-        job.add_terms("xY")
-        job.wait_until_held(5)
-        job.restore_servers()
+        job.discard_terms("xY")
         job.verify_state("aDb")
 
 
 def probe_overtaken_copy(space: Space) -> None:
     """After the restore, the log grows past the sequence number of the discarded checkpoint."""
     with Accumulator(space) as job:
-        job.submit_job()
-        job.add_terms("aDb")
-        job.back_up_servers()
-        job.add_terms("xY")
-        job.wait_until_held(5)
-        job.restore_servers()
+        job.discard_terms("xY")
         job.add_terms("cefg")
         job.restart_worker()
         job.verify_state("aDbcefg")
@@ -171,3 +172,42 @@ def probe_reused_process_id(space: Space) -> None:
         job.add_terms("abc")
         job.restart_worker()
         job.verify_state("abc")
+
+
+def probe_hidden_copy(space: Space) -> None:
+    """The holders return with a discarded checkpoint of a higher incarnation."""
+    with Accumulator(space) as job:
+        job.submit_job()
+        job.add_terms("aDb")
+        job.back_up_servers()
+        for term in "wxY":
+            job.restart_worker()
+            job.add_terms(term)
+        job.wait_until_held(6)
+        agent, holders = job.partition_agents()
+        kill_processes([agent.pid])
+        with ThreadPoolExecutor() as executor, pause_processes([node.pid for node in holders]):
+            old_pid, _ = job.get_last_start()
+            restore = executor.submit(job.restore_servers)
+            assert wait_until(lambda: job.get_last_start()[0] != old_pid, 60), "no worker started"
+            job.add_terms("cefg")
+        restore.result()
+        for _ in range(3):
+            time.sleep(2)
+            job.restart_worker()
+            job.verify_state("aDbcefg")
+
+
+def probe_standby_on_discarded_copy(space: Space) -> None:
+    with Accumulator(space, "--standby") as job:
+        job.discard_terms("xY")
+        job.add_terms("cefg")
+        kill_processes([job.partition_agents()[0].pid, job.get_last_start()[0]])
+        job.verify_state("aDbcefg")
+
+
+def probe_copy_at_the_frontier(space: Space) -> None:
+    """The backup has the take before the checkpoint, but as a waiter without a result."""
+    with Accumulator(space) as job:
+        job.discard_terms("Y")
+        job.verify_state("aDb")

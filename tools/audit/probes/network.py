@@ -132,7 +132,8 @@ def probe_interrupted_put(space: Space) -> None:
     space.wait_for_counter("chunk_count", 0)
     interrupt_call(space, 0, "replayed", lambda process: process.put_many(blocks))
     space.cluster.wait_until_healthy()
-    assert space.cluster.get_status()["chunk_count"] > len(space.read_all(template))
+    counts = space.cluster.get_status()["chunk_count"], len(space.read_all(template))
+    assert counts[0] > counts[1], f"the put was not interrupted; (chunks, tuples) is {counts}"
     with space.open("replayed") as process:
         process.read_all((str,))
         process.put_many(blocks)
