@@ -93,10 +93,12 @@ class Accumulator(contextlib.ExitStack):
             for node in servers:
                 copy_directory(node.data_directory, node.data_directory.with_suffix(".backup"))
 
-    def restore_servers(self) -> None:
-        """The worker ends with the servers. The agents keep running, and keep their copies."""
+    def restore_servers(self, *, keeps_worker: bool = False) -> None:
+        """The agents keep running, and keep their copies."""
         servers = self.cluster.get_nodes("server")
-        kill_processes([*(node.pid for node in servers), self.get_last_start()[0]])
+        kill_processes(node.pid for node in servers)
+        if not keeps_worker:
+            kill_processes([self.get_last_start()[0]])
         for node in servers:
             copy_directory(node.data_directory.with_suffix(".backup"), node.data_directory)
             node.remove_rollback_markers()
@@ -211,3 +213,16 @@ def probe_copy_at_the_frontier(space: Space) -> None:
     with Accumulator(space) as job:
         job.discard_terms("Y")
         job.verify_state("aDb")
+
+
+def probe_worker_outlives_restore(space: Space) -> None:
+    """The restore returns two terms to the space that the running worker has already added."""
+    with Accumulator(space) as job:
+        job.submit_job()
+        job.add_terms("aDb")
+        with pause_processes([job.get_last_start()[0]]), job.space.open() as producer:
+            producer.put_many([("term", term) for term in "cef"])
+            job.back_up_servers()
+        job.verify_state("aDbcef")
+        job.restore_servers(keeps_worker=True)
+        job.verify_state("aDbcef")
