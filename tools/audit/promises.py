@@ -96,6 +96,6 @@ PROMISES = [Promise(*row) for row in (
     ("holders", "Nor if its holder was silent during the restore", "probe_hidden_copy"),
     ("holders", "Nor by a standby", "probe_standby_on_discarded_copy"),
     ("holders", "Nor if its last call is logged without a result", "probe_copy_at_the_frontier"),
-    ("restores", "A worker that outlives a restore repeats no take", "probe_worker_outlives_restore"),
+    ("restores", "A worker that outlives one repeats no take", "probe_worker_outlives_restore"),
 )]
 # fmt: on

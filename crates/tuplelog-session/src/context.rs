@@ -6,7 +6,7 @@ use std::time::Instant;
 use rustc_hash::FxHashMap;
 use tuplelog_protocol::call::{CallHeader, LastCall, Revocation};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
-use tuplelog_protocol::ids::{Incarnation, ProcessId, ShardId, SpaceId};
+use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence, ShardId, SpaceId};
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::{BusyCause, Refusal, Request, RequestId, Response, ServerRequest};
 use tuplelog_router::{Router, Stall};
@@ -17,6 +17,7 @@ use crate::error::{DivergenceCause, Error};
 use crate::event::Event;
 use crate::fetch::Fetch;
 use crate::options::{OpenMode, SessionOptions};
+use crate::rollback::RollbackDetector;
 
 /// Why a request was sent, and so which part of the session gets its response.
 pub(crate) enum Purpose {
@@ -42,6 +43,8 @@ pub(crate) enum Purpose {
     Revoke,
     /// Tests a shard on which a request is blocked.
     HealthCheck,
+    /// Asks whether a shard still has this acknowledged call.
+    RollbackCheck(Sequence),
 }
 
 /// A request of the step that is executing.
@@ -81,6 +84,7 @@ pub(crate) struct Context {
     pub open_token: u64,
     pub router: Router,
     pub backpressure: Backpressure,
+    pub rollback_detector: RollbackDetector,
     pub random: fastrand::Rng,
     pub events: VecDeque<Event>,
     pub agent_requests: VecDeque<AgentRequest>,
@@ -94,6 +98,8 @@ struct PendingRequest {
     purpose: Purpose,
     /// `None` if a healthy shard may hold the request, until it has a tuple or a permit for a flush.
     unanswered_since: Option<Instant>,
+    /// Present if the request is a call to a tuple shard.
+    sequence: Option<Sequence>,
 }
 
 impl Context {
@@ -109,6 +115,7 @@ impl Context {
             open_token: 0,
             router: Router::new(0, random.u64(..)),
             backpressure: Backpressure::default(),
+            rollback_detector: RollbackDetector::default(),
             options,
             random,
             events: VecDeque::new(),
@@ -157,8 +164,10 @@ impl Context {
             ),
         };
         let unanswered_since = (!may_block).then_some(self.now);
+        let sequence =
+            if let Request::Call(call) = &request { Some(call.header.sequence) } else { None };
         let id = self.router.send(self.now, shard, request);
-        self.pending.insert(id, PendingRequest { shard, purpose, unanswered_since });
+        self.pending.insert(id, PendingRequest { shard, purpose, unanswered_since, sequence });
     }
 
     pub fn send_control(&mut self, request: ControlRequest, purpose: Purpose) {
@@ -175,13 +184,26 @@ impl Context {
         let id = self.router.send_to_any_server(self.now, request);
         self.pending.insert(
             id,
-            PendingRequest { shard: ShardId::CONTROL, purpose, unanswered_since: Some(self.now) },
+            PendingRequest {
+                shard: ShardId::CONTROL,
+                purpose,
+                unanswered_since: Some(self.now),
+                sequence: None,
+            },
         );
     }
 
-    /// Forgets the selected requests. They may still take effect.
+    /// Forgets the selected requests. They may still take effect. A rollback check stays, because
+    /// writes wait for it.
     pub fn cancel(&mut self, is_selected: impl Fn(&Purpose) -> bool) {
-        self.cancel_requests(|request| is_selected(&request.purpose));
+        self.cancel_requests(|request| {
+            !matches!(request.purpose, Purpose::RollbackCheck(_)) && is_selected(&request.purpose)
+        });
+    }
+
+    /// Forgets every request of a failed session, except its revocations.
+    pub fn retain_revocations(&mut self) {
+        self.cancel_requests(|request| !matches!(request.purpose, Purpose::Revoke));
     }
 
     /// Forgets the health checks of all but `shards`.
@@ -240,8 +262,11 @@ impl Context {
     /// remains is fatal (I1).
     pub fn poll_reply(&mut self) -> Result<Option<Reply>, Error> {
         let Some(completion) = self.router.poll_completion() else { return Ok(None) };
-        let PendingRequest { shard, purpose, .. } =
+        let PendingRequest { shard, purpose, sequence, .. } =
             self.pending.remove(&completion.id).expect("a cancelled request does not complete");
+        if let Some(sequence) = sequence.filter(|_| completion.result.is_ok()) {
+            self.rollback_detector.record_acknowledged_call(shard, sequence);
+        }
         if matches!(
             purpose,
             Purpose::Gather
@@ -254,6 +279,10 @@ impl Context {
             (Ok(response), purpose) => Ok(Some(Reply { shard, purpose, response })),
             (Err(Refusal::NotFound(_)), Purpose::TrimCheck) => {
                 Err(self.convert_refusal(Refusal::Finished))
+            }
+            // A `finish` that has lost its reply must still be acknowledged.
+            (Err(Refusal::Finished), purpose @ Purpose::RollbackCheck(_)) => {
+                Ok(Some(Reply { shard, purpose, response: Response::Done }))
             }
             (Err(refusal), _) => Err(self.convert_refusal(refusal)),
         }

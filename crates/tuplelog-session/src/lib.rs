@@ -30,6 +30,7 @@ mod promotion;
 mod recovery_monitor;
 mod replay;
 mod restore;
+mod rollback;
 mod scatter;
 mod schedule;
 mod session;

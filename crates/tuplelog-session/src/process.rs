@@ -186,6 +186,9 @@ impl Process {
             Purpose::Fetch(fetch) => {
                 self.executor.fetcher.handle_response(context, shard, fetch, response)?;
             }
+            Purpose::RollbackCheck(sequence) => {
+                context.handle_rollback_check(shard, sequence, response)?
+            }
             Purpose::TrimCheck => self.check_untrimmed(context, response)?,
             Purpose::Checkpoint(request) => {
                 expect_done(shard, &response)?;

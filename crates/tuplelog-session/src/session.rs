@@ -162,7 +162,7 @@ impl Session {
         {
             self.context.revoke_pending_step();
         }
-        self.context.cancel(|purpose| !matches!(purpose, Purpose::Revoke));
+        self.context.retain_revocations();
         self.context.events.push_back(Event::Failed(error.clone()));
         self.failure = Some(error);
     }
@@ -298,6 +298,7 @@ impl Endpoint for Session {
     }
 
     fn handle_message(&mut self, now: Instant, from: StoreId, message: ServerMessage) {
+        self.context.rollback_detector.record_message(from);
         self.advance(now, |context| context.router.handle_message(now, from, message));
     }
 
@@ -306,7 +307,13 @@ impl Endpoint for Session {
     }
 
     fn handle_disconnect(&mut self, now: Instant, store: StoreId, channel: Channel) {
-        self.advance(now, |context| context.router.handle_disconnect(now, store, channel));
+        let is_active = self.is_active();
+        self.advance(now, |context| {
+            context.router.handle_disconnect(now, store, channel);
+            if is_active {
+                context.record_disconnect(store);
+            }
+        });
     }
 
     fn handle_connection_refusal(&mut self, now: Instant, cause: String) {
@@ -343,7 +350,7 @@ impl Endpoint for Session {
         if self.failure.is_some() && !self.is_withdrawing() {
             return None;
         }
-        self.context.router.poll_transmit()
+        self.context.poll_transmit()
     }
 }
 

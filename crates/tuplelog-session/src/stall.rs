@@ -166,6 +166,11 @@ fn list_awaited_requests(
             Purpose::Watch { slot } => {
                 stall.since.max(executor?.watches.get_activation_time(*slot)?)
             }
+            Purpose::RollbackCheck(_) => {
+                let deferred_since = context.rollback_detector.deferred_since?;
+                let since = stall.since.max(deferred_since);
+                return Some((Stall { since, ..stall }, Some(deferred_since)));
+            }
             _ => stall.since,
         };
         Some((Stall { since, ..stall }, due_since))

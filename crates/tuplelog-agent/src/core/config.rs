@@ -13,6 +13,8 @@ pub struct AgentConfig {
     pub poll_retry_delay: Duration,
     /// The delay after an exit report that was refused.
     pub report_retry_delay: Duration,
+    /// How long an assignment may stay listed after its exit was reported, before it is reported again.
+    pub stale_assignment_timeout: Duration,
     /// How long a stopping agent waits for the control shard to withdraw its slots.
     pub withdrawal_timeout: Duration,
     /// How long a worker has between SIGTERM and SIGKILL when the agent stops.
@@ -33,6 +35,7 @@ impl Default for AgentConfig {
             renewal_interval: Duration::from_secs(1),
             heartbeat_interval: Duration::from_millis(200),
             poll_retry_delay: Duration::from_millis(500),
+            stale_assignment_timeout: Duration::from_secs(10),
             report_retry_delay: Duration::from_secs(5),
             withdrawal_timeout: Duration::from_secs(1),
             termination_timeout: Duration::from_secs(5),

@@ -7,7 +7,7 @@
 use std::time::Instant;
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::job::{Assignment, AssignmentId, ExitReport};
+use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause, ExitReport};
 
 use super::context::{Context, ControlResult, Purpose};
 use super::{Action, StopSignal, WorkerExit};
@@ -44,8 +44,8 @@ enum WorkerState {
         assignment: Assignment,
         start_at: Instant,
     },
-    /// The reply had none.
-    Reported,
+    /// The reply had none. From this time on, no list should have the assignment any more.
+    Reported(Instant),
 }
 
 pub(super) struct Supervisor {
@@ -78,7 +78,7 @@ impl Supervisor {
     pub fn is_done(&self) -> bool {
         matches!(
             (&self.state, &self.target),
-            (WorkerState::Reported, Target::Unassigned | Target::Obsolete)
+            (WorkerState::Reported(_), Target::Unassigned | Target::Obsolete)
         )
     }
 
@@ -90,7 +90,8 @@ impl Supervisor {
             (_, Target::Shutdown { .. }) => None,
             (WorkerState::Exited { send_at, .. }, _) => *send_at,
             (WorkerState::Restarting { start_at, .. }, _) => Some(*start_at),
-            (WorkerState::Running { .. } | WorkerState::Reported, _) => None,
+            (WorkerState::Reported(deadline), Target::Assigned(_)) => Some(*deadline),
+            (WorkerState::Running { .. } | WorkerState::Reported(_), _) => None,
         }
     }
 
@@ -117,7 +118,10 @@ impl Supervisor {
                 let delay = context.config.get_restart_delay(self.quick_failure_count);
                 self.state = WorkerState::Restarting { assignment, start_at: context.now + delay };
             }
-            Ok(Some(ControlResponse::Restart(_))) => self.state = WorkerState::Reported,
+            Ok(Some(ControlResponse::Restart(_))) => {
+                self.state =
+                    WorkerState::Reported(context.now + context.config.stale_assignment_timeout)
+            }
             result => {
                 let worker = self.worker;
                 tracing::warn!(%worker, ?result, "the control shard did not accept an exit report");
@@ -147,7 +151,10 @@ impl Supervisor {
             (
                 WorkerState::Exited { send_at: Some(_), .. } | WorkerState::Restarting { .. },
                 Target::Obsolete,
-            ) => self.state = WorkerState::Reported,
+            ) => {
+                self.state =
+                    WorkerState::Reported(context.now + context.config.stale_assignment_timeout)
+            }
             (WorkerState::Exited { report, send_at }, _) => {
                 if send_at.take_if(|time| *time <= now).is_some() {
                     let request = ControlRequest::ReportExit(report.clone());
@@ -155,7 +162,8 @@ impl Supervisor {
                 }
             }
             (WorkerState::Restarting { .. }, Target::Unassigned) => {
-                self.state = WorkerState::Reported;
+                self.state =
+                    WorkerState::Reported(context.now + context.config.stale_assignment_timeout);
             }
             (WorkerState::Restarting { assignment, .. }, Target::Assigned(listed))
                 if listed.epoch > assignment.epoch =>
@@ -166,12 +174,24 @@ impl Supervisor {
                 let assignment = assignment.clone();
                 self.restart_worker(context, assignment);
             }
-            (WorkerState::Reported, Target::Assigned(listed))
+            (WorkerState::Reported(_), Target::Assigned(listed))
                 if listed.epoch > self.worker.epoch =>
             {
                 self.restart_worker(context, listed.clone());
             }
-            (WorkerState::Restarting { .. } | WorkerState::Reported, _) => {}
+            // Restored servers have reused an epoch that ended here. The report makes them advance it.
+            (WorkerState::Reported(deadline), Target::Assigned(listed)) if *deadline <= now => {
+                let AssignmentId { process, epoch } = listed.get_id();
+                let report = ExitReport {
+                    process,
+                    epoch,
+                    cause: ExitCause::Unknown,
+                    output_tail: String::new(),
+                };
+                self.state = WorkerState::Exited { report, send_at: Some(now) };
+                self.reconcile_worker(context);
+            }
+            (WorkerState::Restarting { .. } | WorkerState::Reported(_), _) => {}
         }
     }
 

@@ -243,19 +243,52 @@ fn agent_with_a_later_epoch_than_the_restored_servers_restarts_its_worker() {
         SERVERS.iter().for_each(|name| cluster.0.kill_node(name).unwrap());
         if is_agent_restarted {
             cluster.0.stop_node("agent-0").unwrap();
-        } else {
-            // A running worker would send its later calls to the restored shards, and leave a gap.
-            cluster.find_worker("worker-0").handle.send_signal(tuplelog_local::Signal::STOP);
         }
-        for name in SERVERS {
-            restore_server(&cluster, name);
-            cluster.0.remove_rollback_markers(name).unwrap();
-        }
-        cluster.0.start_stopped_nodes().unwrap();
+        restore_stopped_servers(&mut cluster);
 
         wait_until("the process opens again", || {
             (cluster.get_json("process inspect worker-0")["incarnation"] != 1).then_some(())
         });
         assert_eq!(cluster.add_term(0, 100), 101);
     }
+}
+
+fn restore_stopped_servers(cluster: &mut TestCluster) {
+    for name in SERVERS {
+        restore_server(cluster, name);
+        cluster.0.remove_rollback_markers(name).unwrap();
+    }
+    cluster.0.start_stopped_nodes().unwrap();
+}
+
+#[test]
+fn worker_that_outlives_a_restore_continues_from_the_backup() {
+    let mut cluster = TestCluster::start(1);
+    cluster.spawn_job("--detach").expect_exit(0);
+    assert_eq!(cluster.add_term(0, 1), 1);
+    SERVERS.iter().for_each(|name| back_up_server(&cluster, name));
+    cluster.0.start_stopped_nodes().unwrap();
+    assert_eq!(cluster.add_term(0, 10), 11);
+    assert_eq!(cluster.get_json("process inspect worker-0")["incarnation"], 1);
+
+    SERVERS.iter().for_each(|name| cluster.0.kill_node(name).unwrap());
+    restore_stopped_servers(&mut cluster);
+
+    assert_eq!(cluster.add_term(0, 100), 101);
+}
+
+#[test]
+fn job_that_gets_the_ids_of_a_discarded_one_starts() {
+    let mut cluster = TestCluster::start(1);
+    SERVERS.iter().for_each(|name| back_up_server(&cluster, name));
+    cluster.0.start_stopped_nodes().unwrap();
+    cluster.spawn_job("--detach").expect_exit(0);
+    assert_eq!(cluster.add_term(0, 1), 1);
+    SERVERS.iter().for_each(|name| cluster.0.kill_node(name).unwrap());
+    cluster.find_worker("worker-0").handle.send_signal(tuplelog_local::Signal::KILL);
+
+    restore_stopped_servers(&mut cluster);
+    cluster.spawn_job("--detach").expect_exit(0);
+
+    assert_eq!(cluster.add_term(0, 10), 10);
 }
