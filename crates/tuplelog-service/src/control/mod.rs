@@ -130,6 +130,7 @@ impl Service for ControlService {
         if let Ok(Response::Control(response)) = &output.result
             && let ControlResponse::Opened(opened) = &**response
         {
+            self.standbys.record_open(leader.state(), opened.process, now);
             let holder = LeaseHolder::Process(opened.process, opened.incarnation);
             self.leases.renew_lease(leader.state(), holder, now);
             self.flushes.end_flush(opened.process);

@@ -55,6 +55,8 @@ struct Machine {
     liveness: Liveness,
     backoff: Duration,
     last_false_suspicion: Uptime,
+    /// When a worker last opened its process. Its first heartbeat is reported later than that.
+    last_open: Option<Uptime>,
 }
 
 #[derive(Default)]
@@ -68,6 +70,10 @@ pub(super) struct Detector {
 impl Detector {
     pub fn record_report(&mut self, report: LivenessReport, now: Uptime) {
         self.reports.insert(report.store, (now, report));
+    }
+
+    pub fn record_open(&mut self, agent: AgentId, now: Uptime) {
+        self.machines.entry(agent).or_default().last_open = Some(now);
     }
 
     pub fn is_warm(&self, now: Uptime) -> bool {
@@ -85,7 +91,7 @@ impl Detector {
         self.machines.retain(|id, _| state.agents().contains_key(id));
         let (mut heard_count, mut silent_count) = (0, 0);
         let observations: Vec<_> =
-            state.agents().values().map(|agent| self.observe_machine(state, agent)).collect();
+            state.agents().values().map(|agent| self.observe_machine(state, agent, now)).collect();
         for (agent, observation) in state.agents().values().zip(&observations) {
             heard_count += usize::from(observation.is_some());
             silent_count += usize::from(observation.is_none() && !agent.is_lost);
@@ -104,7 +110,12 @@ impl Detector {
     }
 
     /// Returns `None` if the machine of `agent` is silent toward every server.
-    fn observe_machine(&self, state: &ControlState, agent: &Agent) -> Option<Liveness> {
+    fn observe_machine(
+        &self,
+        state: &ControlState,
+        agent: &Agent,
+        now: Uptime,
+    ) -> Option<Liveness> {
         let is_heard = |sender| {
             self.reports.values().any(|(_, report)| report.senders.binary_search(&sender).is_ok())
         };
@@ -112,7 +123,11 @@ impl Detector {
             return Some(Liveness::Alive);
         }
         let get_sender = |id| Some(LeaseHolder::Process(id, state.get_process(id)?.incarnation()));
-        agent.processes().filter_map(get_sender).any(is_heard).then_some(Liveness::Unsupervised)
+        let last_open =
+            self.machines.get(&agent.descriptor.id).and_then(|machine| machine.last_open);
+        let has_worker = last_open.is_some_and(|time| now - time < self.config.report_timeout)
+            || agent.processes().filter_map(get_sender).any(is_heard);
+        has_worker.then_some(Liveness::Unsupervised)
     }
 }
 

@@ -33,6 +33,12 @@ impl Standbys {
         self.detector.get_liveness(agent) == Liveness::Suspected
     }
 
+    pub fn record_open(&mut self, state: &ControlState, process: ProcessId, now: Uptime) {
+        if let Some(agent) = state.get_process(process).and_then(|row| row.agent()) {
+            self.detector.record_open(agent, now);
+        }
+    }
+
     pub fn record_exit(&mut self, state: &ControlState, report: &ExitReport) {
         let ExitReport { process, epoch, ref cause, ref output_tail } = *report;
         if state.get_standby_agent(AssignmentId { process, epoch }).is_some()

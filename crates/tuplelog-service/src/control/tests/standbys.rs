@@ -158,3 +158,22 @@ fn standby_is_replaced_if_its_machine_is_lost_but_not_if_it_exits() {
     harness.run_with_reports(5.0);
     assert_eq!(harness.list_assignments(0), []);
 }
+
+#[test]
+fn worker_that_opens_before_its_machine_is_reported_again_gets_no_standby() {
+    let mut harness = start_job(3, 1);
+    harness.disconnect_machine(0);
+    harness.run_with_reports(0.1);
+    let Assignment { process, epoch, name, .. } = harness.list_assignments(0).remove(0);
+
+    let report = ExitReport { process, epoch, cause: ExitCause::Unknown, output_tail: "".into() };
+    harness.call_control(ControlRequest::ReportExit(report));
+    let open = build_open(&name, Some(harness.list_assignments(0)[0].epoch));
+    let open = Open { expected_incarnation: Incarnation(1), token: 2, ..open };
+    harness.call_control(ControlRequest::Open(open, GUARD));
+
+    harness.run_with_reports(0.9);
+    assert_eq!(harness.list_standbys(), []);
+    harness.run_with_reports(1.0);
+    assert_eq!(harness.list_standbys().len(), 1);
+}

@@ -62,6 +62,8 @@ fn start_job() -> (Cluster, Client) {
     let original = cluster.start_open_with(NAME, |options| options.assignment = Some(assignment));
     assert!(matches!(cluster.poll_event(original), Some(Event::Opened { .. })));
     list_assignments(&mut cluster, STANDBY_AGENT);
+    // An open counts as a heartbeat for 1 s.
+    (0..3).for_each(|_| report_heard_agents(&mut cluster, &[ORIGINAL_AGENT, STANDBY_AGENT]));
     (cluster, original)
 }
 
