@@ -409,7 +409,13 @@ impl Job {
                         }
                         Error::AlreadyFinished { .. } => {
                             environment.increment_count("finished process refused");
-                            process.finish.record_refusal(incarnation)?
+                            // The incarnation of a standby has not been opened.
+                            let is_open = !execution.session.is_standby();
+                            process.finish.record_refusal(if is_open {
+                                incarnation
+                            } else {
+                                Incarnation(0)
+                            })?
                         }
                         _ => {
                             return Err(Violation(format!(
