@@ -276,6 +276,10 @@ impl ControlService {
             }
             Request::SetSpaceLimits { space, limits } => Command::SetSpaceLimits { space, limits },
             Request::DeleteSpace { space } => Command::DeleteSpace { space },
+            // Without the settings, nothing shows how many servers a drain must leave.
+            Request::ChangeServer { .. } if leader.state().cluster().settings().is_none() => {
+                return leader.reply(origin, Err(Refusal::Busy(BusyCause::Initializing)));
+            }
             Request::ChangeServer { store, change } => {
                 let command = ClusterCommand::ChangeServer(store, change);
                 return self.propose_cluster_command(leader, command, Some(origin));
