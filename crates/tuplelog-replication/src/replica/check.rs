@@ -25,7 +25,13 @@ fn record_response(peer: &mut Peer, peer_boot_id: u64, response: CheckResponse) 
     let is_other_boot = peer.check_boot_id != peer_boot_id;
     let check = match peer.check.clone() {
         Some(earlier) if is_other_boot && earlier.needs_announcement => response,
-        Some(_) if is_other_boot && response.needs_announcement => return,
+        Some(earlier) if is_other_boot && response.needs_announcement => {
+            // Without a membership from this peer, the requester never asks it to sync the mark.
+            if matches!(earlier.view, ReplicaView::Applying) {
+                peer.check = Some(CheckResponse { view: response.view, ..earlier });
+            }
+            return;
+        }
         Some(earlier) => merge_responses(earlier, response),
         None => response,
     };
