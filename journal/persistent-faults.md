@@ -39,3 +39,13 @@ A retirement is now reported only once it is synced, which a superseded process 
 with an outdated log position, and responses were merged by their minimum. So a response of a boot that has synced the
 requester's mark now replaces those of other boots, and is not replaced by them. The seed passes with only this change applied to
 that commit.
+
+That rule had a stall of its own (one seed in 50,000): a peer synced the mark while it was still applying its log, and restarted.
+Its later responses were ignored, so its membership stayed unknown. The membership is now taken from any boot.
+
+## Slow, not stalled
+
+Three seeds of 50,000 were in round 36 of 38 at the liveness timeout. I suspected lost replies, since the gaps of 2 to 6 s looked like
+retransmission timeouts. A trace showed calls waiting for an index: the tiny limits build 4 tuples per commit and drop an index
+after 16 commands, and these scenarios have 150 ms commits. The scenario with both the slowest network and the slowest disk now
+builds 16 per commit; production builds 32,768.
