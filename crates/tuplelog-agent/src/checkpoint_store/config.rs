@@ -10,7 +10,8 @@ pub struct StoreConfig {
     pub quota_bytes: u64,
     /// The time between reports to the control leader.
     pub report_interval: Duration,
-    /// The most concurrent transfers to holders.
+    /// The most concurrent transfers to holders. They share one rate, so each further one delays
+    /// all the others.
     pub max_push_count: usize,
     /// The most of those that go to one holder, so that one that hangs does not stop the others.
     pub max_push_count_per_holder: usize,
@@ -28,8 +29,8 @@ impl StoreConfig {
         Self {
             quota_bytes,
             report_interval: Duration::from_secs(1),
-            max_push_count: 6,
-            max_push_count_per_holder: 2,
+            max_push_count: 2,
+            max_push_count_per_holder: 1,
             failed_holder_delay: Duration::from_secs(5),
             search_timeout: Duration::from_secs(4),
             improvement_timeout: Duration::from_secs(1),

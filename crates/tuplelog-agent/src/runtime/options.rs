@@ -17,6 +17,8 @@ const MIN_CHECKPOINT_RATE: ByteSize = ByteSize::mb(1);
 /// With 8 slots this is half of a 10 Gbit/s link. Machines with more cores have faster links.
 const CHECKPOINT_RATE_PER_SLOT: ByteSize = ByteSize::mb(75);
 const MIN_RATE_SLOT_COUNT: u32 = 8;
+/// About what the thread of one transfer can send while it receives as much.
+const RATE_PER_PUSH: ByteSize = ByteSize::mb(300);
 
 /// The options of `tuplelog agent`.
 #[derive(Clone, Debug, clap::Args)]
@@ -67,9 +69,15 @@ impl AgentOptions {
     ) -> Option<StoreOptions> {
         let quota_bytes = self.checkpoint_memory.map_or(memory_bytes / 3, |size| size.0);
         let default_rate = CHECKPOINT_RATE_PER_SLOT * agent.slot_count.max(MIN_RATE_SLOT_COUNT);
+        let bytes_per_second = self.checkpoint_rate.unwrap_or(default_rate).0;
+        let max_push_count = (bytes_per_second / RATE_PER_PUSH.0).clamp(2, 8) as usize;
         (quota_bytes > 0).then(|| StoreOptions {
-            config: StoreConfig::new(quota_bytes),
-            bytes_per_second: self.checkpoint_rate.unwrap_or(default_rate).0,
+            config: StoreConfig {
+                max_push_count,
+                max_push_count_per_holder: max_push_count / 2,
+                ..StoreConfig::new(quota_bytes)
+            },
+            bytes_per_second,
             port: self.checkpoint_port.unwrap_or(0),
         })
     }

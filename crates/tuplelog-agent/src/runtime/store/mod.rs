@@ -30,9 +30,6 @@ const PIECE_BYTES: usize = 128 << 10;
 const WINDOW_PIECE_COUNT: usize = 16;
 /// A transfer fails after this long without a message.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
-/// About what one thread can send while it receives as much.
-const BYTES_PER_THREAD_SECOND: u64 = 300_000_000;
-const MAX_THREAD_COUNT: u64 = 8;
 
 /// The arguments of [`StoreRuntime::start`].
 pub struct StoreOptions {
@@ -54,10 +51,8 @@ impl StoreRuntime {
         socket_path: PathBuf,
         options: StoreOptions,
     ) -> Result<Self, AgentError> {
-        let thread_count =
-            (options.bytes_per_second / BYTES_PER_THREAD_SECOND).clamp(2, MAX_THREAD_COUNT);
         let executor = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(thread_count as usize)
+            .worker_threads(options.config.max_push_count)
             .thread_name("checkpoints")
             .enable_all()
             .build()
