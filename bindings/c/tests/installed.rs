@@ -7,14 +7,14 @@ use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::LazyLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, fs};
 
 use tuplelog::{
     Array, CheckpointBuilder, FieldType, Group, OpenOptions, Order, Process, Reduction, Template,
     Tuple, template, tuple,
 };
-use tuplelog_local::{LocalCluster, LocalOptions};
+use tuplelog_local::{LocalCluster, LocalOptions, Signal};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const BINDINGS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/..");
@@ -74,8 +74,12 @@ struct TestCluster(LocalCluster);
 
 impl TestCluster {
     fn start() -> Self {
+        Self::start_with_agents(1)
+    }
+
+    fn start_with_agents(agent_count: u32) -> Self {
         let executable = BUILD_DIRECTORY.join("prefix/bin/tuplelog");
-        let options = LocalOptions { server_count: 1, agent_count: 1, ..LocalOptions::default() };
+        let options = LocalOptions { server_count: 1, agent_count, ..LocalOptions::default() };
         Self(LocalCluster::start_temporary(&executable, &options).unwrap())
     }
 
@@ -90,6 +94,21 @@ impl TestCluster {
         command.env("TUPLELOG_CLUSTER", self.0.cluster_file()).env("TUPLELOG_PROCESS", name);
         command.envs([("TUPLELOG_SPACE", "test"), ("TUPLELOG_RANK", "0"), ("TUPLELOG_SIZE", "2")]);
         command
+    }
+
+    /// Waits until the report on `worker-0` has the JSON member `expected`, written without spaces.
+    fn wait_for_report(&self, expected: &str) {
+        let mut command = self.create_command("../prefix/bin/tuplelog", "inspect");
+        command.args(["--json", "process", "inspect", "worker-0"]);
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            let report = String::from_utf8(command.output().unwrap().stdout).unwrap();
+            if report.replace(' ', "").contains(expected) {
+                return;
+            }
+            assert!(Instant::now() < deadline, "expected {expected} in {report}");
+            std::thread::sleep(Duration::from_millis(50));
+        }
     }
 
     /// Returns a command for the program `group` in `language`, under the process name `name`.
@@ -143,6 +162,26 @@ fn output_is_live_and_survives_sigkill_after_a_checkpoint() {
         cluster.open_process().put(tuple!["continue"]).unwrap();
         expect_line("before the checkpoint");
         run.expect_success();
+    }
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn killed_worker_restores_a_checkpoint_that_was_never_flushed() {
+    let python =
+        format!("\"$TUPLELOG_TEST_PYTHON\" '{BINDINGS_DIRECTORY}/c/tests/programs/peer.py'");
+    for script in ["programs/peer-c", "programs/peer-fortran", &python] {
+        let cluster = TestCluster::start_with_agents(2);
+        let mut command = cluster.create_command("../prefix/bin/tuplelog", "run");
+        command
+            .args("run --space test --detach --replay-budget 1h -- sh -c".split(' '))
+            .arg(script);
+        Program::start(command.current_dir(&*BUILD_DIRECTORY)).expect_success();
+        cluster.wait_for_report(r#""held_checkpoint_sequence":0"#);
+
+        cluster.0.list_all_workers().unwrap()[0].handle.send_signal(Signal::KILL);
+
+        cluster.wait_for_report(r#""state":"finished""#);
     }
 }
 
