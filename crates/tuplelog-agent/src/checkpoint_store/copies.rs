@@ -38,6 +38,11 @@ impl<D> CopyTable<D> {
         self.quota_bytes - self.charged_bytes
     }
 
+    pub fn sum_local_bytes(&self) -> u64 {
+        let local = self.entries.values().filter(|entry| entry.worker.is_some());
+        local.map(|entry| entry.copy.header.length).sum()
+    }
+
     pub fn get_entry(&self, process: ProcessId) -> Option<&Entry<D>> {
         self.entries.get(&process)
     }

@@ -99,6 +99,11 @@ impl<D: Clone> CheckpointStore<D> {
         self.context.copies.find_entry(query).map(|entry| entry.copy.clone())
     }
 
+    /// Returns the total length of the checkpoints of local workers.
+    pub fn sum_local_bytes(&self) -> u64 {
+        self.context.copies.sum_local_bytes()
+    }
+
     /// Lists the copies in this store.
     pub fn list_headers(&self) -> Vec<CopyHeader> {
         self.context.copies.list_headers()

@@ -12,6 +12,8 @@ pub struct PacerConfig {
     pub max_bytes_per_second: f64,
     /// The rate that transfers keep on a congested network, because recovery depends on them.
     pub min_bytes_per_second: f64,
+    /// The rate also stays high enough to send one checkpoint of every local worker in this time.
+    pub max_round_time: Duration,
     /// The rate falls while packets queue for longer than this.
     pub target_queue_delay: Duration,
     /// The shortest time between two changes of the rate.
@@ -30,6 +32,7 @@ impl PacerConfig {
         Self {
             max_bytes_per_second: max_bytes_per_second as f64,
             min_bytes_per_second: max_bytes_per_second as f64 / 10.0,
+            max_round_time: Duration::from_secs(4),
             target_queue_delay: Duration::from_millis(2),
             adjustment_interval: Duration::from_millis(10),
             decrease_factor: 0.8,
@@ -63,7 +66,8 @@ impl Pacer {
     }
 
     /// Learns by how much the round-trip time of a transfer exceeds the lowest of its connection.
-    pub fn record_queue_delay(&mut self, now: Instant, delay: Duration) {
+    /// `round_bytes` is the length of the newest checkpoints of all local workers.
+    pub fn adjust_rate(&mut self, now: Instant, delay: Duration, round_bytes: u64) {
         if now < self.next_adjustment_at {
             return;
         }
@@ -73,7 +77,9 @@ impl Pacer {
         } else {
             config.increase_factor
         };
+        let needed_rate = round_bytes as f64 / config.max_round_time.as_secs_f64();
         self.bytes_per_second = (self.bytes_per_second * factor)
+            .max(needed_rate)
             .clamp(config.min_bytes_per_second, config.max_bytes_per_second);
         self.next_adjustment_at = now + config.adjustment_interval;
     }
@@ -86,7 +92,7 @@ mod tests {
     const PIECE_BYTES: usize = 128 << 10;
 
     /// Sends through a link with a FIFO queue. Returns the rate and the longest delay after a warm-up.
-    fn run_link(link_bytes_per_second: f64) -> (f64, Duration) {
+    fn run_link(link_bytes_per_second: f64, round_bytes: u64) -> (f64, Duration) {
         let mut now = Instant::now();
         let mut pacer = Pacer::new(now, PacerConfig::new(600_000_000));
         let mut drained_at = now;
@@ -95,7 +101,7 @@ mod tests {
             for _ in 0..5000 {
                 now = now.max(pacer.reserve_bytes(now, PIECE_BYTES));
                 max_delay = max_delay.max(drained_at - now);
-                pacer.record_queue_delay(now, drained_at - now);
+                pacer.adjust_rate(now, drained_at - now, round_bytes);
                 drained_at = drained_at.max(now)
                     + Duration::from_secs_f64(PIECE_BYTES as f64 / link_bytes_per_second);
             }
@@ -106,12 +112,14 @@ mod tests {
 
     #[test]
     fn rate_uses_most_of_a_slow_link_without_filling_its_queue() {
-        let (rate, delay) = run_link(125e6);
+        let (rate, delay) = run_link(125e6, 160_000_000);
         assert!(rate > 90e6 && delay < Duration::from_millis(5), "{rate} {delay:?}");
     }
 
     #[test]
     fn rate_stays_between_its_limits() {
-        assert_eq!([10e9, 10e6].map(|link| (run_link(link).0 / 1e7).round()), [60.0, 6.0]);
+        let cases = [(10e9, 0), (10e6, 0), (125e6, 800_000_000)];
+        let rates = cases.map(|(link, round_bytes)| (run_link(link, round_bytes).0 / 1e7).round());
+        assert_eq!(rates, [60.0, 6.0, 20.0]);
     }
 }

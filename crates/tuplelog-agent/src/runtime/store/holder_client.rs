@@ -33,6 +33,7 @@ impl HolderClient {
         &self,
         holder: Holder,
         copy: &CheckpointCopy<SealedMemory>,
+        round_bytes: u64,
     ) -> Result<(), TransferError> {
         let data = copy.data.map()?;
         let (mut connection, response) =
@@ -46,7 +47,7 @@ impl HolderClient {
             }
             self.wait_for_rate(piece.len()).await;
             let queue_delay = connection.measure_queue_delay()?;
-            self.pacer.lock().record_queue_delay(Instant::now(), queue_delay);
+            self.pacer.lock().adjust_rate(Instant::now(), queue_delay, round_bytes);
             connection.queue(&HolderRequest::Write(Payload(data.slice_ref(piece))))?;
             timeout(PROGRESS_TIMEOUT, connection.flush()).await??;
         }

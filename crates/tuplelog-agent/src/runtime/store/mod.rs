@@ -132,7 +132,8 @@ async fn contact_holder(
     match action {
         StoreAction::Reply { .. } => unreachable!("a reply goes to a worker"),
         StoreAction::Push { holder, copy } => {
-            let result = client.push_copy(holder, &copy).await;
+            let round_bytes = store.update(|store, _| store.sum_local_bytes());
+            let result = client.push_copy(holder, &copy, round_bytes).await;
             let label = copy.header.label;
             match &result {
                 Ok(()) => debug!(address = %holder.address, ?label, "a holder stored a checkpoint"),
