@@ -38,7 +38,8 @@ this workload write 300 MB/s, so this disk cannot meet the deadlines of the stor
 
 **What failed.** The first pacer stopped pacing a flush that was 10 s overdue. On a saturated disk that flushed no faster (11 MB/s), and
 calls took 300 ms. A coupled job of 120 x 100 MB on five disks capped at 60 MB/s had steps of 483 ms instead of 225, probably for the same reason.
-Overdue flushes now only have a looser target.
+Overdue flushes now only have a looser target. With that and changes to peer checkpoints, one run of that job had steps of 295 ms,
+and a median call of 20 ms instead of 130. The share of each change is unknown.
 
 The second pacer also remembers the rate that saturated the disks, since a throttle gives no warning. In the model of the unit tests, it
 uses 89% of a throttled disk at a mean latency of 6.8 ms, against 4 when idle. The two changes were not measured apart. After the
