@@ -64,3 +64,20 @@ With the existing faults, the 369 passing seeds of 400 opened only 19 standbys, 
 machine, half of the time with one link of its workers, gives 601 standbys, 470 promotions and 110 kills during a promotion in the 408
 seeds with standbys among the first 1,600. Of the first 600 seeds, 4 catch `promote-past-partial-put` and 1 catches
 `promote-behind-checkpoint`.
+
+## Results
+
+`bench ensemble --processes 160 --compute-milliseconds 200 --checkpoint-bytes 1MB --seconds 32 --standby`, on 5 servers and 20 two-core
+machines in 5 racks. Packets of the first server's rack were dropped. Each figure is the time lost in one run.
+
+| Outage | Calls over TCP | Calls over datagrams, with faster reconnection |
+|---|---|---|
+| 0.5 s | 0.8 s, no restart | not run |
+| 1.5 s | 2.4 s, no restart | 2.2 s, no restart |
+| 3 s | 2.3 s | 2.6 s |
+| 12 s | 3.4 s | not run |
+| for good, at second 14, 15 and 17 | 4.6, 2.7 and 2.8 s | 3.2, 2.8 and 2.7 s |
+
+The last standby starts after 1.1 to 1.3 s, and its open returns after 1.6 to 1.9 s. The rest is mostly the age of the checkpoint, which
+was 1.7 s at second 14 and 0.7 s otherwise. In the run of 4.6 s, the steps after the recovery were also slower. The half second in the
+open has not been profiled.
