@@ -125,3 +125,21 @@ without a fault. The client seems to count its own pause as an outage.
   over all shards about 12. A burst over all shards parks all of them. The workload was changed, not the threshold of 32.
 - A restarted server leads nothing at first, which is presumably why pausing it once interrupted no put. The probes now
   wait for its leadership.
+
+## Peer checkpoints, standbys and restores
+
+The probes for these were again written from the requirements and the docs. Their author read the source only afterwards, to
+diagnose and fix what they found. Load average 100 to 400.
+
+| Schedule | Seed | Calls | Lost workers | Promoted standbys | Longest recovery | Violations |
+|---|---|---|---|---|---|---|
+| Upgrade from 0.1.0 | 2 | 93,227 | 165 | | 11.2 s | none |
+| Default | 1, 3, 4 | 198,824; 257,796; 288,626 | 482; 526; 563 | | 14.2; 18.6; 11.8 s | none |
+| `--standby` | 2, 4 | 226,261; 251,770 | 663; 755 | 362; 461 | 9.5; 9.3 s | none |
+
+The fault schedules found nothing. Directed probes found two wrong answers and a stall [after a restore](restored-backups.md),
+and that a client stayed connected to a paused server whose successor was serving. The wrong answers needed a worker whose calls do
+not depend on its results; in the workloads, the call hash would have hidden them behind a `Divergence`.
+
+Tried once by hand under `gfortran -Ofast`: `stop` restarts the worker, a partial line survives, `0.0` matches no subnormal, and a
+`transfer` with a nested allocatable array is refused. One with only an allocatable scalar and a `character(:)` is still accepted.

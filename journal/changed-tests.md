@@ -11,6 +11,7 @@ hunk that removes a line from a test, a simulator or the checker with release 0.
 |---|---|---|
 | The simulator, whose oracle was replaced by `tools/checker` | The oracle required every tuple that was put to be taken. The checker notices a lost tuple only if a later call finds no match, and the leak check sees only tuples that remain. Every other rule has an equivalent, and the checker adds fencing, early timeouts and restored checkpoints. | `check_every_tuple_was_taken` |
 | `corrupt_snapshots_of_different_shards_on_every_node_lose_nothing` | The idle case, in which no log has a tail to supply, was dropped without need. The loaded case is stricter: 7 seeds, and no override. | The idle case is back. |
+| `first_small_checkpoints_wait_at_the_disk_quota_while_polls_continue` | It had lost its blocked producers and three quarters of its polls. | Both are back, and it passed 4 of 4 parallel runs. Its longer deadline stays, because any other error now fails it. |
 
 ## Changed because the required behaviour changed
 
@@ -28,9 +29,17 @@ hunk that removes a line from a test, a simulator or the checker with release 0.
 | `fill_file_systems_with_other_files` deletes the ballast; three tests expect `Depleted` | As strict: the same state, at the new highest level. |
 | Six scheduler tests moved to the service | The same counts with one agent, and further cases with 40. |
 | Exit code 0 of a complete replay, bool arrays, the message of `spawn`, a take that creates no space, format version 3 | Each asserts the new behaviour exactly. |
-| Two tests of the signature cache, and one of process groups | Removed with the code that they tested. |
+| The checker no longer takes a restored checkpoint for a committed one | Necessary: a peer checkpoint may be lost. The simulator keeps the rule in runs without them. |
+| The checker and the simulator with standbys | A short silence excuses a replacement only in jobs with standbys. A new check forbids new calls before a promotion. Slightly weaker: a standby that has replayed counts as recovered before it is promoted. |
+| The checker times logical calls; lasting faults allow a stall of 60 s instead of 300 s in all | Stricter. |
+| `completed_call_leaves_no_timer`, the forwarding tests, one permit per chunk | Each asserts the new behaviour; the timer must lie beyond the replay budget. |
+| Six tests of checkpoint admission, two of the signature cache, and one of process groups | Removed with the code that they tested. |
 
 ## The audit's own changes
 
 `probe_forwarding` waited for `healthy` while it throttled a server. That server is now evicted, and `status` must say so. The
 probe still waits for the restarted server to lead a third of the shards, and checks the same results.
+
+The first check of standbys reported 31 calls of a replaced incarnation. The recorder was wrong: it took `is_replaying == False`
+for a promotion, but that turns false at the end of the log, and that standby never completed its next call. A promotion is now
+recorded when that call returns.

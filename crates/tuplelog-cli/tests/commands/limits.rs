@@ -96,11 +96,9 @@ fn chunked_tuples_wait_at_the_disk_quota_until_takes_free_it() {
 fn first_small_checkpoints_wait_at_the_disk_quota_while_polls_continue() {
     const CHECKPOINT_BYTES: usize = 64 << 10;
     const THREAD_COUNT: usize = 32;
-    const ITEM_COUNT: i64 = 170;
     run_within_quota(|cluster| {
-        let mut producer = open_process(cluster, "producer");
-        (0..ITEM_COUNT).for_each(|id| producer.put(create_item(id, 1 << 20)).unwrap());
-        producer.finish().unwrap();
+        let producers = Producers::start(cluster, 250, 1 << 20);
+        producers.wait_until_blocked(cluster);
         let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("idle");
         let is_refused = |name: String| {
             let options = options.clone().name(name).deadline(Duration::from_secs(15));
@@ -117,12 +115,11 @@ fn first_small_checkpoints_wait_at_the_disk_quota_while_polls_continue() {
             }
         });
         let mut poller = open_process(cluster, "poller");
-        for key in 0..500 {
+        for key in 0..2000 {
             assert_eq!(poller.try_take(&template!["absent", key]).unwrap(), None);
         }
         poller.finish().unwrap();
-        take_items(cluster, ITEM_COUNT, |_| 1 << 20);
-        assert_servers_intact(cluster);
+        producers.drain(cluster);
     });
 }
 
