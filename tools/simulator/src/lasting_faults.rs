@@ -27,7 +27,6 @@ pub(crate) enum LastingFaultKind {
     IsolatedServer,
     SlowNetwork,
     SlowDisk,
-    /// Its replicas need another server to move to. Without one, puts wait for free space.
     FullDisk,
     /// Between one server and the next, in one direction.
     BrokenPeerLink,
@@ -137,9 +136,7 @@ impl World {
     pub fn run_under_lasting_fault(&mut self, kind: LastingFaultKind) -> Result<(), Violation> {
         let healed_at = self.environment.now;
         self.run_until_clear(|world| world.find_earlier_fault(healed_at))?;
-        if self.describe_running_job().is_none()
-            || (kind == LastingFaultKind::FullDisk && !self.operator.has_spare_server())
-        {
+        if self.describe_running_job().is_none() {
             return Ok(());
         }
         let fault = self.inject_lasting_fault(kind);

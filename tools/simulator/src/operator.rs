@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::cluster::{Member, ServerState};
+use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, ServerChange};
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::inspect::{ClusterStatus, Inspection, Report, ShardStatistics};
@@ -73,18 +73,6 @@ impl Operator {
     pub fn has_replicas(&self, store: StoreId) -> bool {
         let shards = self.status.iter().flat_map(|(status, _)| &status.shards);
         shards.flat_map(|shard| &shard.placement.members).any(|member| member.store == store)
-    }
-
-    /// Returns whether the last status has more active servers than a data shard has replicas.
-    pub fn has_spare_server(&self) -> bool {
-        self.status.as_ref().is_some_and(|(status, _)| {
-            let servers = status.servers.iter();
-            let active_count = servers
-                .filter(|server| server.is_up && server.state == ServerState::Active)
-                .count();
-            let mut shards = status.shards.iter();
-            shards.any(|shard| (shard.target_replica_count as usize) < active_count)
-        })
     }
 
     /// Describes a shard that is not known to be empty.

@@ -29,7 +29,7 @@ fn describe_links(cluster: &ClusterStatus, links: &[BrokenLink]) -> Option<Strin
 fn describe_eviction(server: &ServerSummary) -> Option<String> {
     let explanation = match server.eviction? {
         EvictionCause::Full => {
-            "it ran out of disk or memory, and its replicas move; free space on it"
+            "it ran out of disk or memory, and its shards continue without it; free space on it"
         }
         EvictionCause::Unreachable => {
             "connections to it failed; check routes, firewalls and the MTU"

@@ -79,7 +79,7 @@ impl ServerMonitor {
         if self.servers.insert(store, report).is_none() {
             self.last_arrival = now;
         }
-        self.health.handle_report(store, &heartbeat.health, pressure, now);
+        self.health.handle_report(store, &heartbeat.health, pressure, disk_capacity_bytes, now);
         let mut converged = Vec::new();
         for status in &heartbeat.replicas {
             let shard = status.route.shard;

@@ -79,19 +79,36 @@ fn is_busy(config: &HealthConfig, servers: &Observations, store: StoreId) -> boo
         || is_outlier(config.min_busy_bytes_per_second, |load| load.bytes_per_second)
 }
 
-/// Returns whether enough servers have room for the replicas of `store`, and each of its shards has
-/// a majority that can accept writes meanwhile.
+/// Returns whether the shards of the full server `store` should continue without it.
+///
+/// If enough servers have room for its replicas, each shard only needs a majority that accepts
+/// writes meanwhile. Otherwise new data has one copy fewer for as long as `store` is full, which
+/// gains nothing in a cluster that is evenly full.
 fn has_room_elsewhere(cluster: &Cluster, servers: &Observations, store: StoreId) -> bool {
-    let is_writable =
-        |store: &StoreId| servers.get(store).is_some_and(|server| server.pressure < Pressure::Full);
     let targets = servers.values().filter(|server| server.pressure == Pressure::Normal);
+    let can_move_replicas = targets.count() >= cluster.replica_count();
+    let has_room = |member: &StoreId| {
+        servers.get(member).is_some_and(|server| {
+            can_move_replicas && server.pressure < Pressure::Full
+                || has_more_room(server, &servers[&store])
+        })
+    };
     let mut records =
         cluster.placements().values().filter(|record| record.stores().any(|own| own == store));
-    targets.count() >= cluster.replica_count()
-        && records.all(|record| {
-            let member_count = record.stores().count();
-            member_count == 1 || 2 * record.stores().filter(is_writable).count() > member_count
-        })
+    records.all(|record| match record.stores().count() {
+        1 => can_move_replicas,
+        member_count => 2 * record.stores().filter(has_room).count() > member_count,
+    })
+}
+
+/// A much larger disk counts even when it is full itself. Its own pressure then slows the producers,
+/// while that of `full_server` would also refuse the requests that drain it.
+fn has_more_room(server: &Observation, full_server: &Observation) -> bool {
+    if full_server.disk_capacity_bytes < server.disk_capacity_bytes / 4 * 3 {
+        server.pressure < Pressure::Depleted
+    } else {
+        server.pressure < Pressure::Full && full_server.pressure == Pressure::Depleted
+    }
 }
 
 fn find_lower_median<T: Ord + Copy>(values: impl IntoIterator<Item = T>) -> Option<T> {

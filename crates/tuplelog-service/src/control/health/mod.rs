@@ -33,6 +33,8 @@ struct Observation {
     links: Vec<(StoreId, LinkQuality)>,
     load: Load,
     pressure: Pressure,
+    /// What its logs use plus what they may still use. Files of other programs lower it.
+    disk_capacity_bytes: u64,
     received_at: Uptime,
     /// The end of the last gap in its heartbeats, if this leader has seen one.
     up_since: Option<Uptime>,
@@ -63,6 +65,7 @@ impl HealthMonitor {
         store: StoreId,
         report: &HealthReport,
         pressure: Pressure,
+        disk_capacity_bytes: u64,
         now: Uptime,
     ) {
         let previous = self.servers.get(&store);
@@ -76,7 +79,8 @@ impl HealthMonitor {
             _ => Some(now),
         };
         let (links, load) = (report.links.clone(), report.load);
-        let observation = Observation { links, load, pressure, received_at: now, up_since };
+        let observation =
+            Observation { links, load, pressure, disk_capacity_bytes, received_at: now, up_since };
         self.servers.insert(store, observation);
         if load.operations_per_second > self.config.max_idle_operations_per_second {
             self.last_operation_at = now;

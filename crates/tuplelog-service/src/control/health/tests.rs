@@ -1,4 +1,4 @@
-//! The verdicts of the health monitor, on five servers with scripted measurements.
+//! The verdicts of the health monitor, on up to five servers with scripted measurements.
 
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
 use tuplelog_protocol::ids::{Incarnation, ProcessId};
@@ -15,20 +15,25 @@ struct Model {
     latencies_ms: [u64; 5],
     loads: [Load; 5],
     pressures: [Pressure; 5],
+    disk_capacities_bytes: [u64; 5],
     silent_server: Option<usize>,
     outages: Vec<OutageReport>,
 }
 
 impl Model {
     fn new() -> Self {
+        Self::with_server_count(5)
+    }
+
+    fn with_server_count(server_count: u32) -> Self {
         let mut model = Self { latencies_ms: [1; 5], ..Self::default() };
-        for store in (0..5).map(StoreId) {
+        for store in (0..server_count.into()).map(StoreId) {
             let server = ServerDescriptor { store, name: store.to_string(), rack: String::new() };
             model.cluster.apply(ClusterCommand::RegisterServer(server)).unwrap();
         }
         model
             .cluster
-            .apply(ClusterCommand::Bootstrap(ClusterSettings::new(5), StoreId(0)))
+            .apply(ClusterCommand::Bootstrap(ClusterSettings::new(server_count), StoreId(0)))
             .unwrap();
         assert_eq!(model.run_for(5), []);
         model
@@ -36,16 +41,20 @@ impl Model {
 
     /// Returns the servers that are evicted after `seconds`.
     fn run_for(&mut self, seconds: u32) -> Vec<StoreId> {
+        let server_count = self.cluster.servers().len();
         for _ in 0..2 * seconds {
             self.now += Duration::from_millis(500);
-            for index in (0..5).filter(|&index| Some(index) != self.silent_server) {
+            for index in (0..server_count).filter(|&index| Some(index) != self.silent_server) {
                 let measure_link = |peer: usize| {
                     let latency_ms = self.latencies_ms[index].max(self.latencies_ms[peer]);
                     (StoreId(peer as u64), LinkQuality::Latency(Duration::from_millis(latency_ms)))
                 };
                 let report = HealthReport {
                     call_latencies: Default::default(),
-                    links: (0..5).filter(|&peer| peer != index).map(measure_link).collect(),
+                    links: (0..server_count)
+                        .filter(|&peer| peer != index)
+                        .map(measure_link)
+                        .collect(),
                     outages: self.outages.clone(),
                     load: self.loads[index],
                     eviction: None,
@@ -54,6 +63,7 @@ impl Model {
                     StoreId(index as u64),
                     &report,
                     self.pressures[index],
+                    self.disk_capacities_bytes[index],
                     self.now,
                 );
             }
@@ -138,11 +148,32 @@ fn full_server_is_evicted_only_while_others_have_room() {
 }
 
 #[test]
+fn full_disk_without_a_spare_server_is_evicted_until_a_shard_needs_it() {
+    let mut model = Model { disk_capacities_bytes: [1 << 30; 5], ..Model::with_server_count(3) };
+    (model.pressures[1], model.disk_capacities_bytes[1]) = (Pressure::Depleted, 1 << 20);
+    assert_eq!(model.run_for(1), [StoreId(1)]);
+    (model.pressures[0], model.pressures[2]) = (Pressure::Full, Pressure::Exhausted);
+    assert_eq!(model.run_for(30), [StoreId(1)]);
+    model.pressures[2] = Pressure::Depleted;
+    assert_eq!(model.run_for(1), []);
+}
+
+#[test]
+fn first_of_three_equal_disks_to_fill_is_not_evicted() {
+    let mut model = Model { disk_capacities_bytes: [1 << 30; 5], ..Model::with_server_count(3) };
+    model.pressures[1] = Pressure::Full;
+    assert_eq!(model.run_for(5), []);
+    model.pressures = [Pressure::Full; 5];
+    model.pressures[1] = Pressure::Depleted;
+    assert_eq!(model.run_for(5), []);
+}
+
+#[test]
 fn new_control_leader_continues_an_eviction() {
     let mut model = Model { monitor: HealthMonitor::default(), ..Model::new() };
     let eviction = Eviction { cause: EvictionCause::Slow, hold_time: Duration::from_secs(40) };
     let report = HealthReport { eviction: Some(eviction), ..HealthReport::default() };
-    model.monitor.handle_report(StoreId(3), &report, Pressure::Normal, model.now);
+    model.monitor.handle_report(StoreId(3), &report, Pressure::Normal, 0, model.now);
     assert_eq!(model.run_for(39), [StoreId(3)]);
     assert_eq!(model.run_for(2), []);
 }
