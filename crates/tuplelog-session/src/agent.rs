@@ -3,16 +3,20 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tuplelog_protocol::ids::CheckpointId;
+use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId};
 use tuplelog_protocol::peer::{CheckpointCopy, CheckpointLabel, CopyQuery};
 
-/// A request to the agent. The driver answers each with one [`AgentEvent`], in order.
+/// A request to the agent. The driver answers each `Save` and `Restore` with one [`AgentEvent`], in
+/// order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum AgentRequest {
     /// Hash the data and give it to the agent. The answer is `Saved`, `Refused` or `Disconnected`.
     Save(CheckpointLabel, Bytes),
     /// Get the newest match. The answer is `Restored` or `Disconnected`.
     Restore(CopyQuery),
+    /// Relay the `finish` of this incarnation to the control shard. If it commits soon, the answer is
+    /// `Finished`.
+    Finish(ProcessId, Incarnation),
 }
 
 /// An answer or a notification from the agent.
@@ -26,6 +30,8 @@ pub enum AgentEvent {
     Restored(Option<CheckpointCopy>),
     /// An agent on another machine has this checkpoint.
     Held(CheckpointId),
+    /// The relayed `finish` has committed.
+    Finished,
     /// The agent is not running, and has lost its copies. This may also come without a request.
     Disconnected,
 }

@@ -1,13 +1,13 @@
 //! The life of an incarnation after its open has committed: restore, calls, and finish.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened, RecoveryProgress};
 use tuplelog_protocol::ids::{CheckpointId, ShardId};
 use tuplelog_protocol::message::{Refusal, Response};
 
-use crate::agent::AgentEvent;
+use crate::agent::{AgentEvent, AgentRequest};
 use crate::call::{Call, CallOutput};
 use crate::checkpoint::{Checkpointer, Durability};
 use crate::context::{Context, Purpose, Reply, expect_control, expect_done, reject_response};
@@ -20,6 +20,10 @@ use crate::options::OpenMode;
 use crate::promotion::{PendingPromotion, PromotionCause};
 use crate::restore::{Restore, Source};
 use crate::supervision::Supervision;
+
+/// An unanswered `finish` also goes through the agent at this interval. It may have committed just
+/// before the worker was cut off, and a finished process is never moved to another machine.
+const FINISH_RELAY_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -46,6 +50,8 @@ pub(crate) struct Process {
     /// The durable checkpoint at the open, or the peer checkpoint that was restored instead.
     restored_id: Option<CheckpointId>,
     has_reported_live: bool,
+    /// Present in the stage `Finishing`, if the session has an agent.
+    relay_finish_at: Option<Instant>,
 }
 
 impl Process {
@@ -64,6 +70,7 @@ impl Process {
             promotion: None,
             restored_id: opened.checkpoint.map(|manifest| manifest.mark.id),
             has_reported_live: false,
+            relay_finish_at: None,
         }
     }
 
@@ -109,7 +116,15 @@ impl Process {
         let Context { process, incarnation, .. } = *context;
         context.send_control(ControlRequest::Finish { process, incarnation }, Purpose::Finish);
         self.stage = Stage::Finishing;
+        self.relay_finish_at =
+            context.options.peer_checkpoints.map(|_| context.now + FINISH_RELAY_INTERVAL);
         Ok(())
+    }
+
+    fn complete_finish(&mut self, context: &mut Context) {
+        context.cancel(|_| true);
+        context.events.push_back(Event::CallCompleted(CallOutput::Done));
+        (self.stage, self.relay_finish_at) = (Stage::Finished, None);
     }
 
     pub fn start_checkpoint(
@@ -143,6 +158,9 @@ impl Process {
     }
 
     pub fn handle_agent_event(&mut self, context: &mut Context, event: AgentEvent) {
+        if self.stage == Stage::Finishing && event == AgentEvent::Finished {
+            return self.complete_finish(context);
+        }
         let Some(restore) = &mut self.restore else {
             return self.checkpointer.handle_agent_event(context, event);
         };
@@ -196,9 +214,7 @@ impl Process {
             }
             Purpose::Finish => {
                 expect_done(shard, &response)?;
-                context.cancel(|_| true);
-                context.events.push_back(Event::CallCompleted(CallOutput::Done));
-                self.stage = Stage::Finished;
+                self.complete_finish(context);
             }
             Purpose::Lease => {
                 if let Response::LeaseRenewed { suspension_revision: Some(revision) } = response {
@@ -231,6 +247,11 @@ impl Process {
         self.long_strings.handle_timeout(context);
         self.supervision.handle_timeout(context);
         self.executor.fetcher.handle_timeout(context);
+        if self.relay_finish_at.is_some_and(|due_at| due_at <= context.now) {
+            self.relay_finish_at = Some(context.now + FINISH_RELAY_INTERVAL);
+            let request = AgentRequest::Finish(context.process, context.incarnation);
+            context.agent_requests.push_back(request);
+        }
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -242,6 +263,7 @@ impl Process {
             self.restore.as_ref().and_then(|restore| restore.poll_timeout()),
             self.checkpointer.poll_timeout().filter(|_| self.stage != Stage::Finishing),
             self.long_strings.poll_timeout(),
+            self.relay_finish_at,
         ];
         timeouts.into_iter().flatten().min()
     }

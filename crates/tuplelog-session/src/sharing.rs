@@ -74,7 +74,7 @@ impl Sharing {
     ) -> Option<Duration> {
         match event {
             AgentEvent::Held(id) => return self.record_replication(context.now, id, newest),
-            AgentEvent::Restored(_) => return None,
+            AgentEvent::Restored(_) | AgentEvent::Finished => return None,
             AgentEvent::Saved(copy) if copy.header.label == newest.label => {
                 (newest.data, newest.digest) = (copy.data, Some(copy.header.digest));
             }

@@ -88,6 +88,7 @@ async fn run_connection(
             AgentMessage::Refused => {
                 (AgentEvent::Refused, pending_save.take().and_then(|(_, replaced)| replaced))
             }
+            AgentMessage::Finished => (AgentEvent::Finished, None),
             AgentMessage::Held(id) => (AgentEvent::Held(id), None),
             AgentMessage::Restored(header) => {
                 let data = memory.as_ref().map(SealedMemory::map).transpose()?;
@@ -106,6 +107,10 @@ async fn send_request(
 ) -> io::Result<Option<Delivery>> {
     let (label, original) = match request {
         AgentRequest::Save(label, data) => (label, data),
+        AgentRequest::Finish(process, incarnation) => {
+            let message = WorkerMessage::Finish(process, incarnation);
+            return socket.send(&message, None).await.map(|()| None);
+        }
         AgentRequest::Restore(query) => {
             return socket.send(&WorkerMessage::Restore(query), None).await.map(|()| None);
         }

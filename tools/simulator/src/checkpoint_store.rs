@@ -107,6 +107,9 @@ impl StoreHost {
                 let worker = WorkerId(execution as u64);
                 match request {
                     AgentRequest::Restore(query) => self.store.start_search(now, worker, query),
+                    AgentRequest::Finish(process, incarnation) => {
+                        self.store.relay_finish(now, worker, process, incarnation);
+                    }
                     AgentRequest::Save(label, data) => {
                         let copy =
                             CheckpointCopy { header: CopyHeader::compute(label, &data), data };
@@ -176,6 +179,10 @@ impl StoreHost {
             StoreAction::Reply { worker, message, data } => {
                 let event = match message {
                     AgentMessage::Saved | AgentMessage::Refused => return,
+                    AgentMessage::Finished => {
+                        environment.increment_count("finish relayed by an agent");
+                        AgentEvent::Finished
+                    }
                     AgentMessage::Held(id) => AgentEvent::Held(id),
                     AgentMessage::Restored(header) => {
                         header.inspect(|_| environment.increment_count("peer checkpoint found"));

@@ -142,9 +142,10 @@ impl World {
         let fault = self.inject_lasting_fault(kind);
         let mut progress = (self.job.count_completed_calls(), self.environment.now);
         while let Some(job) = self.describe_running_job() {
-            // A worker that is cut off from the reply to its `finish` is left to wait. It may have results
-            // to write, and it would never be started again.
+            // With peer checkpoints turned off, a worker has no socket through which its agent could
+            // confirm its `finish`. It is left to wait, because it may have results to write.
             if kind == LastingFaultKind::IsolatedWorkers
+                && self.environment.scenario.peer_checkpoint_period.is_none()
                 && self.submitter.as_ref().is_some_and(Submitter::have_processes_finished)
             {
                 break;

@@ -10,6 +10,8 @@ pub struct StoreConfig {
     pub quota_bytes: u64,
     /// The time between reports to the control leader.
     pub report_interval: Duration,
+    /// How long the `finish` of a worker is retried after the worker has last asked for that.
+    pub finish_relay_timeout: Duration,
     /// The most concurrent transfers to holders. They share one rate, so each further one delays
     /// all the others.
     pub max_push_count: usize,
@@ -28,6 +30,7 @@ impl StoreConfig {
     pub fn new(quota_bytes: u64) -> Self {
         Self {
             quota_bytes,
+            finish_relay_timeout: Duration::from_secs(3),
             report_interval: Duration::from_secs(1),
             max_push_count: 2,
             max_push_count_per_holder: 1,

@@ -3,11 +3,13 @@
 //! The store keeps the newest checkpoint of each local worker and sends it to a holder; it is itself
 //! a holder for other agents; and it finds the newest copy when a worker recovers. `D` is a cheaply
 //! cloned handle to the data, which the store never reads. The store has its own connection to the
-//! control leader, and nothing in the supervision of workers waits for it.
+//! control leader, and nothing in the supervision of workers waits for it. That connection also
+//! carries the `finish` of a worker that has lost its own.
 
 mod config;
 mod context;
 mod copies;
+mod finishes;
 mod pacer;
 mod replication;
 mod search;
@@ -18,7 +20,7 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::ids::{ShardId, StoreId, Term};
+use tuplelog_protocol::ids::{Incarnation, ProcessId, ShardId, StoreId, Term};
 use tuplelog_protocol::message::{Channel, RequestId, Response, ServerMessage};
 use tuplelog_protocol::peer::{
     AgentMessage, CheckpointCopy, CheckpointLabel, CopyHeader, CopyQuery, CopyReport, Holder,
@@ -29,6 +31,7 @@ use tuplelog_router::{Completion, Endpoint, Transmit};
 pub use self::config::StoreConfig;
 use self::context::Context;
 pub use self::context::{SearchId, StoreAction, WorkerId};
+use self::finishes::FinishRelay;
 pub use self::pacer::{Pacer, PacerConfig};
 use self::replication::Replicator;
 use self::search::Search;
@@ -39,6 +42,7 @@ pub struct CheckpointStore<D> {
     replicator: Replicator,
     searches: BTreeMap<SearchId, Search>,
     last_search: SearchId,
+    finishes: FinishRelay,
     pending_report: Option<RequestId>,
     report_at: Instant,
     /// The term of the control leader that got the last report. A new one knows of no copy.
@@ -53,6 +57,7 @@ impl<D: Clone> CheckpointStore<D> {
             replicator: Replicator::default(),
             searches: BTreeMap::new(),
             last_search: SearchId(0),
+            finishes: FinishRelay::default(),
             pending_report: None,
             report_at: now,
             reported_term: None,
@@ -78,6 +83,20 @@ impl<D: Clone> CheckpointStore<D> {
         let search = Search::start(&mut self.context, self.last_search, worker, query);
         self.searches.insert(self.last_search, search);
         self.advance_state(now);
+    }
+
+    /// Sends the `finish` of a local worker. A [`StoreAction::Reply`] follows if it commits within
+    /// [`StoreConfig::finish_relay_timeout`] of the last such call.
+    pub fn relay_finish(
+        &mut self,
+        now: Instant,
+        worker: WorkerId,
+        process: ProcessId,
+        incarnation: Incarnation,
+    ) {
+        self.context.now = now;
+        let request = ControlRequest::Finish { process, incarnation };
+        self.finishes.relay_request(&mut self.context, worker, request);
     }
 
     /// Reserves memory for a copy from another agent, if the quota allows it. If this returns true,
@@ -158,6 +177,9 @@ impl<D: Clone> CheckpointStore<D> {
         self.context.now = now;
         while let Some(Completion { id, result }) = self.context.router.poll_completion() {
             self.pending_report.take_if(|report| *report == id);
+            if matches!(result, Ok(Response::Done)) {
+                self.finishes.handle_success(&mut self.context, id);
+            }
             let Ok(Response::Control(response)) = result else { continue };
             match *response {
                 ControlResponse::HolderPlan(plan) => self.apply_plan(plan),
@@ -170,6 +192,7 @@ impl<D: Clone> CheckpointStore<D> {
                 _ => {}
             }
         }
+        self.finishes.cancel_expired_requests(&mut self.context);
         self.searches.retain(|_, search| search.advance(&mut self.context));
         self.replicator.start_pushes(&mut self.context);
         let term = self.context.router.get_route(ShardId::CONTROL).map(|route| route.term);
@@ -226,6 +249,7 @@ impl<D: Clone> Endpoint for CheckpointStore<D> {
         (self.searches.values().filter_map(|search| search.poll_timeout(&self.context)))
             .chain(self.pending_report.is_none().then_some(self.report_at))
             .chain(self.replicator.poll_timeout())
+            .chain(self.finishes.poll_timeout())
             .chain(self.context.router.poll_timeout())
             .min()
     }

@@ -66,7 +66,7 @@ fn wait_for_steps(description: &str) -> Duration {
     start.elapsed() / STEP_COUNT as u32
 }
 
-/// Five servers, and three agents with one worker each.
+/// Three agents with one worker each.
 struct RingJob {
     _run: Background,
     cluster: TestCluster,
@@ -77,7 +77,7 @@ struct RingJob {
 
 impl RingJob {
     fn start() -> Self {
-        Self::start_on(start_cluster())
+        Self::start_on(start_cluster(5))
     }
 
     fn start_on(cluster: TestCluster) -> Self {
@@ -130,8 +130,8 @@ impl RingJob {
     }
 }
 
-fn start_cluster() -> TestCluster {
-    let (server_count, agent_count) = (5, WORKER_COUNT as u32);
+fn start_cluster(server_count: u32) -> TestCluster {
+    let agent_count = WORKER_COUNT as u32;
     TestCluster::start_with(LocalOptions { server_count, agent_count, ..Default::default() })
 }
 
@@ -208,10 +208,10 @@ fn leaders_leave_a_server_that_is_stopped_most_of_the_time() {
     });
 }
 
-#[test]
-fn leaders_and_replicas_leave_a_server_whose_disk_is_full() {
+/// Fills the disk of the victim, calls `check_job` after its eviction, and frees the disk again.
+fn run_job_with_full_disk(server_count: u32, check_job: fn(&RingJob)) {
     run_in_private_network(|network| {
-        let mut cluster = start_cluster();
+        let mut cluster = start_cluster(server_count);
         cluster.0.stop().unwrap();
         for node in cluster.0.nodes().iter().filter(|node| node.role == NodeRole::Server) {
             let directory = node.data_dir.display();
@@ -238,14 +238,28 @@ fn leaders_and_replicas_leave_a_server_whose_disk_is_full() {
                 "{} is evicted as a leader: it ran out of",
                 job.victim.name
             ));
-            wait_for_status(&job.cluster, "the replicas have moved", |status| {
-                status.under_replicated_shard_count == 0
-                    && status.shards.iter().all(|shard| !shard.servers.contains(&job.victim.name))
-            });
-            wait_for_steps("the job runs on the new replicas");
+            check_job(&job);
         });
         filler.set_len(0).unwrap();
         job.expect_return();
+    });
+}
+
+#[test]
+fn leaders_and_replicas_leave_a_server_whose_disk_is_full() {
+    run_job_with_full_disk(5, |job| {
+        wait_for_status(&job.cluster, "the replicas have moved", |status| {
+            status.under_replicated_shard_count == 0
+                && status.shards.iter().all(|shard| !shard.servers.contains(&job.victim.name))
+        });
+        wait_for_steps("the job runs on the new replicas");
+    });
+}
+
+#[test]
+fn job_continues_on_two_of_three_servers_while_one_disk_is_full() {
+    run_job_with_full_disk(3, |job| {
+        wait_for_status(&job.cluster, "the cluster is degraded", |status| !status.healthy);
     });
 }
 
@@ -277,5 +291,41 @@ fn worker_that_is_cut_off_from_all_servers_moves_although_its_agent_is_not() {
             });
         });
         assert_eq!(&job.worker_pids - &list_worker_pids(cluster), [isolated_pid].into());
+    });
+}
+
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_finishing_worker() {
+    let agent_ip = std::env::var("TUPLELOG_SOURCE_IP").unwrap().parse().unwrap();
+    let mut process = OpenOptions::new().source_ip(get_worker_ip(agent_ip).into()).open().unwrap();
+    std::fs::write(std::env::temp_dir().join("opened"), "").unwrap();
+    wait_for_file("disconnected");
+    process.finish().unwrap();
+    std::fs::write(std::env::temp_dir().join("result"), "").unwrap();
+}
+
+fn wait_for_file(name: &str) {
+    wait_until(name, || std::env::temp_dir().join(name).exists().then_some(()));
+}
+
+#[test]
+fn worker_that_is_cut_off_finishes_through_its_agent_and_writes_its_result() {
+    run_in_private_network(|network| {
+        let cluster = TestCluster::start(1);
+        let mut command = cluster.build_command("run --space test -n 1 --");
+        command.arg(std::env::current_exe().unwrap());
+        let run = Background::spawn(command.args([
+            "--exact",
+            "health::run_finishing_worker",
+            "--ignored",
+        ]));
+        wait_for_file("opened");
+        let worker_ip = get_worker_ip(cluster.0.get_node("agent-0").unwrap().ip);
+        // The request can commit, and its reply is lost.
+        network.drop_packets(&format!("ip daddr {worker_ip}"));
+        std::fs::write(std::env::temp_dir().join("disconnected"), "").unwrap();
+        wait_for_file("result");
+        run.expect_exit(0);
     });
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::LastCall;
 use crate::codec::Payload;
-use crate::ids::{AgentId, CheckpointId, Digest, ProcessId, SpaceId};
+use crate::ids::{AgentId, CheckpointId, Digest, Incarnation, ProcessId, SpaceId};
 
 /// The size of a part of the log of one process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,13 +98,16 @@ impl CopyQuery {
     }
 }
 
-/// From a worker to its agent. A worker has one request outstanding.
+/// From a worker to its agent. A worker has one `Save` or `Restore` outstanding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WorkerMessage {
     /// Keep the attached data, and send it to a holder. The reply is `Saved` or `Refused`.
     Save(CopyHeader),
     /// Find the newest match, on any agent. The reply is `Restored`.
     Restore(CopyQuery),
+    /// Relay a `finish` that the control shard has not answered. The worker repeats this until the
+    /// reply `Finished` arrives.
+    Finish(ProcessId, Incarnation),
 }
 
 /// From an agent to one of its workers.
@@ -116,6 +119,8 @@ pub enum AgentMessage {
     Refused,
     /// The match, whose data is attached, if there is one.
     Restored(Option<CopyHeader>),
+    /// The relayed `finish` has committed.
+    Finished,
     /// Not a reply: a holder has this checkpoint.
     Held(CheckpointId),
 }

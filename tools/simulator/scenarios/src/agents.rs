@@ -30,6 +30,8 @@ impl Cluster {
                         session.handle_agent_event(self.now, AgentEvent::Saved(copy));
                         session.handle_agent_event(self.now, AgentEvent::Held(label.id));
                     }
+                    // These agents have no connection to the servers.
+                    AgentRequest::Finish(..) => {}
                     AgentRequest::Restore(query) => {
                         let matches =
                             copies.iter().filter(|copy| query.matches(&copy.header.label));

@@ -63,6 +63,9 @@ async fn serve_worker(
                     let copy = CheckpointCopy { header, data: data.ok_or(io::ErrorKind::InvalidData)? };
                     store.update(|store, now| store.save_copy(now, worker, copy));
                 }
+                (WorkerMessage::Finish(process, incarnation), _) => {
+                    store.update(|store, now| store.relay_finish(now, worker, process, incarnation));
+                }
                 (WorkerMessage::Restore(query), _) => {
                     store.update(|store, now| store.start_search(now, worker, query));
                 }
