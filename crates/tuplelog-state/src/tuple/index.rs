@@ -10,10 +10,14 @@ use tuplelog_collections::PackedSet;
 use tuplelog_protocol::ids::{SpaceId, TupleId};
 use tuplelog_protocol::key::{Fields, TemplateKey};
 
-use super::index_entries::{Entry, IndexEntries};
+use super::index_entries::IndexEntries;
 use super::limits::{IndexEviction, TupleLimits};
 use super::shape::{Shape, hash_template};
 use super::store::{TupleRecord, TupleStore};
+
+/// A build step scans this many records for each tuple that it may insert. Each step is one consensus
+/// round, and a record that is only pinned, or is in another space, needs no hash and no insertion.
+const SCANNED_RECORDS_PER_TUPLE: usize = 16;
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Index {
@@ -34,14 +38,16 @@ impl Index {
         Self { shape, last_use, entries: IndexEntries::default(), build_cursor }
     }
 
-    /// Adds at most `record_count` of the records that the index does not cover yet.
-    fn advance_build(&mut self, space: SpaceId, store: &TupleStore, record_count: usize) {
+    /// Adds at most `tuple_count` of the live tuples that the index does not cover yet.
+    fn advance_build(&mut self, space: SpaceId, store: &TupleStore, tuple_count: usize) {
         let Some(cursor) = self.build_cursor else { return };
         let mut records = store.iter_from(cursor);
-        let make_entry = |(id, record): (TupleId, &TupleRecord)| -> Option<Entry> {
-            Some((self.shape.hash_tuple(record.get_live_key(space)?.fields())?, id))
-        };
-        self.entries.insert_all(records.by_ref().take(record_count).filter_map(make_entry));
+        let entries = (records.by_ref())
+            .take(tuple_count.saturating_mul(SCANNED_RECORDS_PER_TUPLE))
+            .filter_map(|(id, record)| Some((record.get_live_key(space)?, id)))
+            .take(tuple_count)
+            .filter_map(|(key, id)| Some((self.shape.hash_tuple(key.fields())?, id)));
+        self.entries.insert_all(entries);
         self.build_cursor = records.next().map(|(id, _)| id);
     }
 }
