@@ -47,3 +47,23 @@ fn one_more_shape_of_template_rebuilds_few_indexes() {
     assert_eq!(measure_miss_ratio(TupleLimits::PRODUCTION, 256), 0.0);
     assert!(measure_miss_ratio(TupleLimits::PRODUCTION, 257) < 0.02);
 }
+
+#[test]
+fn records_that_are_not_live_in_the_space_add_few_steps_to_an_index_build() {
+    let key = TupleKey::from(&Tuple(vec![Value::Int(0)]));
+    let template = TemplateKey::from(&Template(vec![FieldType::Int.into()]));
+    let count_build_steps = |space, key| {
+        let mut state = TupleState::default();
+        state.apply(TupleCommand::SetLimits(TupleLimits::TINY), &mut Vec::new());
+        for _ in 0..640 {
+            state.store.insert(space, key, &TupleBody::Inline(Payload::default()), &mut Vec::new());
+        }
+        (1..).find(|_| {
+            state.apply(TupleCommand::BuildIndex(SPACE, template.clone()), &mut Vec::new());
+            state.is_indexed(SPACE, &template)
+        })
+    };
+    assert_eq!(count_build_steps(SPACE, Some(&key)), Some(160));
+    assert_eq!(count_build_steps(SPACE, None), Some(10));
+    assert_eq!(count_build_steps(SpaceId(2), Some(&key)), Some(10));
+}
