@@ -159,15 +159,25 @@ impl Agent {
 
     fn handle_list_update(&mut self, update: ListUpdate) {
         match update {
-            ListUpdate::Newer(list) => self.apply_list(list),
+            ListUpdate::Next(list) if !self.contradicts_last_list(&list) => self.apply_list(list),
             ListUpdate::First(list) if !self.has_obsolete_workers(&list) => self.apply_list(list),
-            ListUpdate::First(_) | ListUpdate::Rollback => {
+            ListUpdate::First(_) | ListUpdate::Next(_) | ListUpdate::Rollback => {
                 tracing::warn!("the servers were restored from a backup; restarting the workers");
                 self.supervisors.values_mut().for_each(|own| own.target = Target::Obsolete);
                 self.registration.forget_version(&self.context);
             }
         }
         self.recorded_workers.clear();
+    }
+
+    /// Within one history, the epoch of a process never decreases, and its id is never reused.
+    fn contradicts_last_list(&self, list: &AssignmentList) -> bool {
+        list.assignments.iter().any(|new| {
+            let target = self.supervisors.get(&new.process).map(|own| &own.target);
+            let Some(Target::Assigned(old)) = target else { return false };
+            new.epoch < old.epoch
+                || (new.job, &new.space, &new.name) != (old.job, &old.space, &old.name)
+        })
     }
 
     /// Returns whether obsolete workers are still ending, or a record is ahead of `first_list`.

@@ -23,7 +23,8 @@ enum PollState {
 pub(super) enum ListUpdate {
     /// The first list, which the leader has confirmed to be current.
     First(AssignmentList),
-    Newer(AssignmentList),
+    /// Its version is at least that of the last list. Restored servers reuse versions for other lists.
+    Next(AssignmentList),
     /// A confirmed list is older than an earlier one, so the servers were restored from a backup.
     Rollback,
 }
@@ -96,7 +97,7 @@ impl Registration {
         context.router.report_outage(context.now, OutageReport::IsolatedWorker(self.descriptor.id));
     }
 
-    /// Schedules the next poll, and returns what is new in `result`.
+    /// Schedules the next poll, and returns what `result` shows.
     pub fn handle_poll_response(
         &mut self,
         context: &mut Context,
@@ -111,12 +112,11 @@ impl Registration {
                     Ordering::Less if is_confirmed => return Some(ListUpdate::Rollback),
                     Ordering::Less => self.is_confirming = true,
                     // The leader holds a poll only for a limited time.
-                    Ordering::Equal => self.poll = PollState::Due(context.now),
-                    Ordering::Greater => {
+                    Ordering::Equal | Ordering::Greater => {
                         self.poll = PollState::Due(context.now);
                         return Some(match self.known_version.replace(list.version) {
                             None => ListUpdate::First(list),
-                            Some(_) => ListUpdate::Newer(list),
+                            Some(_) => ListUpdate::Next(list),
                         });
                     }
                 }

@@ -106,3 +106,32 @@ fn restart_is_delayed_only_after_repeated_quick_failures() {
     let get_delay = |count| AgentConfig::default().get_restart_delay(count).as_millis();
     assert_eq!([0, 3, 4, 5, 9, u32::MAX].map(get_delay), [0, 0, 100, 200, 3200, 5000]);
 }
+
+#[test]
+fn list_of_restored_servers_kills_the_workers_even_if_its_version_has_caught_up() {
+    let reused_id = Assignment { name: "other-0".into(), ..build_assignment(2) };
+    for (version, restored) in [(5, build_assignment(1)), (6, build_assignment(1)), (5, reused_id)]
+    {
+        let descriptor = AgentDescriptor {
+            id: 1.into(),
+            name: "agent-0".into(),
+            rack: "rack-0".into(),
+            slot_count: 1,
+            spare_slot_count: 0,
+        };
+        let mut agent = Agent::new(Instant::now(), AgentConfig::default(), descriptor, [], 0);
+        let mut deliver_list = |version, assignment| {
+            let list = AssignmentList { version, assignments: vec![assignment] };
+            let result = Ok(Some(ControlResponse::Assignments(list)));
+            let update = agent.registration.handle_poll_response(&mut agent.context, result);
+            agent.handle_list_update(update.unwrap());
+            agent.handle_timeout(agent.context.now);
+            Vec::from_iter(std::iter::from_fn(|| agent.poll_action()))
+        };
+        assert_eq!(deliver_list(5, build_assignment(2)), [Action::Spawn(build_assignment(2))]);
+        assert_eq!(deliver_list(5, build_assignment(2)), []);
+
+        let kill = Action::Signal(build_assignment(2).get_id(), StopSignal::Kill);
+        assert_eq!(deliver_list(version, restored), [kill]);
+    }
+}
