@@ -36,8 +36,8 @@ templates cannot express a wildcard tag with two bound integers, so that one tem
   written by the time this was traced.
 - Workers that were cut off without their agent never moved. The simulator did not pass their signal to the agent.
 - A full disk stalled the job in 6 of 13 runs, each with as many servers as replicas. The replicas have nowhere to go, and puts
-  wait rather than continue on fewer copies. The fault is now injected only when a spare server exists; the stall remains.
+  wait rather than continue on fewer copies. [Remaining stalls](remaining-stalls.md) has the fix.
 - After five kills without progress the scheduler moved a process, but decided so only once the next worker had opened. It
   thus killed a healthy worker, in about 1 of 1,300 seeds.
 - A `finish` committed just before the workers of its machine were cut off. The worker waits for the reply, so the job stays
-  `Running` until the link returns. Killing it would lose whatever it does after `finish`, so the check allows this wait.
+  `Running` until the link returns. Killing it would lose whatever it does after `finish`, so its agent now relays the call.

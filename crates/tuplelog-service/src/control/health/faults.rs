@@ -93,12 +93,16 @@ fn has_room_elsewhere(cluster: &Cluster, servers: &Observations, store: StoreId)
                 || has_more_room(server, &servers[&store])
         })
     };
-    let mut records =
-        cluster.placements().values().filter(|record| record.stores().any(|own| own == store));
-    records.all(|record| match record.stores().count() {
-        1 => can_move_replicas,
-        member_count => 2 * record.stores().filter(has_room).count() > member_count,
-    })
+    let mut records = cluster
+        .placements()
+        .values()
+        .filter(|record| record.stores().any(|own| own == store))
+        .peekable();
+    (can_move_replicas || records.peek().is_some())
+        && records.all(|record| match record.stores().count() {
+            1 => can_move_replicas,
+            member_count => 2 * record.stores().filter(has_room).count() > member_count,
+        })
 }
 
 /// A much larger disk counts even when it is full itself. Its own pressure then slows the producers,

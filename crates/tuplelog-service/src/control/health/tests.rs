@@ -1,8 +1,8 @@
 //! The verdicts of the health monitor, on up to five servers with scripted measurements.
 
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
-use tuplelog_protocol::ids::{Incarnation, ProcessId};
-use tuplelog_state::control::ClusterCommand;
+use tuplelog_protocol::ids::{Incarnation, PlacementVersion, ProcessId, ShardId};
+use tuplelog_state::control::{ClusterCommand, PlacementChange};
 
 use super::*;
 
@@ -36,6 +36,19 @@ impl Model {
             .apply(ClusterCommand::Bootstrap(ClusterSettings::new(server_count), StoreId(0)))
             .unwrap();
         assert_eq!(model.run_for(5), []);
+        model
+    }
+
+    /// Three servers with equal disks, and a shard that has a replica on each.
+    fn without_spare_server() -> Self {
+        let mut model = Self { disk_capacities_bytes: [1 << 30; 5], ..Self::with_server_count(3) };
+        let placement = PlacementChange {
+            shard: ShardId::tuple(0),
+            base_version: PlacementVersion(0),
+            stores: (0..3).map(StoreId).collect(),
+            preferred_leader: None,
+        };
+        model.cluster.apply(ClusterCommand::Place(vec![placement])).unwrap();
         model
     }
 
@@ -149,7 +162,7 @@ fn full_server_is_evicted_only_while_others_have_room() {
 
 #[test]
 fn full_disk_without_a_spare_server_is_evicted_until_a_shard_needs_it() {
-    let mut model = Model { disk_capacities_bytes: [1 << 30; 5], ..Model::with_server_count(3) };
+    let mut model = Model::without_spare_server();
     (model.pressures[1], model.disk_capacities_bytes[1]) = (Pressure::Depleted, 1 << 20);
     assert_eq!(model.run_for(1), [StoreId(1)]);
     (model.pressures[0], model.pressures[2]) = (Pressure::Full, Pressure::Exhausted);
@@ -160,7 +173,7 @@ fn full_disk_without_a_spare_server_is_evicted_until_a_shard_needs_it() {
 
 #[test]
 fn first_of_three_equal_disks_to_fill_is_not_evicted() {
-    let mut model = Model { disk_capacities_bytes: [1 << 30; 5], ..Model::with_server_count(3) };
+    let mut model = Model::without_spare_server();
     model.pressures[1] = Pressure::Full;
     assert_eq!(model.run_for(5), []);
     model.pressures = [Pressure::Full; 5];

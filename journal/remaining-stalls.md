@@ -1,0 +1,49 @@
+# Stalls that the simulator had exempted
+
+## One full disk among three
+
+A full server was evicted only if three others had room for its replicas. With three servers, its pressure therefore
+refused every put, although a majority could write. Only the last option was built.
+
+| When to continue on two copies | Judgement |
+|---|---|
+| The majority is below `Full` | One of three equal disks always fills first, so every backlog would cost a copy. |
+| The majority is `Normal` | A later backlog ends the eviction. The full disk is `Depleted`, and refuses the checkpoints and covered puts that would drain it. |
+| **Its capacity is under 3/4 of the majority's, or it is `Depleted` and they are below `Full`** | Capacity, the used plus the available bytes, falls when another program fills the disk, and not with a backlog. |
+
+A much smaller disk looks the same as a filled one, and is evicted too. One server with a lower memory limit still slows the producers.
+
+In 60 seeds with as many servers as replicas, 50 reached the fault, and none stalled. On real processes, 1,500 puts of 30 KB
+across the fault took 11.4 s on three servers and 9.5 s on five (one run, unoptimized, on a busy machine).
+
+## A lost reply to `finish`
+
+A worker that is cut off after its `finish` commits is not moved, because its process has finished. Killing it loses the results
+that it writes afterwards, and ending the job without it reports success before they exist. So the worker repeats the call through
+the socket of its agent. The agent gives up 3 s after the last repetition: a request that outlived its worker could finish the
+process of servers that were restored from a backup. On real processes the whole test takes 3.8 s.
+
+An agent without peer checkpoints has no socket, so the simulator keeps the exemption for that setting.
+
+## Jobs that were slow, not stalled
+
+Three seeds exceeded the 300 s limit, but no gap between two calls was longer than 19 s. Puts stayed at a median of 0.2 to 0.4 s,
+while polls came to take up to 23 s. The first guess was payload reads behind the scrubber, because all three had no cache and 30 ms disks.
+They also had no checkpoints and `TupleLimits::TINY`, which drops indexes often and rebuilds four records per commit. Pinned
+records counted toward those four, so each rebuild took longer than the last.
+
+A step now inserts as many live tuples as before, but may scan 16 times as many records. In 16 seeds of that kind, the old
+step failed one, and the other 15 took 0.6 simulated hours. The new step failed none, and all 16 took 0.3 hours.
+The time of a production step that scans 524,288 pinned records was not measured.
+
+## Servers restored from a backup
+
+An agent now applies a list with its own version, and takes a lower epoch or a reused process id as proof of a restore.
+
+A worker that runs through a restore can still leave a gap in its log. The manual says to stop the workers first. Options:
+
+| Option | Judgement |
+|---|---|
+| Each call names the previous call on its shard | A shard that the process has not used since the backup accepts it, and the gap is there. |
+| After losing all connections, the client confirms its last call | The router has to hold its retransmissions, and a call then depends on a second shard. |
+| A history id in every call | Sound if the operator declares the restore, which otherwise looks like a power loss of all servers. It changes the stored call header. |
