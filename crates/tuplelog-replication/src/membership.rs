@@ -51,6 +51,12 @@ impl Membership {
         !self.voters.is_empty() && self.iter_members().all(|member| ids.insert(member.replica))
     }
 
+    /// Returns whether a majority remains without any one voter. A shard with one replica has two
+    /// voters while it moves, and needs both.
+    pub fn can_commit_without_one_voter(&self) -> bool {
+        self.voters.len() > 2
+    }
+
     pub fn to_conf_state(&self) -> ConfState {
         let list_ids = |members: &[Member]| members.iter().map(|member| member.replica.0).collect();
         ConfState {

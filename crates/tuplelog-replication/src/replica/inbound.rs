@@ -83,6 +83,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             RaftKind::Append
                 if context.resources.eviction == Some(EvictionCause::Full)
                     && context.resources.get_pressure() >= Pressure::Full
+                    && self.membership.can_commit_without_one_voter()
                     && self.address.shard != ShardId::CONTROL =>
             {
                 false

@@ -177,12 +177,12 @@ impl<M: StateMachine, T> Replica<M, T> {
     }
 
     /// Returns the highest pressure that a responsive peer has reported, except for those that are
-    /// being replaced because they are full.
+    /// evicted as full and not needed for a majority.
     pub fn get_peer_pressure(&self, tick: u64) -> Pressure {
-        let peers = self
-            .peers
-            .iter()
-            .filter(|peer| peer.is_responsive(tick) && peer.eviction != Some(EvictionCause::Full));
+        let needs_every_voter = !self.membership.can_commit_without_one_voter();
+        let peers = (self.peers.iter())
+            .filter(|peer| peer.is_responsive(tick))
+            .filter(|peer| needs_every_voter || peer.eviction != Some(EvictionCause::Full));
         peers.map(|peer| peer.pressure).max().unwrap_or_default()
     }
 
