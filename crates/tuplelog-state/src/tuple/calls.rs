@@ -119,7 +119,9 @@ impl TupleState {
     pub(super) fn revoke_incarnations(&mut self, revocation: &Revocation, effects: &mut Effects) {
         let (space, checkpoint) = (revocation.space, CheckpointMark::default());
         for &(process, revoked) in &revocation.incarnations {
-            let fence = Fence { space, process, incarnation: revoked.next(), checkpoint };
+            // A leader refuses the last incarnation, but no command may make apply panic.
+            let incarnation = revoked.0.saturating_add(1).into();
+            let fence = Fence { space, process, incarnation, checkpoint };
             // A shard that refuses the successor also refuses `revoked`.
             let _ = self.apply_fence(&fence, effects);
         }
