@@ -39,11 +39,12 @@ The time of a production step that scans 524,288 pinned records was not measured
 ## Servers restored from a backup
 
 An agent now applies a list with its own version, and takes a lower epoch or a reused process id as proof of a restore.
+It thus also kills a worker that makes no call, and so never runs [its own check](restored-backups.md).
 
-A worker that runs through a restore can still leave a gap in its log. The manual says to stop the workers first. Options:
+## Shards with one replica
 
-| Option | Judgement |
-|---|---|
-| Each call names the previous call on its shard | A shard that the process has not used since the backup accepts it, and the gap is there. |
-| After losing all connections, the client confirms its last call | The router has to hold its retransmissions, and a call then depends on a second shard. |
-| A history id in every call | Sound if the operator declares the restore, which otherwise looks like a power loss of all servers. It changes the stored call header. |
+Such a shard has two voters while it moves. A voter that was evicted as full dropped every entry, its own removal too.
+It now drops entries only among three or more voters.
+
+A machine that could not reach the first of two servers renewed its lease through the second. It could not fetch assignments
+or open processes, and only reports of open processes caused a move. The reports of its agent now count too.

@@ -528,3 +528,15 @@ fn silent_leader_is_replaced_within_the_turns_of_its_followers() {
         simulation.run_until(850, |this| this.find_leader(0).is_some());
     }
 }
+
+#[test]
+fn only_replica_moves_off_a_server_that_is_evicted_as_full() {
+    let mut simulation = Simulation::new(1, 2, &[&[0]]);
+    simulation.run_for(3_000);
+    simulation.load_percent = 0;
+    simulation.get_host(0).set_quota_bytes(Some(1));
+    simulation.get_host(0).set_eviction(Some(EvictionCause::Full));
+    simulation.move_shard(0, &[1]);
+    simulation.run_until(30_000, |this| this.controller.is_converged());
+    assert_eq!(simulation.find_leader(0), Some(1));
+}

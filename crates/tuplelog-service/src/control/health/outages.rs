@@ -45,8 +45,8 @@ impl Outages {
         counts
     }
 
-    /// Returns the processes that reach too few servers for evictions to help, and the agents with
-    /// a worker that reaches none.
+    /// Returns the processes and agents that reach too few servers for evictions to help, and the
+    /// agents with a worker that reaches none.
     pub fn list_isolated_holders(
         &self,
         config: &HealthConfig,
@@ -59,11 +59,10 @@ impl Outages {
             OutageReport::IsolatedWorker(agent) => Some(LeaseHolder::Agent(agent)),
             OutageReport::Unreachable { .. } => None,
         });
-        let processes = (group_by_reporter(lasting).into_iter())
+        let reporters = (group_by_reporter(lasting).into_iter())
             .filter(|(_, stores)| stores.len() > get_eviction_limit(server_count))
-            .filter_map(|(reporter, _)| reporter)
-            .filter(|holder| matches!(holder, LeaseHolder::Process(..)));
-        agents.chain(processes).collect()
+            .filter_map(|(reporter, _)| reporter);
+        agents.chain(reporters).collect()
     }
 }
 

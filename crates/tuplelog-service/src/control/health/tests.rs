@@ -142,6 +142,14 @@ fn process_that_reaches_only_a_minority_is_at_fault_itself() {
 }
 
 #[test]
+fn agent_that_reaches_only_one_of_two_servers_is_at_fault_itself() {
+    let (mut model, agent) = (Model::with_server_count(2), LeaseHolder::Agent(1.into()));
+    model.outages.push(OutageReport::Unreachable { reporter: Some(agent), store: StoreId(0) });
+    assert_eq!(model.run_for(5), []);
+    assert_eq!(model.monitor.list_isolated_holders(), [agent]);
+}
+
+#[test]
 fn failed_connections_to_a_restarting_server_do_not_evict_it() {
     let mut model = Model { silent_server: Some(1), ..Model::new() };
     model.run_for(2);
