@@ -2,13 +2,13 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
 use tuplelog_protocol::job::{AssignmentId, Launch};
+use tuplelog_transport::create_trusted_directory;
 
 use crate::error::AgentError;
 use crate::process::ProcessRecord;
@@ -57,8 +57,8 @@ impl DataDirectory {
     pub fn lock(path: &Path) -> Result<Self, AgentError> {
         let path = std::path::absolute(path).map_err(AgentError::for_path(path))?;
         for name in [WORKERS_DIRECTORY, FIFOS_DIRECTORY] {
-            let created = fs::DirBuilder::new().recursive(true).mode(0o700).create(path.join(name));
-            created.map_err(AgentError::for_path(&path))?;
+            create_trusted_directory(&path.join(name), 0o700)
+                .map_err(AgentError::for_path(&path))?;
         }
         let lock = File::create(path.join("lock")).map_err(AgentError::for_path(&path))?;
         let deadline = Instant::now() + LOCK_TIMEOUT;
@@ -145,4 +145,25 @@ fn read_records(directory: &Path) -> io::Result<Vec<ProcessRecord<WorkerMetadata
     }
     records.sort_by_key(|record| record.metadata.process);
     Ok(records)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{PermissionsExt, chown};
+
+    use super::*;
+
+    #[test]
+    fn directory_that_another_user_created_first_is_refused() {
+        let parent = tempfile::tempdir().unwrap();
+        fs::set_permissions(&parent, fs::Permissions::from_mode(0o1777)).unwrap();
+        let path = parent.path().join("agent");
+        DataDirectory::lock(&path).unwrap();
+        // Only root can change the owner.
+        if rustix::process::geteuid().is_root() {
+            chown(&path, Some(12345), None).unwrap();
+            let error = DataDirectory::lock(&path).unwrap_err();
+            assert!(format!("{error:?}").contains("user id 12345"), "{error:?}");
+        }
+    }
 }

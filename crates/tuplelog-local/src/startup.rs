@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use tuplelog_admin::Admin;
 use tuplelog_admin::status::{StatusReport, get_status};
 use tuplelog_agent::process::ProcessHandle;
-use tuplelog_transport::create_cluster_files;
+use tuplelog_transport::{create_cluster_files, create_trusted_directory};
 
 use crate::cluster::{LocalCluster, NODES_FILE, write_json};
 use crate::error::LocalError;
@@ -33,7 +33,7 @@ impl LocalCluster {
         options: &LocalOptions,
     ) -> Result<Self, LocalError> {
         options.validate()?;
-        fs::create_dir_all(directory).map_err(LocalError::for_path(directory))?;
+        create_trusted_directory(directory, 0o777).map_err(LocalError::for_path(directory))?;
         let _lock = lock_directory(directory)?;
         let previous = LocalOptions::load(directory)?;
         let is_new = previous.is_none();

@@ -17,6 +17,7 @@ use crate::config_value::{self, deserialize_path, expand_home};
 use crate::credential_files::{AUTHORITY_FILE, FileContents, generate_credential_files};
 use crate::credentials::{Credentials, ROLES, get_role_name};
 use crate::error::ClusterFileError;
+use crate::trusted_directory::create_trusted_directory;
 
 const RENDEZVOUS_DIRECTORY: &str = "rendezvous";
 const BOOTSTRAP_TOKEN_FILE: &str = "bootstrap-token";
@@ -176,7 +177,7 @@ pub fn create_cluster_files(
 }
 
 fn write_files(directory: &Path, files: &[FileContents]) -> io::Result<()> {
-    fs::create_dir_all(directory.join(RENDEZVOUS_DIRECTORY))?;
+    create_trusted_directory(&directory.join(RENDEZVOUS_DIRECTORY), 0o777)?;
     for (path, mode, text) in files {
         let mut file = fs::File::options().write(true).create_new(true).mode(*mode).open(path)?;
         file.write_all(text.as_bytes())?;

@@ -35,6 +35,7 @@ mod rendezvous;
 mod sealed_memory;
 mod socket;
 mod tls;
+mod trusted_directory;
 
 pub use backoff::Backoff;
 pub use cluster_client::{ClusterClient, RequestError};
@@ -50,3 +51,4 @@ pub use listener::{Accepted, Incoming, Listener};
 pub use local_socket::{LocalListener, LocalSocket};
 pub use publication::Publication;
 pub use sealed_memory::{MemoryWriter, SealedMemory};
+pub use trusted_directory::create_trusted_directory;

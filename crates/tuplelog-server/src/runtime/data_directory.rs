@@ -10,7 +10,6 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -24,7 +23,7 @@ use tuplelog_storage::marker_directory::{
     remove_marker_directories,
 };
 use tuplelog_storage::{Fence, is_log_file_name};
-use tuplelog_transport::ClusterFile;
+use tuplelog_transport::{ClusterFile, create_trusted_directory};
 
 use super::ServerError;
 use super::options::ServerConfig;
@@ -117,7 +116,7 @@ impl DataDirectory {
             return Err(ServerError::Damaged(format!("log {log_path:?} is missing")));
         }
         let mut file_system =
-            RealFileSystem::open(&log_path, &self.get_rollback_marker_path(engine))
+            RealFileSystem::open(&log_path, &self.prepare_rollback_marker_path(engine)?)
                 .map_err(describe_io("open", &log_path))?;
         file_system.set_parent_fence(Arc::clone(&self.fence));
         Ok(file_system)
@@ -150,7 +149,7 @@ impl DataDirectory {
     /// Empties the rollback markers of the store, because they vouch for an old copy.
     pub fn discard_rollback_markers(&self) -> Result<(), ServerError> {
         self.layout().engines().try_for_each(|engine| {
-            let path = self.get_rollback_marker_path(engine);
+            let path = self.prepare_rollback_marker_path(engine)?;
             self.fence.replace_file(&path, &[]).map(drop).map_err(describe_io("replace", &path))
         })
     }
@@ -184,8 +183,11 @@ impl DataDirectory {
         self.path.join(format!("{STORE_DIRECTORY_PREFIX}{}", self.store()))
     }
 
-    fn get_rollback_marker_path(&self, engine: EngineId) -> PathBuf {
-        self.rollback_marker_directory.join(format!("{}-{engine}", self.store()))
+    /// A cleanup of temporary files may have removed the marker directory since the start, and other
+    /// users know its name by then.
+    fn prepare_rollback_marker_path(&self, engine: EngineId) -> Result<PathBuf, ServerError> {
+        let directory = create_private_directory(&self.rollback_marker_directory)?;
+        Ok(directory.join(format!("{}-{engine}", self.store())))
     }
 
     fn write_identity(&self) -> io::Result<()> {
@@ -308,8 +310,7 @@ fn generate_store_id() -> StoreId {
 }
 
 fn create_private_directory(path: &Path) -> Result<PathBuf, ServerError> {
-    let created = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
-    created.and_then(|()| path.canonicalize()).map_err(describe_io("create", path))
+    create_trusted_directory(path, 0o700).map_err(describe_io("create", path))
 }
 
 fn describe_io(verb: &str, path: &Path) -> impl FnOnce(io::Error) -> ServerError {
@@ -318,7 +319,34 @@ fn describe_io(verb: &str, path: &Path) -> impl FnOnce(io::Error) -> ServerError
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+
     use super::*;
+
+    #[test]
+    fn removed_marker_directory_is_recreated_private_and_refused_if_another_user_owns_it() {
+        let [data, marker_parent] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        fs::set_permissions(&marker_parent, fs::Permissions::from_mode(0o1777)).unwrap();
+        let marker_directory = marker_parent.path().join("markers");
+        let identity_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("testdata/format-1");
+        let directory = DataDirectory {
+            path: data.path().to_owned(),
+            rollback_marker_directory: marker_directory.clone(),
+            identity: read_identity(&identity_directory).unwrap().unwrap(),
+            is_committed: false.into(),
+            fence: Arc::new(Fence::acquire(&data.path()).unwrap()),
+            _lock: tempfile::tempfile().unwrap(),
+        };
+        let open_log =
+            || directory.open_log(directory.layout().engines().next().unwrap()).map(drop);
+        open_log().unwrap();
+        assert_eq!(marker_directory.metadata().unwrap().mode() & 0o777, 0o700);
+        // Only root can change the owner.
+        if rustix::process::geteuid().is_root() {
+            chown(&marker_directory, Some(12345), None).unwrap();
+            assert!(open_log().unwrap_err().to_string().contains("user id 12345"));
+        }
+    }
 
     #[test]
     fn retired_store_is_deleted_with_its_rollback_markers_and_no_others() {
