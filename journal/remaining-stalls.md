@@ -9,7 +9,10 @@ refused every put, although a majority could write. Only the last option was bui
 |---|---|
 | The majority is below `Full` | One of three equal disks always fills first, so every backlog would cost a copy. |
 | The majority is `Normal` | A later backlog ends the eviction. The full disk is `Depleted`, and refuses the checkpoints and covered puts that would drain it. |
-| **Its capacity is under 3/4 of the majority's, or it is `Depleted` and they are below `Full`** | Capacity, the used plus the available bytes, falls when another program fills the disk, and not with a backlog. |
+| **Its capacity is under 3/4 of the majority's, or under 9/10 while it is `Depleted` and they are below `Full`** | Capacity, the used plus the available bytes, falls when another program fills the disk, and not with a backlog. |
+
+The first version evicted any `Depleted` server. With a broken link between the other two, that left no majority, in 1 of 45 seeds
+with small quotas. Hence the 9/10, and the condition that the others reach each other.
 
 A much smaller disk looks the same as a filled one, and is evicted too. One server with a lower memory limit still slows the producers.
 

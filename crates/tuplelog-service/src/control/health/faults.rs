@@ -87,10 +87,16 @@ fn is_busy(config: &HealthConfig, servers: &Observations, store: StoreId) -> boo
 fn has_room_elsewhere(cluster: &Cluster, servers: &Observations, store: StoreId) -> bool {
     let targets = servers.values().filter(|server| server.pressure == Pressure::Normal);
     let can_move_replicas = targets.count() >= cluster.replica_count();
+    let reaches_other_servers = |server: &Observation| {
+        let mut links = server.links.iter();
+        links.all(|(peer, quality)| {
+            *quality != LinkQuality::Unreachable || *peer == store || !servers.contains_key(peer)
+        })
+    };
     let has_room = |member: &StoreId| {
         servers.get(member).is_some_and(|server| {
             can_move_replicas && server.pressure < Pressure::Full
-                || has_more_room(server, &servers[&store])
+                || has_more_room(server, &servers[&store]) && reaches_other_servers(server)
         })
     };
     let mut records = cluster
@@ -111,7 +117,10 @@ fn has_more_room(server: &Observation, full_server: &Observation) -> bool {
     if full_server.disk_capacity_bytes < server.disk_capacity_bytes / 4 * 3 {
         server.pressure < Pressure::Depleted
     } else {
-        server.pressure < Pressure::Full && full_server.pressure == Pressure::Depleted
+        // An equal disk is full of its own data, and needs the entries that free it.
+        full_server.disk_capacity_bytes < server.disk_capacity_bytes / 10 * 9
+            && server.pressure < Pressure::Full
+            && full_server.pressure == Pressure::Depleted
     }
 }
 

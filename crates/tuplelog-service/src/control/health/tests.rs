@@ -184,6 +184,8 @@ fn first_of_three_equal_disks_to_fill_is_not_evicted() {
     let mut model = Model::without_spare_server();
     model.pressures[1] = Pressure::Full;
     assert_eq!(model.run_for(5), []);
+    model.pressures[1] = Pressure::Depleted;
+    assert_eq!(model.run_for(5), []);
     model.pressures = [Pressure::Full; 5];
     model.pressures[1] = Pressure::Depleted;
     assert_eq!(model.run_for(5), []);
