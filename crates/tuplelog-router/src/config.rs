@@ -55,6 +55,9 @@ pub struct RouterConfig {
     pub max_forward_count: u32,
     /// The mean time for which a client keeps a relay.
     pub relay_duration: Duration,
+    /// A forwarded call that takes this long starts that time again. A direct one would soon be
+    /// overdue, and its recovery and route queries would add several packets to the queue.
+    pub relay_renewal_latency: Duration,
     /// The lower limit of the time after which a forwarded call is sent again.
     pub min_forward_timeout: Duration,
     /// The upper limit of that time.
@@ -87,10 +90,11 @@ impl Default for RouterConfig {
             min_failure_interval: Duration::from_secs(1),
             outage_probe_interval: Duration::from_secs(2),
             isolation_timeout: Duration::from_secs(3),
-            min_congestion_delay: Duration::from_millis(10),
+            min_congestion_delay: Duration::from_millis(20),
             congestion_ratio: 2,
             max_forward_count: 2,
-            relay_duration: Duration::from_secs(20),
+            relay_duration: Duration::from_secs(5),
+            relay_renewal_latency: Duration::from_millis(100),
             min_forward_timeout: Duration::from_millis(400),
             max_forward_timeout: Duration::from_secs(4),
             forward_batch_interval: Duration::from_millis(2),

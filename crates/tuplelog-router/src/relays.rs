@@ -65,8 +65,21 @@ impl Relays {
     }
 
     /// Records how long `leader` took for a call that waited for no tuple.
-    pub fn record_latency(&mut self, leader: StoreId, latency: Duration) {
-        self.0.entry(leader).or_default().latencies.push(latency);
+    pub fn record_latency(
+        &mut self,
+        config: &RouterConfig,
+        now: Instant,
+        leader: StoreId,
+        latency: Duration,
+        random: &mut fastrand::Rng,
+    ) {
+        let server = self.0.entry(leader).or_default();
+        server.latencies.push(latency);
+        if latency >= config.relay_renewal_latency
+            && let Some((relay, _)) = server.get_relay(now - latency)
+        {
+            server.relay = Some((relay, draw_relay_end(config, now, random)));
+        }
     }
 
     /// Records the network `delay` of a call to `store`, and starts forwarding if it is high.
@@ -87,7 +100,7 @@ impl Relays {
             && let Some((relay, median_delay)) = self.draw_relay(now, store, random)
             && delay >= config.congestion_ratio * median_delay
         {
-            let end = now + config.relay_duration.mul_f64(0.5 + random.f64());
+            let end = draw_relay_end(config, now, random);
             self.0.entry(store).or_default().relay = Some((relay, end));
         }
     }
@@ -132,4 +145,8 @@ impl Relays {
         let &(median_delay, _) = others.last()?;
         random.choice(others).map(|(_, relay)| (relay, median_delay))
     }
+}
+
+fn draw_relay_end(config: &RouterConfig, now: Instant, random: &mut fastrand::Rng) -> Instant {
+    now + config.relay_duration.mul_f64(0.5 + random.f64())
 }

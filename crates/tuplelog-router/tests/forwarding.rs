@@ -95,7 +95,7 @@ fn calls_to_a_much_slower_server_go_through_a_fast_one_for_a_while() {
 #[test]
 fn one_slow_call_a_small_latency_or_a_slow_cluster_causes_no_forwarding() {
     assert_eq!(Client::new(&[5, 100], 5).send_put().store, SLOW);
-    assert_eq!(Client::new(&[9, 9], 1).send_put().store, SLOW);
+    assert_eq!(Client::new(&[10, 10], 1).send_put().store, SLOW);
     assert_eq!(Client::new(&[100, 100], 80).send_put().store, SLOW);
 }
 
@@ -128,6 +128,18 @@ fn call_to_a_stalled_leader_tries_two_relays_and_forwarding_outlasts_the_stall()
     client.advance(300);
     client.router.handle_message(client.now, SLOW, create_reply(id, Ok(Response::Done)));
     assert_eq!(client.send_put().store, StoreId(3));
+}
+
+#[test]
+fn forwarding_lasts_while_forwarded_calls_are_slow_too() {
+    for (latency_ms, expected_store) in [(300, FAST), (5, SLOW)] {
+        let mut client = Client { is_network_slow: false, ..Client::new(&[100, 100], 5) };
+        for _ in 0..30 {
+            client.complete_call(0, Operation::Put(Default::default()), latency_ms);
+            client.now += Duration::from_secs(1);
+        }
+        assert_eq!(client.send_put().store, expected_store);
+    }
 }
 
 #[test]

@@ -18,8 +18,9 @@ pub(crate) const DIALER_USER_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same for uploads. Linux also counts the time for which a busy server leaves the data unread,
 /// and closing the connection then would repeat the upload and add to the overload.
 pub(crate) const BULK_USER_TIMEOUT: Duration = Duration::from_secs(60);
-/// How long the side that reconnects lets a connection be silent before it probes the peer.
-const DIALER_KEEPALIVE_TIME: Duration = Duration::from_secs(10);
+/// How long the side that reconnects lets a connection be silent before it probes the peer. With
+/// calls in datagrams most connections are silent, and an overdue request tests its own sooner.
+const DIALER_KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 /// Both timeouts on the accepting side, which only has to release the resources of dead peers.
 const LISTENER_TIMEOUT: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
