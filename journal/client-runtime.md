@@ -79,3 +79,26 @@ or most seeds are foreign.
 
 Address books from seeds carry no timestamps, because the clocks of two hosts cannot order them. A server's own
 announcement always wins; an address from another book replaces only one that has failed.
+
+## The cost of a call in a separate process
+
+A call costs four times as much in a process of its own as in a shared generator. With datagrams it makes four system calls
+(`sendto`, `epoll_wait` and two of `recvmsg`), and half its time is in the kernel. No function in user space has more than
+about 2%, which fits cold caches after each wakeup. The generators use the async handle, so the handover to the background
+thread is no part of this cost.
+
+Microseconds per call, for 120 processes at 4,000 calls/s in all, with the timer of the open loop. The variants ran at the same
+time on each of three 8-core machines. The output of a fourth was garbled.
+
+| Variant | Machine 1 | 2 | 3 |
+|---|---|---|---|
+| unchanged | 185 | 184 | 198 |
+| no second `recvmsg` when no reply is outstanding | 183 | 182 | 198 |
+| the timer is replaced only every 100 ms | 179 | 178 | 196 |
+| the connection is not polled after a datagram is sent | 184 | 188 | 201 |
+| all three | 180 | 176 | 194 |
+| unchanged, without address randomization (`setarch -R`) | 151 | 161 | 166 |
+
+Together the three gain 2% to 4%, and each adds a special case, so none was kept. A library cannot turn off the address
+randomization of its program. Datagrams themselves took the cost from 140, 120 and 116 to 126, 119 and 102 in a closed loop of
+3,200 processes on 32 cores.

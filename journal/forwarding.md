@@ -67,3 +67,56 @@ every call; I did not try it.
 
 Not measured: the cost on one machine, where forwarding should rarely start. In the simulator, 6,000
 seeds forwarded 128,310 calls without a failure.
+
+## Network delay as the trigger
+
+Latency was the wrong signal: under processor overload on one machine, 29% to 52% of the calls were forwarded, for a loss of
+13%. A reply in a datagram now states the time since its request reached the kernel of the server, and the client stops its own
+clock at the kernel timestamp of the reply. What remains is time in the network, even for a take that blocked. The price is
+that calls on TCP give no sample, so nothing is forwarded where UDP is blocked.
+
+Recovery from a stall was slow because a timeout dropped the relay, and a failed route query erased the latencies of the leader.
+Now a timeout only excludes that relay, and the call tries one more before it goes to the leader.
+
+Eight servers on one machine, the client packets of each limited to 3,000/s with `tc`, `mixed` with 100 keys and 400
+processes, and the busiest server stopped for 0.55 s. Hundreds of calls in each second, from the one before the stall:
+
+| Version | Three runs, each on a machine of its own |
+|---|---|
+| 77f61fe | 97 70 90 94 94 96; 97 59 83 82 91 96; 97 75 87 94 94 97 |
+| datagrams, and the new trigger | 119 83 110 119 120 120; 118 81 109 119 120 120; 119 83 111 120 120 120 |
+
+At two packets for each call the limit is 120. With `--no-forwarding` one run stayed between 12 and 57. I did not separate the
+gain of the new rules from that of datagrams.
+
+## Separate machines, with datagrams
+
+20 servers and 80 worker machines, 6,400 processes, `mixed` with 1 KiB in a closed loop, 10 s after 10 s. There is one run of each
+variant, on a new cluster, so the hottest shard has a different processor each time and differences under 20% mean little.
+
+| Threshold; mean life of a relay | Other change | Thousand calls/s |
+|---|---|---|
+| 10 ms; 20 s | keepalives every 10 s, as in the next five | 184 |
+| 30 ms; 5 s | | 213 |
+| 10 ms; 20 s | batches every 6 ms | 165, and 200 in the second half |
+| 10 ms; 20 s | `--max-round 2ms` | 197 |
+| 10 ms; 20 s | rounds of up to 8 ms, batches every 4 ms | 186 |
+| no forwarding | | 156, with a p99 of 436 ms |
+| 10 ms; 20 s | keepalives every 60 s from here on | 225 |
+| 20 ms; 20 s | | 214 |
+| 20 ms; 5 s | | 225 |
+| 20 ms; 5 s | batches every 4 ms | 221 |
+| 20 ms; 5 s | `--threads 4` | 220 |
+| 50 ms; 5 s | | 122, falling from 216 to 52 |
+| 20 ms; 5 s, renewed above 100 ms (chosen) | closed loop; 300,000 offered; 600,000 offered | 236; 223; 188 |
+
+In the run that collapsed, the slowest machine had a round trip of 298 ms, and exchanged 29,000 TCP segments a second with workers
+for 2,000 calls in datagrams. My explanation is that a client whose relay expires sends a call that becomes overdue, and so adds
+recovery messages and route queries. Hence the renewal, whose own gain I did not measure. In the last run the rate fell to 131,000
+for a second. The health monitor evicted a server as slow during it, as in two other runs whose logs I read, without any fault.
+
+A plain UDP echo on the same machines, with 6,400 callers, the same sizes and an even load, carried 300,000/s at a round trip of
+4 to 7 ms, and about 640,000/s in a closed loop. So packets alone do not forbid 300,000 calls/s. Latency does: a process then has
+21 ms for each call, which needs two round trips, or three if forwarded, and a round. With replication traffic the round trip
+between servers was 8 to 18 ms. The next thing to try is to keep hot shards off the slower machines: one of them answered the echo in 16 ms
+when most took 2 to 5.
