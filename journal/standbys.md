@@ -81,3 +81,8 @@ machines in 5 racks. Packets of the first server's rack were dropped. Each figur
 The last standby starts after 1.1 to 1.3 s, and its open returns after 1.6 to 1.9 s. The rest is mostly the age of the checkpoint, which
 was 1.7 s at second 14 and 0.7 s otherwise. In the run of 4.6 s, the steps after the recovery were also slower. The half second in the
 open has not been profiled.
+
+One run of 120 processes with 100 MB each (`--seconds 115 --fault-second 70`, server disks not capped) lost 35 s. The standbys started
+after 1.3 s, had opened after 5.1 s and had caught up after 23.6 s; the oldest checkpoint was 21.8 s old. The four cycles after that took
+7.9, 5.9, 2.8 and 4.3 s instead of 2.4 s. Their cause is not known; the flushes of the restored checkpoints are a guess. At this size,
+detection is a small part of the loss.
