@@ -26,6 +26,8 @@ the newest checkpoint, committed or not, and makes one due during an upload too.
 
 ## Known approximations
 
+These describe the schedule before `peer-checkpoints.md`, which added a period and measured rates.
+
 - The client counts bytes as released at the commit. The shards free them about a second later.
 - The estimate assumes 100 MB/s of download per process, for a rack that recovers at once.
 - The time to upload and download a checkpoint counts for at most half of the replay budget. Past that,
