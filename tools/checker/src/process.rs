@@ -42,10 +42,7 @@ impl Incarnation {
 
     /// Returns the time by which the earlier incarnations were fenced.
     pub fn get_fence_time(&self) -> u64 {
-        let Some(promotion_ns) = self.promotion_ns else { return self.open_ns };
-        // The shards are fenced after the promotion commits, and before the next call returns (R23).
-        let mut return_times = self.call_times.iter().map(|&(_, return_ns)| return_ns);
-        return_times.find(|&return_ns| return_ns >= promotion_ns).unwrap_or(NEVER)
+        self.promotion_ns.unwrap_or(self.open_ns)
     }
 
     pub fn get_first_index(&self) -> u64 {

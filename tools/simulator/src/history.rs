@@ -31,7 +31,14 @@ impl History {
 
     pub fn record_event(&mut self, now: Instant, execution: usize, event: Event) {
         let time_ns = (now - self.started_at).as_nanos() as u64;
-        self.files.entry(execution).or_default().push(Entry { time_ns, event });
+        let entries = self.files.entry(execution).or_default();
+        // A session reports its promotion before it has fenced the shards. A program learns of it
+        // only when its call ends, and a history dates it then.
+        if let Some(promotion) = entries.last_mut().filter(|entry| entry.event == Event::Promoted) {
+            promotion.time_ns = time_ns;
+        }
+        let time_ns = if event == Event::Promoted { u64::MAX } else { time_ns };
+        entries.push(Entry { time_ns, event });
     }
 
     pub fn record_start(&mut self, now: Instant, execution: usize, process_index: usize) {
