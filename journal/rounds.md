@@ -93,3 +93,30 @@ Its engine is at 100% of a core, with 22% of that in `memmove` and 10% in TLS fo
 size of the previous entry; that was not timed alone. The next step would be to encrypt appends on other threads.
 
 `prefetch_state` ([engine-cache-misses.md](engine-cache-misses.md)) was deleted as below the noise, and not timed again.
+
+## All changes together
+
+Alternated with 77f61fe, in runs of 1 to 8 s. The new side also has datagrams, and every other change since that release.
+
+| `tuplelog bench` | Figure | 77f61fe | c26e483 |
+|---|---|---|---|
+| `put-take --processes 6400` | thousand/s | 333, 380, 395 | 431, 469, 455 |
+| | p99, ms | 43, 35, 36 | 29, 26, 26 |
+| `put-take --processes 512` | thousand/s | 150, 175, 181 | 168, 184, 175 |
+| `put-take --processes 8` | thousand/s; server cores | 5.9, 6.3, 6.8; 4.3 | 6.9, 6.8, 7.0; 12 |
+| `put-take --processes 1` | p50, ms; server cores | 0.65, 0.66, 0.61; 1.1 | 0.44, 0.45, 0.45; 2.7 |
+| `hot-key --processes 6400` | thousand/s | 175, 187, 191 | 243, 243, 253 |
+| `bag --processes 6400 --tasks 640` | thousand/s | 161, 190, 220 | 195, 210, 217 |
+| `large-values --retention-limit 32MiB` | operations/s | 1,611, 1,706, 1,585 | 1,577, 1,623, 1,614 |
+| `put-take --processes 256 --batch 64 --retention-limit 16MiB` | thousand/s | 1,263, 1,379, 1,267 | 1,262, 1,227, 1,257 |
+
+| On a busier host | Figure | 77f61fe | accc79d |
+|---|---|---|---|
+| The same batches | thousand/s | 1,022, 1,244, 1,206 | 1,173, 1,147, 1,129; without rounds 1,147, 1,183, 1,167 |
+| `mixed`, 20 servers, 6,400 separate processes | thousand/s | 77, with the most contention | 121 |
+| `mixed --processes 6400 --rate 900000` | thousand/s; worst second | 266; 255 | 326; 302 |
+| `worker-kill` | replay of 2 MB, thousand calls/s | 523 | 457 |
+
+Batches were slower in five of six pairs, by 0 to 11%, and rounds do not explain that. The deleted prefetch and the presized entry
+buffer are suspects; neither was tested. Polling is expensive for 8 processes: three times the processor time for a tenth more calls.
+With 20 servers the clients alone use 120 µs per call, which would fill 30 cores at 250,000 calls/s.
