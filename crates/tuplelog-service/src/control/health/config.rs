@@ -8,6 +8,11 @@ pub struct HealthConfig {
     pub min_slow_latency: Duration,
     /// It must also be this many times the median of the other servers.
     pub slowness_ratio: u32,
+    /// From this median on, the other servers have queues too.
+    pub min_congested_latency: Duration,
+    /// This then replaces `slowness_ratio` for a loaded server. The longest queue of a saturated
+    /// cluster forms at its weakest server, and an eviction would only take its capacity away.
+    pub congested_slowness_ratio: u32,
     /// Load explains the latency of a server from this rate on, since a hot key would make its next
     /// leader just as slow.
     pub min_busy_operations_per_second: u64,
@@ -40,6 +45,8 @@ impl Default for HealthConfig {
         Self {
             min_slow_latency: Duration::from_millis(20),
             slowness_ratio: 5,
+            min_congested_latency: Duration::from_millis(5),
+            congested_slowness_ratio: 25,
             min_busy_operations_per_second: 2_000,
             min_busy_bytes_per_second: 16 << 20,
             load_ratio: 2.0,

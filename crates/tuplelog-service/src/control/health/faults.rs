@@ -25,16 +25,17 @@ pub(super) fn find_faults(
         let is_unreachable = reporter_counts.contains_key(&store)
             || server.is_continuously_up(config, now)
                 && qualities.get(&store) == Some(&LinkQuality::Unreachable);
-        let cause =
-            if server.pressure >= Pressure::Full && has_room_elsewhere(cluster, servers, store) {
-                EvictionCause::Full
-            } else if is_unreachable {
-                EvictionCause::Unreachable
-            } else if is_slow(config, &qualities, store) && !is_busy(config, servers, store) {
-                EvictionCause::Slow
-            } else {
-                return None;
-            };
+        let cause = if server.pressure >= Pressure::Full
+            && has_room_elsewhere(cluster, servers, store)
+        {
+            EvictionCause::Full
+        } else if is_unreachable {
+            EvictionCause::Unreachable
+        } else if is_slow(config, servers, &qualities, store) && !is_busy(config, servers, store) {
+            EvictionCause::Slow
+        } else {
+            return None;
+        };
         Some((store, cause))
     };
     let mut faults: Vec<_> = servers.iter().filter_map(find_fault).collect();
@@ -57,14 +58,18 @@ fn combine_links(servers: &Observations) -> BTreeMap<StoreId, LinkQuality> {
 
 fn is_slow(
     config: &HealthConfig,
+    servers: &Observations,
     qualities: &BTreeMap<StoreId, LinkQuality>,
     store: StoreId,
 ) -> bool {
     let Some(&LinkQuality::Latency(latency)) = qualities.get(&store) else { return false };
     let others = qualities.iter().filter(|(other, _)| **other != store);
-    latency >= config.min_slow_latency
-        && find_lower_median(others.map(|(_, quality)| *quality))
-            .is_some_and(|median| median <= LinkQuality::Latency(latency / config.slowness_ratio))
+    let median = find_lower_median(others.map(|(_, quality)| *quality));
+    let Some(LinkQuality::Latency(median)) = median else { return false };
+    let is_congested = median >= config.min_congested_latency
+        && servers[&store].load.operations_per_second >= config.min_busy_operations_per_second;
+    let ratio = if is_congested { config.congested_slowness_ratio } else { config.slowness_ratio };
+    latency >= config.min_slow_latency && median <= latency / ratio
 }
 
 fn is_busy(config: &HealthConfig, servers: &Observations, store: StoreId) -> bool {

@@ -125,6 +125,18 @@ fn server_that_a_hot_key_or_chunk_slows_is_not_evicted() {
 }
 
 #[test]
+fn weakest_server_of_a_saturated_cluster_is_not_evicted() {
+    for (operations_per_second, median_ms, latency_ms, expected_count) in
+        [(10_000, 10, 150, 0), (10_000, 10, 300, 1), (10_000, 3, 150, 1), (100, 10, 150, 1)]
+    {
+        let load = Load { operations_per_second, bytes_per_second: 0 };
+        let mut model = Model { loads: [load; 5], latencies_ms: [median_ms; 5], ..Model::new() };
+        model.latencies_ms[2] = latency_ms;
+        assert_eq!(model.run_for(30).len(), expected_count, "{load:?}, {:?}", model.latencies_ms);
+    }
+}
+
+#[test]
 fn only_the_minority_that_the_most_clients_cannot_reach_is_evicted() {
     let mut model = Model::new();
     model.cut_link(0, 0);
