@@ -51,3 +51,12 @@ It now drops entries only among three or more voters.
 
 A machine that could not reach the first of two servers renewed its lease through the second. It could not fetch assignments
 or open processes, and only reports of open processes caused a move. The reports of its agent now count too.
+Of 100 such seeds, 3 stalled before and 1 afterwards. In that one, the moved processes keep returning to the same agent.
+
+## A broken link between two servers
+
+No server was evicted, because one observer is not enough. But the control feed and chunk releases travel between leaders,
+so nothing was freed, and small quotas filled: 3 of 70 such seeds stalled. Ignoring the pressure of a follower that
+campaigns was a wrong guess, and changed nothing. Evicting the end with the higher id fixed two. In the third, one end
+led the control shard and got no heartbeat from the other, so it now gives up its own leaderships if a third server reaches that one.
+That had no effect at first, because a minority of the two servers that it heard is none. With the third counted, none of 140 seeds stalled.

@@ -22,7 +22,7 @@ pub struct HealthConfig {
     pub load_ratio: f64,
     /// A server counts as idle up to this rate, which a blocked program causes by renewing a timeout.
     pub max_idle_operations_per_second: u64,
-    /// How long a server must be slow before it is evicted.
+    /// How long a server must be slow, or have one broken link to a peer, before it is evicted.
     pub confirmation_time: Duration,
     /// How long a first eviction outlasts its fault. It doubles with each relapse.
     pub min_hold_time: Duration,

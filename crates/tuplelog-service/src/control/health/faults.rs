@@ -1,7 +1,7 @@
 //! Finds the servers that are unreachable, slow or full at one instant.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::health::{EvictionCause, LinkQuality, Load};
@@ -23,6 +23,7 @@ pub(super) fn find_faults(
     let qualities = combine_links(servers);
     let find_fault = |(&store, server): (&StoreId, &Observation)| {
         let is_unreachable = reporter_counts.contains_key(&store)
+            || is_charged_with_broken_link(config, servers, store, now)
             || server.is_continuously_up(config, now)
                 && qualities.get(&store) == Some(&LinkQuality::Unreachable);
         let cause = if server.pressure >= Pressure::Full
@@ -41,6 +42,34 @@ pub(super) fn find_faults(
     let mut faults: Vec<_> = servers.iter().filter_map(find_fault).collect();
     faults.sort_by_key(|(store, cause)| (Reverse(reporter_counts.get(store)), *cause));
     faults
+}
+
+/// Leaders pull the control feed and chunk releases from each other, so nothing is freed while both
+/// ends of a broken link lead shards. Either end may give them up; the one with the higher id does.
+fn is_charged_with_broken_link(
+    config: &HealthConfig,
+    servers: &Observations,
+    store: StoreId,
+    now: Uptime,
+) -> bool {
+    let find_other_end = |end: StoreId| {
+        let server = servers.get(&end).filter(|server| server.is_continuously_up(config, now))?;
+        let (peer, since) = server.sole_unreachable_peer?;
+        (now - since >= config.confirmation_time).then_some(peer)
+    };
+    find_other_end(store).is_some_and(|peer| {
+        if servers.contains_key(&peer) {
+            return peer < store && find_other_end(peer) == Some(store);
+        }
+        list_running_servers(servers).contains(&peer)
+    })
+}
+
+/// Includes a server whose heartbeats do not reach the control leader, if it answers probes.
+pub(super) fn list_running_servers(servers: &Observations) -> BTreeSet<StoreId> {
+    let links = servers.values().flat_map(|server| &server.links);
+    let working_links = links.filter(|(_, quality)| *quality != LinkQuality::Unreachable);
+    working_links.map(|(store, _)| store).chain(servers.keys()).copied().collect()
 }
 
 /// Returns for each server the quality that a majority of its observers measure, or a worse one. A

@@ -31,6 +31,8 @@ use super::servers::HEARTBEAT_TIMEOUT;
 struct Observation {
     /// What it measured of its peers.
     links: Vec<(StoreId, LinkQuality)>,
+    /// The peer that it cannot reach, and since when, if it reaches all others.
+    sole_unreachable_peer: Option<(StoreId, Uptime)>,
     load: Load,
     pressure: Pressure,
     /// What its logs use plus what they may still use. Files of other programs lower it.
@@ -79,8 +81,22 @@ impl HealthMonitor {
             _ => Some(now),
         };
         let (links, load) = (report.links.clone(), report.load);
-        let observation =
-            Observation { links, load, pressure, disk_capacity_bytes, received_at: now, up_since };
+        let mut broken_links =
+            links.iter().filter(|(_, quality)| *quality == LinkQuality::Unreachable);
+        let sole_unreachable_peer =
+            broken_links.next().filter(|_| broken_links.next().is_none()).map(|&(peer, _)| {
+                let last = previous.and_then(|last| last.sole_unreachable_peer);
+                last.filter(|(last_peer, _)| *last_peer == peer).unwrap_or((peer, now))
+            });
+        let observation = Observation {
+            links,
+            sole_unreachable_peer,
+            load,
+            pressure,
+            disk_capacity_bytes,
+            received_at: now,
+            up_since,
+        };
         self.servers.insert(store, observation);
         if load.operations_per_second > self.config.max_idle_operations_per_second {
             self.last_operation_at = now;
@@ -112,7 +128,8 @@ impl HealthMonitor {
                     && !faults.contains(&(store, cause))
             })
         });
-        self.evictions.apply_faults(&self.config, &faults, self.servers.len(), now);
+        let server_count = faults::list_running_servers(&self.servers).len();
+        self.evictions.apply_faults(&self.config, &faults, server_count, now);
     }
 
     pub fn get_eviction(&self, store: StoreId) -> Option<Eviction> {

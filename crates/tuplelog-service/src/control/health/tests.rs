@@ -16,6 +16,7 @@ struct Model {
     loads: [Load; 5],
     pressures: [Pressure; 5],
     disk_capacities_bytes: [u64; 5],
+    broken_link: Option<(usize, usize)>,
     silent_server: Option<usize>,
     outages: Vec<OutageReport>,
 }
@@ -59,6 +60,9 @@ impl Model {
             self.now += Duration::from_millis(500);
             for index in (0..server_count).filter(|&index| Some(index) != self.silent_server) {
                 let measure_link = |peer: usize| {
+                    if self.broken_link == Some((index.min(peer), index.max(peer))) {
+                        return (StoreId(peer as u64), LinkQuality::Unreachable);
+                    }
                     let latency_ms = self.latencies_ms[index].max(self.latencies_ms[peer]);
                     (StoreId(peer as u64), LinkQuality::Latency(Duration::from_millis(latency_ms)))
                 };
@@ -159,6 +163,22 @@ fn agent_that_reaches_only_one_of_two_servers_is_at_fault_itself() {
     model.outages.push(OutageReport::Unreachable { reporter: Some(agent), store: StoreId(0) });
     assert_eq!(model.run_for(5), []);
     assert_eq!(model.monitor.list_isolated_holders(), [agent]);
+}
+
+#[test]
+fn one_end_of_a_broken_link_between_servers_is_evicted() {
+    let mut model = Model { broken_link: Some((1, 3)), ..Model::new() };
+    assert_eq!(model.run_for(2), []);
+    assert_eq!(model.run_for(30), [StoreId(3)]);
+    model.broken_link = None;
+    assert_eq!(model.run_for(11), []);
+}
+
+#[test]
+fn control_leader_is_evicted_if_it_alone_cannot_reach_a_server() {
+    let mut model =
+        Model { broken_link: Some((1, 2)), silent_server: Some(2), ..Model::with_server_count(3) };
+    assert_eq!(model.run_for(30), [StoreId(1)]);
 }
 
 #[test]
