@@ -90,16 +90,18 @@ proptest! {
         for _ in 0..6 {
             workload.run_steps(rng.usize(..500));
             prop_assert!(!workload.has_failed);
-            loop {
+            // The range grows until it includes the last operation of the open, however many it has.
+            for max_operation_count in 80.. {
                 if rng.bool() {
                     workload.driver.file_system.crash();
                 }
-                workload.driver.file_system.inject_fault(Fault::Halt, rng.u64(..80));
+                workload.driver.file_system.inject_fault(Fault::Halt, rng.u64(..max_operation_count));
                 match workload.reopen() {
-                    Ok(()) => break workload.driver.file_system.clear_fault(),
+                    Ok(()) => break,
                     Err(error) => prop_assert!(matches!(error, OpenError::Io(_)), "{error}"),
                 }
             }
+            workload.driver.file_system.clear_fault();
             prop_assert_eq!(workload.verify_content(), 0);
         }
     }
