@@ -67,7 +67,17 @@ impl Injector<'_> {
             impaired_machines: Vec::new(),
         };
         let exclusive_fault = round.exclusive_fault.map(|fault| {
-            let status = self.operator.wait_for_status("healthy", STABLE_DURATION, |_| true)?;
+            // A cluster is also healthy while a drained server is still reconnecting.
+            let server_count = self.list_nodes(NodeRole::Server).len();
+            let has_every_server = |status: &Value| {
+                let rows = status["servers"].as_array().into_iter().flatten();
+                rows.filter(|row| row["up"] == true).count() >= server_count
+            };
+            let status = self.operator.wait_for_status(
+                "healthy with every server",
+                STABLE_DURATION,
+                has_every_server,
+            )?;
             anyhow::Ok((fault, status))
         });
         effects.record.start_ns = get_time_ns();
