@@ -164,7 +164,9 @@ impl Agents {
 
     pub fn quarantine_agent(&mut self, id: AgentId, job: Option<JobId>, reason: String) {
         self.update_agent(id, |agent| {
-            agent.quarantine_count += u32::from(agent.quarantine_reasons.is_empty());
+            // A repeated evacuation counts too, so that its processes then try another agent.
+            agent.quarantine_count +=
+                u32::from(agent.quarantine_reasons.is_empty() || job.is_none());
             agent.quarantine_reasons.insert(job, reason);
         });
     }

@@ -17,6 +17,8 @@ type ListHolders<'a> = dyn Fn(ProcessId) -> Vec<AgentId> + 'a;
 struct FreeSlot {
     /// Whether the agent is quarantined for the job that is being placed.
     is_quarantined: bool,
+    /// The `quarantine_count` of a quarantined agent. A spare slot is better than a worse machine.
+    quarantine_level: u32,
     kind: SlotKind,
     quarantine_count: u32,
     process_count: usize,
@@ -180,8 +182,10 @@ impl<'a> Planner<'a> {
     fn get_free_slot(&self, agent: &Agent, job: JobId) -> Option<FreeSlot> {
         let added = self.added_loads.get(&agent.descriptor.id).copied().unwrap_or_default();
         let process_count = agent.count_used_slots() + added.process_count;
+        let is_quarantined = agent.is_quarantined_for(job);
         let slot = FreeSlot {
-            is_quarantined: agent.is_quarantined_for(job),
+            is_quarantined,
+            quarantine_level: if is_quarantined { agent.quarantine_count } else { 0 },
             kind: agent.get_slot_kind(process_count)?,
             quarantine_count: agent.quarantine_count,
             process_count,
