@@ -173,6 +173,8 @@ impl World {
         let is_running = |_, member: Member| self.find_running_server(member.store).is_some();
         let settled_at = self.faults.data_lost_at.map_or(healed_at, |_| healed_at + SETTLING_TIME);
         let is_healthy = self.operator.is_fully_replicated(settled_at, is_running)
+            // The status can predate a reboot, after which a server needs all its peers.
+            && !self.servers.iter().any(|server| server.is_verifying())
             && self.faults.paused_until.values().all(|time| *time <= now)
             && self.machines.iter().all(|machine| machine.has_registered_agent());
         (!is_healthy).then(|| format!("the cluster did not recover: {:#?}", self.operator.status))

@@ -39,6 +39,8 @@ struct EngineSlot {
     requests: VecDeque<EngineInput>,
     has_input: bool,
     payload_bytes: u64,
+    /// Whether the engine has reported that no replica waits for its peers.
+    is_verified: bool,
     checked_indexes: BTreeMap<ShardId, LogIndex>,
 }
 
@@ -94,6 +96,11 @@ impl Server {
         };
         server.schedule_start(environment, Duration::from_millis(50));
         server
+    }
+
+    /// Returns whether the server runs, and has replicas that still wait for their peers.
+    pub fn is_verifying(&self) -> bool {
+        self.process.iter().flat_map(|process| &process.engines).any(|slot| !slot.is_verified)
     }
 
     pub fn is_running(&self) -> bool {
@@ -221,6 +228,7 @@ impl Server {
                 requests: VecDeque::new(),
                 has_input: true,
                 payload_bytes: 0,
+                is_verified: false,
                 checked_indexes: BTreeMap::new(),
             })
         };
@@ -510,6 +518,8 @@ impl Server {
                 }
                 process.engines[engine_index].payload_bytes =
                     report.replicas.iter().map(|replica| replica.payload_bytes).sum();
+                process.engines[engine_index].is_verified =
+                    report.verification.unverified_replicas.is_empty();
                 for declaration in select_declarations(environment, &report.verification) {
                     let request = ServerRequest::DeclareLoss(declaration);
                     process.coordinator.handle_request(environment.now, request);
