@@ -57,9 +57,18 @@ impl LocalCluster {
 
     /// Starts the node `name` unless it is running, and returns without waiting for it to serve.
     pub fn spawn_node(&mut self, name: &str) -> Result<(), LocalError> {
+        self.spawn_node_with_arguments(name, &[])
+    }
+
+    /// Like [`Self::spawn_node`], with further `arguments` for this start only.
+    pub fn spawn_node_with_arguments(
+        &mut self,
+        name: &str,
+        arguments: &[&str],
+    ) -> Result<(), LocalError> {
         let _lock = lock_directory(&self.directory)?;
         self.get_node(name)?;
-        self.spawn_stopped_nodes(|node| node.name == name, &mut Vec::new())
+        self.spawn_stopped_nodes(|node| node.name == name, arguments, &mut Vec::new())
     }
 
     /// Returns the status of the cluster. Shards that do not answer within `timeout` are reported
@@ -78,7 +87,7 @@ impl LocalCluster {
 
     fn start_and_wait(&mut self, is_new: bool) -> Result<(), LocalError> {
         let mut started = Vec::new();
-        self.spawn_stopped_nodes(|_| true, &mut started)
+        self.spawn_stopped_nodes(|_| true, &[], &mut started)
             .and_then(|()| self.wait_until_ready(&started, is_new))
             .inspect_err(|_| drop(self.stop_nodes(&started.iter().collect::<Vec<_>>())))
     }
@@ -86,6 +95,7 @@ impl LocalCluster {
     fn spawn_stopped_nodes(
         &mut self,
         is_selected: impl Fn(&Node) -> bool,
+        arguments: &[&str],
         started: &mut Vec<Node>,
     ) -> Result<(), LocalError> {
         for index in 0..self.nodes.len() {
@@ -93,7 +103,7 @@ impl LocalCluster {
             self.nodes[index].pid = match self.find_process(node)? {
                 Some(process) => process.pid(),
                 None if is_selected(node) => {
-                    let pid = self.spawn_process(node)?.pid();
+                    let pid = self.spawn_process(node, arguments)?.pid();
                     started.push(node.clone());
                     pid
                 }
@@ -103,14 +113,14 @@ impl LocalCluster {
         write_json(&self.directory, NODES_FILE, &self.nodes)
     }
 
-    fn spawn_process(&self, node: &Node) -> Result<ProcessHandle, LocalError> {
+    fn spawn_process(&self, node: &Node, arguments: &[&str]) -> Result<ProcessHandle, LocalError> {
         let log_path = self.get_log_path(&node.name);
         let open_log = || {
             let log = File::options().create(true).append(true).open(&log_path);
             log.map_err(LocalError::for_path(&log_path))
         };
         let mut command = self.build_command(node);
-        command.stdin(Stdio::null()).stdout(open_log()?).stderr(open_log()?);
+        command.args(arguments).stdin(Stdio::null()).stdout(open_log()?).stderr(open_log()?);
         (self.options.core_assignment.restrict_command(&mut command, node.role))
             .and_then(|()| ProcessHandle::spawn(command, &self.get_record_path(node), &node.name))
             .map_err(LocalError::for_path(&self.executable))

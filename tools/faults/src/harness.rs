@@ -15,7 +15,7 @@ use crate::clock::get_time_ns;
 use crate::injector::Injector;
 use crate::job::{Job, Operator, WorkloadOptions, get_history_directory};
 use crate::network::PrivateNetwork;
-use crate::schedule::{PersistentFault, Schedule};
+use crate::schedule::{PersistentFault, RecoveryFault, Schedule};
 use crate::zombies::check_zombies;
 
 /// Short enough for a long fault to make the cluster rebuild the replicas of a server.
@@ -52,6 +52,10 @@ pub struct RunOptions {
     /// Inject only these persistent faults, one after another
     #[arg(long = "only", value_name = "FAULT", value_delimiter = ',')]
     persistent_faults: Vec<PersistentFault>,
+    /// Inject only these recovery faults, one after another
+    #[arg(long = "only-recovery", value_name = "FAULT", value_delimiter = ',')]
+    #[arg(conflicts_with = "persistent_faults")]
+    recovery_faults: Vec<RecoveryFault>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -119,6 +123,14 @@ fn run_rounds(
     let mut schedule = Schedule::new(options.common.workload.seed);
     let start = Instant::now();
     while start.elapsed().as_secs() < options.common.workload.seconds {
+        if options.persistent_faults.is_empty()
+            && let Some(round) = schedule.draw_recovery_round(&options.recovery_faults)
+        {
+            let record = injector.run_recovery_round(&round, &history_directory)?;
+            history.append_event(Event::Fault(record))?;
+            job.check_running()?;
+            continue;
+        }
         if let Some(round) = schedule.draw_persistent_round(&options.persistent_faults) {
             let record = injector.run_persistent_round(&round, &history_directory)?;
             history.append_event(Event::Fault(record))?;

@@ -112,11 +112,8 @@ impl Injector<'_> {
             effects.random.shuffle(&mut nodes);
             nodes
         });
-        // Workers do not return to a machine that they have left, so some agents are idle.
-        let has_workers = |agent: &&Node| {
-            self.cluster.list_workers(&agent.name).is_ok_and(|workers| !workers.is_empty())
-        };
-        let (server, agent) = (&servers[0], agents.iter().find(has_workers).unwrap_or(&agents[0]));
+        let server = &servers[0];
+        let agent = agents.iter().find(|agent| self.has_workers(agent)).unwrap_or(&agents[0]);
         let server_addresses: Vec<Ipv4Addr> = servers.iter().map(|node| node.ip).collect();
         let all_addresses: Vec<Ipv4Addr> =
             self.cluster.nodes().iter().map(|node| node.ip).collect();
@@ -341,6 +338,11 @@ impl Injector<'_> {
     pub fn partition_nodes(&self, left: &[Ipv4Addr], right: &[Ipv4Addr]) -> Result<()> {
         self.network.cut_links(left, right)?;
         self.network.cut_links(right, left)
+    }
+
+    /// Workers do not return to a machine that they have left, so some agents are idle.
+    pub fn has_workers(&self, agent: &Node) -> bool {
+        self.cluster.list_workers(&agent.name).is_ok_and(|workers| !workers.is_empty())
     }
 
     pub fn list_nodes(&self, role: NodeRole) -> Vec<Node> {

@@ -4,6 +4,7 @@
 //! It uses tuplelog as a user does: through the public client, `tuplelog-local` and the command.
 
 mod clock;
+mod corrupt_copies;
 mod disk;
 mod full_disk;
 mod harness;
@@ -11,6 +12,7 @@ mod injector;
 mod job;
 mod network;
 mod persistent;
+mod recovery;
 mod schedule;
 mod slow_consumer;
 mod workload;

@@ -75,6 +75,23 @@ pub enum PersistentFault {
     SlowConsumer,
 }
 
+/// A fault that affects the recovery of the processes of one machine, which is then killed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum RecoveryFault {
+    /// Every other agent restarts, and so loses its peer checkpoints.
+    LoseHolders,
+    /// The machine cannot reach the other agents, so their copies become stale.
+    CutOffHolders,
+    /// The other agents have no memory for most checkpoints.
+    FillHolders,
+    /// The newest copy of each process has an inverted byte.
+    CorruptCopies,
+    /// Standbys are killed during their promotion. This needs --standby.
+    CrashDuringPromotion,
+}
+
+/// The number of other rounds before each round with a recovery fault.
+const ROUNDS_PER_RECOVERY_ROUND: u32 = 12;
 /// The number of ordinary rounds before each round with a persistent fault.
 const ROUNDS_PER_PERSISTENT_ROUND: u32 = 15;
 
@@ -139,6 +156,13 @@ pub struct PersistentRound {
     pub seed: u64,
 }
 
+#[derive(Debug)]
+pub struct RecoveryRound {
+    pub fault: RecoveryFault,
+    /// Chooses the targets.
+    pub seed: u64,
+}
+
 /// Draws faults without replacement, so that a short run has most kinds.
 pub struct Schedule {
     random: fastrand::Rng,
@@ -148,6 +172,11 @@ pub struct Schedule {
     persistent_random: fastrand::Rng,
     persistent_faults: Vec<PersistentFault>,
     round_count: u32,
+    /// Separate for the same reason.
+    recovery_random: fastrand::Rng,
+    recovery_faults: Vec<RecoveryFault>,
+    /// Unlike `round_count`, this includes the rounds with a recovery fault.
+    total_round_count: u32,
 }
 
 impl Schedule {
@@ -160,7 +189,24 @@ impl Schedule {
             persistent_random: fastrand::Rng::with_seed(!seed),
             persistent_faults: Vec::new(),
             round_count: 0,
+            recovery_random: fastrand::Rng::with_seed(seed).fork(),
+            recovery_faults: Vec::new(),
+            total_round_count: 0,
         }
+    }
+
+    /// Returns the next round if it has a recovery fault. With a `selection`, every round has one.
+    pub fn draw_recovery_round(&mut self, selection: &[RecoveryFault]) -> Option<RecoveryRound> {
+        self.total_round_count += 1;
+        let is_due = self.total_round_count.is_multiple_of(ROUNDS_PER_RECOVERY_ROUND + 1);
+        let candidates = match selection {
+            [] if !is_due => return None,
+            [] => RecoveryFault::value_variants(),
+            _ => selection,
+        };
+        let random = &mut self.recovery_random;
+        let fault = draw_item(&mut self.recovery_faults, candidates, random);
+        Some(RecoveryRound { fault, seed: random.u64(..) })
     }
 
     /// Returns the next round if it has a persistent fault. With a `selection`, every round has one.
@@ -206,4 +252,28 @@ fn draw_item<T: Copy>(remaining: &mut Vec<T>, all: &[T], random: &mut fastrand::
         remaining.extend(all);
     }
     remaining.swap_remove(random.usize(..remaining.len()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn recovery_rounds_have_every_fault_and_change_no_other_round() {
+        let draw_other_round = |schedule: &mut Schedule| match schedule.draw_persistent_round(&[]) {
+            Some(round) => format!("{round:?}"),
+            None => format!("{:?}", schedule.draw_round()),
+        };
+        let (mut schedule, mut reference) = (Schedule::new(1), Schedule::new(1));
+        let mut faults = Vec::new();
+        for _ in 0..100 {
+            match schedule.draw_recovery_round(&[]) {
+                Some(round) => faults.push(round.fault),
+                None => {
+                    assert_eq!(draw_other_round(&mut schedule), draw_other_round(&mut reference))
+                }
+            }
+        }
+        assert!(RecoveryFault::value_variants().iter().all(|fault| faults.contains(fault)));
+    }
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rustix::process::{Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
 use tuplelog::{ANY, FieldType, OpenOptions, Pattern, Process, Value};
 use tuplelog_checker::HistoryFile;
@@ -26,6 +27,7 @@ pub struct Client<'a> {
     history: &'a mut HistoryFile,
     /// What the history says so far.
     is_standby: bool,
+    is_crash_requested: bool,
     pub state: State,
 }
 
@@ -51,7 +53,12 @@ impl<'a> Client<'a> {
             history.append_event(Event::Standby)?;
         }
         history.append_event(Event::Open { incarnation: process.incarnation().0, checkpoint })?;
-        Ok(Self { process, history, is_standby, state })
+        Ok(Self { process, history, is_standby, is_crash_requested: false, state })
+    }
+
+    /// Makes a standby crash soon after it invokes the call that promotes it.
+    pub fn request_promotion_crash(&mut self) {
+        self.is_crash_requested = self.is_standby;
     }
 
     pub fn get_group_position(&self) -> Result<(u32, u32)> {
@@ -110,6 +117,10 @@ impl<'a> Client<'a> {
         execute: impl FnOnce(&mut Process) -> Result<Outcome>,
     ) -> Result<Outcome> {
         self.history.append_event(Event::Invoke(call))?;
+        if self.is_crash_requested && !self.process.is_replaying() {
+            self.is_crash_requested = false;
+            schedule_crash();
+        }
         let outcome = execute(&mut self.process)?;
         self.record_completion(Event::Return(outcome.clone()))?;
         self.state.call_count += 1;
@@ -151,6 +162,14 @@ impl<'a> Client<'a> {
         }
         Ok(self.history.append_event(event)?)
     }
+}
+
+/// Kills this process after 0.1 to 51 ms, which spans the steps of a promotion at any load.
+fn schedule_crash() {
+    std::thread::spawn(|| {
+        std::thread::sleep(Duration::from_micros(100 << fastrand::u32(..10)));
+        kill_process(getpid(), Signal::KILL)
+    });
 }
 
 fn execute_call(process: &mut Process, call: &Call) -> Result<Outcome> {

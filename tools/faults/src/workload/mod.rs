@@ -53,6 +53,11 @@ pub fn get_failure_path(history_directory: &Path, address: Ipv4Addr) -> PathBuf 
     history_directory.join(format!("fail-on-{address}"))
 }
 
+/// Returns the file whose existence makes new standbys crash during their promotion.
+pub fn get_promotion_crash_path(history_directory: &Path) -> PathBuf {
+    history_directory.join("crash-during-promotion")
+}
+
 pub fn run_worker(options: &WorkerOptions) -> Result<()> {
     let process = std::env::var(environment::PROCESS).context(environment::PROCESS)?;
     let machine = std::env::var(environment::SOURCE_IP).unwrap_or_default();
@@ -65,6 +70,9 @@ pub fn run_worker(options: &WorkerOptions) -> Result<()> {
     let mut history = HistoryFile::create(&options.history_directory, &process, get_time_ns)?;
     history.append_event(Event::Start { process, machine })?;
     let result = Client::open(&mut history, &open_options, options.seed).and_then(|mut client| {
+        if get_promotion_crash_path(&options.history_directory).exists() {
+            client.request_promotion_crash();
+        }
         run_role(&mut client, options)?;
         client.run_call(Call::Finish).map(drop)
     });

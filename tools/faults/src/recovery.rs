@@ -1,0 +1,98 @@
+//! Faults that matter only to a recovery, each followed by the loss of the machine that it affects.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tuplelog_checker::history;
+use tuplelog_local::{NodeRole, Signal};
+
+use crate::clock::get_time_ns;
+use crate::corrupt_copies::corrupt_copies;
+use crate::injector::{Injector, STABLE_DURATION};
+use crate::schedule::{RecoveryFault, RecoveryRound};
+use crate::workload::get_promotion_crash_path;
+
+/// Long enough for several checkpoints of each process.
+const CHECKPOINT_DURATION: Duration = Duration::from_secs(8);
+/// Longer than the lease, so that the processes recover on other machines.
+const OUTAGE_DURATION: Duration = Duration::from_secs(15);
+/// Room for a few of the smallest checkpoints of the workload, and for no other.
+const FULL_HOLDER_ARGUMENTS: [&str; 2] = ["--checkpoint-memory", "400B"];
+
+impl Injector<'_> {
+    /// Injects the fault of `round` into a healthy cluster, kills a machine, heals both, and returns
+    /// the record. None of these faults is an outage, so every delay counts.
+    pub fn run_recovery_round(
+        &mut self,
+        round: &RecoveryRound,
+        history_directory: &Path,
+    ) -> Result<history::Fault> {
+        self.check_nodes_running()?;
+        self.operator.wait_for_status("healthy", STABLE_DURATION, |_| true)?;
+        let mut random = fastrand::Rng::with_seed(round.seed);
+        let mut holders = self.list_nodes(NodeRole::Agent);
+        random.shuffle(&mut holders);
+        let index = holders.iter().position(|agent| self.has_workers(agent));
+        let agent = holders.swap_remove(index.context("no worker is running")?);
+        let description = format!("{:?} {}", round.fault, agent.name);
+        let start_ns = get_time_ns();
+        eprintln!("{:.3} {description}", start_ns as f64 / 1e9);
+        let crash_path = get_promotion_crash_path(history_directory);
+        match round.fault {
+            RecoveryFault::LoseHolders => {
+                holders.iter().try_for_each(|holder| self.cluster.kill_node(&holder.name))?;
+            }
+            RecoveryFault::CutOffHolders => {
+                for holder in &holders {
+                    self.partition_nodes(&[agent.ip], &[holder.ip])?;
+                }
+                sleep(CHECKPOINT_DURATION);
+            }
+            RecoveryFault::FillHolders => {
+                for holder in &holders {
+                    self.cluster.kill_node(&holder.name)?;
+                    self.cluster.spawn_node_with_arguments(&holder.name, &FULL_HOLDER_ARGUMENTS)?;
+                }
+                sleep(CHECKPOINT_DURATION);
+            }
+            RecoveryFault::CorruptCopies => {
+                let workers = self.cluster.list_workers(&agent.name)?;
+                workers.iter().for_each(|worker| worker.handle.send_signal(Signal::STOP));
+                let copy_count =
+                    corrupt_copies(&self.operator.cluster_file, &agent, &workers, &mut random)?;
+                eprintln!("holders have {copy_count} corrupt copies");
+            }
+            RecoveryFault::CrashDuringPromotion => drop(File::create(&crash_path)?),
+        }
+
+        let kill_ns = get_time_ns();
+        let workers = self.cluster.kill_machine(&agent.name)?;
+        // The recovery must reach the holders, whether they are empty, stale, full or corrupt.
+        self.network.heal_links()?;
+        holders.iter().try_for_each(|holder| self.cluster.spawn_node(&holder.name))?;
+        sleep(OUTAGE_DURATION);
+
+        self.cluster.spawn_node(&agent.name)?;
+        self.check_nodes_running()?;
+        match round.fault {
+            RecoveryFault::FillHolders => {
+                for holder in &holders {
+                    self.cluster.kill_node(&holder.name)?;
+                    self.cluster.spawn_node(&holder.name)?;
+                }
+            }
+            RecoveryFault::CrashDuringPromotion => fs::remove_file(crash_path)?,
+            _ => {}
+        }
+        eprintln!("{:.3} healed", get_time_ns() as f64 / 1e9);
+        Ok(history::Fault {
+            start_ns,
+            descriptions: vec![description],
+            killed_processes: workers.into_iter().map(|worker| (worker.name, kill_ns)).collect(),
+            ..Default::default()
+        })
+    }
+}
