@@ -136,6 +136,7 @@ diagnose and fix what they found. Load average 100 to 400.
 | Upgrade from 0.1.0 | 2 | 93,227 | 165 | | 11.2 s | none |
 | Default | 1, 3, 4 | 198,824; 257,796; 288,626 | 482; 526; 563 | | 14.2; 18.6; 11.8 s | none |
 | `--standby` | 2, 4 | 226,261; 251,770 | 663; 755 | 362; 461 | 9.5; 9.3 s | none |
+| Upgrade, default and `--standby` at 6177c84, with every probe | 5 | 90,154; 246,316; 236,407 | 163; 564; 786 | 502 | 13.2; 13.4; 9.6 s | none |
 
 The fault schedules found nothing. Directed probes found two wrong answers and a stall [after a restore](restored-backups.md),
 and that a client stayed connected to a paused server whose successor was serving. The wrong answers needed a worker whose calls do

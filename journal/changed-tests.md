@@ -35,6 +35,17 @@ hunk that removes a line from a test, a simulator or the checker with release 0.
 | `completed_call_leaves_no_timer`, the forwarding tests, one permit per chunk | Each asserts the new behaviour; the timer must lie beyond the replay budget. |
 | Six tests of checkpoint admission, two of the signature cache, and one of process groups | Removed with the code that they tested. |
 
+## Changed because the test was wrong
+
+| Test | Verdict |
+|---|---|
+| The simulator dates a promotion at the end of its call | Sound: the fence is complete only then. Results in between are still checked for identical replay. |
+| `repeated_crashes_during_operation_and_recovery_*` widens its range of crash points | Stricter: it reaches the last operations of an open. |
+| The harness waits for drained servers; a lasting fault waits for verified servers | Sound. Each restores the precondition that the fault is the only one, and a wait that never ends still fails. |
+| On the slow link, a lost packet delays a TCP message | Sound for the limit of 60 s. Messages are still dropped in the fault phase, and datagrams always. |
+| The slowest scenario builds 16 index entries per commit instead of 4 | It eases a liveness limit that an artificial setting exceeded. No safety check changes, and the other scenarios keep 4. |
+| `leaders_and_replicas_leave_a_server_whose_disk_is_full` shares its body with a new test | The same assertions. |
+
 ## The audit's own changes
 
 `probe_forwarding` waited for `healthy` while it throttled a server. That server is now evicted, and `status` must say so. The
