@@ -49,3 +49,13 @@ Three seeds of 50,000 were in round 36 of 38 at the liveness timeout. I suspecte
 retransmission timeouts. A trace showed calls waiting for an index: the tiny limits build 4 tuples per commit and drop an index
 after 16 commands, and these scenarios have 150 ms commits. The scenario with both the slowest network and the slowest disk now
 builds 16 per commit; production builds 32,768.
+
+## Faults of the checks
+
+| Symptom | Cause | Change |
+|---|---|---|
+| A put stalled for 60 s on a link with 3% loss. | The simulator dropped one chunk message three times, 30 s apart. TCP cannot lose a message on an open connection. | The lasting fault delays such a message by TCP's doubling timeout, and still loses datagrams. The earlier phase still loses any message. |
+| A frozen server blocked two shards. | The fault began while another server was still waiting for its peers after a reboot. The status was older than the reboot. | The fault waits for that verification. |
+| A replaced worker completed a call after the promotion of its standby. | The simulator dated the promotion before the fence. | It uses the time at which a program sees it, as the harness does. |
+| The harness stopped with "server-5 is not up". | A drained server may be down in a healthy cluster. | It waits for every server. |
+| A storage test never ended. | With 16 fences, an open can have more than the 80 operations at which it crashed. | The range grows with each attempt. |

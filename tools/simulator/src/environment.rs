@@ -219,9 +219,7 @@ impl Environment {
             return;
         }
         let draw_delay = |fault: LastingFault| fault.draw_link_delay(from, to, &mut self.random);
-        let Some(delay) = self.lasting_fault.map_or(Some(Duration::ZERO), draw_delay) else {
-            return;
-        };
+        let delay = self.lasting_fault.map_or(Duration::ZERO, draw_delay);
         let time = self.draw_completion_time(self.scenario.network_latency) + delay;
         self.schedule(time, to, create_event());
         if self.draw_fault(self.scenario.duplicate_probability) {
@@ -232,7 +230,10 @@ impl Environment {
 
     /// Like [`Self::transmit`], with further loss that lasts beyond the faults, as a firewall does.
     pub fn transmit_datagram(&mut self, from: Node, to: Node, create_event: impl Fn() -> Event) {
-        if self.random.f64() >= self.scenario.datagram_loss_probability {
+        let is_lost = self
+            .lasting_fault
+            .is_some_and(|fault| fault.draw_packet_loss(from, to, &mut self.random));
+        if !is_lost && self.random.f64() >= self.scenario.datagram_loss_probability {
             self.transmit(from, to, create_event);
         }
     }

@@ -17,6 +17,8 @@ const MAX_STALL_DURATION: Duration = Duration::from_secs(60);
 const STUTTER_PERIOD: Duration = Duration::from_millis(500);
 const STUTTER_DURATION: Duration = Duration::from_millis(450);
 const SLOW_LINK_DELAY: Duration = Duration::from_millis(50);
+/// The minimum of Linux, plus the round trip of the slow link.
+const TCP_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(300);
 const SLOW_LINK_LOSS_PROBABILITY: f64 = 0.03;
 const SLOW_DISK_DELAY: Duration = Duration::from_millis(1100);
 
@@ -108,14 +110,24 @@ impl LastingFault {
         }
     }
 
-    /// Returns the additional delay of a message, or `None` if it is lost.
-    pub fn draw_link_delay(&self, from: Node, to: Node, random: &mut Rng) -> Option<Duration> {
-        if self.kind == LastingFaultKind::SlowNetwork
-            && (from == self.server) != (to == self.server)
-        {
-            return (random.f64() >= SLOW_LINK_LOSS_PROBABILITY).then_some(SLOW_LINK_DELAY);
+    fn is_slow_link(&self, from: Node, to: Node) -> bool {
+        self.kind == LastingFaultKind::SlowNetwork && (from == self.server) != (to == self.server)
+    }
+
+    /// Returns whether one packet is lost.
+    pub fn draw_packet_loss(&self, from: Node, to: Node, random: &mut Rng) -> bool {
+        self.is_slow_link(from, to) && random.f64() < SLOW_LINK_LOSS_PROBABILITY
+    }
+
+    /// Returns the additional delay of a message. TCP repeats a lost packet, with a doubling timeout.
+    pub fn draw_link_delay(&self, from: Node, to: Node, random: &mut Rng) -> Duration {
+        let mut delay = if self.is_slow_link(from, to) { SLOW_LINK_DELAY } else { Duration::ZERO };
+        let mut timeout = TCP_RETRANSMISSION_TIMEOUT;
+        while self.draw_packet_loss(from, to, random) {
+            delay += timeout;
+            timeout *= 2;
         }
-        Some(Duration::ZERO)
+        delay
     }
 
     /// Returns the additional duration of a disk job of `server`.
