@@ -32,6 +32,27 @@ A wrong guess: a pipeline of 30 kB tuples took 143 s, and I took it to be crawli
 | the same | 30 kB | 16 MiB | 235 s |
 | 512 MiB, 4 producers, 4 workers (unoptimized build) | 1 MiB | 8 bytes | 42 s |
 
+## Repeating refused chunks
+
+With 300 producers of 1 MiB tuples on a loaded machine, puts passed their deadline of 120 s although a consumer ran. The first guess was unfair
+retries. But `status` showed 0 operations/s and a consumer that had taken 12 tuples, 50 s into the test. Each producer sent its whole chunk again
+125 to 250 ms after a refusal, an offered load of 1.6 GB/s, and the consumer's fetches and checkpoints competed with that.
+
+The first fix backed off such a chunk for up to 4 s, by its length. The small demand query still repeats within 250 ms, and its answer ends the backoff.
+The table has one run of `hundreds_of_producers_wait_at_the_disk_quota` in each cell, all at once, on cores that other programs also used.
+
+| Cores | Backoff up to 250 ms | Up to 4 s |
+|---|---|---|
+| 1 | failed | failed, while draining 2.5 MiB/s |
+| 2 | failed | passed in 137 s |
+| 3 | failed | passed in 145 s |
+| 6 | failed | passed in 158 s |
+
+That also delayed a lone producer after the pressure had ended, and a scenario requires it to continue within 1 s. So the limit is 200 times the
+latency of the refusal, between 250 ms and 4 s. At a lower load, that passed in 74 s on 2 cores, beside 116 s with the limit of 250 ms. It was not run on 1 core.
+
+Not built: a probe without the payload would remove the remaining 100 MB/s, and a queue on the leader would bound each wait. Both need new messages.
+
 ## Reads
 
 A `read_all` has a part on each shard, and frees nothing until all are done. The first design had one permit per shard for the lowest process id, and

@@ -10,6 +10,12 @@ pub struct RouterConfig {
     pub min_backoff: Duration,
     /// The upper limit of that delay.
     pub max_backoff: Duration,
+    /// For a chunk that a full shard has refused, and whose put only lengthens a backlog, that limit
+    /// rises to this many times the latency of the refusal. Each repetition carries the payload, so
+    /// many producers would otherwise saturate the servers, and starve the consumers.
+    pub backlog_backoff_ratio: u32,
+    /// The upper limit of the delay of such a chunk. It is at least `max_backoff`.
+    pub max_backlog_backoff: Duration,
     /// How long to wait before trying another server, when any can answer. It doubles with each try.
     pub failover_timeout: Duration,
     /// How long to wait before repeating a request to the same leader. It doubles with each try.
@@ -75,6 +81,8 @@ impl Default for RouterConfig {
         Self {
             min_backoff: Duration::from_millis(5),
             max_backoff: Duration::from_millis(250),
+            backlog_backoff_ratio: 200,
+            max_backlog_backoff: Duration::from_secs(4),
             failover_timeout: Duration::from_millis(750),
             retransmit_timeout: Duration::from_secs(4),
             max_timeout: Duration::from_secs(30),

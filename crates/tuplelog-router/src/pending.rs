@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::{Call, Operation};
+use tuplelog_protocol::claim::PutPart;
+use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 use tuplelog_protocol::message::{
@@ -153,9 +155,21 @@ impl PendingRequest {
         (initial_timeout * (1 << self.timeout_count.min(6))).min(config.max_timeout)
     }
 
+    /// Returns whether the request is a chunk whose put has no claim to the space of its full shard.
+    pub fn is_refused_backlog_chunk(&self) -> bool {
+        self.busy_cause == Some(BusyCause::Full)
+            && matches!(&self.message.body, ClientMessageBody::Shard(_, Request::ClaimedPut(claim, part))
+                if claim.get_pressure_limit() == Pressure::Full && matches!(**part, PutPart::Chunk(_)))
+    }
+
     pub fn back_off(&mut self, config: &RouterConfig, now: Instant, random: &mut fastrand::Rng) {
-        let backoff =
-            (config.min_backoff * (1 << self.failure_count.min(6))).min(config.max_backoff);
+        let max_backoff = if self.target.is_some() && self.is_refused_backlog_chunk() {
+            ((now - self.sent_at) * config.backlog_backoff_ratio)
+                .clamp(config.max_backoff, config.max_backlog_backoff)
+        } else {
+            config.max_backoff
+        };
+        let backoff = (config.min_backoff * (1 << self.failure_count.min(10))).min(max_backoff);
         self.failure_count = self.failure_count.saturating_add(1);
         self.target = None;
         self.send_at = now + backoff.mul_f64(0.5 + random.f64() / 2.0);

@@ -2,10 +2,14 @@
 
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::call::Fence;
-use tuplelog_protocol::chunk::{ChunkId, ChunkOwner};
+use tuplelog_protocol::call::{CallHeader, Fence};
+use tuplelog_protocol::chunk::{ChunkId, ChunkOwner, StoreChunk};
+use tuplelog_protocol::claim::{Claim, Demand, PutPart};
 use tuplelog_protocol::cluster::{Pressure, ShardRoute};
-use tuplelog_protocol::ids::{CheckpointId, ProcessId, ShardId, StoreId, Term, TupleId};
+use tuplelog_protocol::codec::Payload;
+use tuplelog_protocol::ids::{
+    CheckpointId, Digest, ProcessId, Sequence, ShardId, StoreId, Term, TupleId,
+};
 use tuplelog_protocol::message::{
     BusyCause, Channel, ClientMessageBody, Refusal, Request, RequestId, Response, ServerMessage,
     ServerRequest,
@@ -139,6 +143,36 @@ fn transient_refusals_and_disconnects_are_retried_after_a_backoff() {
     fixture.router.handle_disconnect(fixture.now, STORES[0], Channel::Interactive);
     assert_eq!(fixture.advance(50), [STORES[0]]);
     assert_eq!(fixture.router.poll_completion(), None);
+}
+
+#[test]
+fn slow_refusals_lengthen_the_backoff_of_a_chunk_until_its_tuple_is_awaited() {
+    let (process, sequence) = (ProcessId(1), Sequence(1));
+    let (space, incarnation, call_hash) = Default::default();
+    let owner = ChunkOwner::Put { sequence, index: 0, digest: Digest([0; 16]) };
+    let part = Box::new(PutPart::Chunk(StoreChunk {
+        header: CallHeader { space, process, incarnation, sequence, call_hash },
+        chunk: ChunkId { process, owner, part: 0 },
+        payload: Payload(vec![0; 1 << 20].into()),
+    }));
+    let mut fixture = Fixture::new();
+    let id = fixture.send(Request::ClaimedPut(Claim::default(), part.clone()));
+    let measure_refusal_time = |fixture: &mut Fixture, refusal_count, latency_ms| {
+        let started_at = fixture.now;
+        for _ in 0..refusal_count {
+            assert!((0..=4000).any(|_| !fixture.advance(1).is_empty()));
+            fixture.advance(latency_ms);
+            fixture.reply(STORES[0], id, Err(Refusal::Busy(BusyCause::Full)));
+        }
+        fixture.now - started_at
+    };
+    assert!(measure_refusal_time(&mut fixture, 20, 0) < Duration::from_secs(5));
+    assert!(measure_refusal_time(&mut fixture, 11, 30) > Duration::from_secs(20));
+    let claim = Claim { demand: Demand::Awaited, ..Claim::default() };
+    let update = |request: &mut Request| *request = Request::ClaimedPut(claim, part);
+    fixture.router.update_request(fixture.now, id, update);
+    assert_eq!(measure_refusal_time(&mut fixture, 1, 0), Duration::from_millis(1));
+    assert!(measure_refusal_time(&mut fixture, 10, 30) < Duration::from_secs(3));
 }
 
 #[test]

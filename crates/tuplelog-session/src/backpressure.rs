@@ -72,7 +72,8 @@ impl Backpressure {
 
     fn update_claim(&mut self, now: Instant) -> Claim {
         let put = &mut self.put;
-        if !put.claim.is_overdue && now >= *put.first_refused_at.get_or_insert(now) + TRIM_DELAY {
+        let first_refused_at = *put.first_refused_at.get_or_insert(now);
+        if !put.claim.is_overdue && now >= first_refused_at + TRIM_DELAY {
             put.claim.is_overdue = true;
             self.overdue_budget_bytes = PRESSURE_RETAINED_BYTES.saturating_sub(put.length);
         }
@@ -84,7 +85,9 @@ impl Context {
     /// Gives the current claim to the refused requests of the step. `uploading_tuples` are the
     /// tuples that wait for those requests, if they are chunks.
     pub fn claim_space(&mut self, uploading_tuples: &[(ShardId, NewTuple)]) {
-        if self.router.get_pressure(self.now) < Pressure::Full {
+        // The backoff of a refused chunk can be longer than the router remembers the pressure.
+        let was_refused = self.backpressure.put.first_refused_at.is_some();
+        if !was_refused && self.router.get_pressure(self.now) < Pressure::Full {
             return;
         }
         let refused_ids = self.list_step_requests_without_space();
@@ -93,7 +96,7 @@ impl Context {
         }
         let claim = self.backpressure.update_claim(self.now);
         for id in refused_ids {
-            self.router.update_request(id, |request| attach_claim(request, claim));
+            self.router.update_request(self.now, id, |request| attach_claim(request, claim));
         }
         let could_gain = claim.credit != Credit::Full && claim.demand < Demand::Awaited;
         if could_gain && !uploading_tuples.is_empty() && !self.backpressure.put.is_querying {

@@ -118,14 +118,24 @@ impl Router {
         self.routes.get(shard)
     }
 
-    /// Changes the unanswered shard request `id` from its next transmission on.
-    pub fn update_request(&mut self, id: RequestId, update: impl FnOnce(&mut Request)) {
-        if let Some(pending) = self.pending.get_mut(&id.number)
-            && let ClientMessageBody::Shard(_, request) =
-                &mut Arc::make_mut(&mut pending.message).body
+    /// Changes the unanswered shard request `id` from its next transmission on. A stronger claim
+    /// shortens its backoff.
+    pub fn update_request(
+        &mut self,
+        now: Instant,
+        id: RequestId,
+        update: impl FnOnce(&mut Request),
+    ) {
+        let Some(mut pending) = self.pending.remove(&id.number) else { return };
+        let was_backlog_chunk = pending.is_refused_backlog_chunk();
+        if let ClientMessageBody::Shard(_, request) = &mut Arc::make_mut(&mut pending.message).body
         {
             update(request);
         }
+        if pending.target.is_none() && was_backlog_chunk && !pending.is_refused_backlog_chunk() {
+            pending.send_at = now;
+        }
+        self.insert(pending);
     }
 
     /// Returns the highest pressure in recent replies.
