@@ -1,0 +1,50 @@
+# One `sbatch` for a whole job
+
+## Problem
+
+A trial of the first script as a user found these faults. A lost server restarted beside another one. No rack or option reached the
+servers. `--ntasks-per-node` started extra agents, and no agent was restarted. After `scancel`, the old `run` kept retrying its
+suspension, and so suspended the job of the next allocation. The docs said that Slurm ends an allocation whose batch host fails; with
+`--no-kill` it does not.
+
+## Decisions
+
+| Question | Chosen | Rejected, without a trial unless stated |
+|---|---|---|
+| Who places servers | One loop in the batch script, which knows the node of every server and the nodes that `squeue` still lists | A loop for each server, as before: none knows where the others are |
+| Who restarts agents | A shell loop inside each task, so that the workers outlive the agent | One `srun` for each node: 800 clients on the batch host, and Slurm kills the workers with the step |
+| Loss of the batch host | Every node reads a heartbeat file, and requeues the job | Electing another supervisor would keep the allocation, but needs fencing and the adoption of steps. Without `--no-kill`, the loss of any node costs the allocation |
+| `scancel` | SIGKILL for `run` from the exit trap, and a lock on the directory that `run` and each `srun` inherit | `run --detach` and `job attach`, which never suspends. Built and run: `attach` skips existing output, so a short job printed nothing |
+| When to suspend | From the end time in `squeue` and `suspension_seconds` | `--signal=B:USR1@180`, which is fixed before the size of the checkpoints is known |
+| A server whose node is lost | Start its directory elsewhere, on a shared node if necessary | `node declare-lost`: the data is on the shared file system, so it is not lost |
+
+## Trials
+
+Slurm 22.05.8 from Debian, with `proctrack/linuxproc`, `SlurmdTimeout=20` and `cred_expire=10`. Six `slurmd` ran under three leaf
+switches on loopback, each with its own PID namespace, host name and `/dev/shm`. A node was lost by killing its namespace. The job
+was a Python ring of six processes with 2 MiB checkpoints, each of which checks its final sum. All sums were right in every trial.
+
+| Trial | Result |
+|---|---|
+| `--time=1 --ntasks-per-node=2` on six nodes | six agents, a server under each switch; one `sbatch` finished the job in seven allocations |
+| `--time=3`, timeout 5 s, `suspension_seconds` 5 | the suspension started with 69 s left |
+| SIGKILL of an agent | restarted; its worker kept its pid |
+| SIGKILL of a server, three times | restarted twice on its node, then on the other node of its switch |
+| Loss of a node with a server | the ring stalled for 10 to 13 s; the server moved within its switch after 31 to 32 s |
+| Then loss of a whole switch | a stall of 11 s; the server moved to the only node without one |
+| `scancel` of the agent step after the loss of a node | restarted on the four remaining nodes |
+| Loss of the batch host, twice | Slurm still listed the job as running after 45 s; the ring continued in a new allocation 80 and 89 s after the loss |
+| `scancel` while the next allocation was waiting on two other nodes | four servers started on those two nodes; the job was still running 30 s after it resumed |
+| Workers that never checkpoint | requeued 15 s before the limit; replayed from the start |
+| Two of three servers paused, then USR1 | the suspension request failed after 20 s; requeued |
+| A suspension by an operator, a failed job, a missing job file, an invalid server option, `--no-requeue` | not requeued |
+| An element of a job array | only that element was requeued |
+
+Wrong guess: `squeue` prints `NONE` as the end time of a job without a limit, and the first version accepted only a number.
+
+## Remaining limits
+
+- The loss of the batch host costs the allocation, and so a wait in the queue.
+- If the shell loop of one node is killed, that node has no agent until the next allocation.
+- The estimate of the suspension is not kept between allocations. In later one-minute allocations there was none at the first query,
+  so it counted as 0.
