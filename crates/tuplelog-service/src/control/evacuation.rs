@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::ids::{AgentId, ProcessId};
-use tuplelog_state::control::ControlState;
+use tuplelog_state::control::{ControlState, LeaseExpiry};
 
 /// Returns the processes to move off each agent. `isolated_holders` is the verdict of the health
 /// monitor. An agent does not say which of its workers is isolated, so `is_lease_expired` selects
@@ -23,7 +23,9 @@ pub(super) fn plan_evacuations(
                 processes.extend(assigned.filter(|&process| is_lease_expired(process)));
             }
             LeaseHolder::Process(id, incarnation) => {
-                let current = state.get_process(id).filter(|own| own.incarnation() == incarnation);
+                // A report outlives a move, and the incarnation lasts until the next worker opens.
+                let current = (state.get_process(id))
+                    .filter(|own| own.is_open() && own.incarnation() == incarnation);
                 processes.extend(current.map(|_| id));
             }
         }
@@ -42,4 +44,18 @@ pub(super) fn plan_evacuations(
         evacuations.clear();
     }
     evacuations
+}
+
+/// Returns the expiry of the finished processes of `agent`, if it has any. The agent renews its lease
+/// through other servers, but cannot report an exit to the leader, so the job would never end.
+pub(super) fn plan_retirement(state: &ControlState, agent: AgentId) -> Option<LeaseExpiry> {
+    let get_assignment =
+        |id| Some((id, state.get_process(id).filter(|own| own.is_finished())?.epoch()));
+    let lost_assignments: Vec<_> =
+        state.agents().get(&agent)?.processes().filter_map(get_assignment).collect();
+    (!lost_assignments.is_empty()).then(|| LeaseExpiry {
+        lost_agents: vec![agent],
+        lost_assignments,
+        ..LeaseExpiry::default()
+    })
 }

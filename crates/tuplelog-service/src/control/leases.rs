@@ -12,7 +12,7 @@ use tuplelog_state::control::{Agent, ControlState, LeaseExpiry};
 use super::clock::Uptime;
 
 /// While most agents are silent, a lease lasts this many times as long.
-const MASS_SILENCE_LEASE_FACTOR: u32 = 2;
+pub(super) const MASS_SILENCE_LEASE_FACTOR: u32 = 2;
 
 /// How long a renewal of a standby keeps its process from being reassigned: two renewal intervals, and
 /// the time to forward one.

@@ -474,11 +474,23 @@ impl ControlService {
         let (state, now) = (leader.state(), self.clock.now());
         let Some(lease) = leases::get_lease(state) else { return };
         let holders = self.servers.health.list_isolated_holders();
+        let (health, store) = (&self.servers.health, leader.store_id());
+        let timeout = lease * leases::MASS_SILENCE_LEASE_FACTOR;
+        let retirement = holders.iter().find_map(|&holder| match holder {
+            LeaseHolder::Agent(agent) if health.get_outage_duration(holder, store) >= timeout => {
+                evacuation::plan_retirement(state, agent)
+            }
+            _ => None,
+        });
         let is_expired = |process| self.leases.is_process_expired(process, lease, now);
         for (agent, processes) in evacuation::plan_evacuations(state, holders, is_expired) {
             tracing::warn!(%agent, ?processes, "moving workers that cannot reach the servers");
             let reason = "its workers cannot reach the servers".to_owned();
             Self::evacuate_processes(leader, agent, processes, reason);
+        }
+        if let Some(expiry) = retirement.filter(|_| !self.is_expiry_unapplied) {
+            self.is_expiry_unapplied = true;
+            leader.propose(ControlCommand::ExpireLeases(expiry), None);
         }
     }
 

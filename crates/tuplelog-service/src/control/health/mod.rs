@@ -145,6 +145,11 @@ impl HealthMonitor {
         self.outages.list_isolated_holders(&self.config, self.servers.len())
     }
 
+    /// Returns for how long `reporter` has failed to reach `store`.
+    pub fn get_outage_duration(&self, reporter: LeaseHolder, store: StoreId) -> Duration {
+        self.outages.get_duration(OutageReport::Unreachable { reporter: Some(reporter), store })
+    }
+
     pub fn list_broken_links(&self, state: &ControlState) -> Vec<BrokenLink> {
         let mut links: BTreeSet<_> = self
             .outages

@@ -1,6 +1,7 @@
 //! The broken links that clients and agents have reported recently.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::health::OutageReport;
@@ -33,6 +34,11 @@ impl Outages {
 
     pub fn iter_reports(&self) -> impl Iterator<Item = OutageReport> {
         self.0.keys().copied()
+    }
+
+    /// Returns for how long `report` has been repeated.
+    pub fn get_duration(&self, report: OutageReport) -> Duration {
+        self.0.get(&report).map_or(Duration::ZERO, |&(first, last)| last - first)
     }
 
     /// Counts the clients that cannot reach each server, among those that evictions can help.

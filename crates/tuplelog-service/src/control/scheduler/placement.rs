@@ -167,7 +167,16 @@ impl<'a> Planner<'a> {
 
     fn list_suspects(&self, id: ProcessId) -> BTreeSet<AgentId> {
         let history = self.state.get_failure_history(id);
-        history.map(|history| list_suspects(self.config, &history)).unwrap_or_default()
+        let mut suspects =
+            history.map(|history| list_suspects(self.config, &history)).unwrap_or_default();
+        // An evacuated agent is no alternative to a suspect. Leaving it counts no failure, so the
+        // process would return to it forever.
+        if !suspects.is_empty() {
+            let evacuated = (self.state.agents().iter())
+                .filter(|(_, agent)| agent.quarantine_reasons.contains_key(&None));
+            suspects.extend(evacuated.map(|(&id, _)| id));
+        }
+        suspects
     }
 
     fn list_candidates(&self, job: JobId) -> Candidates {

@@ -4,6 +4,7 @@ use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState};
 use tuplelog_protocol::job::{ExitCause, ExitReport, JobState};
 
 use super::*;
+use crate::control::evacuation::{plan_evacuations, plan_retirement};
 
 const CRASH: ExitCause = ExitCause::Code(1);
 const SUCCESS: ExitCause = ExitCause::Code(0);
@@ -298,6 +299,48 @@ fn evacuation_moves_only_the_named_processes_and_counts_no_failure() {
         (vec![1, 3], vec![0])
     );
     assert!(harness.leader.state.get_failure_history(process).is_none());
+}
+
+#[test]
+fn isolation_report_does_not_follow_a_process_to_its_next_agent() {
+    let mut harness = start_job(3, 1);
+    let worker = harness.recover_worker(None);
+    let reporter = LeaseHolder::Process(worker.process, worker.incarnation.next());
+    let plan_moves =
+        |harness: &Harness| plan_evacuations(&harness.leader.state, vec![reporter], |_| false);
+    let (agent, processes) = plan_moves(&harness).pop_first().unwrap();
+    ControlService::evacuate_processes(&mut harness.leader, agent, processes, "cut off".into());
+    harness.commit_proposals();
+    assert_ne!(harness.list_workers()[0].0, agent.0);
+    assert!(plan_moves(&harness).is_empty());
+}
+
+#[test]
+fn evacuated_process_prefers_an_agent_on_which_it_has_failed() {
+    let mut harness = start_job(2, 1);
+    let (first_agent, worker) = harness.list_workers().remove(0);
+    harness.exit_worker(&worker, build_machine_fault());
+    harness.run_for_seconds(31.0);
+    let agent = AgentId(harness.list_workers()[0].0);
+    assert_ne!(agent.0, first_agent);
+    let reason = "cut off".to_owned();
+    ControlService::evacuate_processes(&mut harness.leader, agent, [worker.process], reason);
+    harness.commit_proposals();
+    assert_eq!(harness.list_workers()[0].0, first_agent);
+}
+
+#[test]
+fn retirement_ends_only_the_finished_processes_of_an_agent() {
+    let mut harness = start_job(1, 2);
+    let Assignment { process, incarnation, .. } = harness.recover_worker(None);
+    assert_eq!(plan_retirement(&harness.leader.state, AgentId(0)), None);
+    harness.call(ControlRequest::Finish { process, incarnation: incarnation.next() }).unwrap();
+    let survivor = harness.list_workers().remove(1);
+    let expiry = plan_retirement(&harness.leader.state, AgentId(0)).unwrap();
+    harness.leader.propose(ControlCommand::ExpireLeases(expiry), None);
+    harness.run_for_seconds(1.0);
+    assert_eq!(harness.list_workers(), [survivor]);
+    assert!(harness.get_status().agents[0].is_up);
 }
 
 #[test]
