@@ -127,6 +127,8 @@ pub struct WorkerActivity {
 pub struct LivenessReport {
     /// The server.
     pub store: StoreId,
+    /// Counts the reports since the server started, so that a delayed one replaces no newer one.
+    pub number: u64,
     /// The senders of the heartbeats, in order.
     pub senders: Vec<LeaseHolder>,
     /// Whether the server has been reachable for so long that every running agent has connected.

@@ -40,6 +40,7 @@ pub(super) struct LivenessReporter {
     config: LivenessConfig,
     /// The number of further reports that list each sender.
     senders: BTreeMap<LeaseHolder, u32>,
+    report_count: u64,
     nonempty_report_count: u32,
     /// `None` after an empty report.
     report_at: Option<Instant>,
@@ -76,8 +77,10 @@ impl LivenessReporter {
         self.nonempty_report_count =
             if senders.is_empty() { 0 } else { self.nonempty_report_count.saturating_add(1) };
         let is_complete = self.nonempty_report_count > self.config.warm_up_report_count;
+        self.report_count += 1;
+        let number = self.report_count;
         let request =
-            ControlRequest::ReportLiveness(LivenessReport { store, senders, is_complete });
+            ControlRequest::ReportLiveness(LivenessReport { store, number, senders, is_complete });
         let id = router.send(now, ShardId::CONTROL, request.into());
         if let Some(outdated) = self.pending_report.replace(id) {
             router.cancel(outdated);

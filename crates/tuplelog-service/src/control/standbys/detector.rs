@@ -68,8 +68,11 @@ pub(super) struct Detector {
 }
 
 impl Detector {
+    /// The reports of a restarted server count once its last one has timed out.
     pub fn record_report(&mut self, report: LivenessReport, now: Uptime) {
-        self.reports.insert(report.store, (now, report));
+        if self.reports.get(&report.store).is_none_or(|(_, last)| last.number <= report.number) {
+            self.reports.insert(report.store, (now, report));
+        }
     }
 
     pub fn record_open(&mut self, agent: AgentId, now: Uptime) {

@@ -39,7 +39,8 @@ impl Harness {
     fn run_with_reports(&mut self, seconds: f64) {
         for _ in 0..(seconds * 10.0).round() as u64 {
             let senders = self.live_holders.iter().copied().collect();
-            let report = LivenessReport { store: StoreId(0), senders, is_complete: true };
+            let report =
+                LivenessReport { store: StoreId(0), number: 0, senders, is_complete: true };
             self.call(ControlRequest::ReportLiveness(report)).unwrap();
             self.run_for_seconds(0.1);
         }
@@ -74,14 +75,31 @@ fn machine_gets_no_standby_while_any_server_hears_any_part_of_it() {
     let mut harness = start_job(3, 2);
     harness.disconnect_machine(0);
     for sender in harness.list_senders(0) {
-        let report =
-            LivenessReport { store: StoreId(1), senders: vec![sender], is_complete: false };
+        let report = LivenessReport {
+            store: StoreId(1),
+            number: 0,
+            senders: vec![sender],
+            is_complete: false,
+        };
         harness.call(ControlRequest::ReportLiveness(report)).unwrap();
         harness.run_with_reports(0.8);
         assert_eq!(harness.list_standbys(), []);
     }
     harness.run_with_reports(0.3);
     assert_eq!(harness.list_standbys().len(), 2);
+}
+
+#[test]
+fn delayed_report_causes_no_suspicion() {
+    let mut harness = start_job(3, 2);
+    for number in [2, 1] {
+        let senders = harness.live_holders.iter().copied().collect();
+        let report = LivenessReport { store: StoreId(0), number, senders, is_complete: true };
+        harness.call(ControlRequest::ReportLiveness(report)).unwrap();
+        harness.disconnect_machine(0);
+    }
+    harness.run_for_seconds(0.5);
+    assert_eq!(harness.list_standbys(), []);
 }
 
 #[test]

@@ -69,7 +69,7 @@ fn start_job() -> (Cluster, Client) {
 
 fn report_heard_agents(cluster: &mut Cluster, agents: &[AgentId]) {
     let senders = agents.iter().copied().map(LeaseHolder::Agent).collect();
-    let report = LivenessReport { store: StoreId(1), senders, is_complete: true };
+    let report = LivenessReport { store: StoreId(1), number: 0, senders, is_complete: true };
     cluster.send_request(ShardId::CONTROL, ControlRequest::ReportLiveness(report).into()).unwrap();
     cluster.advance_time(Duration::from_millis(400));
 }
