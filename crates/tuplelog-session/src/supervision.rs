@@ -38,7 +38,6 @@ pub(crate) struct Supervision {
 impl Supervision {
     pub fn start(context: &mut Context, opened: &Opened) -> Self {
         let job = opened.job;
-        context.router.set_reporter(LeaseHolder::Process(context.process, context.incarnation));
         let is_supervised = job.is_some() || context.options.assignment.is_some();
         let may_renew = is_supervised && context.options.mode == OpenMode::Recover;
         let mut supervision = Self {
@@ -59,6 +58,10 @@ impl Supervision {
     pub fn handle_timeout(&mut self, context: &mut Context) {
         self.renew_lease_due_by(context, context.now);
         let Context { now, process, incarnation, .. } = *context;
+        // Successive standbys share an incarnation, so the outages of one would move another.
+        if !context.is_standby() {
+            context.router.set_reporter(LeaseHolder::Process(process, incarnation));
+        }
         if self.heartbeat_at.is_some_and(|due_at| due_at <= now) {
             self.heartbeat_at = Some(now + HEARTBEAT_INTERVAL);
             context.router.send_heartbeat(now, LeaseHolder::Process(process, incarnation));
