@@ -81,7 +81,11 @@ fn choose_action(
     agent: AgentId,
     history: &FailureHistory<'_>,
 ) -> FailureAction {
-    let suspects = list_suspects(config, history);
+    let mut suspects = list_suspects(config, history);
+    // A blocked process collects kills on every agent. They do not show that a crash would repeat there.
+    if !history.last_cause.is_external() {
+        suspects.retain(|id| *id == agent || history.counts[id].crash_count > 0);
+    }
     let is_machine_fault = matches!(history.last_cause, ExitCause::MachineFault(_));
     if !suspects.contains(&agent) && !is_machine_fault {
         return FailureAction::Restart;

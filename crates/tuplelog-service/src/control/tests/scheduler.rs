@@ -344,6 +344,27 @@ fn retirement_ends_only_the_finished_processes_of_an_agent() {
 }
 
 #[test]
+fn one_broken_machine_does_not_fail_a_process_that_was_killed_on_the_others() {
+    let mut harness = start_job(3, 1);
+    let mut visited_agents = std::collections::BTreeSet::new();
+    let broken_agent = loop {
+        let worker = harness.recover_worker(Some(0));
+        let agent = harness.list_workers()[0].0;
+        if visited_agents.insert(agent) && visited_agents.len() == 3 {
+            break agent;
+        }
+        harness.exit_worker(&worker, ExitCause::Signal(9));
+    };
+    harness.run_for_seconds(31.0);
+    while let [(agent, worker)] = &harness.list_workers()[..]
+        && *agent == broken_agent
+    {
+        harness.exit_worker(worker, CRASH);
+    }
+    assert_eq!((harness.get_job().state, harness.list_workers().len()), (JobState::Running, 1));
+}
+
+#[test]
 fn progress_timeout_fails_silent_worker_only_while_its_agent_is_heard() {
     let mut harness = Harness::start(1);
     (0..2).for_each(|agent| harness.start_agent(agent));
