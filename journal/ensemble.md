@@ -21,8 +21,8 @@ is capped at 60 MB/s.
 |---|---|---|---|
 | 160 × 1 MB: time lost, s | 13.0, 12.8, 12.6 | 14 | met |
 | the same with standbys | 3.2, 2.8, 2.7 | 4 | met |
-| 120 × 100 MB: recovery, s | @RECOVERY@ | 60 required; 30 | 60 met; 30 missed |
-| time lost, s | @LOST@ | | |
+| 120 × 100 MB: recovery, s | 30.1, 34.7, 26.9, 27.0, 29.8 | 60 required; 30 | 60 met; 30 missed |
+| time lost, s | 44.8, 42.0, 42.9, 41.5, 41.4 | | |
 | the same with standbys: recovery, s | 15.7, 19.4, 22.4 | 60 required; 20 | 60 met; 20 missed |
 | time lost, s | 31.0, 31.7, 33.6 | | |
 | outages of 0.5, 5, 8 and 8 s: time lost, s | 1.4, 7.2, 8.3, 10.3 | no restart | met |
@@ -31,7 +31,7 @@ is capped at 60 MB/s.
 The first runs with 100 MB recovered in 47 s, from checkpoints that were 67 to 80 s old, and a step took 483 ms: transfers and calls
 competed for the tunnel. [Peer checkpoints](peer-checkpoints.md) describes the pacing that followed. What remains is the age of the
 checkpoint, 12 to 30 s: a period of 16 s, which keeps the pauses near 1%, plus the time to send 800 MB per machine. A shorter period
-would saturate these links. A step takes 260 to 291 ms with 100 MB, against 223 to 231 ms with 1 MB, so the target of 2% for the
+would saturate these links. A step takes 258 to 291 ms with 100 MB, against 223 to 231 ms with 1 MB, so the target of 2% for the
 fault-free cost is far from met on these machines. With a core per process it was 1.6%.
 
 ## Memory was underestimated
@@ -40,9 +40,11 @@ In one run with 100 MB, a machine outside the failed rack disappeared 50 s after
 processes, so the run has no result. The host reported only that the machine was either reclaimed or out of memory.
 
 The later runs sampled `/proc/meminfo` twice a second. Nothing leaks: between checkpoints a machine with 8 processes has 0.9 GB of
-anonymous memory and 2.3 GB of `memfd`, which is what the sizing page said. But the peak is 5.1 GB, and @PEAK@ GB of the available 7.7
+anonymous memory and 2.3 GB of `memfd`, which is what the sizing page said. But the peak is 5.1 GB, and 6.6 GB of the available 7.7
 with 10 processes. Periods are aligned, so every worker has its state, the serialized bytes, the new `memfd` and the old one at the same
 moment, and a flush to a slow disk pins a fifth copy. Lack of memory is therefore plausible, though it did not happen again.
+
+One more run has no result because the timeout of the driving script was shorter than the run.
 
 The sizing page now gives the peak. Two changes would lower it: a call that lets the program serialize straight into the `memfd`, and
 an agent that refuses copies when the available memory is low, instead of relying on a fixed third.

@@ -60,3 +60,36 @@ so nothing was freed, and small quotas filled: 3 of 70 such seeds stalled. Ignor
 campaigns was a wrong guess, and changed nothing. Evicting the end with the higher id fixed two. In the third, one end
 led the control shard and got no heartbeat from the other, so it now gives up its own leaderships if a third server reaches that one.
 That had no effect at first, because a minority of the two servers that it heard is none. With the third counted, none of 140 seeds stalled.
+
+## Four of 100,000 seeds
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 3040282 | The isolation report of a moved worker lived for 6 s, and its incarnation lasted until the next open. So the replacement was killed on a healthy machine, which was quarantined. | Only an open process is moved for its own report. |
+| 3003820 | A process had failed on one of two agents, and the other was isolated. An evacuation counts no failure, so the isolated one always looked better. | An evacuated agent counts as a suspect. |
+| 3066018 | A finished process ran on a machine that reached one of two servers. Its agent kept its lease, but could not report the exit. | After two leases, its finished processes end as on a lost machine. |
+| 3014434 | A liveness report arrived seconds late and replaced a newer one, so a healthy machine got standbys. | Reports are numbered. |
+
+The first guess for the last seed was that the agent knew no route for its heartbeats. A fix for that made the seed pass, but only because
+one more message shifts every later random draw. A log line, which shifts nothing, refuted the guess. A seed that passes proves a fix only
+if the fix leaves the run unchanged up to the failure.
+
+Seed 4084186 showed that successive standbys of a process share an incarnation, so the outage reports of an isolated one moved the
+promoted one. A standby now reports anonymously.
+
+## A job that failed in minute 58
+
+In a harness run of one hour, the command failed on one machine, and so did the job. Its coordinator had been blocked in its first call
+all the time, so its counts were never reset, and kills had made suspects of the other two agents. With no alternative left, three
+crashes on one machine reached the limit. A crash is now compared only with crashes elsewhere. Twenty runs of 7 to 10 minutes had passed:
+they do not replace a long one.
+
+## Still open
+
+Of seeds 4000000 to 4099999, three fail. None lost data or gave a wrong answer.
+
+| Seed | Symptom | What is known |
+|---|---|---|
+| 4092607 | Redundancy is not restored. | 3 servers with small quotas. One stays evicted long after its disk has space again. |
+| 4097373 | A stall with a full disk. | 3 servers with small quotas. A put never completes. |
+| 4099562 | A stall with a broken link of one machine. | One replica; a second server is added and the first drained. Seed 4088122 stalled after the same two steps, in a build with other timing. |
