@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use tokio::sync::mpsc::UnboundedSender;
-use tuplelog::{Bytes, OpenOptions, Tuple};
+use tuplelog::{Bytes, OpenMode, OpenOptions, Tuple};
 
 use super::checkpoint::{Padding, State, decode_checkpoint};
 use super::meter::{Interval, Meter, Pacer, Replay, Transfer};
@@ -157,12 +157,9 @@ impl Worker {
         {
             tokio::time::sleep_until((end + EXIT_DELAY).into()).await;
         }
-        // Reading back the checkpoints of a sample keeps the end of the run short. In a history it
-        // would be a restart without a cause.
-        let is_sampled =
-            self.index.is_multiple_of(64) && self.setup.group.history_directory.is_none();
-        if self.has_joined_storm && is_sampled {
-            return self.check_storm_checkpoint().await;
+        // Reading back the checkpoints of a sample keeps the end of the run short.
+        if self.has_joined_storm && self.index.is_multiple_of(64) {
+            self.check_storm_checkpoint().await?;
         }
         self.process.finish().await?;
         Ok(self.state)
@@ -322,16 +319,17 @@ impl Worker {
         Ok(())
     }
 
-    /// Opens a new incarnation and compares its checkpoint with the one that was written.
-    async fn check_storm_checkpoint(self) -> Result<State> {
+    /// Opens the process read-only, and compares its checkpoint with the one that was written.
+    async fn check_storm_checkpoint(&self) -> Result<()> {
         let name = self.setup.group.get_worker_name(self.index);
-        let process = self.setup.options.clone().name(name).open_async().await?;
+        let options = self.setup.options.clone().name(name).mode(OpenMode::ReadOnlyReplay);
+        let process = options.open_async().await?;
         // A checkpoint that is still small means that the storm outlasted the run, which the driver
         // reports.
         let restored = process.restored_checkpoint();
         if restored != self.setup.storm_checkpoint.as_deref() {
             restored.map(decode_checkpoint).transpose()?;
         }
-        Ok(self.state)
+        Ok(())
     }
 }
