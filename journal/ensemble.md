@@ -48,3 +48,12 @@ One more run has no result because the timeout of the driving script was shorter
 
 The sizing page now gives the peak. Two changes would lower it: a call that lets the program serialize straight into the `memfd`, and
 an agent that refuses copies when the available memory is low, instead of relying on a fixed third.
+
+## The storm on agents
+
+6,400 × 1 MiB on 80 two-core machines and 20 servers, at 120,000 operations/s: the worst second kept 96%, 95% and 99% (target 90%, met),
+and all checkpoints were on a holder after 11.0, 10.0 and 11.1 s (target 5 s, missed).
+
+The first two runs failed their ledger check, and the servers logged restarts of the workers that read back their checkpoints. Those
+exited without `finish`, which now counts as a failure, and a restarted worker makes a step that no summary includes. The third run had
+no read-back, and was verified. The read-back is now a read-only open before `finish`; that was run only with 24 processes.

@@ -93,3 +93,12 @@ Of seeds 4000000 to 4099999, three fail. None lost data or gave a wrong answer.
 | 4092607 | Redundancy is not restored. | 3 servers with small quotas. One stays evicted long after its disk has space again. |
 | 4097373 | A stall with a full disk. | 3 servers with small quotas. A put never completes. |
 | 4099562 | A stall with a broken link of one machine. | One replica; a second server is added and the first drained. Seed 4088122 stalled after the same two steps, in a build with other timing. |
+
+With the last two fixes, 26,250 seeds from 5000000 on had two stalls, which were not examined: 5015483 with a full disk, and 5015390 with
+a broken link of one machine.
+
+A harness run of one hour with standbys (seed 117, 5 servers, 609 faults) had one `no_survivor_restart`. A killed machine returned
+after 2 s and restarted a worker, and 0.1 s later a new standby replaced that worker. The machine was probably still suspected.
+
+The last audit reported one survivor restart, which is an error of its check. The process in question was a standby that was withdrawn
+after 0.25 s, before it had opened, so its history has only a start record and does not mark it as a standby. The check is unchanged.
