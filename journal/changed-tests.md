@@ -10,6 +10,7 @@ hunk that removes a line from a test, a simulator or the checker with release 0.
 | Test | What was lost | Now |
 |---|---|---|
 | The simulator, whose oracle was replaced by `tools/checker` | The oracle required every tuple that was put to be taken. The checker notices a lost tuple only if a later call finds no match, and the leak check sees only tuples that remain. Every other rule has an equivalent, and the checker adds fencing, early timeouts and restored checkpoints. | `check_every_tuple_was_taken` |
+| The slowest scenario of the simulator | It built 16 index entries per commit instead of 4, which eased a liveness limit. | It builds 4 again. |
 | `corrupt_snapshots_of_different_shards_on_every_node_lose_nothing` | The idle case, in which no log has a tail to supply, was dropped without need. The loaded case is stricter: 7 seeds, and no override. | The idle case is back. |
 | `first_small_checkpoints_wait_at_the_disk_quota_while_polls_continue` | It had lost its blocked producers and three quarters of its polls. | Both are back, and it passed 4 of 4 parallel runs. Its longer deadline stays, because any other error now fails it. |
 
@@ -43,7 +44,6 @@ hunk that removes a line from a test, a simulator or the checker with release 0.
 | `repeated_crashes_during_operation_and_recovery_*` widens its range of crash points | Stricter: it reaches the last operations of an open. |
 | The harness waits for drained servers; a lasting fault waits for verified servers | Sound. Each restores the precondition that the fault is the only one, and a wait that never ends still fails. |
 | On the slow link, a lost packet delays a TCP message | Sound for the limit of 60 s. Messages are still dropped in the fault phase, and datagrams always. |
-| The slowest scenario builds 16 index entries per commit instead of 4 | It eases a liveness limit that an artificial setting exceeded. No safety check changes, and the other scenarios keep 4. |
 | `leaders_and_replicas_leave_a_server_whose_disk_is_full` shares its body with a new test | The same assertions. |
 
 ## The audit's own changes

@@ -47,8 +47,9 @@ Its later responses were ignored, so its membership stayed unknown. The membersh
 
 Three seeds of 50,000 were in round 36 of 38 at the liveness timeout. I suspected lost replies, since the gaps of 2 to 6 s looked like
 retransmission timeouts. A trace showed calls waiting for an index: the tiny limits build 4 tuples per commit and drop an index
-after 16 commands, and these scenarios have 150 ms commits. The scenario with both the slowest network and the slowest disk now
-builds 16 per commit; production builds 32,768.
+after 16 commands, and these scenarios have 150 ms commits. The scenario with both the slowest network and the slowest disk was
+changed to 16 per commit; production builds 32,768. That eased a failing test, so it is reverted, and such seeds will fail again until an
+index build needs fewer commits. The campaigns from seed 3000000 on ran with the eased scenario.
 
 ## Faults of the checks
 

@@ -15,11 +15,6 @@ use crate::faults::FaultKind;
 use crate::lasting_faults::LastingFaultKind;
 use crate::submitter::Abort;
 
-const SLOW_COMMIT_LATENCY: Duration = Duration::from_millis(50);
-/// Each step of an index build is one commit. With the tiny limits and the slowest commits, a build
-/// of 100 tuples would take 5 s, and a job without any fault would exceed the liveness timeout.
-const SLOW_COMMIT_INDEX_STEP_LENGTH: usize = 16;
-
 /// The parameters of one run.
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -94,7 +89,7 @@ impl Scenario {
         let usable_agent_count = agent_count.max(1) as u32 - u32::from(loses_machine);
         // A lasting fault needs a job that the earlier phase has not finished.
         let fault_phase_seconds = if lasting_fault.is_some() { [0, 4, 10] } else { [10, 30, 60] };
-        let mut scenario = Self {
+        Self {
             seed,
             settings: ClusterSettings {
                 replica_count,
@@ -158,12 +153,7 @@ impl Scenario {
                 .map(Duration::from_millis),
             copy_damage_probability: choose(random, [0.0, 0.0, 0.3]),
             uses_standbys: agent_count > 1 && random.u8(..3) > 0,
-        };
-        if scenario.network_latency + scenario.disk_latency >= SLOW_COMMIT_LATENCY {
-            let step_length = &mut scenario.tuple_limits.index_step_length;
-            *step_length = SLOW_COMMIT_INDEX_STEP_LENGTH.max(*step_length);
         }
-        scenario
     }
 }
 
