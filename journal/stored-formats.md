@@ -34,3 +34,22 @@ agent also filled the new field for old entries, while the migration left it emp
 - Peer marks had no room for a version, because they start with a length. `80 00` is a zero that no encoder writes, and marks one.
 - The release takes a snapshot only after 128 MiB of entries. Refused submissions of 2 MB are logged and leave no state, and they
   compress a thousandfold, so a data directory with a real control snapshot fits in 170 KB.
+
+## Format 3: one struct for every format
+
+Format 3 adds and removes fields in a dozen places. With frozen structs, each one would have needed a twin for format 2, a value in
+the twin of format 1, and a format check wherever apply writes it. Format 1 alone had 400 lines of twins and four such checks.
+
+| Option | Judgement |
+|---|---|
+| A second set of frozen structs | About 450 more lines, and a second flag in live apply code. |
+| A frozen copy of the state machine of format 2, migrated at the first new command | No flag at all, but about 1,500 lines twice. |
+| Fields that declare their formats (`AddedIn`, `RemovedIn`), as Kafka's message schemas do | Chosen. One line for each field; the twins of format 1 are deleted. |
+
+The format checks went too. An old command may fill a new field, because the tables make a round trip through the old encoding
+before the first newer command, and in each snapshot until then. That resets exactly the fields that an old snapshot lacks. It costs one
+encoding of the tables for each upgrade. What remains is the rule that an old command keeps its effect on old fields. To change
+such an effect on advisory state, remove the field and add a new one: the upgrade then forgets its value.
+
+The format is a scoped thread-local, because serde passes no context to a field. 7501a6a recorded 6,000 more commands for the test,
+some after segments of format 1. The test now also checks the invariants of the control state after each command.

@@ -4,7 +4,7 @@
 pub const WIRE_VERSION: u32 = 4;
 
 /// The format in which the control shard writes its commands and snapshots.
-pub const CONTROL_FORMAT_VERSION: u8 = 2;
+pub const CONTROL_FORMAT_VERSION: u8 = 3;
 
 /// The format in which a tuple shard writes its commands and snapshots.
 pub const TUPLE_FORMAT_VERSION: u8 = 2;

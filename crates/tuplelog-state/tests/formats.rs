@@ -1,13 +1,15 @@
-//! Replays the logs in `testdata/format-1`, which release 0.1 generated, applied and took snapshots of.
+//! Replays the logs in `testdata`, which earlier releases generated, applied and took snapshots of.
 //!
 //! If a test fails, a change has altered the encoding or the effect of stored data. Never write the
 //! files again; see "Formats" in `docs/storage.md`.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_state::StateMachine;
 use tuplelog_state::chunk::ChunkState;
-use tuplelog_state::control::ControlState;
+use tuplelog_state::control::{ControlCommand, ControlState};
 use tuplelog_state::tuple::TupleState;
 
 /// Encoded commands, and the snapshot after them.
@@ -29,6 +31,7 @@ fn replay_logs<M: StateMachine>(fixture: &'static [u8]) {
             assert!(codec::encode(&commands) == entry, "{position}: a command has a new encoding");
             for command in commands {
                 state.apply(command, &mut Vec::new());
+                state.assert_invariants();
             }
             let restored = encode_snapshot(&M::restore_snapshot(&snapshot).expect(&position));
             assert!(
@@ -46,6 +49,30 @@ fn replay_logs<M: StateMachine>(fixture: &'static [u8]) {
 #[test]
 fn control_logs_of_format_1_apply_as_released() {
     replay_logs::<ControlState>(include_bytes!("../testdata/format-1/control.bin"));
+}
+
+#[test]
+fn control_logs_of_format_2_apply_as_released() {
+    replay_logs::<ControlState>(include_bytes!("../testdata/format-2/control.bin"));
+}
+
+/// Replicas restore the snapshots of different segments, and apply the rest of the log and then a
+/// command of the current format.
+#[test]
+fn control_replicas_agree_after_an_upgrade_whichever_snapshot_they_restored() {
+    let fixture = Bytes::from_static(include_bytes!("../testdata/format-2/control.bin"));
+    for segments in codec::decode::<Vec<Vec<Segment>>>(&fixture).unwrap() {
+        let snapshots = (0..segments.len()).map(|index| {
+            let mut state = ControlState::restore_snapshot(&segments[index].1.0).unwrap();
+            let entries = segments[index + 1..].iter().map(|(Payload(entry), _)| entry);
+            let commands = entries.flat_map(|entry| codec::decode::<Vec<_>>(entry).unwrap());
+            for command in commands.chain([ControlCommand::AssignProcesses(Vec::new())]) {
+                state.apply(command, &mut Vec::new());
+            }
+            encode_snapshot(&state)
+        });
+        assert_eq!(snapshots.collect::<BTreeSet<_>>().len(), 1);
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::control_format::AddedIn;
 use crate::ids::{AgentId, AssignmentEpoch, ProcessId};
 use crate::space::SpaceSettings;
 
@@ -45,9 +46,11 @@ pub struct JobSpec {
     /// its job fails. A kill from outside counts as one fiftieth of a failure. At least 1.
     pub max_failure_count: u32,
     /// A worker that is outside of any call for this long has failed.
+    #[serde(with = "AddedIn::<2>")]
     pub progress_timeout: Option<Duration>,
     /// Whether the processes of a silent machine get standbys. The effects of the workers outside the
     /// space must then be atomic and idempotent.
+    #[serde(with = "AddedIn::<2>")]
     pub uses_standbys: bool,
 }
 

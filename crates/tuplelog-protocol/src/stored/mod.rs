@@ -8,6 +8,7 @@ pub mod call;
 pub mod chunk;
 pub mod cluster;
 pub mod control;
+pub mod control_format;
 pub mod ids;
 pub mod job;
 pub mod key;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::AgentChange;
+use tuplelog_protocol::control_format::{AddedIn, RemovedIn};
 use tuplelog_protocol::ids::{AgentId, JobId, ProcessId};
 use tuplelog_protocol::job::AgentDescriptor;
 use tuplelog_protocol::message::Refusal;
@@ -20,15 +21,19 @@ pub struct Agent {
     /// The assigned processes, each with the encoded size of its assignment.
     pub(super) processes: BTreeMap<ProcessId, usize>,
     /// The same for the processes whose standby it runs.
+    #[serde(with = "AddedIn::<2>")]
     pub(super) standbys: BTreeMap<ProcessId, usize>,
     pub(super) list_bytes: usize,
     /// The number of agents that its rack had before it.
     pub(super) index_in_rack: u64,
     /// Whether an operator has drained it.
+    #[serde(with = "AddedIn::<2>")]
     pub is_draining: bool,
     /// Why it is quarantined for a job, or under `None` for every job.
+    #[serde(with = "AddedIn::<2>")]
     pub quarantine_reasons: BTreeMap<Option<JobId>, String>,
     /// The number of its recent quarantines, the current one included.
+    #[serde(with = "AddedIn::<2>")]
     pub quarantine_count: u32,
 }
 
@@ -98,6 +103,7 @@ pub(super) struct Agents {
     pub(super) rack_sizes: BTreeMap<String, u64>,
     /// Shared by all agents, so that a forgotten agent that returns never sees a lower version.
     pub(super) last_list_version: u64,
+    _free_slots: RemovedIn<2, BTreeSet<(SlotKind, usize, u64, AgentId)>>,
     /// The processes that wait for a slot, by the last kind of slot that they may use.
     pub(super) queue: BTreeSet<(SlotKind, JobId, ProcessId)>,
     #[serde(skip)]

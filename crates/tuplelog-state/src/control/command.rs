@@ -18,15 +18,15 @@ use tuplelog_protocol::job::{AgentDescriptor, AssignmentId, ExitReport, JobSpec}
 use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
 
-use super::Format1Command;
+use super::OldCommand;
 
 /// One logged change. A variant without a description is the `ControlRequest` of the same name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 #[allow(missing_docs, reason = "the requests describe the variants and their fields")]
 pub enum ControlCommand {
-    /// Only in logs of release 0.1.
-    Format1(Format1Command),
+    /// Only in logs of earlier formats.
+    Old(OldCommand),
     ReportRecovery {
         process: ProcessId,
         incarnation: Incarnation,

@@ -76,7 +76,7 @@ impl ControlState {
             was_opened || self.get_job_of(process).is_some_and(|job| job.finished_count > 0);
         let is_exempt = has_run && matches!(cause, ExitCause::MachineFault(_));
         let mut failures = process.failures.clone();
-        let agent = process.agent.filter(|_| !is_exempt && !self.is_applying_format_1);
+        let agent = process.agent.filter(|_| !is_exempt);
         failures.count_failure(agent, cause, process.is_open());
         Some(failures)
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tuplelog_protocol::control_format::AddedIn;
 use tuplelog_protocol::ids::{AgentId, Sequence};
 use tuplelog_protocol::job::ExitCause;
 
@@ -48,8 +49,10 @@ pub(super) struct FailureCounter {
     pub(super) provisional_weight: u64,
     pub last_failure: Option<Box<Failure>>,
     /// The failures in `settled_weight`, by the agent on which they happened.
+    #[serde(with = "AddedIn::<2>")]
     pub(super) settled_counts: BTreeMap<AgentId, FailureCount>,
     /// The agent of the failure in `provisional_weight`.
+    #[serde(with = "AddedIn::<2>")]
     pub(super) provisional_agent: Option<AgentId>,
 }
 

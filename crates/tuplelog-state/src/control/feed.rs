@@ -44,6 +44,14 @@ impl Feed {
         self.version
     }
 
+    /// Returns the last published checkpoint of an unfinished process.
+    pub fn get_checkpoint(&self, process: ProcessId) -> Option<CheckpointMark> {
+        match self.changes.get(self.checkpoint_versions.get(&process)?)? {
+            Change::Checkpoint(_, mark) => Some(*mark),
+            Change::Finished(_) | Change::SpaceDeleted(..) => None,
+        }
+    }
+
     pub fn publish_checkpoint(&mut self, process: ProcessId, mark: CheckpointMark) {
         self.drop_checkpoint(process);
         self.append_change(Change::Checkpoint(process, mark));

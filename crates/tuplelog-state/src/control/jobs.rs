@@ -7,6 +7,7 @@ use std::time::Duration;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::JobChange;
+use tuplelog_protocol::control_format::AddedIn;
 use tuplelog_protocol::ids::{JobId, ProcessId, SpaceId};
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::{JobSpec, JobState, ProcessGroup};
@@ -35,7 +36,9 @@ pub(super) struct Job {
     pub groups: Arc<[ProcessGroup]>,
     pub output_directory: Option<String>,
     pub max_failure_count: u32,
+    #[serde(with = "AddedIn::<2>")]
     pub progress_timeout: Option<Duration>,
+    #[serde(with = "AddedIn::<2>")]
     pub uses_standbys: bool,
     pub process_ids: RangeSet<u64>,
     /// The processes that have not finished, or whose worker has not yet exited.
@@ -325,9 +328,7 @@ impl ControlState {
     pub(super) fn stop_job(&mut self, job: JobId, state: JobState) {
         self.set_job_state(job, state);
         for id in self.tables.jobs.list_remaining(job) {
-            if !self.is_applying_format_1
-                && let Some(process) = self.tables.processes.get_mut(&id)
-            {
+            if let Some(process) = self.tables.processes.get_mut(&id) {
                 process.stopped_incarnation = process.incarnation;
             }
             self.requeue_process(id);

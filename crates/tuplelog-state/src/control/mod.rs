@@ -12,7 +12,8 @@ mod exits;
 mod failures;
 mod feed;
 mod finished;
-mod format1;
+mod formats;
+mod invariants;
 mod jobs;
 mod processes;
 mod reports;
@@ -44,11 +45,11 @@ pub use self::exits::FailureHistory;
 pub use self::failures::FailureCount;
 use self::feed::Feed;
 use self::finished::FinishedTable;
-pub use self::format1::Format1Command;
+pub use self::formats::OldCommand;
 use self::jobs::Jobs;
 pub use self::processes::Process;
 use self::spaces::Spaces;
-use crate::versioned::{VersionedSnapshot, decode_snapshot};
+use crate::versioned::VersionedSnapshot;
 use crate::{PayloadChange, StateMachine, StateSnapshot};
 
 /// The state of the control shard.
@@ -57,9 +58,8 @@ pub struct ControlState {
     tables: Tables,
     /// Every process of each space by name. It is derived from `tables`.
     process_ids: BTreeMap<SpaceId, BTreeMap<Arc<str>, ProcessId>>,
-    /// Whether the current command is of format 1, and so must not have any effect that was added
-    /// since. See [`format1`].
-    is_applying_format_1: bool,
+    /// The format of the last command, unless that is the current one. See [`formats`].
+    old_format: Option<u8>,
 }
 
 /// What a snapshot holds.
@@ -106,8 +106,8 @@ impl ControlState {
                 self.change_standbys(&ended, &started);
                 return Ok(Response::Done);
             }
-            Command::Format1(command) => {
-                self.apply_format_1(command);
+            Command::Old(command) => {
+                self.apply_old_command(command);
                 return Ok(Response::Done);
             }
             Command::ReportExit(report, action) => {
@@ -205,6 +205,7 @@ impl StateMachine for ControlState {
     type Output = ControlOutput;
 
     fn apply(&mut self, command: ControlCommand, _: &mut Vec<PayloadChange>) -> ControlOutput {
+        self.enter_format_of(&command);
         let event = command.describe_event();
         let result = self.execute_command(command);
         let agents = &mut self.tables.agents;
@@ -215,22 +216,23 @@ impl StateMachine for ControlState {
     fn capture_snapshot(&self) -> Box<dyn StateSnapshot> {
         Box::new(VersionedSnapshot {
             version: CONTROL_FORMAT_VERSION,
-            contents: self.tables.clone(),
+            contents: self.copy_migrated_tables(),
         })
     }
 
     fn restore_snapshot(snapshot: &Bytes) -> Result<Self, DecodeError> {
-        let tables: Tables = match snapshot.first() {
-            Some(1) => format1::decode_tables(snapshot)?,
-            _ => decode_snapshot(snapshot, CONTROL_FORMAT_VERSION)?,
-        };
+        let tables = formats::decode_tables(snapshot)?;
         let unfinished = tables.processes.iter().map(|(id, row)| (*id, row.space, &row.name));
         let finished = tables.finished.iter().map(|row| (row.id, row.space, &row.name));
         let mut process_ids = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (id, space, name) in unfinished.chain(finished) {
             process_ids.entry(space).or_default().insert(Arc::clone(name), id);
         }
-        Ok(Self { tables, process_ids, ..Self::default() })
+        Ok(Self { tables, process_ids, old_format: None })
+    }
+
+    fn assert_invariants(&self) {
+        self.assert_tables_are_consistent();
     }
 
     fn estimate_memory_bytes(&self) -> u64 {

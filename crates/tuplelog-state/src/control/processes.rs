@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tuplelog_protocol::call::{CallHeader, LastCall};
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::control::{ControlResponse, Open, OpenGuard, Opened, RecoveryProgress};
+use tuplelog_protocol::control_format::AddedIn;
 use tuplelog_protocol::ids::{
     AgentId, AssignmentEpoch, CheckpointId, Incarnation, JobId, ProcessId, SpaceId,
 };
@@ -31,7 +32,9 @@ pub struct Process {
     pub(super) checkpoint: Option<CheckpointManifest>,
     /// The last incarnation before the job last stopped. Another program may resume the job, so the
     /// peer checkpoints up to this incarnation are void (R19).
+    #[serde(with = "AddedIn::<2>")]
     pub(super) stopped_incarnation: Incarnation,
+    #[serde(with = "AddedIn::<2>")]
     pub(super) lineage: Lineage,
     pub(super) last_call: LastCall,
     pub(super) replay: Option<RecoveryProgress>,
@@ -44,8 +47,10 @@ pub struct Process {
     pub(super) restarted_epoch: Option<AssignmentEpoch>,
     /// Whether it has lost an agent, which entitles it to a spare slot.
     pub(super) is_displaced: bool,
+    #[serde(with = "AddedIn::<2>")]
     pub(super) standby_agent: Option<AgentId>,
     /// The epoch of the newest standby, which may have ended.
+    #[serde(with = "AddedIn::<2>")]
     pub(super) standby_epoch: AssignmentEpoch,
     pub(super) failures: FailureCounter,
 }
@@ -226,11 +231,8 @@ impl ControlState {
 
     pub(super) fn start_incarnation(&mut self, id: ProcessId, token: u64) -> Result<(), Refusal> {
         self.end_standby(id);
-        let has_lineage = !self.is_applying_format_1;
         let process = self.get_unfinished(id)?;
-        if has_lineage {
-            process.lineage.add_incarnation(token);
-        }
+        process.lineage.add_incarnation(token);
         let is_restart = process.open_token.replace(token).is_some();
         process.incarnation = process.incarnation.next();
         process.replay = None;
@@ -281,9 +283,6 @@ impl ControlState {
                 // A report that arrives after the exit says nothing about that exit.
                 if process.replay.replace(progress).is_none() && process.is_open() {
                     process.failures.record_frontier(frontier);
-                    if self.is_applying_format_1 {
-                        self.enforce_failure_limit(id);
-                    }
                 }
             }
         }

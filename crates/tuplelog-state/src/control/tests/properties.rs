@@ -83,10 +83,10 @@ fn build_command((kind, first, second, third): (u8, u64, u64, u64)) -> ControlCo
 }
 
 fn check_invariants(state: &ControlState) {
-    for (&id, agent) in state.agents() {
+    state.assert_invariants();
+    for agent in state.agents().values() {
         let list = state.build_assignment_list(agent);
         assert_eq!(list.assignments.len(), agent.processes().len());
-        assert!(agent.processes().all(|row| state.get_process(row).unwrap().agent == Some(id)));
     }
     for job in state.list_jobs() {
         let processes = state.list_processes(&ProcessFilter::Job(job.id), ProcessId(0)).unwrap();

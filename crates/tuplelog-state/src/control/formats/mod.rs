@@ -1,0 +1,103 @@
+//! Reads the commands and snapshots of every format of the control shard.
+//!
+//! After an upgrade, one replica may restore an old snapshot while another applies the entries that
+//! the snapshot covers, and both must reach the same state. Old commands run the current apply code,
+//! which also fills fields that their format lacks. Those fields are reset before the first command
+//! of a newer format, and in every snapshot until then. So apply code needs no format check, provided
+//! that an old command has its released effect on the fields that its format has. `tests/formats.rs`
+//! verifies that.
+
+mod format1;
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tuplelog_protocol::codec::{self, DecodeError};
+use tuplelog_protocol::control_format::with_format;
+use tuplelog_protocol::version::CONTROL_FORMAT_VERSION;
+
+use self::format1::Format1Command;
+use super::{ControlCommand, ControlState, Tables};
+use crate::versioned::decode_snapshot;
+
+/// The variant index of [`Format1Command::Format3`].
+const CURRENT_FORMAT_TAG: u32 = 18;
+
+/// A command that an earlier release logged. Only decoding creates one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OldCommand(Box<Format1Command>);
+
+/// Encodes a command in `FORMAT`, without the tag of that format.
+struct InFormat<const FORMAT: u8>;
+
+// `remote = "Self"` makes the derived encoding of `ControlCommand` a pair of inherent functions, which
+// take precedence over the trait implementations below.
+impl<const FORMAT: u8> InFormat<FORMAT> {
+    fn serialize<S: Serializer>(
+        command: &ControlCommand,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        with_format(FORMAT, || ControlCommand::serialize(command, serializer))
+    }
+
+    fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ControlCommand, D::Error> {
+        with_format(FORMAT, || ControlCommand::deserialize(deserializer))
+    }
+}
+
+impl Serialize for ControlCommand {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct Body<'a>(#[serde(with = "InFormat::<CONTROL_FORMAT_VERSION>")] &'a ControlCommand);
+
+        match self {
+            Self::Old(command) => with_format(1, || command.serialize(serializer)),
+            _ => serializer.serialize_newtype_variant("", CURRENT_FORMAT_TAG, "", &Body(self)),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for ControlCommand {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(match with_format(1, || Format1Command::deserialize(deserializer))? {
+            Format1Command::Format3(command) => command,
+            command => Self::Old(OldCommand(Box::new(command))),
+        })
+    }
+}
+
+/// Decodes a snapshot of any format up to the current one.
+pub(super) fn decode_tables(snapshot: &Bytes) -> Result<Tables, DecodeError> {
+    let format = snapshot.first().map_or(1, |&format| format.clamp(1, CONTROL_FORMAT_VERSION));
+    with_format(format, || decode_snapshot(snapshot, format))
+}
+
+impl ControlState {
+    /// Drops the result, because the leader that would have replied with it is gone.
+    pub(super) fn apply_old_command(&mut self, OldCommand(command): OldCommand) {
+        match *command {
+            Format1Command::Format2(command) => _ = self.execute_command(command),
+            command => self.apply_format_1(command),
+        }
+    }
+
+    /// Completes the migration of the tables if `command` is the first one of a newer format.
+    pub(super) fn enter_format_of(&mut self, command: &ControlCommand) {
+        let old_format = match command {
+            ControlCommand::Old(OldCommand(command)) => {
+                Some(if matches!(**command, Format1Command::Format2(_)) { 2 } else { 1 })
+            }
+            _ => None,
+        };
+        if self.old_format.is_some() && self.old_format != old_format {
+            self.tables = self.copy_migrated_tables();
+        }
+        self.old_format = old_format;
+    }
+
+    /// Returns the tables as they would be restored from a snapshot in the format of the last command.
+    pub(super) fn copy_migrated_tables(&self) -> Tables {
+        let Some(format) = self.old_format else { return self.tables.clone() };
+        with_format(format, || codec::decode(&codec::encode(&self.tables)))
+            .expect("tables decode in the format that encoded them")
+    }
+}
