@@ -36,6 +36,8 @@ pub(crate) struct Resources {
     pub transfer_budget_bytes: i64,
     /// The number of snapshots that the host holds for sending.
     pub export_count: usize,
+    /// The length of the pieces that the host has received since it opened, duplicates included.
+    pub copied_bytes: u64,
     pub unwritten: UnwrittenEntries,
     pub trust: Trust,
 }

@@ -38,6 +38,7 @@ pub async fn get_status(admin: &Admin) -> Result<StatusReport, RequestError> {
     problems.extend(verification_waits);
     let unavailable_shard_count = shards.iter().filter(|shard| !shard.available).count();
     let removed_servers = cluster.iter().flat_map(|cluster| &cluster.removed_servers);
+    let servers = cluster.as_ref().map(describe_servers).unwrap_or_default();
     Ok(StatusReport {
         healthy: problems.is_empty(),
         serving: unavailable_shard_count == 0
@@ -45,12 +46,13 @@ pub async fn get_status(admin: &Admin) -> Result<StatusReport, RequestError> {
         problems,
         under_replicated_shard_count: shards.iter().filter(|row| is_under_replicated(row)).count(),
         unavailable_shard_count,
+        copied_bytes_total: servers.iter().map(|server| server.copied_bytes).sum(),
         totals: shards
             .iter()
             .filter_map(|shard| shard.statistics)
             .fold(Default::default(), add_statistics),
         flushes: cluster.as_ref().map(|cluster| cluster.flushes.clone().into()).unwrap_or_default(),
-        servers: cluster.as_ref().map(describe_servers).unwrap_or_default(),
+        servers,
         removed_servers: removed_servers.map(|server| server.name.clone()).collect(),
         agents: cluster.as_ref().map(describe_agents).unwrap_or_default(),
         shards,
@@ -141,6 +143,7 @@ fn describe_server(server: &ServerSummary, cluster: &ClusterStatus) -> ServerRow
         eviction: server.eviction.map(format_variant),
         replica_count: members.filter(|member| member.store == store).count(),
         leader_count: cluster.shards.iter().filter(|shard| shard.leader == Some(store)).count(),
+        copied_bytes: server.copied_bytes,
         disk_used_bytes: server.disk_used_bytes,
         disk_capacity_bytes: server.disk_capacity_bytes,
     }

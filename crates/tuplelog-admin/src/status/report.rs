@@ -21,6 +21,8 @@ pub struct StatusReport {
     pub under_replicated_shard_count: usize,
     /// The number of shards that did not answer.
     pub unavailable_shard_count: usize,
+    /// The sum of `copied_bytes` over the servers. A server that restarts counts from 0 again.
+    pub copied_bytes_total: u64,
     /// The sums over the shards that answered. A quorum confirmed each term.
     #[serde(flatten)]
     pub totals: ShardStatistics,
@@ -92,6 +94,8 @@ pub struct ServerRow {
     pub replica_count: usize,
     /// The number of shards that it leads.
     pub leader_count: usize,
+    /// The bytes that repairs, moves and catch-ups have copied to it since it started.
+    pub copied_bytes: u64,
     /// The bytes that its store occupies.
     pub disk_used_bytes: u64,
     /// The bytes that its store may occupy.

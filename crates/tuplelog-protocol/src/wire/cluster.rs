@@ -150,6 +150,8 @@ pub struct ServerHeartbeat {
     pub failed_replicas: Vec<(ShardId, ReplicaId)>,
     /// The holders that renewed their lease at the sender since its last acknowledged heartbeat.
     pub renewals: Vec<(LeaseHolder, Option<WorkerActivity>)>,
+    /// The bytes that repairs, moves and catch-ups have copied to the sender since it started.
+    pub copied_bytes: u64,
     /// The bytes that the store occupies.
     pub disk_used_bytes: u64,
     /// The bytes that the store may occupy.

@@ -56,6 +56,8 @@ pub struct ServerSummary {
     pub is_up: bool,
     /// Why its leaders are evicted, if they are.
     pub eviction: Option<EvictionCause>,
+    /// The bytes that repairs, moves and catch-ups have copied to it since it started.
+    pub copied_bytes: u64,
     /// The bytes that its store occupies.
     pub disk_used_bytes: u64,
     /// The bytes that its store may occupy.

@@ -74,6 +74,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             tick: 0,
             transfer_budget_bytes: 0,
             export_count: 0,
+            copied_bytes: 0,
             trust: recovered.trust,
             unwritten: Default::default(),
         };

@@ -77,6 +77,11 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         self.context.resources.store.get_used_bytes()
     }
 
+    /// Returns the bytes that catch-ups have copied to this host since it opened.
+    pub fn get_copied_bytes(&self) -> u64 {
+        self.context.resources.copied_bytes
+    }
+
     /// Returns the highest pressure among the responding replicas of `shard`.
     pub fn get_pressure(&self, shard: ShardId) -> Pressure {
         let tick = self.context.resources.tick;

@@ -48,6 +48,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     }
 
     pub(super) fn handle_piece(&mut self, resources: &mut Resources, index: u64, piece: Piece) {
+        resources.copied_bytes += piece.get_length() as u64;
         if let Some(import) = self.get_import(index) {
             import.handle_piece(resources, piece);
         }

@@ -75,7 +75,7 @@ impl Piece {
         }
     }
 
-    fn get_length(&self) -> usize {
+    pub fn get_length(&self) -> usize {
         match self {
             Self::State { bytes, .. } => bytes.0.len(),
             Self::List { payloads, .. } => size_of_val(payloads.as_slice()),

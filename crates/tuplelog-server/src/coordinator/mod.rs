@@ -260,6 +260,7 @@ impl Coordinator {
                 .flat_map(|report| report.failed_replicas.clone())
                 .collect(),
             renewals: std::mem::take(&mut self.renewals).into_iter().collect(),
+            copied_bytes: reports.clone().map(|report| report.copied_bytes).sum(),
             disk_used_bytes,
             disk_capacity_bytes: disk_used_bytes + available_bytes.unwrap_or(0),
             // A log that is still opening holds up no flush.

@@ -86,6 +86,8 @@ pub struct EngineReport {
     pub call_latencies: LatencySamples,
     /// The bytes that it has written to its log or returned to fetches since it opened.
     pub transferred_bytes: u64,
+    /// The bytes that repairs, moves and catch-ups have copied to it since it opened.
+    pub copied_bytes: u64,
     /// The bytes that its log occupies.
     pub disk_used_bytes: u64,
     /// The bytes by which its log may still grow.

@@ -240,6 +240,7 @@ impl<S: Service> ShardEngine<S> {
             statistics: self.services.keys().filter_map(get_statistics).collect(),
             call_latencies,
             transferred_bytes: usage.written_bytes + self.fetched_bytes,
+            copied_bytes: host.get_copied_bytes(),
             disk_used_bytes: usage.used_bytes,
             disk_available_bytes: usage.available_bytes,
             checkpoint_room_bytes: usage.checkpoint_room_bytes,

@@ -41,6 +41,7 @@ type GaugeDefinition<T> = (&'static str, &'static str, fn(&T) -> u64);
 const LOG_GAUGES: &[GaugeDefinition<EngineReport>] = &[
     ("disk_used_bytes", "The size of the log.", |log| log.disk_used_bytes),
     ("disk_available_bytes", "How much the log may grow.", |log| log.disk_available_bytes),
+    ("copied_bytes", "Copied from peers since the server started.", |log| log.copied_bytes),
     ("pressure", "0 is normal, 1 high, 2 full and 3 exhausted.", |log| {
         log.pressure.get_reported_level().0
     }),

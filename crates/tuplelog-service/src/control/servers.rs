@@ -38,6 +38,7 @@ pub(super) struct ServerMonitor {
 /// The last heartbeat of a server.
 struct ServerReport {
     received_at: Uptime,
+    copied_bytes: u64,
     disk_used_bytes: u64,
     disk_capacity_bytes: u64,
     checkpoint_room_bytes: u64,
@@ -70,6 +71,7 @@ impl ServerMonitor {
         let failed_replicas = heartbeat.failed_replicas.clone();
         let report = ServerReport {
             received_at: now,
+            copied_bytes: heartbeat.copied_bytes,
             disk_used_bytes,
             disk_capacity_bytes,
             checkpoint_room_bytes: heartbeat.checkpoint_room_bytes,
@@ -267,6 +269,7 @@ impl ServerMonitor {
                 state: server.state,
                 is_up: self.is_up(server.descriptor.store, now),
                 eviction: self.health.get_eviction(server.descriptor.store).map(|own| own.cause),
+                copied_bytes: report.map_or(0, |report| report.copied_bytes),
                 disk_used_bytes: report.map_or(0, |report| report.disk_used_bytes),
                 disk_capacity_bytes: report.map_or(0, |report| report.disk_capacity_bytes),
                 pressure: report.map_or(Pressure::Normal, |report| report.pressure),

@@ -137,6 +137,7 @@ impl Cluster {
             failed_replicas: Vec::new(),
             renewals: Vec::new(),
             health: Default::default(),
+            copied_bytes: 0,
             disk_used_bytes: 0,
             disk_capacity_bytes: 1 << 40,
             checkpoint_room_bytes: 1 << 39,

@@ -165,6 +165,7 @@ impl TestStore {
                 failed_replicas: Vec::new(),
                 renewals: Vec::new(),
                 health: Default::default(),
+                copied_bytes: 0,
                 disk_used_bytes: 0,
                 disk_capacity_bytes: 0,
                 checkpoint_room_bytes: 0,

@@ -260,6 +260,7 @@ impl Harness {
             map_version: MapVersion(u64::MAX),
             renewals: Vec::new(),
             health: Default::default(),
+            copied_bytes: 0,
             disk_used_bytes: 0,
             disk_capacity_bytes: 1 << 40,
             checkpoint_room_bytes: 1 << 39,
