@@ -38,7 +38,8 @@ mod agent_link;
 mod async_process;
 mod background_thread;
 mod calls;
-mod collectives;
+#[doc(hidden)]
+pub mod collectives;
 mod fork;
 mod options;
 mod process;

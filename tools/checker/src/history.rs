@@ -103,8 +103,53 @@ pub enum Call {
     Record(i64),
     /// `spawn` of the process with this name.
     Spawn(String),
+    /// A collective. It counts as one call, and its own tuples are not recorded.
+    Collective(Collective),
     /// `finish`.
     Finish,
+}
+
+/// The arguments of one member of a collective. The n-th collective of each member of a group is
+/// the same one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Collective {
+    /// The name of the group.
+    pub group: String,
+    /// The rank of the caller.
+    pub rank: u32,
+    /// The number of members.
+    pub size: u32,
+    /// What the members do.
+    pub operation: Operation,
+    /// The root, if `operation` has one.
+    pub root: u32,
+    /// Every element of the array that the caller passes.
+    pub operand: i64,
+    /// The length of that array.
+    pub element_count: u32,
+}
+
+/// The kind of a collective.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the variants are the names of the client's calls")]
+pub enum Operation {
+    Barrier,
+    /// With the reduction `sum`.
+    Allreduce,
+    Allgather,
+    Broadcast,
+    Gather,
+    /// The root adds the rank of each recipient to its operand.
+    Scatter,
+}
+
+impl Operation {
+    /// Every operation.
+    pub const ALL: [Self; 6] = {
+        use Operation::*;
+        [Barrier, Allreduce, Allgather, Broadcast, Gather, Scatter]
+    };
 }
 
 /// How long a take or a read waits for a match.
@@ -129,6 +174,8 @@ pub enum Outcome {
     Tuples(Vec<Tuple>),
     /// What `record` returned.
     Value(i64),
+    /// The sum of the elements of each array that a collective returned.
+    Sums(Vec<i64>),
 }
 
 /// The tuple `(tag, key, id, payload)`.

@@ -6,6 +6,7 @@
 //!
 //! This crate depends on no other tuplelog crate, so it cannot share a bug with one.
 
+mod collectives;
 pub mod history;
 mod presence;
 mod process;
@@ -74,6 +75,7 @@ fn check_processes(
     }
     let tuples = tuples::check_tuples(processes, &mut report);
     presence::check_omissions(processes, &tuples, &mut report);
+    collectives::check_collectives(processes, &mut report);
     supervision::check_supervision(processes, faults, options, &mut report);
     report.verified = report.violation_counts.is_empty();
     report

@@ -28,6 +28,8 @@ pub enum Check {
     NoOmission,
     /// Results match their templates and have a permitted length.
     ValidResult,
+    /// A collective returns what the operands of its members yield, and only after they were passed.
+    CollectiveResult,
     /// Incarnations are unique, and a replaced one completes no new call.
     Fencing,
     /// P6: a restored checkpoint was written, and is not older than one known to be committed.
@@ -70,6 +72,8 @@ pub struct Report {
     pub replayed_call_count: u64,
     /// The number of tuples that were put.
     pub tuple_count: u64,
+    /// The number of collectives, each counted once for all its members.
+    pub collective_count: u64,
     /// The number of takes and reads without a match.
     pub no_match_count: u64,
     /// The number of injected faults.

@@ -108,7 +108,10 @@ fn check_call_delays(process: &Process, limit: &DelayLimit, report: &mut Report)
                 Wait::TimeoutMs(timeout_ms) => timeout_ms,
                 Wait::Forever => continue,
             },
-            Call::TakeEach(_) | Call::PutAndTakeEach(..) | Call::TakeMany { .. } => continue,
+            Call::TakeEach(_)
+            | Call::PutAndTakeEach(..)
+            | Call::TakeMany { .. }
+            | Call::Collective(_) => continue,
             _ => 0,
         };
         let timeout = Duration::from_millis(timeout_ms);

@@ -51,7 +51,7 @@ fn get_templates(call: &Call) -> &[Template] {
         | Call::TakeMany { template, .. }
         | Call::ReadAll { template, .. } => std::slice::from_ref(template),
         Call::TakeEach(templates) | Call::PutAndTakeEach(_, templates) => templates,
-        Call::Put(_) | Call::Record(_) | Call::Spawn(_) | Call::Finish => &[],
+        Call::Put(_) | Call::Record(_) | Call::Spawn(_) | Call::Collective(_) | Call::Finish => &[],
     }
 }
 
@@ -72,7 +72,8 @@ fn check_result(reference: CallReference, report: &mut Report) {
     let (call, tuples) = (&reference.logical.call, reference.get_returned_tuples());
     let is_permitted = match (call, outcome) {
         (Call::Put(_) | Call::Spawn(_) | Call::Finish, Outcome::Done)
-        | (Call::Record(_), Outcome::Value(_)) => true,
+        | (Call::Record(_), Outcome::Value(_))
+        | (Call::Collective(_), Outcome::Sums(_)) => true,
         (Call::Take { wait, .. } | Call::Read { wait, .. }, Outcome::Tuples(_)) => {
             report.no_match_count += u64::from(tuples.is_empty());
             tuples.len() == 1 || (tuples.is_empty() && *wait != Wait::Forever)

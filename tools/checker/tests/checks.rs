@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use tuplelog_checker::history::{
-    Call, Checkpoint, Entry, Event, Fault, Outcome, Template, Tuple, Wait,
+    Call, Checkpoint, Collective, Entry, Event, Fault, Operation, Outcome, Template, Tuple, Wait,
 };
 use tuplelog_checker::{Check, CheckOptions, HistoryError, Report, check_history};
 
@@ -336,4 +336,33 @@ fn standby_fences_and_completes_new_calls_only_after_its_promotion() {
     assert_eq!(check(add_new_call(&original), &promoted), [Check::Fencing]);
     assert_eq!(check(add_new_call(&standby), &original), [Check::Fencing]);
     assert_eq!(check(add_new_call(&promoted), &original), []);
+}
+
+#[test]
+fn collective_returns_what_its_members_have_passed() {
+    let create_member = |rank: u32, operation, times, sums: &[i64]| {
+        let (group, operand) = ("group".into(), 10 + i64::from(rank));
+        let collective =
+            Collective { group, rank, size: 2, operation, root: 1, operand, element_count: 2 };
+        Worker::open(&format!("member-{rank}"))
+            .add_call(times, Call::Collective(collective), Outcome::Sums(sums.into()))
+            .add_finish()
+    };
+    let cases: [(_, &[i64], &[i64]); 6] = [
+        (Operation::Barrier, &[], &[]),
+        (Operation::Allreduce, &[42], &[42]),
+        (Operation::Allgather, &[20, 22], &[20, 22]),
+        (Operation::Broadcast, &[22], &[22]),
+        (Operation::Gather, &[], &[20, 22]),
+        (Operation::Scatter, &[22], &[24]),
+    ];
+    for (operation, sums, root_sums) in cases {
+        let root = create_member(1, operation, [30, 40], root_sums);
+        let check =
+            |times, sums| find_failures(&[create_member(0, operation, times, sums), root.clone()]);
+        assert_eq!(check([10, 50], sums), []);
+        assert_eq!(check([10, 50], &[7]), [Check::CollectiveResult]);
+        let is_independent = operation == Operation::Gather;
+        assert_eq!(check([10, 20], sums).is_empty(), is_independent, "{operation:?}");
+    }
 }

@@ -22,6 +22,10 @@ impl FinishHistory {
         self.is_finished
     }
 
+    pub fn is_called(&self) -> bool {
+        self.newest_caller > Incarnation(0)
+    }
+
     pub fn record_open(&mut self, incarnation: Incarnation) -> Result<(), Violation> {
         self.newest_opened = incarnation.max(self.newest_opened);
         self.check_caller_is_newest()

@@ -29,9 +29,10 @@ impl History {
         Self { started_at: now, files: BTreeMap::new() }
     }
 
+    /// Ignores an execution whose start was not recorded.
     pub fn record_event(&mut self, now: Instant, execution: usize, event: Event) {
         let time_ns = (now - self.started_at).as_nanos() as u64;
-        let entries = self.files.entry(execution).or_default();
+        let Some(entries) = self.files.get_mut(&execution) else { return };
         // A session reports its promotion before it has fenced the shards. A program learns of it
         // only when its call ends, and a history dates it then.
         if let Some(promotion) = entries.last_mut().filter(|entry| entry.event == Event::Promoted) {
@@ -43,6 +44,7 @@ impl History {
 
     pub fn record_start(&mut self, now: Instant, execution: usize, process_index: usize) {
         let process = format_process_name(process_index);
+        self.files.insert(execution, Vec::new());
         self.record_event(now, execution, Event::Start { process, machine: MACHINE_NAME.into() });
     }
 

@@ -8,8 +8,10 @@
 //!
 //! Nothing depends on this crate.
 
+mod checkpoint_format;
 mod checkpoint_store;
 mod client_paths;
+mod collective;
 mod disk;
 mod disk_faults;
 mod environment;
@@ -20,6 +22,7 @@ mod lasting_faults;
 mod machine;
 mod operator;
 mod program;
+mod program_change;
 mod replayer;
 mod replica_states;
 mod scenario;
@@ -37,7 +40,7 @@ use std::panic;
 use std::sync::Once;
 use std::time::Duration;
 
-pub use scenario::Scenario;
+pub use scenario::{Scenario, ScenarioClass};
 
 /// A broken promise, or a run that made no progress after its faults were healed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
+use tuplelog_checker::history::{self, Collective, Outcome};
 use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_protocol::space::SpaceSettings;
@@ -16,6 +17,9 @@ use tuplelog_protocol::value::Value;
 use tuplelog_session::{Call, CallOutput};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::Violation;
+use crate::collective::{Progress, evaluate_collective};
+use crate::history::{describe_call, describe_output};
 use crate::scenario::{Scenario, choose};
 use crate::script::{Label, Script, Step};
 
@@ -25,9 +29,9 @@ pub(crate) const SPACE_NAME: &str = "simulation";
 pub(crate) const GROUP_NAME: &str = "process";
 
 /// The whole state of a program, and so its checkpoint.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Program {
-    /// The number of completed calls.
+    /// The number of completed calls. A collective counts as one.
     pub call_count: usize,
     step_index: usize,
     /// The tuples that the current step has taken so far.
@@ -35,14 +39,25 @@ pub(crate) struct Program {
     /// The value to put for the counter.
     next_counter: i64,
     result_hash: u64,
+    /// The outputs of the calls that the current collective has completed.
+    #[serde(skip)]
+    collective_outputs: Vec<Vec<Tuple>>,
+    /// Whether this is the changed version, which puts other payloads.
+    #[serde(skip)]
+    pub is_changed: bool,
 }
 
 pub(crate) fn format_process_name(index: usize) -> String {
     format!("{GROUP_NAME}-{index}")
 }
 
-pub(crate) fn build_space_settings() -> SpaceSettings {
-    SpaceSettings { chunk_threshold_bytes: CHUNK_THRESHOLD_BYTES, ..SpaceSettings::default() }
+pub(crate) fn build_space_settings(scenario: &Scenario) -> SpaceSettings {
+    let limits = scenario.workload.limits;
+    SpaceSettings {
+        chunk_threshold_bytes: CHUNK_THRESHOLD_BYTES,
+        limits,
+        ..SpaceSettings::default()
+    }
 }
 
 pub(crate) fn list_tuples(output: &CallOutput) -> &[Tuple] {
@@ -76,6 +91,9 @@ impl Program {
         let random = &mut Rng::with_seed(self.result_hash ^ scenario.seed);
         let timeout =
             choose(random, [None, None, Some(0), Some(20), Some(500)]).map(Duration::from_millis);
+        if self.is_changed {
+            random.seed(!random.get_seed());
+        }
         match self.get_step(script).clone() {
             Step::Put(labels) => Call::Put(create_tuples(labels, random, scenario)),
             Step::PutAndTakeEach(labels, templates) => {
@@ -94,11 +112,63 @@ impl Program {
             Step::Spawn(index) => {
                 Call::Spawn { name: format_process_name(index), command: vec!["child".into()] }
             }
+            Step::Collective(collective) => {
+                match evaluate_collective(&self.bind_operand(&collective), &self.collective_outputs)
+                {
+                    Progress::NextCall(call) => call,
+                    Progress::Complete(result) => {
+                        unreachable!("{collective:?} made no call: {result:?}")
+                    }
+                }
+            }
             Step::Finish => Call::Finish,
         }
     }
 
-    pub fn handle_output(&mut self, script: &Script, output: &CallOutput) {
+    /// Returns whether the program is between two calls of a collective, where it cannot checkpoint.
+    pub fn is_in_collective(&self) -> bool {
+        !self.collective_outputs.is_empty()
+    }
+
+    /// Describes the next call for the history. A collective starts with its first call.
+    pub fn describe_invocation(&self, script: &Script, call: &Call) -> Option<history::Call> {
+        match self.get_step(script) {
+            Step::Collective(_) if self.is_in_collective() => None,
+            Step::Collective(collective) => {
+                Some(history::Call::Collective(self.bind_operand(collective)))
+            }
+            _ => Some(describe_call(call)),
+        }
+    }
+
+    fn bind_operand(&self, collective: &Collective) -> Collective {
+        let operand = i64::from(self.result_hash as u32) + i64::from(self.is_changed);
+        Collective { operand, ..collective.clone() }
+    }
+
+    /// Returns the outcome for the history, or `None` if a collective needs more calls.
+    pub fn handle_output(
+        &mut self,
+        script: &Script,
+        output: &CallOutput,
+    ) -> Result<Option<Outcome>, Violation> {
+        let Step::Collective(collective) = self.get_step(script) else {
+            self.complete_call(script, output);
+            return Ok(Some(describe_output(output)));
+        };
+        self.collective_outputs.push(list_tuples(output).to_vec());
+        let Progress::Complete(result) =
+            evaluate_collective(&self.bind_operand(collective), &self.collective_outputs)
+        else {
+            return Ok(None);
+        };
+        let sums = result.map_err(|error| Violation(error.to_string()))?;
+        self.collective_outputs.clear();
+        self.complete_call(script, &CallOutput::Value(codec::encode(&sums).into()));
+        Ok(Some(Outcome::Sums(sums)))
+    }
+
+    fn complete_call(&mut self, script: &Script, output: &CallOutput) {
         let tuples = list_tuples(output);
         let value = if let CallOutput::Value(value) = output { Some(value) } else { None };
         self.result_hash = xxh3_64_with_seed(&codec::encode(&(tuples, value)), self.result_hash);
@@ -127,10 +197,12 @@ impl Program {
         } else {
             generate_payload(random, scenario)
         };
-        codec::encode(&(self, Payload(padding)))
+        let state = codec::encode(&(self, Payload(padding)));
+        scenario.workload.checkpoint_format.encode_checkpoint(state)
     }
 
-    pub fn decode_checkpoint(checkpoint: &Bytes) -> Option<Self> {
-        codec::decode::<(Self, Payload)>(checkpoint).ok().map(|(program, _)| program)
+    pub fn decode_checkpoint(checkpoint: &Bytes, scenario: &Scenario) -> Option<Self> {
+        let state = scenario.workload.checkpoint_format.decode_checkpoint(checkpoint)?;
+        codec::decode::<(Self, Payload)>(&state).ok().map(|(program, _)| program)
     }
 }

@@ -90,11 +90,11 @@ impl Replay {
         match event {
             SessionEvent::Opened { restored_checkpoint: None } => {}
             SessionEvent::Opened { restored_checkpoint: Some(checkpoint) } => {
-                let program = Program::decode_checkpoint(&checkpoint);
+                let program = Program::decode_checkpoint(&checkpoint, &environment.scenario);
                 self.program = program.ok_or_else(|| describe("invalid checkpoint".to_owned()))?;
             }
             SessionEvent::CallCompleted(output) => {
-                self.program.handle_output(&process.script, &output)
+                self.program.handle_output(&process.script, &output)?;
             }
             SessionEvent::Failed(Error::ReplayComplete { .. })
                 if self.program.call_count >= self.min_call_count =>
@@ -115,7 +115,8 @@ impl Replay {
         }
         let expected = process.states.get(self.program.call_count);
         ensure!(
-            expected.is_none_or(|expected| *expected == self.program),
+            self.program.is_in_collective()
+                || expected.is_none_or(|expected| *expected == self.program),
             "P2: a read-only replay of process {index} got another result than the process"
         );
         let call = self.program.create_call(

@@ -7,13 +7,51 @@ use fastrand::Rng;
 use tuplelog_agent::core::AgentConfig;
 use tuplelog_datagram::{MAX_DATAGRAM_BYTES, PathConfig};
 use tuplelog_protocol::cluster::ClusterSettings;
+use tuplelog_protocol::space::SpaceLimits;
 use tuplelog_replication::HostConfig;
 use tuplelog_server::engine::TupleLimits;
 use tuplelog_storage::Options;
 
+use crate::checkpoint_format::CheckpointFormat;
 use crate::faults::FaultKind;
 use crate::lasting_faults::LastingFaultKind;
 use crate::submitter::Abort;
+
+/// What a range of seeds tests. A new class gets a new range, so a seed keeps its scenario.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ScenarioClass {
+    /// The plain calls, on a small cluster under frequent faults.
+    Protocol,
+    /// The same clusters and faults, with the features of [`Workload`].
+    Features,
+}
+
+impl ScenarioClass {
+    /// Every class, in the order of their seeds.
+    pub const ALL: [Self; 2] = [Self::Protocol, Self::Features];
+    const SEED_COUNT: u64 = 1_000_000_000;
+
+    /// Returns the first seed of the class.
+    pub fn get_first_seed(self) -> u64 {
+        self as u64 * Self::SEED_COUNT
+    }
+
+    fn from_seed(seed: u64) -> Self {
+        Self::ALL[(seed / Self::SEED_COUNT) as usize % Self::ALL.len()]
+    }
+}
+
+/// What the programs use besides the plain calls.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Workload {
+    pub has_collectives: bool,
+    /// Whether a program computes between the start of an exchange and its wait.
+    pub has_overlapped_exchanges: bool,
+    pub checkpoint_format: CheckpointFormat,
+    pub limits: SpaceLimits,
+    /// Whether the operator resumes with a changed program, and then reverts it.
+    pub has_program_changes: bool,
+}
 
 /// The parameters of one run.
 #[derive(Clone, Debug)]
@@ -35,6 +73,7 @@ pub struct Scenario {
     pub(crate) abort: Option<(Abort, Duration)>,
     pub(crate) worker_count: u32,
     pub(crate) round_count: u32,
+    pub(crate) workload: Workload,
     /// The mean computation between two calls.
     pub(crate) compute_time: Duration,
     /// The probability of a checkpoint after a call.
@@ -64,6 +103,38 @@ impl Scenario {
     /// Draws the scenario of `seed`.
     pub fn generate(seed: u64) -> Self {
         let random = &mut Rng::with_seed(seed ^ 0x9e37_79b9_7f4a_7c15);
+        let mut scenario = Self::draw_small_cluster(seed, random);
+        match ScenarioClass::from_seed(seed) {
+            ScenarioClass::Protocol => {}
+            ScenarioClass::Features => scenario.add_features(random),
+        }
+        scenario
+    }
+
+    fn add_features(&mut self, random: &mut Rng) {
+        let default_limits = SpaceLimits::default();
+        let retention_limit_bytes = choose(
+            random,
+            [2 << 10, 16 << 10, 16 << 10, 128 << 10, default_limits.retention_limit_bytes],
+        );
+        let has_program_changes = self.agent_count > 0 && random.bool();
+        self.workload = Workload {
+            has_collectives: random.u8(..4) > 0,
+            has_overlapped_exchanges: random.bool(),
+            checkpoint_format: choose(random, CheckpointFormat::ALL),
+            limits: SpaceLimits { retention_limit_bytes, ..default_limits },
+            has_program_changes,
+        };
+        if has_program_changes {
+            // The change needs a suspension, and the job makes no progress until it is reverted.
+            let suspension_count = self.fault_kinds.len() / 4 + 1;
+            self.fault_kinds.extend(vec![FaultKind::SuspendJob; suspension_count]);
+            (self.abort, self.lasting_fault) = (None, None);
+            self.fault_phase_duration = Duration::from_secs(60);
+        }
+    }
+
+    fn draw_small_cluster(seed: u64, random: &mut Rng) -> Self {
         let (server_count, replica_count) = choose(
             random,
             [(1, 1), (3, 3), (3, 3), (3, 3), (3, 3), (4, 3), (4, 3), (5, 3), (5, 3), (5, 5)],
@@ -125,6 +196,7 @@ impl Scenario {
             abort: (agent_count > 0 && random.u8(..5) == 0).then_some(abort),
             worker_count,
             round_count: random.u32(10..=40),
+            workload: Workload::default(),
             compute_time: Duration::from_millis(choose(random, [5, 40, 150])),
             checkpoint_probability: choose(random, [0.0, 0.03, 0.2, 0.8]),
             has_large_values,

@@ -4,11 +4,17 @@
 use std::time::Duration;
 
 use fastrand::Rng;
+use tuplelog_checker::history::{Collective, Operation};
 use tuplelog_protocol::template;
 use tuplelog_protocol::tuple::{ANY, Pattern, Template};
 use tuplelog_protocol::value::{FieldType, Value};
 
 use crate::scenario::{Scenario, choose};
+
+/// An array of this length is too large to be copied for each recipient of a collective.
+const SHARED_ELEMENT_COUNT: u32 = 4100;
+/// What a message of a collective retains besides its array, at most.
+const COLLECTIVE_MESSAGE_OVERHEAD_BYTES: u64 = 500;
 
 /// The fields `(tag, key, qualifier)` of a tuple. Its fourth field is a payload.
 pub(crate) type Label = (&'static str, i64, i64);
@@ -34,6 +40,8 @@ pub(crate) enum Step {
     Record,
     /// Spawns the process with this index.
     Spawn(usize),
+    /// The program replaces the operand with one that depends on its state.
+    Collective(Collective),
     Finish,
 }
 
@@ -86,6 +94,9 @@ pub(crate) fn generate_scripts(scenario: &Scenario) -> Vec<Script> {
             ],
         );
         add_round(&mut generator, round);
+        while scenario.workload.has_collectives && generator.random.bool() {
+            generator.add_collective(scenario.workload.limits.retention_limit_bytes);
+        }
     }
     generator.add(0, take_one(template!["counter", generator.increment_count]));
     generator.scripts.iter_mut().for_each(|script| script.steps.push(Step::Finish));
@@ -190,6 +201,29 @@ impl Generator {
                 let template = self.select_any_key("moving", round);
                 self.add(worker, Step::Poll(template, timeout));
             }
+        }
+    }
+
+    /// A program cannot checkpoint within a collective, so all that one retains must fit into the
+    /// half of the retention limit that the schedule leaves.
+    fn add_collective(&mut self, retention_limit_bytes: u64) {
+        let random = &mut self.random;
+        // The groups differ in size, and overlap.
+        let size = random.u32(2..=self.worker_count as u32);
+        let is_affordable = |element_count: &u32| {
+            let message_bytes = u64::from(*element_count) * 8 + COLLECTIVE_MESSAGE_OVERHEAD_BYTES;
+            2 * u64::from(size + 1) * message_bytes <= retention_limit_bytes / 2
+        };
+        let element_counts = [1, 1, 1, 100, 100, SHARED_ELEMENT_COUNT];
+        let Some(element_count) = Some(choose(random, element_counts)).filter(is_affordable) else {
+            return;
+        };
+        let (operation, root) = (choose(random, Operation::ALL), random.u32(..size));
+        for rank in 0..size {
+            let group = format!("first-{size}");
+            let collective =
+                Collective { group, rank, size, operation, root, operand: 0, element_count };
+            self.add(rank as usize, Step::Collective(collective));
         }
     }
 

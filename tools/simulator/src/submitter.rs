@@ -12,8 +12,8 @@ use tuplelog_router::Router;
 
 use crate::environment::{Address, Environment, Event, Node};
 use crate::program::{GROUP_NAME, SPACE_NAME, build_space_settings};
+use crate::program_change::InstalledVersion;
 use crate::scenario::choose;
-use crate::supervision::SupervisionHistory;
 use crate::worker::Job;
 use crate::{Scenario, Violation, ensure};
 
@@ -88,13 +88,19 @@ impl Submitter {
         environment.advance_endpoint(&mut self.router);
         if let Some(completion) = self.router.poll_completion() {
             self.handle_response(completion.result)?;
+            let has_failed = self.job.as_ref().is_some_and(|job| job.state == JobState::Failed);
+            ensure!(
+                !has_failed || job.installed_version == InstalledVersion::Diverged,
+                "the job failed, although its program is correct"
+            );
             self.next_request_at = Some(now + environment.draw_duration(POLL_INTERVAL));
         }
         if self.next_request_at.take_if(|time| *time <= now).is_some()
             && self.find_remainder().is_some()
         {
-            let request = self.choose_request(environment);
-            self.record_request(environment, &mut job.supervision, &request);
+            self.switch_version(environment, job);
+            let request = self.choose_request(environment, job.installed_version);
+            self.record_request(environment, job, &request);
             job.is_aborted = self.is_aborting;
             self.router.send(now, ShardId::CONTROL, request.into());
         }
@@ -104,7 +110,31 @@ impl Submitter {
         Ok(())
     }
 
-    fn choose_request(&self, environment: &mut Environment) -> ControlRequest {
+    /// Changes the program of a stopped job that is about to be resumed, or reverts the change.
+    fn switch_version(&mut self, environment: &mut Environment, job: &mut Job) {
+        let state = self.job.as_ref().map(|job| job.state);
+        if !matches!(state, Some(JobState::Suspended | JobState::Failed))
+            || environment.now < self.resume_at
+        {
+            return;
+        }
+        if job.installed_version == InstalledVersion::Diverged {
+            environment.increment_count("program reverted");
+            job.installed_version = InstalledVersion::Original;
+        } else if environment.scenario.workload.has_program_changes
+            && environment.is_faulty
+            && job.change_program()
+        {
+            environment.increment_count("program changed");
+        }
+    }
+
+    fn choose_request(
+        &self,
+        environment: &mut Environment,
+        version: InstalledVersion,
+    ) -> ControlRequest {
+        let has_diverged = version == InstalledVersion::Diverged;
         let now = environment.now;
         if self.is_space_deleted {
             return ControlRequest::ListJobs;
@@ -119,11 +149,16 @@ impl Submitter {
                 return ControlRequest::DeleteSpace { space: SPACE_ID };
             }
             (Some(Abort::CancelAndDelete), _) => JobChange::Cancel,
-            (None, JobState::Running) if now < self.resume_at => {
+            // The operator takes a few seconds to notice a divergence.
+            (None, JobState::Running)
+                if now < self.resume_at || (has_diverged && environment.random.u8(..16) == 0) =>
+            {
                 let timeout_ms = choose(&mut environment.random, [0, 300, 5000]);
                 JobChange::Suspend { timeout: Duration::from_millis(timeout_ms) }
             }
-            (None, JobState::Suspending | JobState::Suspended) if self.resume_at <= now => {
+            (None, JobState::Suspending | JobState::Suspended | JobState::Failed)
+                if self.resume_at <= now && !has_diverged =>
+            {
                 JobChange::Resume
             }
             (None, _) => return ControlRequest::ListJobs,
@@ -134,7 +169,7 @@ impl Submitter {
     fn record_request(
         &mut self,
         environment: &mut Environment,
-        supervision: &mut SupervisionHistory,
+        job: &mut Job,
         request: &ControlRequest,
     ) {
         let (count_name, is_abort) = match request {
@@ -146,8 +181,12 @@ impl Submitter {
             _ => {
                 let is_running =
                     self.job.as_ref().is_some_and(|job| job.state == JobState::Running);
-                if is_running && !self.is_aborting {
-                    supervision.record_job_resumption();
+                // A job with a changed program may fail at any time.
+                if is_running
+                    && !self.is_aborting
+                    && job.installed_version == InstalledVersion::Original
+                {
+                    job.supervision.record_job_resumption();
                 }
                 return;
             }
@@ -155,7 +194,7 @@ impl Submitter {
         tracing::debug!(?request, "stopping the job");
         self.is_aborting |= is_abort;
         environment.increment_count(count_name);
-        supervision.record_job_stop();
+        job.supervision.record_job_stop();
     }
 
     fn handle_response(&mut self, result: Result<Response, Refusal>) -> Result<(), Violation> {
@@ -178,8 +217,6 @@ impl Submitter {
             }
             result => return Err(Violation(format!("the submitter got {result:?}"))),
         }
-        let has_failed = self.job.as_ref().is_some_and(|job| job.state == JobState::Failed);
-        ensure!(!has_failed, "the job failed, although its program is correct");
         Ok(())
     }
 }
@@ -188,7 +225,7 @@ fn build_spec(scenario: &Scenario) -> JobSpec {
     let launch = Launch { command: vec!["worker".into()], ..Launch::default() };
     JobSpec {
         space: SPACE_NAME.into(),
-        space_settings: build_space_settings(),
+        space_settings: build_space_settings(scenario),
         groups: vec![ProcessGroup {
             name: GROUP_NAME.into(),
             count: scenario.worker_count,

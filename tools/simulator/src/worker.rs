@@ -15,8 +15,9 @@ use crate::checkpoint_store::{LOCAL_LATENCY, StoreEvent};
 use crate::client_paths::ClientPaths;
 use crate::environment::{Address, Environment, Event, Node};
 use crate::finish::FinishHistory;
-use crate::history::{History, describe_call, describe_checkpoint, describe_output};
+use crate::history::{History, describe_checkpoint};
 use crate::program::{Program, SPACE_NAME, build_space_settings, format_process_name};
+use crate::program_change::{InstalledVersion, OriginalCalls};
 use crate::script::{Script, Step, generate_scripts};
 use crate::supervision::{SupervisionHistory, WorkerPhase};
 use crate::{Violation, ensure};
@@ -31,7 +32,8 @@ pub(crate) struct LogicalProcess {
     /// The state of the program after each number of completed calls, from 0.
     pub states: Vec<Program>,
     is_spawned: bool,
-    finish: FinishHistory,
+    pub finish: FinishHistory,
+    pub original: OriginalCalls,
     /// The number of calls in the newest checkpoint that is known to be committed.
     committed_call_count: usize,
 }
@@ -43,6 +45,8 @@ struct Execution {
     known_store_count: usize,
     program: Program,
     next_call_at: Option<Instant>,
+    /// When the program stops computing, and waits for the exchange that it has started.
+    wait_at: Option<Instant>,
     /// When a standby is killed in the middle of its promotion.
     crash_at: Option<Instant>,
     /// The checkpoint that was committed when this execution started.
@@ -60,6 +64,7 @@ pub(crate) struct Job {
     pub supervision: SupervisionHistory,
     /// Whether the job may have been cancelled, or its space deleted.
     pub is_aborted: bool,
+    pub installed_version: InstalledVersion,
 }
 
 impl Job {
@@ -69,6 +74,7 @@ impl Job {
             states: vec![Program::default()],
             is_spawned: false,
             finish: FinishHistory::default(),
+            original: OriginalCalls::default(),
             committed_call_count: 0,
         };
         let processes =
@@ -80,6 +86,7 @@ impl Job {
             history: History::new(environment.now),
             supervision: SupervisionHistory::new(environment),
             is_aborted: false,
+            installed_version: InstalledVersion::Original,
         };
         (0..environment.scenario.worker_count as usize)
             .for_each(|index| job.spawn_process(environment, index));
@@ -148,7 +155,7 @@ impl Job {
             format_process_name(process_index),
             environment.random.u64(..),
         );
-        options.space_settings = build_space_settings();
+        options.space_settings = build_space_settings(&environment.scenario);
         options.assignment = assignment.map(Assignment::get_id);
         options.standby = assignment.filter(|own| own.is_standby).map(Assignment::get_id);
         let min_period = assignment.and(environment.scenario.peer_checkpoint_period);
@@ -168,14 +175,19 @@ impl Job {
             other_executions.map(|other| other.has_concurrent_execution = true).count() > 0;
         self.execution_count += 1;
         tracing::debug!(process_index, execution = self.execution_count, "execution started");
-        self.history.record_start(environment.now, self.execution_count, process_index);
+        let mut program = Program::default();
+        program.is_changed = self.installed_version != InstalledVersion::Original;
+        if !program.is_changed {
+            self.history.record_start(environment.now, self.execution_count, process_index);
+        }
         let execution = Execution {
             process_index,
             session: Session::new(options, environment.now).expect("the names are valid"),
             paths: ClientPaths::default(),
             known_store_count: 0,
-            program: Program::default(),
+            program,
             next_call_at: None,
+            wait_at: None,
             crash_at: None,
             min_restored_call_count: self.processes[process_index].committed_call_count,
             checkpoint_call_counts: BTreeMap::new(),
@@ -227,6 +239,9 @@ impl Job {
             Event::Agent(event) => execution.session.handle_agent_event(environment.now, *event),
             _ => {}
         }
+        if execution.wait_at.take_if(|time| *time <= environment.now).is_some() {
+            execution.session.set_computing(environment.now, false);
+        }
         environment.advance_endpoint(&mut execution.session);
         self.handle_session_events(environment, index)?;
         self.start_call_if_due(environment, index)?;
@@ -258,7 +273,8 @@ impl Job {
             }
             // Discovery has no timer of its own.
             let idle_time = environment.now + Duration::from_secs(1);
-            environment.set_timer(node, execution.next_call_at.unwrap_or(idle_time));
+            let wake_time = execution.wait_at.or(execution.next_call_at);
+            environment.set_timer(node, wake_time.unwrap_or(idle_time));
         }
         Ok(())
     }
@@ -282,26 +298,49 @@ impl Job {
         }
         let Execution { process_index, session, program, .. } = execution;
         let Environment { random, scenario, .. } = environment;
-        if session.is_checkpoint_due(now) || random.f64() < scenario.checkpoint_probability {
+        let process = &mut self.processes[*process_index];
+        if !program.is_in_collective()
+            && (session.is_checkpoint_due(now) || random.f64() < scenario.checkpoint_probability)
+        {
             let bytes = program.encode_checkpoint(random, scenario);
             let checkpoint = describe_checkpoint(program.call_count, &bytes);
             self.history.record_event(now, index, HistoryEvent::Checkpoint(checkpoint));
             let started = session.start_checkpoint(now, bytes, Durability::Eventual);
-            execution
-                .checkpoint_call_counts
-                .extend(started.ok().flatten().map(|id| (id, program.call_count)));
+            if let Ok(Some(id)) = started {
+                ensure!(
+                    !program.is_changed,
+                    "R26: changed process {process_index} saved a checkpoint"
+                );
+                execution.checkpoint_call_counts.insert(id, program.call_count);
+                let original = &mut process.original;
+                original.checkpointed_count = original.checkpointed_count.max(program.call_count);
+            }
         }
-        let process = &mut self.processes[*process_index];
+        if !program.is_changed {
+            let original = &mut process.original;
+            original.invoked_count = original.invoked_count.max(program.call_count + 1);
+        }
         let call = program.create_call(&process.script, scenario, random.i64(..));
         if call == Call::Finish && !session.is_standby() {
             process.finish.record_call(session.incarnation());
             self.supervision.record_phase(index, WorkerPhase::Finishing);
         }
         tracing::trace!(process_index, index, call = program.call_count, step = ?program.get_step(&process.script), "call started");
-        self.history.record_event(now, index, HistoryEvent::Invoke(describe_call(&call)));
+        if let Some(invocation) = program.describe_invocation(&process.script, &call) {
+            self.history.record_event(now, index, HistoryEvent::Invoke(invocation));
+        }
+        let is_overlapped = scenario.workload.has_overlapped_exchanges
+            && matches!(program.get_step(&process.script), Step::PutAndTakeEach(..));
         session
             .start_call(now, call)
-            .map_err(|error| Violation(format!("a call was refused: {error}")))
+            .map_err(|error| Violation(format!("a call was refused: {error}")))?;
+        if is_overlapped {
+            environment.increment_count("overlapped exchange");
+            session.set_computing(now, true);
+            execution.wait_at =
+                Some(now + environment.draw_duration(environment.scenario.compute_time));
+        }
+        Ok(())
     }
 
     fn handle_session_events(
@@ -326,10 +365,13 @@ impl Job {
                     }
                     if let Some(checkpoint) = &restored_checkpoint {
                         environment.increment_count("checkpoint restored");
+                        let is_changed = execution.program.is_changed;
                         execution.program =
-                            Program::decode_checkpoint(checkpoint).ok_or_else(|| {
-                                Violation("a checkpoint was restored with other bytes".into())
-                            })?;
+                            Program::decode_checkpoint(checkpoint, &environment.scenario)
+                                .ok_or_else(|| {
+                                    Violation("a checkpoint was restored with other bytes".into())
+                                })?;
+                        execution.program.is_changed = is_changed;
                     }
                     let checkpoint = restored_checkpoint
                         .map(|bytes| describe_checkpoint(execution.program.call_count, &bytes));
@@ -364,15 +406,25 @@ impl Job {
                 }
                 SessionEvent::CallCompleted(output) => {
                     let program = &mut execution.program;
+                    let step = program.get_step(&process.script).clone();
+                    ensure!(
+                        program.call_count < process.original.invoked_count,
+                        "R26: changed process {process_index} completed a call beyond its log"
+                    );
+                    let Some(outcome) = program.handle_output(&process.script, &output)? else {
+                        execution.next_call_at = Some(environment.now);
+                        continue;
+                    };
                     self.history.record_event(
                         environment.now,
                         index,
-                        HistoryEvent::Return(describe_output(&output)),
+                        HistoryEvent::Return(outcome),
                     );
-                    let step = program.get_step(&process.script).clone();
-                    program.handle_output(&process.script, &output);
-                    if process.states.len() == program.call_count {
+                    if process.states.len() == program.call_count && !program.is_changed {
                         process.states.push(program.clone());
+                        if matches!(step, Step::Put(_) | Step::PutAndTakeEach(..)) {
+                            process.original.last_put_count = program.call_count;
+                        }
                     }
                     let is_replaying = execution.session.is_replaying();
                     environment.increment_count(if is_replaying {
@@ -382,9 +434,11 @@ impl Job {
                     });
                     let compute_time =
                         environment.scenario.compute_time / if is_replaying { 20 } else { 1 };
+                    let returned_at = execution.wait_at.unwrap_or(environment.now);
                     execution.next_call_at =
-                        Some(environment.now + environment.draw_duration(compute_time));
+                        Some(returned_at + environment.draw_duration(compute_time));
                     match step {
+                        Step::Collective(_) => environment.increment_count("collective completed"),
                         Step::Spawn(child_index) => self.spawn_process(environment, child_index),
                         Step::Finish => {
                             process.finish.record_acknowledgement(incarnation)?;
@@ -404,6 +458,12 @@ impl Job {
                             self.supervision.check_replacement(environment, index)?
                         }
                         Error::AlreadyFinished { .. } if self.is_aborted => {}
+                        Error::Divergence { .. } if execution.program.is_changed => {
+                            environment.increment_count("changed program diverged");
+                            if self.installed_version == InstalledVersion::Changed {
+                                self.installed_version = InstalledVersion::Diverged;
+                            }
+                        }
                         Error::Fenced { .. } if execution.has_concurrent_execution => {
                             environment.increment_count("execution fenced")
                         }

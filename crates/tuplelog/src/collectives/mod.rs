@@ -36,7 +36,8 @@ const NO_VALUE: Value = Value::Bool(false);
 type Outcome<T = Value> = Result<T, String>;
 
 /// The calls that collectives make.
-pub(crate) trait TupleSpace {
+#[allow(async_fn_in_trait, reason = "only the simulator implements it outside this crate")]
+pub trait TupleSpace {
     async fn exchange(&mut self, tuples: Vec<Tuple>, templates: &[Template]) -> Result<Vec<Tuple>>;
     async fn read_match(&mut self, template: &Template) -> Result<Tuple>;
     /// Makes every later call return `error`.
@@ -58,7 +59,7 @@ impl TupleSpace for AsyncProcess {
 }
 
 /// One member of a group, for the duration of one collective.
-pub(crate) struct Member<'a, S> {
+pub struct Member<'a, S> {
     pub space: &'a mut S,
     pub group: Group,
 }

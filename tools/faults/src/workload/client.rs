@@ -11,6 +11,8 @@ use tuplelog_checker::HistoryFile;
 use tuplelog_checker::history::{Call, Checkpoint, Event, Outcome, Template, Tuple, Wait};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::collectives::run_collective;
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct State {
     call_count: u64,
@@ -215,6 +217,7 @@ fn execute_call(process: &mut Process, call: &Call) -> Result<Outcome> {
             other => anyhow::bail!("`record` of {value} returned {other}"),
         },
         Call::Finish => return Ok(process.finish().map(|()| Outcome::Done)?),
+        Call::Collective(collective) => return run_collective(process, collective),
         Call::Spawn(_) => unreachable!("`spawn_process` has the command"),
     };
     tuples.iter().map(describe_tuple).collect::<Result<_>>().map(Outcome::Tuples)

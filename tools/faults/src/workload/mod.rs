@@ -5,6 +5,7 @@
 //! step says why.
 
 mod client;
+mod collectives;
 mod steps;
 
 use std::net::Ipv4Addr;

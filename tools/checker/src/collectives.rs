@@ -1,0 +1,56 @@
+//! Computes the result of each collective from the operands of its members.
+
+use std::collections::BTreeMap;
+
+use crate::history::{Call, Collective, Operation, Outcome};
+use crate::process::{CallReference, Process};
+use crate::report::{Check, Report};
+
+/// The calls that form one collective, by rank.
+type Members<'a> = BTreeMap<u32, (&'a Collective, CallReference<'a>)>;
+
+pub(crate) fn check_collectives(processes: &[Process], report: &mut Report) {
+    let mut collectives = BTreeMap::<(&str, u64), Members>::new();
+    for process in processes {
+        let mut call_counts = BTreeMap::<&str, u64>::new();
+        for call in process.iterate_calls() {
+            let Call::Collective(collective) = &call.logical.call else { continue };
+            let call_count = call_counts.entry(&collective.group).or_default();
+            let members = collectives.entry((&collective.group, *call_count)).or_default();
+            members.insert(collective.rank, (collective, call));
+            *call_count += 1;
+        }
+    }
+    report.collective_count = collectives.len() as u64;
+    for members in collectives.values() {
+        for &(collective, call) in members.values() {
+            let Some(outcome) = &call.logical.outcome else { continue };
+            let expected = compute_sums(collective, call.logical.return_ns, members);
+            let problem = match expected.map(Outcome::Sums) {
+                Some(expected) if expected == *outcome => continue,
+                Some(expected) => format!("instead of {expected:?}"),
+                None => "before a member that it depends on had called it".into(),
+            };
+            let description = format!("{call} returned {outcome:?} {problem}");
+            report.add_violation(Check::CollectiveResult, description);
+        }
+    }
+}
+
+/// Returns `None` if a member that the result depends on had not called by `return_ns`.
+fn compute_sums(own: &Collective, return_ns: u64, members: &Members) -> Option<Vec<i64>> {
+    let get_operand = |rank: u32| {
+        let (member, call) = members.get(&rank)?;
+        (call.logical.invoke_ns <= return_ns).then_some(member.operand)
+    };
+    let list_operands = || (0..own.size).map(get_operand).collect::<Option<Vec<_>>>();
+    let elements = match own.operation {
+        Operation::Barrier => list_operands().map(|_| Vec::new())?,
+        Operation::Allreduce => vec![list_operands()?.iter().sum()],
+        Operation::Gather if own.rank != own.root => Vec::new(),
+        Operation::Gather | Operation::Allgather => list_operands()?,
+        Operation::Broadcast => vec![get_operand(own.root)?],
+        Operation::Scatter => vec![get_operand(own.root)? + i64::from(own.rank)],
+    };
+    Some(elements.into_iter().map(|element| element * i64::from(own.element_count)).collect())
+}

@@ -1,0 +1,90 @@
+//! Runs the production collectives on a session, one call at a time.
+//!
+//! A collective is a deterministic function of the outputs of its calls. So it is evaluated again
+//! after each output, and a program needs to hold no future.
+
+use std::future::pending;
+use std::pin::pin;
+use std::slice;
+use std::task::{Context, Poll, Waker};
+
+use tuplelog::collectives::{Member, TupleSpace};
+use tuplelog::{Array, Error, Group, Reduction, Result, Template, Tuple, Value};
+use tuplelog_checker::history::{Collective, Operation};
+use tuplelog_session::Call;
+
+/// What follows the calls that a collective has completed.
+pub(crate) enum Progress {
+    NextCall(Call),
+    /// The sum of the elements of each array of the result.
+    Complete(Result<Vec<i64>>),
+}
+
+/// Answers calls from `outputs`, and then stops at the first new one.
+struct RecordedSpace<'a> {
+    outputs: slice::Iter<'a, Vec<Tuple>>,
+    next_call: Option<Call>,
+}
+
+impl RecordedSpace<'_> {
+    async fn run_call(&mut self, call: Call) -> Vec<Tuple> {
+        if let Some(output) = self.outputs.next() {
+            return output.clone();
+        }
+        self.next_call = Some(call);
+        pending().await
+    }
+}
+
+impl TupleSpace for RecordedSpace<'_> {
+    async fn exchange(&mut self, tuples: Vec<Tuple>, templates: &[Template]) -> Result<Vec<Tuple>> {
+        Ok(self.run_call(Call::PutAndTakeEach(tuples, templates.to_vec())).await)
+    }
+
+    async fn read_match(&mut self, template: &Template) -> Result<Tuple> {
+        Ok(self.run_call(Call::Read { template: template.clone(), timeout: None }).await.remove(0))
+    }
+
+    fn fail_handle(&mut self, _: Error) {}
+}
+
+/// Evaluates `collective`, whose calls so far have returned `outputs`.
+pub(crate) fn evaluate_collective(collective: &Collective, outputs: &[Vec<Tuple>]) -> Progress {
+    let mut space = RecordedSpace { outputs: outputs.iter(), next_call: None };
+    let poll =
+        pin!(run_collective(&mut space, collective)).poll(&mut Context::from_waker(Waker::noop()));
+    match poll {
+        Poll::Pending => Progress::NextCall(space.next_call.expect("only a call is awaited")),
+        Poll::Ready(result) => {
+            Progress::Complete(result.map(|values| values.iter().map(sum_elements).collect()))
+        }
+    }
+}
+
+async fn run_collective(
+    space: &mut RecordedSpace<'_>,
+    collective: &Collective,
+) -> Result<Vec<Value>> {
+    let Collective { rank, size, operation, root, operand, element_count, .. } = *collective;
+    let member = Member { space, group: Group::new(&*collective.group, rank, size)? };
+    let create_array = |offset: u32| {
+        let elements = vec![operand + i64::from(offset); element_count as usize];
+        Value::from(Array::from_elements(&[element_count.into()], &elements).expect("it is 1-D"))
+    };
+    let array = create_array(0);
+    Ok(match operation {
+        Operation::Barrier => member.barrier().await.map(|()| Vec::new())?,
+        Operation::Allreduce => vec![member.allreduce(array, Reduction::Sum).await?],
+        Operation::Allgather => member.allgather(array).await?,
+        Operation::Broadcast => vec![member.broadcast(Some(array), root).await?],
+        Operation::Gather => member.gather(array, root).await?.unwrap_or_default(),
+        Operation::Scatter => {
+            vec![member.scatter((0..size).map(create_array).collect(), root).await?]
+        }
+    })
+}
+
+fn sum_elements(value: &Value) -> i64 {
+    let Value::Array(array) = value else { panic!("a collective of arrays returned {value}") };
+    array.to_elements::<i64>().expect("the operands are arrays of i64").iter().sum()
+}
