@@ -9,9 +9,13 @@ use tuplelog_protocol::peer::{CheckpointCopy, CheckpointLabel, CopyQuery};
 /// A request to the agent. The driver answers each `Save` and `Restore` with one [`AgentEvent`], in
 /// order.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum AgentRequest {
-    /// Hash the data and give it to the agent. The answer is `Saved`, `Refused` or `Disconnected`.
-    Save(CheckpointLabel, Bytes),
+    /// Hash `data` and lend it to the agent, which should have sent it to a holder within `deadline`.
+    /// The answer is `Saved`, `Refused` or `Disconnected`.
+    Save { label: CheckpointLabel, data: Bytes, deadline: Duration },
+    /// The copy that was restored does not match its digest. There is no answer.
+    Discard(ProcessId, CheckpointId),
     /// Get the newest match. The answer is `Restored` or `Disconnected`.
     Restore(CopyQuery),
     /// Relay the `finish` of this incarnation to the control shard. If it commits soon, the answer is
@@ -21,15 +25,21 @@ pub enum AgentRequest {
 
 /// An answer or a notification from the agent.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum AgentEvent {
-    /// The agent has the checkpoint. This is its memory, which replaces that of the request.
+    /// The agent reads the checkpoint from this memory, which replaces that of the request, until
+    /// `Released` or `Disconnected`.
     Saved(CheckpointCopy),
-    /// The checkpoint does not fit the memory of the agent.
+    /// The checkpoint cannot be shared with the agent.
     Refused,
-    /// The match, which has not been verified.
+    /// No transfer reads this checkpoint any more.
+    Released(CheckpointId),
+    /// A private copy of the match, which has not been verified.
     Restored(Option<CheckpointCopy>),
-    /// An agent on another machine has this checkpoint.
-    Held(CheckpointId),
+    /// An agent on another machine has the checkpoint `id`. That took `cpu_time` on both machines.
+    Held { id: CheckpointId, cpu_time: Duration },
+    /// The holder of this checkpoint no longer has it.
+    CopyLost(CheckpointId),
     /// The relayed `finish` has committed.
     Finished,
     /// The agent is not running, and has lost its copies. This may also come without a request.

@@ -19,9 +19,9 @@ use crate::context::{CheckpointRequest, Context};
 use crate::error::Error;
 use crate::event::Event;
 use crate::flush::Flusher;
+use crate::peer_replication::PeerReplication;
 use crate::recovery_monitor::RecoveryMonitor;
 use crate::schedule::{CheckpointSchedule, Usage};
-use crate::sharing::Sharing;
 use crate::step::Expectation;
 
 /// Whether the program waits for a checkpoint.
@@ -52,7 +52,7 @@ pub(crate) struct Checkpointer {
     /// `None` until the process is live.
     recovery_monitor: Option<RecoveryMonitor>,
     /// `None` without an agent.
-    sharing: Option<Sharing>,
+    sharing: Option<PeerReplication>,
     /// A peer checkpoint of an earlier incarnation, until the frontier call has been checked.
     restored: Option<(CheckpointCopy, Usage)>,
     newest: Option<SavedCheckpoint>,
@@ -77,7 +77,7 @@ impl Checkpointer {
             schedule: CheckpointSchedule::new(context, opened.space.settings.limits, length),
             flusher: Flusher::new(opened.space.chunk_shard_count, length),
             recovery_monitor: None,
-            sharing: context.options.peer_checkpoints.map(|_| Sharing::default()),
+            sharing: context.options.peer_checkpoints.map(|_| PeerReplication::default()),
             restored: None,
             newest: None,
             footprint: CallFootprint::default(),
@@ -193,7 +193,8 @@ impl Checkpointer {
         if let Some(sharing) = &mut self.sharing {
             let may_share =
                 |newest: &&SavedCheckpoint| is_flushed || newest.durability == Durability::Eventual;
-            sharing.offer_checkpoint(context, self.newest.as_ref().filter(may_share));
+            let deadline = self.schedule.get_holder_timeout() / 4;
+            sharing.offer_checkpoint(context, self.newest.as_ref().filter(may_share), deadline);
         }
         if let Some(newest) = self.newest.as_ref().filter(|_| !is_flushed)
             && let Some((priority, deadline)) = self.get_flush_deadline(context)
@@ -238,18 +239,27 @@ impl Checkpointer {
     }
 
     pub fn is_awaiting_agent(&self) -> bool {
-        self.sharing.as_ref().is_some_and(Sharing::is_awaiting_answer)
+        self.sharing.as_ref().is_some_and(PeerReplication::is_awaiting_answer)
     }
 
     pub fn handle_agent_event(&mut self, context: &Context, event: AgentEvent) {
-        if let (Some(monitor), AgentEvent::Held(id)) = (&mut self.recovery_monitor, &event) {
+        if let (Some(monitor), AgentEvent::Held { id, .. }) = (&mut self.recovery_monitor, &event) {
             monitor.record_replication(context.now, *id);
         }
-        if let (Some(sharing), Some(newest)) = (&mut self.sharing, &mut self.newest)
-            && let Some(transfer_time) = sharing.handle_event(context, event, newest)
+        if let Some(sharing) = &mut self.sharing
+            && let Some(cost) = sharing.handle_event(context, event, self.newest.as_mut())
         {
-            self.schedule.record_transfer(transfer_time);
+            self.schedule.record_transfer(cost.duration);
         }
+    }
+
+    /// Drops the newest checkpoint so that the next can overwrite it, if another machine has it and
+    /// no transfer or flush needs it (R27).
+    pub fn release_newest(&mut self, context: &Context) {
+        let is_flush_needed = !self.flusher.is_idle()
+            || (self.get_unflushed().is_some() && self.get_flush_deadline(context).is_some());
+        let sharing = self.sharing.as_ref().filter(|_| !is_flush_needed);
+        self.newest.take_if(|newest| sharing.is_some_and(|it| it.is_overwritable(newest.label.id)));
     }
 
     pub fn handle_acknowledgement(&mut self, context: &mut Context, request: CheckpointRequest) {
@@ -287,7 +297,9 @@ impl Checkpointer {
         let (schedule, is_flushing) = (&self.schedule, !self.flusher.is_idle());
         // A flush that still waits for its first permit takes a newer checkpoint at no cost.
         let can_use_newer = self.sharing.is_some() || !self.flusher.is_uploading();
+        let was_released = self.newest.is_none() && self.last_counter > self.committed_counter;
         let is_due = self.is_due_for_suspension
+            || was_released
             || schedule.is_due_for_retention()
             || (can_use_newer && schedule.is_due_for_replay(now))
             || (!is_flushing && schedule.could_free_space(now, context.router.get_pressure(now)));

@@ -139,6 +139,10 @@ impl Process {
             .then(|| self.checkpointer.start(context, last_call, data, durability))
     }
 
+    pub fn release_checkpoint(&mut self, context: &Context) {
+        self.checkpointer.release_newest(context);
+    }
+
     pub fn is_checkpoint_due(&self, context: &Context, now: Instant) -> bool {
         self.stage == Stage::Idle
             && self.can_checkpoint(context)

@@ -35,6 +35,8 @@ pub(crate) struct Restore {
     opened: Opened,
     /// The peer checkpoints that have not been ruled out.
     query: CopyQuery,
+    /// The last checkpoint of which one copy did not match its digest.
+    discarded_id: Option<CheckpointId>,
     /// `None` once the restore has completed.
     step: Option<Step>,
 }
@@ -50,7 +52,7 @@ impl Restore {
             min_id: opened.min_peer_checkpoint,
             end_id: CheckpointId { incarnation, counter: 0 },
         };
-        let mut restore = Self { opened: opened.clone(), query, step: None };
+        let mut restore = Self { opened: opened.clone(), query, discarded_id: None, step: None };
         if context.is_read_only() {
             restore.opened.lineage.add_incarnation(0);
         }
@@ -96,10 +98,14 @@ impl Restore {
             return self.start_download(context, fetcher);
         };
         let label = copy.header.label;
+        let is_intact = CopyHeader::compute(label, &copy.data) == copy.header;
+        // A worker may have overwritten the copy on its own machine; that of a holder is intact (R28).
+        if !is_intact && self.discarded_id.replace(label.id) != Some(label.id) {
+            context.agent_requests.push_back(AgentRequest::Discard(label.process, label.id));
+            return self.request_copy(context, fetcher);
+        }
         self.query.end_id = label.id;
-        if CopyHeader::compute(label, &copy.data) != copy.header
-            || !self.opened.lineage.contains(label.open_token, label.last_call.sequence)
-        {
+        if !is_intact || !self.opened.lineage.contains(label.open_token, label.last_call.sequence) {
             return self.request_copy(context, fetcher);
         }
         let gather = Gather::start(context, &self.opened, label.last_call);

@@ -100,6 +100,14 @@ impl Session {
         Ok(id)
     }
 
+    /// Drops the data of the newest checkpoint if nothing needs it on this machine, so that the next
+    /// can be written into its buffer (R27). A checkpoint is then due until that one has started.
+    pub fn release_checkpoint(&mut self, now: Instant) {
+        if let Ok((process, context)) = self.get_idle_process(now) {
+            process.release_checkpoint(context);
+        }
+    }
+
     /// Returns whether the program should call `checkpoint` now.
     pub fn is_checkpoint_due(&self, now: Instant) -> bool {
         let process = self.process.as_ref().filter(|_| self.is_active());

@@ -84,12 +84,18 @@ async fn run_connection(
             }
         };
         let _ = events.send(match message {
-            AgentMessage::Saved => pending_save.take().ok_or(io::ErrorKind::InvalidData)?,
+            AgentMessage::Saved => {
+                let delivery = pending_save.take().ok_or(io::ErrorKind::InvalidData)?;
+                let AgentEvent::Saved(copy) = &delivery.0 else { unreachable!() };
+                let id = copy.header.label.id;
+                let _ = events.send(delivery);
+                (AgentEvent::Released(id), None)
+            }
             AgentMessage::Refused => {
                 (AgentEvent::Refused, pending_save.take().and_then(|(_, replaced)| replaced))
             }
             AgentMessage::Finished => (AgentEvent::Finished, None),
-            AgentMessage::Held(id) => (AgentEvent::Held(id), None),
+            AgentMessage::Held(id) => (AgentEvent::Held { id, cpu_time: Default::default() }, None),
             AgentMessage::Restored(header) => {
                 let data = memory.as_ref().map(SealedMemory::map).transpose()?;
                 let copy = header.zip(data).map(|(header, data)| CheckpointCopy { header, data });
@@ -106,7 +112,8 @@ async fn send_request(
     events: &UnboundedSender<Delivery>,
 ) -> io::Result<Option<Delivery>> {
     let (label, original) = match request {
-        AgentRequest::Save(label, data) => (label, data),
+        AgentRequest::Save { label, data, .. } => (label, data),
+        AgentRequest::Discard(..) => return Ok(None),
         AgentRequest::Finish(process, incarnation) => {
             let message = WorkerMessage::Finish(process, incarnation);
             return socket.send(&message, None).await.map(|()| None);

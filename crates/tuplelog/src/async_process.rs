@@ -12,7 +12,7 @@ use crate::collectives::{Member, check_take_templates};
 use crate::fork::ProcessLocal;
 use crate::options::{GroupPosition, WorkerEnvironment};
 use crate::session_driver::{Progress, SessionDriver};
-use crate::{ArgumentError, Error, Group, Result};
+use crate::{ArgumentError, CheckpointBuffer, Error, Group, Result};
 
 /// One incarnation of a logical process, for tokio. [`OpenOptions::open_async`] returns it.
 ///
@@ -166,6 +166,11 @@ impl AsyncProcess {
             (is_committed || durability == Durability::Eventual).then_some(())
         };
         self.driver.get()?.run(start, get_result).await
+    }
+
+    /// After a fork the buffer is a default one, and the next call fails.
+    pub(crate) fn reuse_checkpoint_buffer(&self) -> CheckpointBuffer {
+        self.driver.get().map(SessionDriver::create_checkpoint_buffer).unwrap_or_default()
     }
 
     /// Reads the session. After a fork it returns the default value, and the next call fails.

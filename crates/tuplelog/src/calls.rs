@@ -227,6 +227,12 @@ macro_rules! define_accessors {
                 write_restart_file(path.as_ref(), data).map(|()| true)
             }
 
+            /// Returns an empty buffer for the next [`checkpoint`](Self::checkpoint). It may overwrite
+            /// the previous one, which makes a checkpoint due until this one has been saved.
+            pub fn create_checkpoint_buffer(&self) -> crate::CheckpointBuffer {
+                self.as_async().reuse_checkpoint_buffer()
+            }
+
             /// Returns whether to call [`checkpoint`](Self::checkpoint) now. The answer is not
             /// logged, so it must decide nothing else.
             pub fn is_checkpoint_due(&self) -> bool {

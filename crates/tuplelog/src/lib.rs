@@ -38,6 +38,7 @@ mod agent_link;
 mod async_process;
 mod background_thread;
 mod calls;
+mod checkpoint_buffer;
 #[doc(hidden)]
 pub mod collectives;
 mod fork;
@@ -50,6 +51,7 @@ mod variables;
 
 pub use async_process::AsyncProcess;
 pub use bytes::Bytes;
+pub use checkpoint_buffer::CheckpointBuffer;
 pub use collectives::{Group, Reduction};
 #[doc(hidden)]
 pub use fork::defer_fork;

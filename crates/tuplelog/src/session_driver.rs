@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::task::JoinHandle;
@@ -18,6 +18,7 @@ use tuplelog_session::{CallOutput, Event, Session};
 use tuplelog_transport::{ConnectError, Dialer, Driver};
 
 use crate::agent_link::AgentLink;
+use crate::checkpoint_buffer::{CheckpointBuffer, CheckpointPool};
 use crate::replay_result::append_replay_result;
 use crate::{Error, Result};
 
@@ -115,12 +116,14 @@ fn report_warning(warning: &str) {
 
 pub(crate) struct SessionDriver {
     state: Arc<Mutex<State>>,
+    pool: CheckpointPool,
     background_task: JoinHandle<()>,
 }
 
 impl SessionDriver {
     /// Must be called within a tokio runtime, which then runs the work between calls.
     pub fn start(dialer: Dialer, agent_socket: Option<PathBuf>, session: Session) -> Self {
+        let pool = CheckpointPool::default();
         let state = Arc::new(Mutex::new(State {
             driver: Driver::new(dialer, session),
             agent_link: agent_socket.map(AgentLink::start),
@@ -137,7 +140,12 @@ impl SessionDriver {
             }
             Poll::Pending
         }));
-        Self { state, background_task }
+        Self { state, pool, background_task }
+    }
+
+    pub fn create_checkpoint_buffer(&self) -> CheckpointBuffer {
+        self.lock().session_mut().release_checkpoint(Instant::now());
+        CheckpointBuffer::new(self.pool.clone())
     }
 
     pub fn lock(&self) -> MutexGuard<'_, State> {

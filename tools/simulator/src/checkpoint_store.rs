@@ -110,11 +110,13 @@ impl StoreHost {
                     AgentRequest::Finish(process, incarnation) => {
                         self.store.relay_finish(now, worker, process, incarnation);
                     }
-                    AgentRequest::Save(label, data) => {
+                    AgentRequest::Discard(..) => {}
+                    AgentRequest::Save { label, data, .. } => {
                         let copy =
                             CheckpointCopy { header: CopyHeader::compute(label, &data), data };
                         self.store.save_copy(now, worker, damage_copy(environment, copy.clone()));
                         send_to_worker(environment, execution, AgentEvent::Saved(copy));
+                        send_to_worker(environment, execution, AgentEvent::Released(label.id));
                     }
                 }
             }
@@ -183,7 +185,7 @@ impl StoreHost {
                         environment.increment_count("finish relayed by an agent");
                         AgentEvent::Finished
                     }
-                    AgentMessage::Held(id) => AgentEvent::Held(id),
+                    AgentMessage::Held(id) => AgentEvent::Held { id, cpu_time: Duration::ZERO },
                     AgentMessage::Restored(header) => {
                         header.inspect(|_| environment.increment_count("peer checkpoint found"));
                         AgentEvent::Restored(

@@ -37,12 +37,18 @@ fn start_checkpoint(script: &mut Script) -> CheckpointId {
 }
 
 fn accept_save(script: &mut Script) -> CheckpointId {
-    let Some(AgentRequest::Save(label, data)) = script.session.poll_agent_request() else {
+    let Some(AgentRequest::Save { label, data, .. }) = script.session.poll_agent_request() else {
         panic!()
     };
     let copy = CheckpointCopy { header: CopyHeader::compute(label, &data), data };
     script.session.handle_agent_event(script.now, AgentEvent::Saved(copy));
     label.id
+}
+
+fn report_held(script: &mut Script, id: CheckpointId) {
+    for event in [AgentEvent::Held { id, cpu_time: Duration::ZERO }, AgentEvent::Released(id)] {
+        script.session.handle_agent_event(script.now, event);
+    }
 }
 
 fn commit_flush(script: &mut Script) -> ControlRequest {
@@ -66,7 +72,7 @@ fn list_due_times(opened_at_ms: u64, pause_ms: u64, transfer_ms: u64) -> [f64; 4
         start_checkpoint(&mut script);
         let id = accept_save(&mut script);
         script.advance_time(Duration::from_millis(transfer_ms));
-        script.session.handle_agent_event(script.now, AgentEvent::Held(id));
+        report_held(&mut script, id);
         due_time.as_secs_f64()
     })
 }

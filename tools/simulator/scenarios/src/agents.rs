@@ -1,5 +1,7 @@
 //! A model of all agents together, which keeps every peer checkpoint until the scenario changes it.
 
+use std::time::Duration;
+
 use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader};
 use tuplelog_session::{AgentEvent, AgentRequest};
 
@@ -23,12 +25,20 @@ impl Cluster {
         for session in self.sessions.values_mut() {
             while let Some(request) = session.poll_agent_request() {
                 match request {
-                    AgentRequest::Save(label, data) => {
+                    AgentRequest::Save { label, data, .. } => {
                         let copy =
                             CheckpointCopy { header: CopyHeader::compute(label, &data), data };
                         copies.push(copy.clone());
                         session.handle_agent_event(self.now, AgentEvent::Saved(copy));
-                        session.handle_agent_event(self.now, AgentEvent::Held(label.id));
+                        let held = AgentEvent::Held { id: label.id, cpu_time: Duration::ZERO };
+                        session.handle_agent_event(self.now, held);
+                        session.handle_agent_event(self.now, AgentEvent::Released(label.id));
+                    }
+                    AgentRequest::Discard(process, id) => {
+                        let is_discarded = |copy: &CheckpointCopy| {
+                            (copy.header.label.process, copy.header.label.id) == (process, id)
+                        };
+                        copies.iter().rposition(is_discarded).map(|index| copies.remove(index));
                     }
                     // These agents have no connection to the servers.
                     AgentRequest::Finish(..) => {}
