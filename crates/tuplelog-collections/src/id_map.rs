@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
+use std::mem;
 use std::sync::Arc;
 
+use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::encoding::{deserialize_entries, serialize_entries};
@@ -31,9 +33,17 @@ impl<V: Clone> Page<V> {
         }
     }
 
+    /// Moves `values`, one for each bit of `slot_mask`, into a page without empty slots.
+    fn from_values(slot_mask: u64, values: &mut Vec<V>) -> Self {
+        Self { slot_mask, value_count: values.len(), slots: values.drain(..).map(Some).collect() }
+    }
+
+    fn get(&self, offset: u64) -> Option<&V> {
+        self.slots[self.find_slot(offset)?].as_ref()
+    }
+
     fn find_slot(&self, offset: u64) -> Option<usize> {
-        let bit = 1 << offset;
-        (self.slot_mask & bit != 0).then(|| (self.slot_mask & (bit - 1)).count_ones() as usize)
+        find_slot(self.slot_mask, offset)
     }
 
     /// Returns the slot of `offset` if it has a value. Only then is a shared page copied.
@@ -87,6 +97,11 @@ impl<K, V> Default for IdMap<K, V> {
     }
 }
 
+fn find_slot(slot_mask: u64, offset: u64) -> Option<usize> {
+    let bit = 1 << offset;
+    (slot_mask & bit != 0).then(|| (slot_mask & (bit - 1)).count_ones() as usize)
+}
+
 fn split_id(id: impl Into<u64>) -> (u64, u64) {
     let id = id.into();
     (id / PAGE_LENGTH, id % PAGE_LENGTH)
@@ -113,8 +128,39 @@ impl<K: From<u64> + Into<u64>, V: Clone> IdMap<K, V> {
     /// Returns the value of `id`.
     pub fn get(&self, id: K) -> Option<&V> {
         let (page_number, offset) = split_id(id);
-        let page = self.pages.get(&page_number)?;
-        page.slots[page.find_slot(offset)?].as_ref()
+        self.pages.get(&page_number)?.get(offset)
+    }
+
+    /// Iterates over the entries of `ids`. It searches the directory once for each run of ids that
+    /// share a page.
+    pub fn get_each(&self, ids: impl Iterator<Item = K>) -> impl Iterator<Item = (K, &V)> {
+        let mut last_page: Option<(u64, &Page<V>)> = None;
+        ids.map(K::into).filter_map(move |id: u64| {
+            let (page_number, offset) = split_id(id);
+            if last_page.is_none_or(|(number, _)| number != page_number) {
+                last_page = Some((page_number, self.pages.get(&page_number)?));
+            }
+            Some((K::from(id), last_page?.1.get(offset)?))
+        })
+    }
+
+    /// Calls `update` for the value of each of `ids` that has one, with the searches of
+    /// [`Self::get_each`].
+    pub fn update_each(&mut self, ids: &[K], mut update: impl FnMut(K, &mut V))
+    where
+        K: Copy,
+    {
+        for run in ids.chunk_by(|&left, &right| split_id(left).0 == split_id(right).0) {
+            let Some(page) = self.pages.get_mut(&split_id(run[0]).0) else { continue };
+            let slot_mask = page.slot_mask;
+            let slots = Arc::make_mut(&mut page.slots);
+            for &id in run {
+                let slot = find_slot(slot_mask, split_id(id).1);
+                slot.and_then(|index| slots[index].as_mut())
+                    .into_iter()
+                    .for_each(|value| update(id, value));
+            }
+        }
     }
 
     /// Returns the value of `id`.
@@ -197,9 +243,27 @@ where
     V: Clone + Deserialize<'de>,
 {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut map = Self::default();
-        deserialize_entries(deserializer, |(id, value)| drop(map.insert(id, value)))?;
-        Ok(map)
+        let (mut pages, mut values) = (Vec::new(), Vec::new());
+        let (mut last_id, mut slot_mask, mut is_ordered) = (None, 0, true);
+        let mut finish_page = |id: u64, slot_mask: &mut u64, values: &mut Vec<V>| {
+            pages.push((split_id(id).0, Page::from_values(mem::take(slot_mask), values)));
+        };
+        deserialize_entries(deserializer, |(id, value): (K, V)| {
+            let id: u64 = id.into();
+            is_ordered &= last_id < Some(id);
+            if let Some(last_id) = last_id.filter(|&last| split_id(last).0 != split_id(id).0) {
+                finish_page(last_id, &mut slot_mask, &mut values);
+            }
+            slot_mask |= 1 << split_id(id).1;
+            values.push(value);
+            last_id = Some(id);
+        })?;
+        if !is_ordered {
+            return Err(D::Error::custom("the ids of a map are not in increasing order"));
+        }
+        last_id.into_iter().for_each(|id| finish_page(id, &mut slot_mask, &mut values));
+        let length = pages.iter().map(|(_, page)| page.value_count).sum();
+        Ok(Self { pages: pages.into_iter().collect(), length, key_type: PhantomData })
     }
 }
 
@@ -226,6 +290,10 @@ mod tests {
                 assert_eq!((map.len(), map.get(id)), (expected.len(), expected.get(&id)));
                 assert!(map.iter_from(id).take(3).eq(expected.range(id..).take(3).map(|(id, value)| (*id, value))));
                 if step % 500 == 0 {
+                    let ids: Vec<u64> = (first_id..=first_id + 400).filter(|_| random.bool()).collect();
+                    map.update_each(&ids, |_, value| *value += 1);
+                    ids.iter().for_each(|id| expected.get_mut(id).into_iter().for_each(|value| *value += 1));
+                    assert!(map.get_each(ids.iter().copied()).eq(ids.iter().filter_map(|id| Some((*id, expected.get(id)?)))));
                     clones.push((map.clone(), expected.clone()));
                 }
             }

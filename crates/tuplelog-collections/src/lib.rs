@@ -7,7 +7,9 @@ mod encoding;
 mod id_map;
 mod packed_set;
 mod paged_map;
+mod set_loader;
 
 pub use id_map::IdMap;
 pub use packed_set::PackedSet;
 pub use paged_map::PagedMap;
+pub use set_loader::SetLoader;

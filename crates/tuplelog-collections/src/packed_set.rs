@@ -1,6 +1,7 @@
 //! [`PackedSet`], which holds the entries of a tuple index.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 
 /// An insertion or a removal moves half of a leaf on average.
 const MAX_LEAF_LENGTH: usize = 128;
@@ -55,7 +56,7 @@ impl PackedSet {
         }
     }
 
-    /// Adds `values`, which must be sorted and not in the set. It writes each leaf once, in order.
+    /// Adds `values`, which must be sorted and not in the set. It visits only the leaves that change.
     pub fn insert_sorted(&mut self, mut values: &[u64]) {
         let Some(&first_value) = values.first() else { return };
         self.length += values.len();
@@ -63,26 +64,23 @@ impl PackedSet {
             let first_leaf = self.leaves.pop_first().map(|(_, leaf)| leaf).unwrap_or_default();
             self.leaves.insert(0, first_leaf);
         }
-        let (&first_key, _) =
-            self.leaves.range(..=first_value).next_back().expect("a leaf covers the first value");
-        let mut new_leaves = Vec::new();
-        let mut leaves = self.leaves.range_mut(first_key..).peekable();
-        while let Some((_, leaf)) = leaves.next().filter(|_| !values.is_empty()) {
-            let next_key = leaves.peek().map(|(key, _)| **key);
-            let is_covered = |value: &&u64| next_key.is_none_or(|key| **value < key);
-            let covered_values;
-            (covered_values, values) =
-                values.split_at(values.iter().take_while(is_covered).count());
-            merge_into_leaf(leaf, covered_values);
-            split_leaf(leaf, &mut new_leaves);
+        while let Some(&value) = values.first() {
+            let next_leaf = self.leaves.range((Excluded(value), Unbounded)).next();
+            let covered_count = next_leaf
+                .map_or(values.len(), |(key, _)| values.partition_point(|value| value < key));
+            let (_, leaf) =
+                self.leaves.range_mut(..=value).next_back().expect("a leaf covers every value");
+            merge_into_leaf(leaf, &values[..covered_count]);
+            let new_leaves = split_leaf(leaf);
+            self.leaves.extend(new_leaves.into_iter().map(|leaf| (leaf[0], leaf)));
+            values = &values[covered_count..];
         }
-        self.leaves.extend(new_leaves.into_iter().map(|leaf| (leaf[0], leaf)));
     }
 
-    /// Removes `value` if it is in the set.
-    pub fn remove(&mut self, value: u64) {
-        let Some((&key, leaf)) = self.leaves.range_mut(..=value).next_back() else { return };
-        let Ok(offset) = leaf.binary_search(&value) else { return };
+    /// Removes `value`, and returns whether it was in the set.
+    pub fn remove(&mut self, value: u64) -> bool {
+        let Some((&key, leaf)) = self.leaves.range_mut(..=value).next_back() else { return false };
+        let Ok(offset) = leaf.binary_search(&value) else { return false };
         leaf.remove(offset);
         self.length -= 1;
         if leaf.is_empty() {
@@ -91,6 +89,7 @@ impl PackedSet {
             *leaf = leaf.to_vec();
             self.merge_with_previous_leaf(key);
         }
+        true
     }
 
     /// Removes at least the `count` lowest values, or all of them. This frees a large set in steps.
@@ -129,13 +128,15 @@ fn merge_into_leaf(leaf: &mut Vec<u64>, values: &[u64]) {
     }
 }
 
-/// Cuts a leaf that is too long into equal parts, and appends all but the first to `new_leaves`.
-fn split_leaf(leaf: &mut Vec<u64>, new_leaves: &mut Vec<Vec<u64>>) {
-    if leaf.len() > MAX_LEAF_LENGTH {
-        let part_length = leaf.len().div_ceil(leaf.len().div_ceil(MAX_LEAF_LENGTH));
-        new_leaves.extend(leaf[part_length..].chunks(part_length).map(<[u64]>::to_vec));
-        *leaf = leaf[..part_length].to_vec();
+/// Cuts a leaf that is too long into equal parts, and returns all but the first.
+fn split_leaf(leaf: &mut Vec<u64>) -> Vec<Vec<u64>> {
+    if leaf.len() <= MAX_LEAF_LENGTH {
+        return Vec::new();
     }
+    let part_length = leaf.len().div_ceil(leaf.len().div_ceil(MAX_LEAF_LENGTH));
+    let new_leaves = leaf[part_length..].chunks(part_length).map(<[u64]>::to_vec).collect();
+    *leaf = leaf[..part_length].to_vec();
+    new_leaves
 }
 
 #[cfg(test)]
@@ -159,8 +160,7 @@ mod tests {
                 let value = lowest + random.u64(..=2000);
                 match random.u32(..1000) {
                     _ if step % 6000 > 1000 => {
-                        set.remove(value);
-                        expected.remove(&value);
+                        assert_eq!(set.remove(value), expected.remove(&value));
                     }
                     0..3 => {
                         let values = (value..=lowest + 2000).step_by(random.usize(1..20));
@@ -188,7 +188,7 @@ mod tests {
     fn sparse_survivors_release_the_memory_of_their_leaves() {
         let mut set = PackedSet::default();
         set.insert_sorted(&Vec::from_iter(0..128_000));
-        (0..128_000).filter(|value| value % 128 != 0).for_each(|value| set.remove(value));
+        (0..128_000).filter(|value| value % 128 != 0).for_each(|value| assert!(set.remove(value)));
         assert!(measure_allocated_bytes(&set) < 32 * 1000, "{}", measure_allocated_bytes(&set));
     }
 

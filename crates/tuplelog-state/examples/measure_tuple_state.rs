@@ -15,7 +15,7 @@ use tuplelog_protocol::key::{TemplateKey, TupleKey};
 use tuplelog_protocol::value::FieldType;
 use tuplelog_protocol::{template, tuple};
 use tuplelog_state::StateMachine;
-use tuplelog_state::tuple::{TupleCommand, TupleState};
+use tuplelog_state::tuple::{TupleCommand, TupleLimits, TupleState};
 
 /// The allocator of the server.
 #[global_allocator]
@@ -140,15 +140,20 @@ fn main() {
     let tuple_count: i64 = argument.map_or(1_000_000, |text| text.parse().expect("TUPLE_COUNT"));
     let initial_bytes = read_resident_bytes();
     let mut shard = Shard::default();
+    let limits = TupleCommand::SetLimits(TupleLimits::PRODUCTION);
+    shard.apply_batch(vec![limits, TupleCommand::PartitionIndexes]);
     shard.measure_calls("put without an index", (0..tuple_count).map(make_put));
     let bag_template = TemplateKey::from(&template!["result", FieldType::Int, FieldType::Bytes]);
-    for template in [make_keyed_template(0), bag_template] {
+    for template in [make_keyed_template(0), bag_template.clone()] {
         let command = TupleCommand::BuildIndex(SPACE, template.clone());
         shard.measure_steps("index build", &command, |state| state.is_indexed(SPACE, &template));
         let resident_bytes = (read_resident_bytes() - initial_bytes) / tuple_count;
         let estimated_bytes = shard.state.estimate_memory_bytes() / tuple_count as u64;
         println!("bytes per tuple: {resident_bytes} resident, {estimated_bytes} estimated");
     }
+    let (template, max_count) = (bag_template, tuple_count as u64 / 10);
+    let read_all = Operation::Try(Selector { index: 0, template, access: Access::Read, max_count });
+    shard.measure_calls("read a tenth of the tuples", [read_all].into_iter());
     let new_keys = tuple_count..tuple_count + PAIR_COUNT;
     let put_then_take = new_keys.clone().flat_map(|key| [make_put(key), make_take(key)]);
     shard.measure_calls("put, then take it", put_then_take);

@@ -371,6 +371,9 @@ impl Service for TupleService {
             if leader.state().limits() != leader.get_tuple_limits() {
                 leader.propose(TupleCommand::SetLimits(leader.get_tuple_limits()), None);
             }
+            if !leader.state().has_partitioned_indexes() {
+                leader.propose(TupleCommand::PartitionIndexes, None);
+            }
             self.sampler.start_window(now);
             self.collect_garbage(leader);
         }

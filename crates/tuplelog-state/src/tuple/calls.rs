@@ -255,7 +255,10 @@ impl TupleState {
     }
 
     fn find_matches(&mut self, space: SpaceId, selector: &Selector) -> Matches {
-        self.indexes.prepare_index(space, &selector.template, &self.store, &self.limits);
+        // The leader has had the index built in steps. If this replica still lacks it, one whole
+        // build costs less than a scan for each of the calls that follow.
+        let (store, limits) = (&self.store, &self.limits);
+        self.indexes.prepare_index(space, &selector.template, usize::MAX, store, limits);
         let max_count = usize::try_from(selector.max_count).unwrap_or(usize::MAX);
         self.indexes.find_matches(space, &selector.template, &self.store).take(max_count).collect()
     }

@@ -139,7 +139,7 @@ impl DeterminantLog {
         totals: &mut DeterminantTotals,
     ) {
         let LastCall { sequence, call_hash } = call;
-        self.pinned_bytes += matches.iter().map(|&tuple| store.pin(tuple)).sum::<u64>();
+        self.pinned_bytes += store.pin_all(matches);
         let tuples = if matches.is_empty() { &[NO_TUPLE] } else { matches };
         for (&tuple, offset) in tuples.iter().zip(0..) {
             self.rows.insert(RowKey { sequence, index, offset }, Row { call_hash, tuple });

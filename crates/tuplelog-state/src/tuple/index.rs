@@ -1,224 +1,118 @@
-//! Tuple indexes: one for each shape of template that a space uses, built on demand.
-//!
-//! An index only makes a lookup faster. The records that it does not cover yet are scanned, and
-//! every candidate is compared with the template, so no result depends on which indexes exist.
-
-use std::collections::BTreeMap;
+//! One tuple index: the live tuples of a scope, for the templates of one shape.
 
 use serde::{Deserialize, Serialize};
 use tuplelog_collections::PackedSet;
-use tuplelog_protocol::ids::{SpaceId, TupleId};
+use tuplelog_protocol::ids::TupleId;
 use tuplelog_protocol::key::{Fields, TemplateKey};
 
 use super::index_entries::IndexEntries;
-use super::limits::{IndexEviction, TupleLimits};
+use super::limits::TupleLimits;
+use super::scope::Scope;
 use super::shape::{Shape, hash_template};
-use super::store::{TupleRecord, TupleStore};
+use super::store::TupleStore;
 
-/// A build step scans this many records for each tuple that it may insert. Each step is one consensus
-/// round, and a record that is only pinned, or is in another space, needs no hash and no insertion.
+/// A build step scans this many records for each tuple that it may load. Each step is one consensus
+/// round, and a record that is only pinned, or is in another space, needs no hash.
 const SCANNED_RECORDS_PER_TUPLE: usize = 16;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Progress {
+    /// The tuples before this one are loaded.
+    Scanning(TupleId),
+    /// Every tuple is loaded, and some are not merged.
+    Merging,
+    Complete,
+}
+
+impl Default for Progress {
+    fn default() -> Self {
+        Self::Scanning(TupleId::default())
+    }
+}
+
+/// A snapshot has only the definition of an index.
 #[derive(Debug, Serialize, Deserialize)]
-struct Index {
-    shape: Shape,
-    /// The value of `command_count` at the last logged use.
-    last_use: u64,
+pub(super) struct Index {
+    pub shape: Shape,
+    /// The number of commands that the shard had applied at the last logged use.
+    pub last_use: u64,
     /// The live tuples of the shape, by the hash of their bound fields and then by age.
     #[serde(skip)]
     entries: IndexEntries,
-    /// The records from this one on are not in `entries` yet.
     #[serde(skip)]
-    build_cursor: Option<TupleId>,
+    progress: Progress,
 }
 
 impl Index {
-    fn new(shape: Shape, last_use: u64) -> Self {
-        let build_cursor = Some(TupleId::default());
-        Self { shape, last_use, entries: IndexEntries::default(), build_cursor }
+    /// Returns an index whose build has not started.
+    pub fn new(shape: Shape, last_use: u64, limits: &TupleLimits) -> Self {
+        let entries = IndexEntries::new(limits.index_id_bit_count);
+        Self { shape, last_use, entries, progress: Progress::default() }
     }
 
-    /// Adds at most `tuple_count` of the live tuples that the index does not cover yet.
-    fn advance_build(&mut self, space: SpaceId, store: &TupleStore, tuple_count: usize) {
-        let Some(cursor) = self.build_cursor else { return };
-        let mut records = store.iter_from(cursor);
-        let entries = (records.by_ref())
-            .take(tuple_count.saturating_mul(SCANNED_RECORDS_PER_TUPLE))
-            .filter_map(|(id, record)| Some((record.get_live_key(space)?, id)))
-            .take(tuple_count)
-            .filter_map(|(key, id)| Some((self.shape.hash_tuple(key.fields())?, id)));
-        self.entries.insert_all(entries);
-        self.build_cursor = records.next().map(|(id, _)| id);
-    }
-}
-
-fn evict_index(indexes: &mut Vec<Index>, eviction: IndexEviction, command_count: u64) -> Index {
-    indexes.sort_by_key(|index| index.last_use);
-    let candidate_count = match eviction {
-        IndexEviction::LeastRecentlyUsed => 1,
-        // The most recent ones may have been built for a batch that still waits for another.
-        IndexEviction::Random => indexes.len() - indexes.len().div_ceil(8),
-    };
-    // Fibonacci hashing: the choice is stored format, so no library may change it.
-    let hash = command_count.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-    indexes.remove(hash as usize % candidate_count)
-}
-
-/// The indexes of every space. Which ones exist is a function of the log, so that a follower has
-/// the indexes of its leader, and a snapshot can name those to rebuild.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct TupleIndexes {
-    spaces: BTreeMap<SpaceId, Vec<Index>>,
-    command_count: u64,
-    /// The entries of dropped indexes, which maintenance frees in steps.
-    #[serde(skip)]
-    garbage: Vec<PackedSet>,
-}
-
-impl TupleIndexes {
-    /// Returns a copy without entries, for a snapshot.
-    pub fn clone_definitions(&self) -> Self {
-        let clone_definition = |index: &Index| Index::new(index.shape.clone(), index.last_use);
-        let spaces = self.spaces.iter();
-        Self {
-            spaces: spaces
-                .map(|(&space, indexes)| (space, indexes.iter().map(clone_definition).collect()))
-                .collect(),
-            command_count: self.command_count,
-            ..Self::default()
-        }
+    pub fn clone_definition(&self, limits: &TupleLimits) -> Self {
+        Self::new(self.shape.clone(), self.last_use, limits)
     }
 
-    /// Fills the indexes that a snapshot named.
-    pub fn rebuild(&mut self, store: &TupleStore, limits: &TupleLimits) {
-        for (&space, indexes) in &mut self.spaces {
-            for index in indexes {
-                index.entries = IndexEntries::new(limits.index_id_bit_count);
-                index.build_cursor = Some(TupleId::default());
-                index.advance_build(space, store, usize::MAX);
-            }
-        }
+    pub fn is_complete(&self) -> bool {
+        self.progress == Progress::Complete
     }
 
-    /// Creates the index for `template` if it is missing, and builds one more step of it.
-    pub fn prepare_index(
-        &mut self,
-        space: SpaceId,
-        template: &TemplateKey,
-        store: &TupleStore,
-        limits: &TupleLimits,
-    ) {
-        let indexes = self.spaces.entry(space).or_default();
-        let position = indexes
-            .iter()
-            .position(|index| index.shape.is_shape_of(template))
-            .unwrap_or_else(|| {
-                while indexes.len() >= limits.max_index_count {
-                    let evicted = evict_index(indexes, limits.index_eviction, self.command_count);
-                    self.garbage.extend(evicted.entries.into_sets());
+    /// Loads or merges about `step_length` tuples.
+    pub fn advance_build(&mut self, scope: Scope, store: &TupleStore, step_length: usize) {
+        let mut budget = step_length;
+        if let Progress::Scanning(cursor) = self.progress {
+            // A frequent value fills one batch, which no later step could merge in bounded time.
+            budget = self.entries.merge(step_length, budget);
+            let mut records = store.iter_scope(scope, cursor);
+            let keys = (records.by_ref().take(budget.saturating_mul(SCANNED_RECORDS_PER_TUPLE)))
+                .filter_map(|(id, key)| Some((id, key?)));
+            for (id, key) in keys.take(budget) {
+                budget -= 1;
+                if let Some(hash) = self.shape.hash_tuple(key.fields()) {
+                    self.entries.load((hash, id));
                 }
-                let entries = IndexEntries::new(limits.index_id_bit_count);
-                indexes.push(Index { entries, ..Index::new(Shape::from(template), 0) });
-                indexes.len() - 1
-            });
-        let index = &mut indexes[position];
-        index.last_use = self.command_count;
-        index.advance_build(space, store, limits.index_step_length);
-    }
-
-    /// Returns whether [`Self::find_matches`] needs no long scan for `template`.
-    pub fn is_ready(
-        &self,
-        space: SpaceId,
-        template: &TemplateKey,
-        store: &TupleStore,
-        limits: &TupleLimits,
-    ) -> bool {
-        store.record_count() <= limits.max_scan_length
-            || self.get_index(space, template).is_some_and(|index| index.build_cursor.is_none())
-    }
-
-    /// Iterates over the live tuples that `template` matches, oldest first.
-    pub fn find_matches(
-        &self,
-        space: SpaceId,
-        template: &TemplateKey,
-        store: &TupleStore,
-    ) -> impl Iterator<Item = TupleId> {
-        let is_match = move |record: &TupleRecord| {
-            record.get_live_key(space).is_some_and(|key| template.matches(key.fields()))
-        };
-        let index = self.get_index(space, template);
-        let hash = hash_template(template);
-        let indexed_matches = index
-            .into_iter()
-            .flat_map(move |index| index.entries.iter_candidates(hash))
-            .filter(move |&id| store.get(id).is_some_and(is_match));
-        let scanned_matches = index
-            .map_or(Some(TupleId::default()), |index| index.build_cursor)
-            .into_iter()
-            .flat_map(|cursor| store.iter_from(cursor))
-            .filter_map(move |(id, record)| is_match(record).then_some(id));
-        indexed_matches.chain(scanned_matches)
-    }
-
-    /// Adds the newest tuple to the complete indexes. The others reach it when they are built.
-    pub fn insert(&mut self, space: SpaceId, id: TupleId, fields: Fields<'_>) {
-        for index in self.spaces.get_mut(&space).into_iter().flatten() {
-            if index.build_cursor.is_none()
-                && let Some(hash) = index.shape.hash_tuple(fields.clone())
-            {
-                index.entries.insert((hash, id));
             }
+            self.progress =
+                records.next().map_or(Progress::Merging, |(id, _)| Progress::Scanning(id));
+        }
+        if self.progress == Progress::Merging && self.entries.merge(1, budget) > 0 {
+            self.progress = Progress::Complete;
         }
     }
 
-    pub fn remove(&mut self, space: SpaceId, id: TupleId, fields: Fields<'_>) {
-        for index in self.spaces.get_mut(&space).into_iter().flatten() {
-            if let Some(hash) = index.shape.hash_tuple(fields.clone()) {
-                index.entries.remove((hash, id));
-            }
+    /// Iterates over the matches of `template` and perhaps other tuples, oldest first. The index
+    /// must be complete.
+    pub fn iter_candidates(&self, template: &TemplateKey) -> impl Iterator<Item = TupleId> {
+        self.entries.iter_candidates(hash_template(template), TupleId::default())
+    }
+
+    /// Adds the newest tuple of the scope, unless the scan will reach it.
+    pub fn insert(&mut self, id: TupleId, fields: Fields<'_>) {
+        if let Some(hash) = self.hash_covered_tuple(id, fields) {
+            self.entries.insert((hash, id));
         }
     }
 
-    pub fn remove_space(&mut self, space: SpaceId) {
-        let indexes = self.spaces.remove(&space).into_iter().flatten();
-        self.garbage.extend(indexes.flat_map(|index| index.entries.into_sets()));
-    }
-
-    /// Advances the logical clock by one command, and drops the indexes that have become idle.
-    pub fn count_command(&mut self, store: &TupleStore, limits: &TupleLimits) {
-        let min_idle_count = u64::from(limits.min_idle_command_count);
-        self.command_count += 1;
-        if !self.command_count.is_multiple_of(min_idle_count / 4) {
-            return;
+    pub fn remove(&mut self, id: TupleId, fields: Fields<'_>) {
+        if let Some(hash) = self.hash_covered_tuple(id, fields) {
+            self.entries.remove((hash, id));
         }
-        let idle_limit = min_idle_count
-            + u64::from(limits.idle_commands_per_record) * store.record_count() as u64;
-        self.spaces.retain(|_, indexes| {
-            let idle_indexes =
-                indexes.extract_if(.., |index| self.command_count - index.last_use > idle_limit);
-            self.garbage.extend(idle_indexes.flat_map(|index| index.entries.into_sets()));
-            !indexes.is_empty()
-        });
-    }
-
-    /// Frees some entries of dropped indexes, and returns whether more remain.
-    pub fn free_garbage(&mut self, limits: &TupleLimits) -> bool {
-        if let Some(entries) = self.garbage.last_mut() {
-            entries.remove_lowest(limits.index_step_length);
-            self.garbage.pop_if(|entries| entries.is_empty());
-        }
-        !self.garbage.is_empty()
     }
 
     pub fn estimate_memory_bytes(&self) -> u64 {
-        let indexes = self.spaces.values().flatten();
-        let index_bytes = indexes.map(|index| index.entries.estimate_memory_bytes());
-        index_bytes.chain(self.garbage.iter().map(PackedSet::estimate_memory_bytes)).sum()
+        self.entries.estimate_memory_bytes()
     }
 
-    fn get_index(&self, space: SpaceId, template: &TemplateKey) -> Option<&Index> {
-        self.spaces.get(&space)?.iter().find(|index| index.shape.is_shape_of(template))
+    /// Returns the entries, for a caller that frees them in steps.
+    pub fn into_sets(self) -> impl Iterator<Item = PackedSet> {
+        self.entries.into_sets()
+    }
+
+    fn hash_covered_tuple(&self, id: TupleId, fields: Fields<'_>) -> Option<u64> {
+        match self.progress {
+            Progress::Scanning(cursor) if id >= cursor => None,
+            _ => self.shape.hash_tuple(fields),
+        }
     }
 }

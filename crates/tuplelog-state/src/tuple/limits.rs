@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// Which index a space drops when it has `max_index_count` and needs another.
+/// Which index a tag drops when it has `max_index_count` and needs another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum IndexEviction {
     /// A program that cycles through one shape too many rebuilds an index for every call.
@@ -19,9 +19,9 @@ pub struct TupleLimits {
     pub collection_budget: usize,
     /// The records that one command adds to an incomplete index, or that one maintenance step frees.
     pub index_step_length: usize,
-    /// A store with at most this many records is scanned faster than a log entry commits.
+    /// A queue or a store with at most this many records is scanned instead of indexed.
     pub max_scan_length: usize,
-    /// Every put updates each index of its space that has its types. This bounds that cost.
+    /// Every put updates each index of its tag that has its types. This bounds that cost.
     pub max_index_count: usize,
     /// What happens beyond `max_index_count`.
     pub index_eviction: IndexEviction,
@@ -38,7 +38,6 @@ impl TupleLimits {
     /// The limits of a shard whose log has no `SetLimits`. They are stored format.
     pub(super) const INITIAL: Self = Self {
         collection_budget: 1024,
-        // About 2 ms of building.
         index_step_length: 1 << 15,
         max_scan_length: 128,
         max_index_count: 64,
@@ -49,8 +48,12 @@ impl TupleLimits {
     };
 
     /// The limits that a server sets.
-    pub const PRODUCTION: Self =
-        Self { max_index_count: 256, index_eviction: IndexEviction::Random, ..Self::INITIAL };
+    pub const PRODUCTION: Self = Self {
+        max_scan_length: 16,
+        max_index_count: 256,
+        index_eviction: IndexEviction::Random,
+        ..Self::INITIAL
+    };
 
     /// Limits so small that a short test runs through partial builds, evictions and trims.
     pub const TINY: Self = Self {

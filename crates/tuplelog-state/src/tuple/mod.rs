@@ -5,10 +5,12 @@ mod cleanup;
 mod determinants;
 mod index;
 mod index_entries;
+mod index_table;
 mod invariants;
 mod limits;
 mod queries;
 mod queues;
+mod scope;
 mod shape;
 mod store;
 mod template_map;
@@ -31,7 +33,7 @@ use tuplelog_protocol::version::TUPLE_FORMAT_VERSION;
 
 use self::cleanup::Garbage;
 use self::determinants::{DeterminantLog, DeterminantTotals};
-use self::index::TupleIndexes;
+use self::index_table::IndexTable;
 pub use self::limits::{IndexEviction, TupleLimits};
 pub use self::queues::QueueId;
 use self::store::TupleStore;
@@ -70,6 +72,8 @@ pub enum TupleCommand {
     Withdraw(Vec<ProcessId>),
     /// Changes the limits for the commands that follow.
     SetLimits(TupleLimits),
+    /// Gives each tag indexes of its own, for the commands that follow.
+    PartitionIndexes,
 }
 
 /// The result of a [`TupleCommand`]. It holds no determinants: the leader reads those from the
@@ -100,7 +104,7 @@ pub struct TupleSession {
 pub struct TupleState {
     sessions: SessionTable<TupleSession>,
     store: TupleStore,
-    indexes: TupleIndexes,
+    indexes: IndexTable,
     waiters: WaiterTable,
     garbage: Garbage,
     determinant_totals: DeterminantTotals,
@@ -130,8 +134,16 @@ impl TupleState {
             TupleCommand::AcknowledgeReleases(end) => self.store.acknowledge_releases(*end),
             TupleCommand::BuildIndex(space, _) if self.sessions.is_deleted(*space) => {}
             TupleCommand::BuildIndex(space, template) => {
-                self.indexes.prepare_index(*space, template, &self.store, &self.limits);
+                let step_length = self.limits.index_step_length;
+                self.indexes.prepare_index(
+                    *space,
+                    template,
+                    step_length,
+                    &self.store,
+                    &self.limits,
+                );
             }
+            TupleCommand::PartitionIndexes => self.indexes.partition(),
             TupleCommand::SetLimits(limits) if limits.is_valid() => self.limits = *limits,
             TupleCommand::SetLimits(limits) => {
                 return Err(Refusal::Invalid(format!("{limits:?} has a value out of range")));
@@ -161,26 +173,28 @@ impl StateMachine for TupleState {
     }
 
     fn capture_snapshot(&self) -> Box<dyn StateSnapshot> {
-        let contents = Self {
+        let mut contents = Self {
             sessions: self.sessions.clone(),
             store: self.store.clone_records(),
-            indexes: self.indexes.clone_definitions(),
+            indexes: self.indexes.clone_definitions(&self.limits),
             waiters: self.waiters.clone_waiters(),
             garbage: self.garbage.clone(),
             ..*self
         };
+        let queue_indexes = contents.indexes.queues.take();
         Box::new(VersionedSnapshot {
             version: TUPLE_FORMAT_VERSION,
-            contents: (contents, self.limits),
+            contents: (contents, self.limits, queue_indexes),
         })
     }
 
     fn restore_snapshot(snapshot: &Bytes) -> Result<Self, DecodeError> {
-        let (state, limits): (Self, _) = match snapshot.first() {
-            Some(1) => (decode_snapshot(snapshot, 1)?, TupleLimits::INITIAL),
+        let (mut state, limits, queue_indexes): (Self, _, _) = match snapshot.first() {
+            Some(1) => (decode_snapshot(snapshot, 1)?, TupleLimits::INITIAL, None),
+            Some(2) => decode_snapshot(snapshot, 2).map(|(state, limits)| (state, limits, None))?,
             _ => decode_snapshot(snapshot, TUPLE_FORMAT_VERSION)?,
         };
-        let mut state = Self { limits, ..state };
+        (state.limits, state.indexes.queues) = (limits, queue_indexes);
         state.store.rebuild_queues();
         state.indexes.rebuild(&state.store, &state.limits);
         state.waiters.rebuild();

@@ -48,10 +48,14 @@ impl TupleState {
         self.indexes.find_matches(space, template, &self.store).next()
     }
 
-    /// Counts the live tuples that `template` matches, up to `max_count`.
+    /// Returns whether a `PartitionIndexes` command was applied.
+    pub fn has_partitioned_indexes(&self) -> bool {
+        self.indexes.is_partitioned()
+    }
+
+    /// Counts the live tuples that `template` matches, up to `max_count`. It is rarely too high.
     pub fn count_matches(&self, space: SpaceId, template: &TemplateKey, max_count: u64) -> u64 {
-        let matches = self.indexes.find_matches(space, template, &self.store);
-        matches.take(max_count as usize).count() as u64
+        self.indexes.estimate_match_count(space, template, &self.store, max_count as usize) as u64
     }
 
     /// Returns the number of matches and empty results in the determinants of `process`.

@@ -1,54 +1,103 @@
-//! The length of each queue: the live tuples of a space that have the same tag.
+//! The queues of a shard: the live tuples of a space that have the same tag.
 //!
-//! This is derived from the tuples, and only the admission of a leader reads it.
+//! They are derived from the tuples. The admission of a leader reads their sizes, and an index
+//! build or a scan visits one queue instead of the whole shard.
 
 use std::collections::hash_map::Entry;
-use std::hash::BuildHasher;
 
-use rustc_hash::{FxBuildHasher, FxHashMap};
-use tuplelog_protocol::ids::SpaceId;
-use tuplelog_protocol::key::Fields;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tuplelog_protocol::ids::{SpaceId, TupleId};
+use tuplelog_protocol::key::{FieldKey, Fields, TemplateKey};
 use tuplelog_protocol::value::FieldType;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::index_entries::IndexEntries;
 
 /// What a tuple adds to its queue besides its encoding, so that small tuples count for their memory.
 const TUPLE_METADATA_BYTES: u64 = 256;
 
-/// A hash of a space and a tag. The tuples whose first field is not a string share one queue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// A hash of a space and a tag. The tuples whose first field is not a string share one queue. A
+/// snapshot names its indexes by it, so the hash function is stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct QueueId(u64);
 
 impl QueueId {
     /// Returns the queue of the tuple with `fields`.
     pub fn new(space: SpaceId, mut fields: Fields<'_>) -> Self {
         let tag = fields.next().filter(|field| field.field_type() == Some(FieldType::Str));
-        Self(FxBuildHasher.hash_one((space, tag.map(|tag| tag.as_bytes()))))
+        Self(xxh3_64_with_seed(tag.map_or(&[], FieldKey::as_bytes), space.0))
+    }
+
+    /// Returns the queue of every match of `template`, unless it accepts several tags.
+    pub(super) fn from_template(space: SpaceId, template: &TemplateKey) -> Option<Self> {
+        let first_field = template.fields().next()?;
+        (first_field.field_type()? != FieldType::Str || first_field.is_bound())
+            .then(|| Self::new(space, template.fields()))
     }
 }
 
-/// The bytes of each queue that is not empty.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct QueueSize {
+    pub tuple_count: usize,
+    pub bytes: u64,
+}
+
+/// The queues that are not empty.
 #[derive(Debug, Default)]
-pub(super) struct QueueLengths(FxHashMap<QueueId, u64>);
+pub(super) struct Queues {
+    sizes: FxHashMap<QueueId, QueueSize>,
+    members: IndexEntries,
+}
 
-impl QueueLengths {
-    pub fn get_bytes(&self, queue: QueueId) -> u64 {
-        self.0.get(&queue).copied().unwrap_or(0)
+impl Queues {
+    pub fn get_size(&self, queue: QueueId) -> QueueSize {
+        self.sizes.get(&queue).copied().unwrap_or_default()
     }
 
-    pub fn add_tuple(&mut self, queue: QueueId, length: u64) {
-        *self.0.entry(queue).or_default() += length + TUPLE_METADATA_BYTES;
+    /// Iterates over the tuples of `queue` from `start` on, and perhaps others, oldest first.
+    pub fn iter_candidates(&self, queue: QueueId, start: TupleId) -> impl Iterator<Item = TupleId> {
+        self.members.iter_candidates(queue.0, start)
     }
 
-    pub fn remove_tuple(&mut self, queue: QueueId, length: u64) {
-        let Entry::Occupied(mut entry) = self.0.entry(queue) else {
+    pub fn add_tuple(&mut self, queue: QueueId, id: TupleId, length: u64) {
+        self.count_tuple(queue, length);
+        self.members.insert((queue.0, id));
+    }
+
+    pub fn remove_tuple(&mut self, queue: QueueId, id: TupleId, length: u64) {
+        let Entry::Occupied(mut size) = self.sizes.entry(queue) else {
             unreachable!("a live tuple is in its queue")
         };
-        *entry.get_mut() -= length + TUPLE_METADATA_BYTES;
-        if *entry.get() == 0 {
-            entry.remove();
+        size.get_mut().tuple_count -= 1;
+        size.get_mut().bytes -= length + TUPLE_METADATA_BYTES;
+        if size.get().tuple_count == 0 {
+            size.remove();
         }
+        self.members.remove((queue.0, id));
     }
 
     pub fn estimate_memory_bytes(&self) -> u64 {
-        (2 * self.0.len() * size_of::<(QueueId, u64)>()) as u64
+        (2 * self.sizes.len() * size_of::<(QueueId, QueueSize)>()) as u64
+            + self.members.estimate_memory_bytes()
+    }
+
+    fn count_tuple(&mut self, queue: QueueId, length: u64) {
+        let size = self.sizes.entry(queue).or_default();
+        size.tuple_count += 1;
+        size.bytes += length + TUPLE_METADATA_BYTES;
+    }
+}
+
+impl FromIterator<(QueueId, TupleId, u64)> for Queues {
+    /// Takes the queue, the id and the length of each live tuple.
+    fn from_iter<T: IntoIterator<Item = (QueueId, TupleId, u64)>>(tuples: T) -> Self {
+        let mut queues = Self::default();
+        for (queue, id, length) in tuples {
+            queues.count_tuple(queue, length);
+            queues.members.load((queue.0, id));
+        }
+        queues.members.merge(1, usize::MAX);
+        queues
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use either::Either;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tuplelog_collections::{IdMap, PagedMap};
 use tuplelog_protocol::call::{Match, MatchBody, TupleBody};
@@ -13,7 +14,8 @@ use tuplelog_protocol::key::{Fields, TupleKey};
 use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 
 use super::TupleState;
-use super::queues::{QueueId, QueueLengths};
+use super::queues::{QueueId, Queues};
+use super::scope::Scope;
 use crate::PayloadChange;
 
 /// The longest key that is stored inside its record. It makes a record 56 bytes long.
@@ -107,39 +109,66 @@ pub(super) struct TupleStore {
     #[serde(skip)]
     removed_bytes: u64,
     #[serde(skip)]
-    queues: QueueLengths,
+    queues: Queues,
 }
 
 impl TupleStore {
-    /// Returns a copy without the queue lengths, for a snapshot.
+    /// Returns a copy without the queues, for a snapshot.
     pub fn clone_records(&self) -> Self {
         Self {
             records: self.records.clone(),
             chunked_values: self.chunked_values.clone(),
             outbox: self.outbox.clone(),
             live_counts: self.live_counts.clone(),
-            queues: QueueLengths::default(),
+            queues: Queues::default(),
             ..*self
         }
     }
 
-    /// Computes the queue lengths from the records of a snapshot.
+    /// Computes the queues from the records of a snapshot.
     pub fn rebuild_queues(&mut self) {
-        let mut queues = QueueLengths::default();
-        for (id, record) in self.iter_from(TupleId::default()) {
-            if let Some(key) = &record.key {
-                let length = self.measure_tuple(id, record.payload_length);
-                queues.add_tuple(QueueId::new(record.space, key.fields()), length);
-            }
-        }
-        self.queues = queues;
+        let tuples = self.records.iter().filter_map(|(id, record)| {
+            let queue = QueueId::new(record.space, record.key.as_ref()?.fields());
+            Some((queue, id, measure_tuple(&self.chunked_values, id, record.payload_length)))
+        });
+        self.queues = tuples.collect();
     }
 
     pub fn get_queue_bytes(&self, queue: QueueId) -> u64 {
-        self.queues.get_bytes(queue)
+        self.queues.get_size(queue).bytes
     }
 
-    /// Returns the number of records, which is what a scan visits.
+    /// Returns the number of records that a scan of `scope` visits.
+    pub fn count_scope(&self, scope: Scope) -> usize {
+        scope.queue.map_or(self.record_count(), |queue| self.queues.get_size(queue).tuple_count)
+    }
+
+    /// Iterates over the records that a scan of `scope` visits from `start` on, oldest first. Those
+    /// that are in the scope have a key.
+    pub fn iter_scope(
+        &self,
+        Scope { space, queue }: Scope,
+        start: TupleId,
+    ) -> impl Iterator<Item = (TupleId, Option<&StoredKey>)> {
+        let Some(queue) = queue else {
+            let records = self.iter_from(start);
+            return Either::Left(records.map(move |(id, record)| (id, record.get_live_key(space))));
+        };
+        let is_in_queue = move |key: &&StoredKey| QueueId::new(space, key.fields()) == queue;
+        let candidates = self.iter_keys(space, self.queues.iter_candidates(queue, start));
+        Either::Right(candidates.map(move |(id, key)| (id, key.filter(is_in_queue))))
+    }
+
+    /// Iterates over the records of `ids`. Those that are live and in `space` have a key.
+    pub fn iter_keys(
+        &self,
+        space: SpaceId,
+        ids: impl Iterator<Item = TupleId>,
+    ) -> impl Iterator<Item = (TupleId, Option<&StoredKey>)> {
+        self.records.get_each(ids).map(move |(id, record)| (id, record.get_live_key(space)))
+    }
+
+    /// Returns the number of records, live or only pinned.
     pub fn record_count(&self) -> usize {
         self.records.len()
     }
@@ -195,12 +224,12 @@ impl TupleStore {
             TupleBody::Chunked(value) => self.chunked_values.insert(id, **value),
         }
         let key = key.map(|key| StoredKey::new(key.as_bytes()));
-        let length = self.measure_tuple(id, payload_length);
+        let length = measure_tuple(&self.chunked_values, id, payload_length);
         if let Some(key) = &key {
             *self.live_counts.entry(space).or_default() += 1;
             self.live_count += 1;
             self.live_bytes += length;
-            self.queues.add_tuple(QueueId::new(space, key.fields()), length);
+            self.queues.add_tuple(QueueId::new(space, key.fields()), id, length);
             self.key_heap_bytes += key.measure_heap_bytes();
         } else {
             self.retained_bytes += length;
@@ -209,12 +238,16 @@ impl TupleStore {
         id
     }
 
-    /// Keeps tuple `id` until a matching [`Self::unpin`], and returns its encoded length.
-    pub fn pin(&mut self, id: TupleId) -> u64 {
-        let record = self.records.get_mut(id).expect("a matched tuple exists");
-        record.pin_count += 1;
-        let payload_length = record.payload_length;
-        self.measure_tuple(id, payload_length)
+    /// Keeps each of `ids` until a matching [`Self::unpin`], and returns their encoded length.
+    pub fn pin_all(&mut self, ids: &[TupleId]) -> u64 {
+        let (mut pinned_count, mut total_length) = (0, 0);
+        self.records.update_each(ids, |id, record| {
+            record.pin_count += 1;
+            pinned_count += 1;
+            total_length += measure_tuple(&self.chunked_values, id, record.payload_length);
+        });
+        assert_eq!(pinned_count, ids.len(), "a matched tuple exists");
+        total_length
     }
 
     /// Drops one pin of tuple `id`, and returns its encoded length.
@@ -223,7 +256,7 @@ impl TupleStore {
         record.pin_count -= 1;
         let is_unused = record.pin_count == 0 && record.key.is_none();
         let payload_length = record.payload_length;
-        let length = self.measure_tuple(id, payload_length);
+        let length = measure_tuple(&self.chunked_values, id, payload_length);
         if is_unused {
             self.free(id, length, payload_changes);
         }
@@ -239,13 +272,13 @@ impl TupleStore {
         let record = self.records.get_mut(id)?;
         let key = record.key.take()?;
         let TupleRecord { space, payload_length, pin_count, .. } = *record;
-        let length = self.measure_tuple(id, payload_length);
+        let length = measure_tuple(&self.chunked_values, id, payload_length);
         if let Some(live_count) = self.live_counts.get_mut(&space) {
             *live_count -= 1;
         }
         self.live_count -= 1;
         self.live_bytes -= length;
-        self.queues.remove_tuple(QueueId::new(space, key.fields()), length);
+        self.queues.remove_tuple(QueueId::new(space, key.fields()), id, length);
         self.retained_bytes += length;
         self.removed_bytes += length;
         self.key_heap_bytes -= key.measure_heap_bytes();
@@ -299,7 +332,11 @@ impl TupleStore {
 
     /// Returns the encoded length of tuple `id`, which must exist.
     pub fn get_length(&self, id: TupleId) -> u64 {
-        self.measure_tuple(id, self.get(id).expect("the tuple exists").payload_length)
+        measure_tuple(
+            &self.chunked_values,
+            id,
+            self.get(id).expect("the tuple exists").payload_length,
+        )
     }
 
     /// Panics unless the counters agree with the records, and the pins with `pin_counts`.
@@ -319,14 +356,6 @@ impl TupleStore {
         assert_eq!(self.retained_bytes, retained_bytes);
     }
 
-    fn measure_tuple(&self, id: TupleId, payload_length: u32) -> u64 {
-        if payload_length > 0 {
-            return payload_length.into();
-        }
-        // The cap is above every valid length. It keeps the sums from overflowing on any command.
-        self.chunked_values.get(id).map_or(0, |value| value.length.min(u32::MAX.into()))
-    }
-
     fn free(&mut self, id: TupleId, length: u64, payload_changes: &mut Vec<PayloadChange>) {
         self.retained_bytes -= length;
         if self.records.remove(id).is_some_and(|record| record.payload_length > 0) {
@@ -336,4 +365,16 @@ impl TupleStore {
             self.outbox_end = self.outbox_end.next();
         }
     }
+}
+
+fn measure_tuple(
+    chunked_values: &PagedMap<TupleId, ChunkedValue>,
+    id: TupleId,
+    payload_length: u32,
+) -> u64 {
+    if payload_length > 0 {
+        return payload_length.into();
+    }
+    // The cap is above every valid length. It keeps the sums from overflowing on any command.
+    chunked_values.get(id).map_or(0, |value| value.length.min(u32::MAX.into()))
 }

@@ -64,6 +64,7 @@ impl Workload {
             81..85 => TupleCommand::CollectGarbage,
             85..90 => TupleCommand::BuildIndex(space, self.generate_template()),
             90..95 => TupleCommand::Unpark(vec![self.processes[rank].header.process]),
+            95 | 96 => TupleCommand::PartitionIndexes,
             _ => self.start_call(rank),
         };
         self.history.push(command.clone());
@@ -181,7 +182,8 @@ impl Workload {
     fn generate_values(&mut self) -> Vec<Value> {
         let generate_value = |random: &mut fastrand::Rng| match random.u32(..8) {
             0..5 => Value::Int(random.i64(0..2)),
-            5..7 => Value::Str("a key this long is stored on".to_owned()),
+            5 => Value::Str("a key this long is stored on".to_owned()),
+            6 => Value::Str("tag".to_owned()),
             _ => Value::Bool(true),
         };
         (0..self.random.u32(1..4)).map(|_| generate_value(&mut self.random)).collect()
