@@ -1,5 +1,7 @@
 //! [`IdMap`], which holds the millions of tuples and payload locations of a replica.
 
+mod changes;
+
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::mem;
@@ -8,11 +10,15 @@ use std::sync::Arc;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub use self::changes::{DecodedIdMapChanges, IdMapChanges};
 use crate::encoding::{deserialize_entries, serialize_entries};
 
 /// One less than a power of two, so that the slots and the two counts of their `Arc` fit a size class
 /// of the allocator. With 64 slots, a page of tuple records would occupy an eighth more.
 const PAGE_LENGTH: u64 = 63;
+
+/// By page number, the ids that had a value before the first change of that page, one bit each.
+type ChangedPages = BTreeMap<u64, u64>;
 
 /// The values of [`PAGE_LENGTH`] consecutive ids.
 #[derive(Clone, Debug)]
@@ -22,6 +28,8 @@ struct Page<V> {
     /// A removal only empties its slot, until enough are empty to pay for a compaction.
     slots: Arc<[Option<V>]>,
     value_count: usize,
+    /// One bit for each id that was written or removed since [`IdMap::take_changes`].
+    changed_mask: u64,
 }
 
 impl<V: Clone> Page<V> {
@@ -30,25 +38,52 @@ impl<V: Clone> Page<V> {
             slot_mask: (1 << PAGE_LENGTH) - 1,
             slots: (0..PAGE_LENGTH).map(|_| None).collect(),
             value_count: 0,
+            changed_mask: 0,
         }
     }
 
     /// Moves `values`, one for each bit of `slot_mask`, into a page without empty slots.
     fn from_values(slot_mask: u64, values: &mut Vec<V>) -> Self {
-        Self { slot_mask, value_count: values.len(), slots: values.drain(..).map(Some).collect() }
+        let value_count = values.len();
+        Self {
+            slot_mask,
+            value_count,
+            slots: values.drain(..).map(Some).collect(),
+            changed_mask: 0,
+        }
     }
 
     fn get(&self, offset: u64) -> Option<&V> {
         self.slots[self.find_slot(offset)?].as_ref()
     }
 
+    /// Returns one bit for each id that has a value.
+    fn compute_value_mask(&self) -> u64 {
+        self.iter().fold(0, |mask, (offset, _)| mask | 1 << offset)
+    }
+
+    /// Must precede each change of `offset`. `page_number` is the key of this page.
+    fn record_change(&mut self, page_number: u64, offset: u64, changed_pages: &mut ChangedPages) {
+        if self.changed_mask == 0 {
+            changed_pages.entry(page_number).or_insert_with(|| self.compute_value_mask());
+        }
+        self.changed_mask |= 1 << offset;
+    }
+
     fn find_slot(&self, offset: u64) -> Option<usize> {
-        find_slot(self.slot_mask, offset)
+        let bit = 1 << offset;
+        (self.slot_mask & bit != 0).then(|| (self.slot_mask & (bit - 1)).count_ones() as usize)
     }
 
     /// Returns the slot of `offset` if it has a value. Only then is a shared page copied.
-    fn get_occupied_slot(&mut self, offset: u64) -> Option<&mut Option<V>> {
+    fn get_occupied_slot(
+        &mut self,
+        page_number: u64,
+        offset: u64,
+        changed_pages: &mut ChangedPages,
+    ) -> Option<&mut Option<V>> {
         let index = self.find_slot(offset).filter(|&index| self.slots[index].is_some())?;
+        self.record_change(page_number, offset, changed_pages);
         Some(&mut Arc::make_mut(&mut self.slots)[index])
     }
 
@@ -74,7 +109,7 @@ impl<V: Clone> Page<V> {
 
     fn compact_if_sparse(&mut self) {
         if self.value_count * 3 <= self.slots.len() * 2 {
-            self.reallocate(self.iter().fold(0, |mask, (offset, _)| mask | 1 << offset));
+            self.reallocate(self.compute_value_mask());
         }
     }
 }
@@ -83,23 +118,26 @@ impl<V: Clone> Page<V> {
 ///
 /// It stores no keys and does not search within a page, so a lookup touches one value. A clone costs
 /// one reference count for each 63 ids, and shares each page until one of the maps writes to it.
+///
+/// It records which ids change, so that a snapshot can consist of those alone.
 #[derive(Clone, Debug)]
 pub struct IdMap<K, V> {
     /// Keyed by `id / PAGE_LENGTH`. No page is empty.
     pages: BTreeMap<u64, Page<V>>,
+    changed_pages: ChangedPages,
     length: usize,
     key_type: PhantomData<K>,
 }
 
 impl<K, V> Default for IdMap<K, V> {
     fn default() -> Self {
-        Self { pages: BTreeMap::new(), length: 0, key_type: PhantomData }
+        Self {
+            pages: BTreeMap::new(),
+            changed_pages: BTreeMap::new(),
+            length: 0,
+            key_type: PhantomData,
+        }
     }
-}
-
-fn find_slot(slot_mask: u64, offset: u64) -> Option<usize> {
-    let bit = 1 << offset;
-    (slot_mask & bit != 0).then(|| (slot_mask & (bit - 1)).count_ones() as usize)
 }
 
 fn split_id(id: impl Into<u64>) -> (u64, u64) {
@@ -151,14 +189,15 @@ impl<K: From<u64> + Into<u64>, V: Clone> IdMap<K, V> {
         K: Copy,
     {
         for run in ids.chunk_by(|&left, &right| split_id(left).0 == split_id(right).0) {
-            let Some(page) = self.pages.get_mut(&split_id(run[0]).0) else { continue };
-            let slot_mask = page.slot_mask;
-            let slots = Arc::make_mut(&mut page.slots);
+            let page_number = split_id(run[0]).0;
+            let Some(page) = self.pages.get_mut(&page_number) else { continue };
             for &id in run {
-                let slot = find_slot(slot_mask, split_id(id).1);
-                slot.and_then(|index| slots[index].as_mut())
-                    .into_iter()
-                    .for_each(|value| update(id, value));
+                let offset = split_id(id).1;
+                if let Some(Some(value)) =
+                    page.get_occupied_slot(page_number, offset, &mut self.changed_pages)
+                {
+                    update(id, value);
+                }
             }
         }
     }
@@ -166,7 +205,8 @@ impl<K: From<u64> + Into<u64>, V: Clone> IdMap<K, V> {
     /// Returns the value of `id`.
     pub fn get_mut(&mut self, id: K) -> Option<&mut V> {
         let (page_number, offset) = split_id(id);
-        self.pages.get_mut(&page_number)?.get_occupied_slot(offset)?.as_mut()
+        let page = self.pages.get_mut(&page_number)?;
+        page.get_occupied_slot(page_number, offset, &mut self.changed_pages)?.as_mut()
     }
 
     /// Sets the value of `id`, and returns its previous one.
@@ -181,6 +221,7 @@ impl<K: From<u64> + Into<u64>, V: Clone> IdMap<K, V> {
                 self.pages.entry(page_number).or_insert_with(Page::new)
             }
         };
+        page.record_change(page_number, offset, &mut self.changed_pages);
         let index = page.find_slot(offset).unwrap_or_else(|| {
             page.reallocate(page.slot_mask | 1 << offset);
             page.find_slot(offset).expect("the slot was just added")
@@ -196,11 +237,14 @@ impl<K: From<u64> + Into<u64>, V: Clone> IdMap<K, V> {
         let (page_number, offset) = split_id(id);
         let is_last_page = *self.pages.last_key_value()?.0 == page_number;
         let page = self.pages.get_mut(&page_number)?;
-        let value = page.get_occupied_slot(offset)?.take();
+        let value = page.get_occupied_slot(page_number, offset, &mut self.changed_pages)?.take();
         page.value_count -= 1;
         self.length -= 1;
         if page.value_count == 0 {
             self.pages.remove(&page_number);
+            if self.changed_pages[&page_number] == 0 {
+                self.changed_pages.remove(&page_number);
+            }
         } else if !is_last_page {
             page.compact_if_sparse();
         }
@@ -263,7 +307,7 @@ where
         }
         last_id.into_iter().for_each(|id| finish_page(id, &mut slot_mask, &mut values));
         let length = pages.iter().map(|(_, page)| page.value_count).sum();
-        Ok(Self { pages: pages.into_iter().collect(), length, key_type: PhantomData })
+        Ok(Self { pages: pages.into_iter().collect(), length, ..Self::default() })
     }
 }
 

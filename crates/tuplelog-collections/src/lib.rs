@@ -9,7 +9,7 @@ mod packed_set;
 mod paged_map;
 mod set_loader;
 
-pub use id_map::IdMap;
+pub use id_map::{DecodedIdMapChanges, IdMap, IdMapChanges};
 pub use packed_set::PackedSet;
 pub use paged_map::PagedMap;
 pub use set_loader::SetLoader;

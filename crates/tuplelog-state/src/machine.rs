@@ -39,6 +39,17 @@ pub trait StateMachine: Default + Send + 'static {
     /// to `snapshot`.
     fn restore_snapshot(snapshot: &Bytes) -> Result<Self, DecodeError>;
 
+    /// Captures what has changed since the previous call, or else since the state was created or
+    /// restored. A machine with a small state captures all of it.
+    fn take_increment(&mut self) -> Box<dyn StateSnapshot> {
+        self.capture_snapshot()
+    }
+
+    /// Rebuilds the state from a snapshot and the output of each later [`Self::take_increment`].
+    fn restore_snapshot_chain(base: &Bytes, increments: &[Bytes]) -> Result<Self, DecodeError> {
+        Self::restore_snapshot(increments.last().unwrap_or(base))
+    }
+
     /// Panics if a counter or a cross-reference is wrong. It visits the whole state, so it is for
     /// simulations and tests.
     fn assert_invariants(&self) {}

@@ -12,6 +12,7 @@ mod queries;
 mod queues;
 mod scope;
 mod shape;
+mod snapshots;
 mod store;
 mod template_map;
 #[cfg(test)]
@@ -29,7 +30,6 @@ use tuplelog_protocol::control::FeedUpdate;
 use tuplelog_protocol::ids::{AttemptNumber, OutboxPosition, ProcessId, SpaceId};
 use tuplelog_protocol::key::TemplateKey;
 use tuplelog_protocol::message::Refusal;
-use tuplelog_protocol::version::TUPLE_FORMAT_VERSION;
 
 use self::cleanup::Garbage;
 use self::determinants::{DeterminantLog, DeterminantTotals};
@@ -40,7 +40,6 @@ use self::store::TupleStore;
 pub use self::template_map::TemplateMap;
 use self::waiters::{WaiterId, WaiterTable};
 use crate::session::SessionTable;
-use crate::versioned::{VersionedSnapshot, decode_snapshot};
 use crate::{PayloadChange, StateMachine, StateSnapshot};
 
 /// The approximate memory of a session with a short determinant log.
@@ -173,28 +172,19 @@ impl StateMachine for TupleState {
     }
 
     fn capture_snapshot(&self) -> Box<dyn StateSnapshot> {
-        let mut contents = Self {
-            sessions: self.sessions.clone(),
-            store: self.store.clone_records(),
-            indexes: self.indexes.clone_definitions(&self.limits),
-            waiters: self.waiters.clone_waiters(),
-            garbage: self.garbage.clone(),
-            ..*self
-        };
-        let queue_indexes = contents.indexes.queues.take();
-        Box::new(VersionedSnapshot {
-            version: TUPLE_FORMAT_VERSION,
-            contents: (contents, self.limits, queue_indexes),
-        })
+        Box::new(self.capture_with_store(self.store.clone_records()))
     }
 
     fn restore_snapshot(snapshot: &Bytes) -> Result<Self, DecodeError> {
-        let (mut state, limits, queue_indexes): (Self, _, _) = match snapshot.first() {
-            Some(1) => (decode_snapshot(snapshot, 1)?, TupleLimits::INITIAL, None),
-            Some(2) => decode_snapshot(snapshot, 2).map(|(state, limits)| (state, limits, None))?,
-            _ => decode_snapshot(snapshot, TUPLE_FORMAT_VERSION)?,
-        };
-        (state.limits, state.indexes.queues) = (limits, queue_indexes);
+        Self::restore_snapshot_chain(snapshot, &[])
+    }
+
+    fn take_increment(&mut self) -> Box<dyn StateSnapshot> {
+        self.capture_increment()
+    }
+
+    fn restore_snapshot_chain(base: &Bytes, increments: &[Bytes]) -> Result<Self, DecodeError> {
+        let mut state = Self::decode_chain(base, increments)?;
         state.store.rebuild_queues();
         state.indexes.rebuild(&state.store, &state.limits);
         state.waiters.rebuild();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use either::Either;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tuplelog_collections::{IdMap, PagedMap};
+use tuplelog_collections::{DecodedIdMapChanges, IdMap, IdMapChanges, PagedMap};
 use tuplelog_protocol::call::{Match, MatchBody, TupleBody};
 use tuplelog_protocol::chunk::{ChunkedValue, ReleaseBatch};
 use tuplelog_protocol::codec::Payload;
@@ -95,7 +95,7 @@ impl TupleRecord {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct TupleStore {
     records: IdMap<TupleId, TupleRecord>,
-    chunked_values: PagedMap<TupleId, ChunkedValue>,
+    chunked_values: IdMap<TupleId, ChunkedValue>,
     last_id: TupleId,
     outbox: PagedMap<OutboxPosition, ChunkedValue>,
     outbox_end: OutboxPosition,
@@ -112,12 +112,41 @@ pub(super) struct TupleStore {
     queues: Queues,
 }
 
+/// The changes of the two maps of a [`TupleStore`] that have a row for each tuple.
+pub(super) type RowChanges =
+    (IdMapChanges<TupleId, TupleRecord>, IdMapChanges<TupleId, ChunkedValue>);
+/// What the encoding of [`RowChanges`] decodes to.
+pub(super) type DecodedRowChanges =
+    (DecodedIdMapChanges<TupleId, TupleRecord>, DecodedIdMapChanges<TupleId, ChunkedValue>);
+
 impl TupleStore {
     /// Returns a copy without the queues, for a snapshot.
     pub fn clone_records(&self) -> Self {
+        let (records, chunked_values) = (self.records.clone(), self.chunked_values.clone());
+        Self { records, chunked_values, ..self.clone_without_rows() }
+    }
+
+    /// Returns the rows that have changed since the previous call.
+    pub fn take_row_changes(&mut self) -> RowChanges {
+        (self.records.take_changes(), self.chunked_values.take_changes())
+    }
+
+    /// Changes the rows, and leaves the counters as they are.
+    pub fn apply_row_changes(&mut self, (records, chunked_values): DecodedRowChanges) {
+        self.records.apply_changes(records);
+        self.chunked_values.apply_changes(chunked_values);
+    }
+
+    /// Replaces the rows by those of `other`, and leaves the counters as they are.
+    pub fn adopt_rows(&mut self, other: Self) {
+        (self.records, self.chunked_values) = (other.records, other.chunked_values);
+    }
+
+    /// Returns a copy without the rows and the queues, for an increment of a snapshot.
+    pub fn clone_without_rows(&self) -> Self {
         Self {
-            records: self.records.clone(),
-            chunked_values: self.chunked_values.clone(),
+            records: IdMap::default(),
+            chunked_values: IdMap::default(),
             outbox: self.outbox.clone(),
             live_counts: self.live_counts.clone(),
             queues: Queues::default(),
@@ -221,7 +250,7 @@ impl TupleStore {
                 payload_changes
                     .push(PayloadChange::Retain(TupleState::get_payload_id(id), bytes.clone()));
             }
-            TupleBody::Chunked(value) => self.chunked_values.insert(id, **value),
+            TupleBody::Chunked(value) => drop(self.chunked_values.insert(id, **value)),
         }
         let key = key.map(|key| StoredKey::new(key.as_bytes()));
         let length = measure_tuple(&self.chunked_values, id, payload_length);
@@ -368,7 +397,7 @@ impl TupleStore {
 }
 
 fn measure_tuple(
-    chunked_values: &PagedMap<TupleId, ChunkedValue>,
+    chunked_values: &IdMap<TupleId, ChunkedValue>,
     id: TupleId,
     payload_length: u32,
 ) -> u64 {

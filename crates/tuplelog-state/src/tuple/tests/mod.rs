@@ -151,6 +151,30 @@ proptest! {
     }
 
     #[test]
+    fn snapshot_and_its_increments_restore_the_same_state(seed: u64) {
+        let (mut workload, mut random) = (Workload::new(seed), fastrand::Rng::with_seed(!seed));
+        let (mut reference, mut restored) = (Replica::default(), Replica::default());
+        let (mut base, mut increments) =
+            (write_snapshot(&*restored.state.capture_snapshot()), Vec::new());
+        for _ in 0..COMMAND_COUNT {
+            let command = workload.generate_command();
+            assert_eq!(reference.apply(&command), restored.apply(&command));
+            if random.u32(..8) > 0 {
+                continue;
+            }
+            increments.push(write_snapshot(&*restored.state.take_increment()));
+            let expected = write_snapshot(&*reference.state.capture_snapshot());
+            let state = TupleState::restore_snapshot_chain(&base, &increments).unwrap();
+            assert_eq!(write_snapshot(&*state.capture_snapshot()), expected);
+            match random.u32(..8) {
+                0 => (base, increments) = (expected, Vec::new()),
+                1 | 2 => restored.state = state,
+                _ => {}
+            }
+        }
+    }
+
+    #[test]
     fn captured_snapshot_ignores_later_commands(seed: u64) {
         let (mut workload, mut replica) = (Workload::new(seed), Replica::default());
         (0..COMMAND_COUNT).for_each(|_| drop(replica.apply(&workload.generate_command())));
