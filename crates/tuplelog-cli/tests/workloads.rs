@@ -156,6 +156,7 @@ fn workloads_that_kill_nodes_verify_every_tuple() {
         ("control --seconds 2 --processes-per-agent 2 --servers 3", "recovery_seconds_max"),
         ("churn --seconds 3", "finished_process_count"),
         ("capacity --seconds 1 --tuples 1000", "restart_seconds"),
+        ("depth --seconds 1 --tuples 1000 --disk-quota 1GB --max-put-seconds 2", "restart_seconds"),
         ("soak --seconds 10 --fault-interval-seconds 2 --keys 100", "recovery_count"),
     ] {
         assert_positive(&run_and_verify(&format!("bench {workload} --processes 6")), &[key]);

@@ -92,17 +92,22 @@ impl CommonOptions {
         Duration::from_secs(self.warmup_seconds.unwrap_or(2 + self.processes / 1000).into())
     }
 
-    /// Returns a group of `worker_count` workers that follow `pattern` with these options.
-    pub fn create_group(&self, name: &str, pattern: Pattern, worker_count: u32) -> Group {
+    /// Returns the number of generators that run `worker_count` workers.
+    pub fn count_generators(&self, worker_count: u32) -> u32 {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get) as u32;
         let default_count = (core_count / 2).max(worker_count.div_ceil(MAX_GENERATOR_WORKER_COUNT));
+        self.generators.map_or(default_count, NonZero::get).min(worker_count)
+    }
+
+    /// Returns a group of `worker_count` workers that follow `pattern` with these options.
+    pub fn create_group(&self, name: &str, pattern: Pattern, worker_count: u32) -> Group {
         let share = f64::from(worker_count) / f64::from(self.processes);
         Group {
             name: name.to_owned(),
             number: 0,
             pattern,
             worker_count,
-            generator_count: self.generators.map_or(default_count, NonZero::get).min(worker_count),
+            generator_count: self.count_generators(worker_count),
             initial_item_count: 0,
             sizes: self.tuple_bytes,
             seed: self.seed,

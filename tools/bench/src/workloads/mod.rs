@@ -3,6 +3,7 @@
 mod capacity;
 mod churn;
 mod control;
+mod depth;
 mod ensemble;
 mod lock;
 mod ocean;
@@ -80,6 +81,14 @@ pub enum Workload {
     Churn(CommonOptions),
     /// Fill the space, time each shape of template, and time a restart of the servers
     Capacity(Options<capacity::CapacityOptions>),
+    /// Fill the servers, and time small calls, puts under a quota, new templates and a restart
+    #[command(mut_args = set_defaults(&[
+        ("servers", "1"),
+        ("shards", "6"),
+        ("processes", "256"),
+        ("tuple_bytes", "16KiB"),
+    ]))]
+    Depth(Options<depth::DepthOptions>),
     /// Load the control shard with simulated agents and processes, and stop its leader
     #[command(mut_args = set_defaults(&[("seconds", "40"), ("servers", "5")]))]
     Control(Options<control::ControlOptions>),
@@ -102,6 +111,7 @@ impl Workload {
             | Self::LargeValues(Options { common, .. })
             | Self::CheckpointStorm(Options { common, .. })
             | Self::Capacity(Options { common, .. })
+            | Self::Depth(Options { common, .. })
             | Self::Control(Options { common, .. })
             | Self::Ocean(Options { common, .. }) => (common, None),
             Self::WorkerKill(Options { common, own }) | Self::Restart(Options { common, own }) => {
@@ -113,8 +123,13 @@ impl Workload {
         }
     }
 
-    fn plan_agents(&self) -> LocalOptions {
+    fn plan_nodes(&self) -> LocalOptions {
         match (self, self.get_options()) {
+            (Self::Depth(depth), _) => LocalOptions {
+                agent_count: 0,
+                server_arguments: vec![format!("--disk-quota={}", depth.own.disk_quota.0)],
+                ..LocalOptions::default()
+            },
             (_, (common, Some(job))) => job.plan_agents(common),
             (Self::CheckpointStorm(storm), (common, _)) if common.on_agents => {
                 storm.own.plan_agents(common)
@@ -148,6 +163,7 @@ impl Workload {
             Self::CheckpointStorm(options) => storm::run_storm(bench, &options.own).await,
             Self::Churn(_) => churn::run_churn(bench).await,
             Self::Capacity(options) => capacity::run_capacity(bench, &options.own).await,
+            Self::Depth(options) => depth::run_depth(bench, &options.own).await,
             Self::Control(options) => control::run_control(bench, &options.own).await,
             Self::Soak(options) => soak::run_soak(bench, &options.own).await,
             Self::Ocean(options) => ocean::run_ocean(bench, &options.own).await,
@@ -180,6 +196,7 @@ impl Workload {
             self,
             Self::Churn(_)
                 | Self::Capacity(_)
+                | Self::Depth(_)
                 | Self::Control(_)
                 | Self::Soak(_)
                 | Self::Ocean(_)
@@ -201,7 +218,7 @@ impl Workload {
         }
         let target = match cluster_path {
             Some(path) => Target::connect(path, settings).await?,
-            None => start_local_target(options, self.plan_agents(), settings).await?,
+            None => start_local_target(options, self.plan_nodes(), settings).await?,
         };
         let uses_agents = options.on_agents || job.is_some();
         let uses_standbys = job.is_some_and(|job| job.standby);
@@ -211,7 +228,7 @@ impl Workload {
 
 async fn start_local_target(
     options: &CommonOptions,
-    agents: LocalOptions,
+    nodes: LocalOptions,
     settings: SpaceSettings,
 ) -> Result<Target> {
     let defaults = ClusterSettings::new(options.servers);
@@ -223,8 +240,8 @@ async fn start_local_target(
     let local_options = LocalOptions {
         settings: Some(cluster_settings),
         server_count: options.servers,
-        server_arguments: options.server_arguments.clone(),
-        ..agents
+        server_arguments: [&nodes.server_arguments[..], &options.server_arguments].concat(),
+        ..nodes
     };
     let directory = options.data_dir.clone().unwrap_or_else(std::env::temp_dir);
     Target::start_local(&directory, &local_options, settings).await
