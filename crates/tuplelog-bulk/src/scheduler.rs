@@ -65,6 +65,11 @@ impl<T> BulkScheduler<T> {
         self.waiting.retain(|_, (_, token)| is_kept(token));
     }
 
+    /// Returns the total length of the waiting pieces.
+    pub fn sum_waiting_bytes(&self) -> u64 {
+        self.waiting.values().map(|(length, _)| length).sum()
+    }
+
     /// Returns the piece with the earliest deadline, if it may start now.
     pub fn poll_grant(&mut self, now: Instant, share: Share) -> Option<(T, Grant)> {
         self.poll_timeout(now, share).filter(|start_at| *start_at <= now)?;

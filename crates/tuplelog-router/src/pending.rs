@@ -103,8 +103,7 @@ impl PendingRequest {
                 if self.target.is_some()
                     && matches!(
                         **request,
-                        ControlRequest::AcquireFlushPermit(_)
-                            | ControlRequest::PollAssignments { .. }
+                        ControlRequest::AdmitFlush(_) | ControlRequest::PollAssignments { .. }
                     ) =>
             {
                 config.max_query_interval

@@ -4,7 +4,6 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use tuplelog_protocol::cluster::{Pressure, ServerDescriptor};
-use tuplelog_protocol::flush::LatencySamples;
 use tuplelog_protocol::ids::{FeedVersion, LogIndex, PayloadId, StoreId};
 use tuplelog_protocol::inspect::ShardStatistics;
 use tuplelog_protocol::message::{Refusal, Request, RequestId, Response};
@@ -118,11 +117,6 @@ pub trait Service: Send + Sized + 'static {
 
     /// Does the work that is due.
     fn handle_timeout(&mut self, _leader: &mut impl Leader<Self>) {}
-
-    /// Returns the latencies of calls that were measured since this was last called.
-    fn take_latencies(&mut self) -> LatencySamples {
-        LatencySamples::default()
-    }
 
     /// Returns the payloads that answer a fetch, on any replica: `None` for one that the state does
     /// not have. Their total length is at most `MAX_INLINE_BYTES`.

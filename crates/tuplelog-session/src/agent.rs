@@ -58,8 +58,6 @@ pub struct PeerCheckpointConfig {
     pub period_per_pause: u32,
     /// The period is about this many times the delay until a holder has a checkpoint, or longer.
     pub period_per_transfer: u32,
-    /// The mean rate at which a process flushes when nothing but age requires it.
-    pub idle_flush_bytes_per_second: u64,
     /// How long a recovery waits for the agent before it uses the durable checkpoint.
     pub restore_timeout: Duration,
     /// The delay before the newest checkpoint is offered again to an agent that was not running.
@@ -74,7 +72,6 @@ impl PeerCheckpointConfig {
             min_period: Duration::from_secs(2),
             period_per_pause: 100,
             period_per_transfer: 2,
-            idle_flush_bytes_per_second: 1_000_000,
             restore_timeout: Duration::from_secs(20),
             reconnect_delay: Duration::from_secs(1),
         }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::Opened;
-use tuplelog_protocol::flush::FlushPriority;
+use tuplelog_protocol::flush::MAX_FLUSH_DEADLINE;
 use tuplelog_protocol::ids::{CheckpointId, Digest};
 use tuplelog_protocol::peer::{CallFootprint, CheckpointCopy, CheckpointLabel};
 
@@ -197,26 +197,33 @@ impl Checkpointer {
             sharing.offer_checkpoint(context, self.newest.as_ref().filter(may_share), deadline);
         }
         if let Some(newest) = self.newest.as_ref().filter(|_| !is_flushed)
-            && let Some((priority, deadline)) = self.get_flush_deadline(context)
+            && let Some(deadline) = self.get_flush_deadline(context)
         {
-            self.flusher.request_flush(context, newest, priority, deadline);
+            self.flusher.request_flush(context, newest, deadline);
+        }
+        if let Some(newest) = &self.newest {
+            self.flusher.renew_admission(context, newest);
         }
     }
 
     /// Returns the time in which the newest checkpoint should be durable, if its flush is due.
-    fn get_flush_deadline(&self, context: &Context) -> Option<(FlushPriority, Duration)> {
+    fn get_flush_deadline(&self, context: &Context) -> Option<Duration> {
         let (now, schedule) = (context.now, &self.schedule);
+        let (usage, pressure) = (self.get_unflushed()?.usage, context.router.get_pressure(now));
+        let frees_space = schedule.is_flush_due_for_space(now, usage, pressure);
         if self.urgent_counter > self.committed_counter
-            || schedule.is_trim_due(now, context.router.get_pressure(now))
+            || schedule.is_trim_due()
+            || (frees_space && pressure >= Pressure::Full)
         {
-            Some((FlushPriority::Urgent, Duration::ZERO))
+            Some(Duration::ZERO)
         } else if self.requested_counter > self.committed_counter
             || self.get_holder_timeout().is_some_and(|timeout_at| timeout_at <= now)
         {
-            Some((FlushPriority::Recovery, schedule.get_remaining_budget(now)))
+            Some(schedule.get_remaining_budget(now))
+        } else if frees_space {
+            Some(schedule.get_replay_budget())
         } else {
-            (schedule.idle_flush_at() <= now)
-                .then(|| (FlushPriority::Background, schedule.get_idle_flush_interval()))
+            (schedule.get_idle_flush_time(usage) <= now).then_some(MAX_FLUSH_DEADLINE)
         }
     }
 
@@ -228,14 +235,20 @@ impl Checkpointer {
     pub fn poll_timeout(&self) -> Option<Instant> {
         let monitor = self.recovery_monitor.as_ref();
         let check_time = monitor.and_then(|monitor| monitor.poll_timeout(&self.schedule));
-        check_time.into_iter().chain(self.poll_sharing_timeout()).min()
+        [check_time, self.flusher.poll_timeout(), self.poll_sharing_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn poll_sharing_timeout(&self) -> Option<Instant> {
         let sharing = self.sharing.as_ref()?;
-        let flush_times = [self.get_holder_timeout(), Some(self.schedule.idle_flush_at())];
-        let can_flush = self.get_unflushed().is_some() && self.flusher.is_idle();
-        flush_times.into_iter().flatten().filter(|_| can_flush).chain(sharing.poll_timeout()).min()
+        let unflushed = self.get_unflushed().filter(|_| self.flusher.is_idle());
+        let flush_time = unflushed.map(|newest| {
+            let idle_time = self.schedule.get_idle_flush_time(newest.usage);
+            self.get_holder_timeout().map_or(idle_time, |timeout_at| timeout_at.min(idle_time))
+        });
+        flush_time.into_iter().chain(sharing.poll_timeout()).min()
     }
 
     pub fn is_awaiting_agent(&self) -> bool {
@@ -295,14 +308,14 @@ impl Checkpointer {
 
     pub fn is_due(&self, context: &Context, now: Instant) -> bool {
         let (schedule, is_flushing) = (&self.schedule, !self.flusher.is_idle());
-        // A flush that still waits for its first permit takes a newer checkpoint at no cost.
+        // A flush that still waits for its admission takes a newer checkpoint at no cost.
         let can_use_newer = self.sharing.is_some() || !self.flusher.is_uploading();
         let was_released = self.newest.is_none() && self.last_counter > self.committed_counter;
         let is_due = self.is_due_for_suspension
             || was_released
             || schedule.is_due_for_retention()
             || (can_use_newer && schedule.is_due_for_replay(now))
-            || (!is_flushing && schedule.could_free_space(now, context.router.get_pressure(now)));
+            || (!is_flushing && schedule.is_due_for_space(now, context.router.get_pressure(now)));
         if is_due {
             schedule.record_due_answer(now);
         }

@@ -39,6 +39,7 @@ pub(crate) enum Purpose {
     Report,
     ReportStrings,
     ReportSlowRecovery,
+    RenewFlush,
     /// Withdraws the call that was outstanding when the session failed.
     Revoke,
     /// Tests a shard on which a request is blocked.
@@ -59,8 +60,8 @@ pub(crate) enum StepRequest {
 /// A request of the checkpoint that is uploading.
 #[derive(Clone, Copy)]
 pub(crate) enum CheckpointRequest {
-    Permit,
-    Chunk { length: usize },
+    Admission,
+    Chunk,
     Commit,
 }
 
@@ -96,7 +97,7 @@ pub(crate) struct Context {
 struct PendingRequest {
     shard: ShardId,
     purpose: Purpose,
-    /// `None` if a healthy shard may hold the request, until it has a tuple or a permit for a flush.
+    /// `None` if a healthy shard may hold the request, until it has a tuple or time for a flush.
     unanswered_since: Option<Instant>,
     /// Present if the request is a call to a tuple shard.
     sequence: Option<Sequence>,
@@ -158,9 +159,10 @@ impl Context {
     pub fn send(&mut self, shard: ShardId, request: Request, purpose: Purpose) {
         let may_block = match &request {
             Request::Call(call) => call.operation.may_block(),
+            Request::FlushChunk(..) => true,
             _ => matches!(
                 purpose,
-                Purpose::Watch { .. } | Purpose::Checkpoint(CheckpointRequest::Permit)
+                Purpose::Watch { .. } | Purpose::Checkpoint(CheckpointRequest::Admission)
             ),
         };
         let unanswered_since = (!may_block).then_some(self.now);
@@ -271,7 +273,7 @@ impl Context {
             purpose,
             Purpose::Gather
                 | Purpose::Step(StepRequest::Chunk { .. } | StepRequest::Part)
-                | Purpose::Checkpoint(CheckpointRequest::Chunk { .. })
+                | Purpose::Checkpoint(CheckpointRequest::Chunk)
         ) {
             self.last_progress_at = self.now;
         }

@@ -1,24 +1,28 @@
-//! Makes a checkpoint durable: stores each chunk with a permit, and commits the manifest.
+//! Makes a checkpoint durable: waits for admission, stores one chunk at a time, and commits the manifest.
 //!
-//! The checkpoint is chosen when the first permit comes. From then on it is never abandoned for a
-//! newer one, or a process that checkpoints faster than it uploads would never commit one.
+//! The checkpoint is chosen at the admission. From then on it is never abandoned for a newer one, or
+//! a process that checkpoints faster than it uploads would never commit one.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::CheckpointMark;
-use tuplelog_protocol::chunk::{CheckpointManifest, ChunkOwner, ChunkedValue};
+use tuplelog_protocol::chunk::{CheckpointManifest, ChunkOwner, ChunkedValue, StoreChunk};
 use tuplelog_protocol::control::ControlRequest;
-use tuplelog_protocol::flush::{FlushPriority, FlushRequest};
-use tuplelog_protocol::ids::{CheckpointId, ProcessId};
+use tuplelog_protocol::flush::{FLUSH_RENEWAL_INTERVAL, FlushRequest};
+use tuplelog_protocol::ids::{CheckpointId, ProcessId, ShardId};
 use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
+use tuplelog_protocol::message::Request;
 
 use crate::assembly::DigestBuilder;
 use crate::checkpoint::SavedCheckpoint;
 use crate::context::{CheckpointRequest, Context, Purpose};
-use crate::upload::Upload;
+use crate::upload::split_into_chunks;
 
-/// A small checkpoint needs no permit unless it stores this much more than its commit frees.
-const MAX_UNPERMITTED_GROWTH_BYTES: u64 = 8 << 10;
+/// A small checkpoint needs no admission unless it stores this much more than its commit frees.
+const MAX_UNADMITTED_GROWTH_BYTES: u64 = 8 << 10;
+/// A request that waits is repeated if its deadline moves forward by more than this.
+const DEADLINE_TOLERANCE: Duration = Duration::from_secs(1);
 
 /// Returns where the chunks of a checkpoint are.
 pub(crate) fn locate_checkpoint(
@@ -32,39 +36,57 @@ pub(crate) fn locate_checkpoint(
 
 struct CheckpointUpload {
     checkpoint: SavedCheckpoint,
-    upload: Upload,
+    /// The first one is in flight.
+    unstored: VecDeque<(ShardId, StoreChunk)>,
     stored_bytes: u64,
     /// Unused if the checkpoint was hashed for the agent.
     digest: DigestBuilder,
+    /// When to renew the admission, if the flush has one and has not sent its manifest.
+    renew_at: Option<Instant>,
 }
 
 impl CheckpointUpload {
     fn new(context: &Context, checkpoint: &SavedCheckpoint, chunk_shard_count: u32) -> Self {
         let SavedCheckpoint { label, data, .. } = checkpoint;
-        let value =
-            locate_checkpoint(label.process, label.id, data.len() as u64, chunk_shard_count);
-        let mut upload = Upload::for_checkpoint();
-        upload.add_value(context.create_header(label.last_call), &value, data);
-        let (checkpoint, digest) = (checkpoint.clone(), DigestBuilder::default());
-        Self { checkpoint, upload, stored_bytes: 0, digest }
+        let length = data.len() as u64;
+        let value = locate_checkpoint(label.process, label.id, length, chunk_shard_count);
+        let header = context.create_header(label.last_call);
+        Self {
+            checkpoint: checkpoint.clone(),
+            unstored: split_into_chunks(header, &value, data).collect(),
+            stored_bytes: 0,
+            digest: DigestBuilder::default(),
+            renew_at: (length > SMALL_CHECKPOINT_BYTES)
+                .then(|| context.now + FLUSH_RENEWAL_INTERVAL),
+        }
     }
 
-    /// Sends the next chunk, or the manifest once every chunk is stored.
-    fn continue_upload(&mut self, context: &mut Context) {
-        let SavedCheckpoint { label, ref data, digest, is_deferred, .. } = self.checkpoint;
-        self.upload.fill_window(context, |chunk| {
-            if digest.is_none() {
-                self.digest.update(chunk);
-            }
-            Purpose::Checkpoint(CheckpointRequest::Chunk { length: chunk.len() })
-        });
-        if !self.upload.is_complete() {
-            return;
+    fn record_stored_chunk(&mut self) {
+        let (_, store) = self.unstored.pop_front().expect("a chunk was in flight");
+        self.stored_bytes += store.payload.0.len() as u64;
+        if self.checkpoint.digest.is_none() {
+            self.digest.update(&store.payload.0);
         }
+    }
+
+    /// Sends the first chunk that is not stored, or else the manifest.
+    fn send_request(&mut self, context: &mut Context, deadline: Duration) {
+        let SavedCheckpoint { label, ref data, digest, is_deferred, .. } = self.checkpoint;
+        let length = data.len() as u64;
+        if let Some((shard, store)) = self.unstored.front().cloned() {
+            let request = match length {
+                0..=SMALL_CHECKPOINT_BYTES => Request::StoreChunk(store),
+                _ => Request::FlushChunk(store, deadline),
+            };
+            return context.send(shard, request, Purpose::Checkpoint(CheckpointRequest::Chunk));
+        }
+        // A renewal that followed the commit would reserve the space again.
+        self.renew_at = None;
+        context.cancel(|purpose| matches!(purpose, Purpose::RenewFlush));
         let manifest = CheckpointManifest {
             mark: CheckpointMark { id: label.id, sequence: label.last_call.sequence },
             call_hash: label.last_call.call_hash,
-            length: data.len() as u64,
+            length,
             digest: digest.unwrap_or_else(|| self.digest.finish()),
         };
         let process = context.process;
@@ -79,26 +101,41 @@ impl CheckpointUpload {
 
 struct Flush {
     requested_at: Instant,
-    priority: FlushPriority,
     due_at: Instant,
-    is_awaiting_permit: bool,
-    /// `None` before the first permit.
+    /// `None` before the admission.
     upload: Option<CheckpointUpload>,
 }
 
 impl Flush {
-    fn request_permit(&mut self, context: &mut Context, newest: &SavedCheckpoint) {
+    /// Sends the one request that the flush waits for.
+    fn send_request(&mut self, context: &mut Context, newest: &SavedCheckpoint) {
+        match &mut self.upload {
+            Some(upload) => upload.send_request(context, self.due_at - context.now),
+            None => {
+                let purpose = Purpose::Checkpoint(CheckpointRequest::Admission);
+                context.send_control(self.create_admission_request(context, newest), purpose);
+            }
+        }
+    }
+
+    fn create_admission_request(
+        &self,
+        context: &Context,
+        newest: &SavedCheckpoint,
+    ) -> ControlRequest {
         let upload = self.upload.as_ref();
-        let request = ControlRequest::AcquireFlushPermit(FlushRequest {
+        ControlRequest::AdmitFlush(FlushRequest {
             process: context.process,
             incarnation: context.incarnation,
             length: upload.map_or(newest, |upload| &upload.checkpoint).data.len() as u64,
-            stored_bytes: upload.map_or(0, |upload| upload.stored_bytes),
-            priority: self.priority,
-            deadline: self.due_at.saturating_duration_since(context.now),
-        });
-        context.send_control(request, Purpose::Checkpoint(CheckpointRequest::Permit));
-        self.is_awaiting_permit = true;
+            stored_bytes: upload.map(|upload| upload.stored_bytes),
+            deadline: self.due_at - context.now,
+        })
+    }
+
+    /// Returns whether a server holds the request of the flush in deadline order.
+    fn is_queued(&self) -> bool {
+        self.upload.as_ref().is_none_or(|upload| upload.renew_at.is_some())
     }
 }
 
@@ -124,47 +161,50 @@ impl Flusher {
 
     /// Returns whether a flush has started to store chunks that a full shard could refuse.
     pub fn needs_disk_space(&self) -> bool {
-        let upload = self.flush.as_ref().and_then(|flush| flush.upload.as_ref());
-        upload.is_some_and(|CheckpointUpload { checkpoint, upload, .. }| {
-            checkpoint.data.len() as u64 > SMALL_CHECKPOINT_BYTES && !upload.is_complete()
-        })
+        self.poll_timeout().is_some()
     }
 
-    /// Starts a flush that should end within `deadline`, or raises the priority of the current one.
+    /// Returns when [`Self::renew_admission`] has work.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.flush.as_ref()?.upload.as_ref()?.renew_at
+    }
+
+    /// Tells the control leader of the progress of the upload, if that is due.
+    pub fn renew_admission(&mut self, context: &mut Context, newest: &SavedCheckpoint) {
+        if let Some(flush) = &mut self.flush
+            && let Some(CheckpointUpload { renew_at: Some(renew_at), .. }) = &mut flush.upload
+            && *renew_at <= context.now
+        {
+            *renew_at = context.now + FLUSH_RENEWAL_INTERVAL;
+            context.cancel(|purpose| matches!(purpose, Purpose::RenewFlush));
+            context
+                .send_control(flush.create_admission_request(context, newest), Purpose::RenewFlush);
+        }
+    }
+
+    /// Starts a flush that should end within `deadline`, or moves the deadline of the current one forward.
     pub fn request_flush(
         &mut self,
         context: &mut Context,
         newest: &SavedCheckpoint,
-        priority: FlushPriority,
         deadline: Duration,
     ) {
         let (requested_at, due_at) = (context.now, context.now + deadline);
         match &mut self.flush {
-            Some(flush) if flush.priority < priority => {
-                (flush.priority, flush.due_at) = (priority, due_at);
-                if flush.is_awaiting_permit {
-                    context.cancel(|purpose| matches!(purpose, Purpose::Checkpoint(_)));
-                    flush.request_permit(context, newest);
-                }
+            Some(flush) if due_at + DEADLINE_TOLERANCE < flush.due_at && flush.is_queued() => {
+                flush.due_at = due_at;
+                context.cancel(|purpose| matches!(purpose, Purpose::Checkpoint(_)));
+                flush.send_request(context, newest);
             }
             Some(_) => {}
             None => {
-                let flush = Flush {
-                    requested_at,
-                    priority,
-                    due_at,
-                    is_awaiting_permit: false,
-                    upload: None,
-                };
-                let flush = self.flush.insert(Box::new(flush));
                 let freed_bytes = self.committed_length + newest.label.untrimmed_log.retained_bytes;
                 let max_length =
-                    SMALL_CHECKPOINT_BYTES.min(freed_bytes + MAX_UNPERMITTED_GROWTH_BYTES);
-                if newest.data.len() as u64 > max_length {
-                    flush.request_permit(context, newest);
-                } else {
-                    self.handle_acknowledgement(context, CheckpointRequest::Permit, newest);
-                }
+                    SMALL_CHECKPOINT_BYTES.min(freed_bytes + MAX_UNADMITTED_GROWTH_BYTES);
+                let upload = (newest.data.len() as u64 <= max_length)
+                    .then(|| CheckpointUpload::new(context, newest, self.chunk_shard_count));
+                let flush = self.flush.insert(Box::new(Flush { requested_at, due_at, upload }));
+                flush.send_request(context, newest);
             }
         }
     }
@@ -180,19 +220,8 @@ impl Flusher {
         let upload = (flush.upload)
             .get_or_insert_with(|| CheckpointUpload::new(context, newest, self.chunk_shard_count));
         match request {
-            CheckpointRequest::Permit => {
-                flush.is_awaiting_permit = false;
-                upload.continue_upload(context);
-            }
-            CheckpointRequest::Chunk { length } => {
-                upload.upload.acknowledge(length);
-                upload.stored_bytes += length as u64;
-                if upload.upload.is_complete() {
-                    upload.continue_upload(context);
-                } else {
-                    flush.request_permit(context, newest);
-                }
-            }
+            CheckpointRequest::Admission => {}
+            CheckpointRequest::Chunk => upload.record_stored_chunk(),
             CheckpointRequest::Commit => {
                 let result = (upload.checkpoint.clone(), context.now - flush.requested_at);
                 self.committed_length = result.0.data.len() as u64;
@@ -200,6 +229,7 @@ impl Flusher {
                 return Some(result);
             }
         }
+        flush.send_request(context, newest);
         None
     }
 }

@@ -99,7 +99,7 @@ impl LiveStep {
         selectors: Routed<Selector>,
     ) {
         let CallHeader { process, sequence, .. } = self.header;
-        let mut upload = Upload::for_call();
+        let mut upload = Upload::default();
         let encode = |(index, (shard, planned)): (u32, (ShardId, PlannedTuple))| {
             let data = planned.tuple.encode();
             let body = if planned.is_chunked {
@@ -220,9 +220,7 @@ impl LiveStep {
         match self.phase.as_deref_mut() {
             None => return context.claim_space(&[]),
             Some(StepPhase::Upload { upload, tuples, selectors }) => {
-                upload.fill_window(context, |chunk| {
-                    Purpose::Step(StepRequest::Chunk { length: chunk.len() })
-                });
+                upload.fill_window(context);
                 if !upload.is_complete() {
                     return context.claim_space(tuples);
                 }

@@ -198,6 +198,7 @@ impl Process {
             Purpose::DeclineHint
             | Purpose::HealthCheck
             | Purpose::ReportStrings
+            | Purpose::RenewFlush
             | Purpose::ReportSlowRecovery => {}
             Purpose::DemandQuery => {
                 let Response::Demand(demand) = response else {

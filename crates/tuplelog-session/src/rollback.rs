@@ -109,7 +109,13 @@ fn is_write(body: &ClientMessageBody) -> bool {
                 | ControlRequest::Finish { .. }
         ),
         ClientMessageBody::Shard(_, request) => {
-            matches!(request, Request::Call(_) | Request::ClaimedPut(..) | Request::StoreChunk(_))
+            matches!(
+                request,
+                Request::Call(_)
+                    | Request::ClaimedPut(..)
+                    | Request::StoreChunk(_)
+                    | Request::FlushChunk(..)
+            )
         }
         ClientMessageBody::Forward(_) => true,
         ClientMessageBody::Server(_) | ClientMessageBody::Path(_) => false,

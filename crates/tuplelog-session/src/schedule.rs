@@ -31,7 +31,7 @@ const COPY_BYTES_PER_SECOND: f64 = 1e9;
 /// A process that mostly waits skips a period that is this many times its replay.
 const MAX_PERIOD_PER_REPLAY: u32 = 8;
 /// However large a checkpoint is, one is flushed within this many replay budgets.
-const MAX_BUDGETS_PER_FLUSH: u32 = 10;
+const MAX_BUDGETS_PER_FLUSH: f64 = 10.0;
 const HOLDER_TIMEOUTS_PER_BUDGET: u32 = 3;
 /// The share of one process in the rate of a machine on a congested network.
 const MIN_TRANSFER_BYTES_PER_SECOND: u64 = 5_000_000;
@@ -81,8 +81,6 @@ pub(crate) struct CheckpointSchedule {
     committed_at: Instant,
     /// How long the last flush took.
     flush_time: Duration,
-    /// When age alone makes a flush due.
-    idle_flush_at: Instant,
     /// The length of the newest checkpoint.
     checkpoint_bytes: u64,
     due_fraction: f64,
@@ -104,7 +102,6 @@ impl CheckpointSchedule {
             committed_usage: Usage::default(),
             committed_at: now,
             flush_time: Duration::ZERO,
-            idle_flush_at: now,
             checkpoint_bytes,
             due_fraction: MAX_DUE_FRACTION,
             period: peer_config.map(|config| CheckpointPeriod::new(config, created_at, now)),
@@ -184,8 +181,6 @@ impl CheckpointSchedule {
     }
 
     fn update_timers(&mut self) {
-        self.idle_flush_at =
-            self.committed_at + self.get_idle_flush_interval().mul_f64(self.due_fraction);
         let max_period =
             self.limits.replay_budget.mul_f64(MAX_DUE_FRACTION) - self.estimate_transfer_time();
         if let Some(period) = &mut self.period {
@@ -207,16 +202,13 @@ impl CheckpointSchedule {
         self.limits.retention_limit_bytes
     }
 
-    pub fn idle_flush_at(&self) -> Instant {
-        self.idle_flush_at
-    }
-
-    /// Returns how old the durable checkpoint gets while holders have newer ones.
-    pub fn get_idle_flush_interval(&self) -> Duration {
-        let budget = self.limits.replay_budget;
-        let Some(period) = &self.period else { return budget };
-        let seconds = self.checkpoint_bytes / period.config.idle_flush_bytes_per_second;
-        Duration::from_secs(seconds).clamp(budget, budget * MAX_BUDGETS_PER_FLUSH)
+    /// Returns when age alone makes the flush of a checkpoint that covers `usage` due: after one replay
+    /// budget, or as many as it writes bytes for each that it trims.
+    pub fn get_idle_flush_time(&self, usage: Usage) -> Instant {
+        let written_bytes = self.checkpoint_bytes.saturating_sub(PRESSURE_RETAINED_BYTES);
+        let trimmed_bytes = self.measure_untrimmed_log(usage).retained_bytes.max(1);
+        let ratio = (written_bytes as f64 / trimmed_bytes as f64).clamp(1.0, MAX_BUDGETS_PER_FLUSH);
+        self.committed_at + self.limits.replay_budget.mul_f64(ratio * self.due_fraction)
     }
 
     /// Returns how long a checkpoint may take to reach a holder before it is flushed. A large one
@@ -270,21 +262,30 @@ impl CheckpointSchedule {
     }
 
     /// Returns whether the shards need a durable checkpoint in order to trim the log.
-    pub fn is_trim_due(&self, now: Instant, pressure: Pressure) -> bool {
+    pub fn is_trim_due(&self) -> bool {
         let untrimmed = self.usage - self.committed_usage;
-        self.is_near_retention_limit(untrimmed)
-            || self.is_near_determinant_limit(untrimmed)
-            || self.could_free_space(now, pressure)
+        self.is_near_retention_limit(untrimmed) || self.is_near_determinant_limit(untrimmed)
     }
 
-    /// Returns whether a disk is short of space, and a durable checkpoint would free some.
-    pub fn could_free_space(&self, now: Instant, pressure: Pressure) -> bool {
-        let untrimmed = self.usage - self.committed_usage;
+    /// Returns whether a checkpoint of the current state would be flushed for space.
+    pub fn is_due_for_space(&self, now: Instant, pressure: Pressure) -> bool {
+        self.is_flush_due_for_space(now, self.usage, pressure)
+    }
+
+    /// Returns whether a server is short of space, and the flush of a checkpoint that covers `usage`
+    /// would free more than it writes. It frees the previous checkpoint too, but that counts only
+    /// once calls wait for space.
+    pub fn is_flush_due_for_space(&self, now: Instant, usage: Usage, pressure: Pressure) -> bool {
+        let trimmed_bytes = self.measure_untrimmed_log(usage).retained_bytes;
         // A consumer can empty a full space within the delay and then block, and pin all of it.
-        pressure >= Pressure::High
-            && ((untrimmed.call_count > 0 && now >= self.committed_at + TRIM_DELAY)
-                || untrimmed.retained_bytes
-                    >= PRESSURE_RETAINED_BYTES.max(2 * self.checkpoint_bytes))
+        let min_bytes = if now < self.committed_at + TRIM_DELAY {
+            PRESSURE_RETAINED_BYTES.max(2 * self.checkpoint_bytes)
+        } else if pressure == Pressure::High {
+            self.checkpoint_bytes
+        } else {
+            0
+        };
+        pressure >= Pressure::High && trimmed_bytes > min_bytes
     }
 
     /// Returns how long the next checkpoint should take to leave this machine, and then to download.

@@ -159,6 +159,7 @@ fn list_awaited_requests(
             | Purpose::DemandQuery
             | Purpose::Lease
             | Purpose::ReportStrings
+            | Purpose::RenewFlush
             | Purpose::ReportSlowRecovery
             | Purpose::Report => {
                 return None;

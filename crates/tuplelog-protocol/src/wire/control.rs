@@ -38,8 +38,8 @@ pub enum ControlRequest {
     ReportStrings(Vec<String>),
     /// Reports that a recovery would exceed the replay budget, for status. It is not logged.
     ReportSlowRecovery(SlowRecovery),
-    /// Waits for the permit to store one chunk of a checkpoint. It is not logged.
-    AcquireFlushPermit(FlushRequest),
+    /// Waits until a flush may start, or renews its admission. It is not logged.
+    AdmitFlush(FlushRequest),
     /// Commits a checkpoint whose chunks are stored (R3).
     CommitCheckpoint { process: ProcessId, manifest: CheckpointManifest },
     /// Like `CommitCheckpoint`, for one that may be older than the current suspension of the job,

@@ -1,24 +1,21 @@
-//! The pacing of flushes, which make checkpoints durable. None of it is stored.
+//! Flushes, which make checkpoints durable, and estimates of recoveries. None of it is stored.
 
-use std::ops::AddAssign;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{Incarnation, ProcessId};
 
-/// What a late flush costs. A more urgent priority compares as greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum FlushPriority {
-    /// A holder has the checkpoint, so only the retention grows.
-    Background,
-    /// A recovery after the deadline would exceed the replay budget.
-    Recovery,
-    /// The program, a suspension or a full disk waits. The flush is not paced.
-    Urgent,
-}
+/// The deadline of a flush that nothing waits for, and the longest that a server accepts.
+pub const MAX_FLUSH_DEADLINE: Duration = Duration::from_hours(24);
 
-/// Asks for the permit to store the next chunk of a checkpoint, and returns the previous permit.
+/// What a chunk costs however small it is: a sync on a chunk shard and one on the control shard.
+pub const MIN_FLUSH_CHARGE_BYTES: u64 = 256 << 10;
+
+/// How often an admitted flush repeats its [`FlushRequest`].
+pub const FLUSH_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Asks to start a flush, or renews the admission of one that has started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlushRequest {
     /// The sender.
@@ -27,39 +24,10 @@ pub struct FlushRequest {
     pub incarnation: Incarnation,
     /// The length of the checkpoint.
     pub length: u64,
-    /// The length of the chunks that are stored. It is less than `length`.
-    pub stored_bytes: u64,
-    /// The request is repeated if this rises.
-    pub priority: FlushPriority,
-    /// The time in which the flush should end.
+    /// The length of the chunks that are stored, or `None` until the flush is admitted.
+    pub stored_bytes: Option<u64>,
+    /// The time in which the flush should end. The request is repeated if that moves forward.
     pub deadline: Duration,
-}
-
-/// The times from proposal to commit of a sample of the calls on tuple shards.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LatencySamples {
-    count: u32,
-    sum: Duration,
-}
-
-impl LatencySamples {
-    /// Returns the mean, unless there is no sample.
-    pub fn get_mean(self) -> Option<Duration> {
-        self.sum.checked_div(self.count)
-    }
-}
-
-impl From<Duration> for LatencySamples {
-    fn from(latency: Duration) -> Self {
-        Self { count: 1, sum: latency }
-    }
-}
-
-impl AddAssign for LatencySamples {
-    fn add_assign(&mut self, other: Self) {
-        self.count = self.count.saturating_add(other.count);
-        self.sum = self.sum.saturating_add(other.sum);
-    }
 }
 
 /// How often a process repeats its [`SlowRecovery`] while that is true.
@@ -81,13 +49,13 @@ pub struct SlowRecovery {
 /// What the control leader has measured of flushes during its term.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlushStatus {
-    /// The number of flushes that wait for a permit.
+    /// The number of flushes that wait for admission.
     pub waiting_count: u64,
     /// The rate at which the open processes have been committing checkpoints.
     pub bytes_per_second: u64,
     /// The time in which that rate flushes each of their checkpoints once.
     pub round_time: Option<Duration>,
-    /// The rate while any chunk was in flight. Unpaced flushes reach at least that.
+    /// The rate while any flush was in progress. A suspension reaches at least that.
     pub busy_bytes_per_second: Option<u64>,
     /// How long the flushes would take if every job were suspended now.
     pub suspension_time: Option<Duration>,

@@ -6,7 +6,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::LeaseHolder;
-use crate::flush::LatencySamples;
 use crate::ids::{AgentId, StoreId};
 
 /// A broken link, as a client or an agent sees it. It is repeated while the fault lasts.
@@ -64,8 +63,6 @@ pub struct Load {
 /// The measurements in the heartbeat of a server.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HealthReport {
-    /// The calls on the shards that the sender leads, since its last heartbeat.
-    pub call_latencies: LatencySamples,
     /// The peers that the sender probes.
     pub links: Vec<(StoreId, LinkQuality)>,
     /// What clients have reported to the sender since its last heartbeat.

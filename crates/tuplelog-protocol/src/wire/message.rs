@@ -1,5 +1,7 @@
 //! The messages on a connection from a client, an agent or a server to a server.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::call::{
@@ -136,6 +138,9 @@ pub enum Request {
 
     /// Chunk shards: stores a chunk.
     StoreChunk(StoreChunk),
+    /// Chunk shards: stores a chunk of a flush that should end within this time. The leader holds it
+    /// until its disk has time for it.
+    FlushChunk(StoreChunk, Duration),
     /// Any replica of a chunk shard: returns `Payloads` with one element.
     FetchChunk(ChunkId),
 
@@ -213,6 +218,7 @@ impl Request {
             | Self::ListMatches { .. }
             | Self::FetchTuples(_)
             | Self::StoreChunk(_)
+            | Self::FlushChunk(..)
             | Self::FetchChunk(_)
             | Self::Fence(_)
             | Self::Revoke(_)
@@ -237,7 +243,7 @@ impl ControlRequest {
             | Self::DescribeForStandby { .. }
             | Self::Promote(_)
             | Self::ReportRecovery { .. }
-            | Self::AcquireFlushPermit(_)
+            | Self::AdmitFlush(_)
             | Self::CommitDeferredCheckpoint { .. }
             | Self::CommitCheckpoint { .. }
             | Self::Spawn { .. }

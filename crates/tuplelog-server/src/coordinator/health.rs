@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::flush::LatencySamples;
 use tuplelog_protocol::health::{Eviction, EvictionCause, HealthReport, Load, OutageReport};
 
 use super::probes::{ProbeConfig, Prober};
@@ -19,7 +18,6 @@ const RATE_WINDOW: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub(super) struct LocalHealth {
     pub prober: Prober,
-    pub call_latencies: LatencySamples,
     /// The eviction in the last heartbeat reply.
     eviction: Option<Eviction>,
     eviction_expires_at: Instant,
@@ -37,7 +35,6 @@ impl LocalHealth {
     pub fn new(now: Instant, seed: u64) -> Self {
         Self {
             prober: Prober::new(now, ProbeConfig::default(), seed),
-            call_latencies: LatencySamples::default(),
             eviction: None,
             eviction_expires_at: now,
             announced_cause: None,
@@ -80,7 +77,6 @@ impl LocalHealth {
             self.rate_window_start = now;
         }
         HealthReport {
-            call_latencies: std::mem::take(&mut self.call_latencies),
             links: self.prober.list_links(),
             outages: std::mem::take(&mut self.outages).into_iter().collect(),
             load: self.load,

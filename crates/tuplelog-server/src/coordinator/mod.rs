@@ -185,7 +185,6 @@ impl Coordinator {
 
     /// Learns the state of the replicas of one engine.
     pub fn handle_report(&mut self, now: Instant, report: EngineReport) {
-        self.health.call_latencies += report.call_latencies;
         let previous = self.reports.remove(&report.engine);
         if previous.as_ref().is_none_or(|previous| !previous.has_same_roles_as(&report)) {
             self.fast_heartbeats_until = now + FAST_HEARTBEAT_DURATION;

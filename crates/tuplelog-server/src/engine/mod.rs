@@ -1,5 +1,6 @@
 //! An engine owns one log and the replicas on it, and connects them to their leader services.
 
+mod flush_queue;
 mod layout;
 mod leader;
 mod shard_engine;
@@ -10,8 +11,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+use tuplelog_bulk::Share;
 use tuplelog_protocol::cluster::{ClusterMap, Member, Pressure, ReplicaStatus, ShardPlacement};
-use tuplelog_protocol::flush::LatencySamples;
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{LogIndex, PlacementVersion, ReplicaId, ShardId, ShardKind, StoreId};
 use tuplelog_protocol::inspect::ShardStatistics;
@@ -51,6 +52,8 @@ pub enum EngineInput {
     Quota(u64),
     /// The disk space to keep free for the largest checkpoint.
     CheckpointReserve(u64),
+    /// The share of the disk that its commits leave to bulk transfers.
+    BulkShare(Share),
 }
 
 /// Something for the driver of an engine to do.
@@ -82,8 +85,6 @@ pub struct EngineReport {
     pub backlogs: Vec<(ShardId, Backlog)>,
     /// The counters of the same shards.
     pub statistics: BTreeMap<ShardId, ShardStatistics>,
-    /// The calls on those shards since its previous report.
-    pub call_latencies: LatencySamples,
     /// The bytes that it has written to its log or returned to fetches since it opened.
     pub transferred_bytes: u64,
     /// The bytes that repairs, moves and catch-ups have copied to it since it opened.

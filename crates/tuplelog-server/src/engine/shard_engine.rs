@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::codec::Payload;
-use tuplelog_protocol::flush::LatencySamples;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardId};
 use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
 use tuplelog_protocol::verification::VerificationReport;
@@ -16,6 +15,7 @@ use tuplelog_service::{Origin, Service};
 use tuplelog_state::StateMachine;
 use tuplelog_storage::FileSystem;
 
+use super::flush_queue::FlushQueue;
 use super::leader::{Continuation, LedShard, Replicas};
 use super::{
     Engine, EngineConfig, EngineId, EngineInput, EngineLayout, EngineOutput, EngineReport,
@@ -38,6 +38,7 @@ pub(super) struct ShardEngine<S: Service> {
     replicas: Replicas<S>,
     /// One for each shard that this engine leads.
     services: BTreeMap<ShardId, S>,
+    flushes: FlushQueue,
     fetches: BTreeMap<u64, PendingFetch>,
     fetch_count: u64,
     fetched_bytes: u64,
@@ -61,6 +62,7 @@ impl<S: Service> ShardEngine<S> {
             layout,
             replicas: Replicas { store, tuple_limits, host, outputs: Vec::new() },
             services: BTreeMap::new(),
+            flushes: FlushQueue::default(),
             fetches: BTreeMap::new(),
             fetch_count: 0,
             fetched_bytes: 0,
@@ -80,6 +82,12 @@ impl<S: Service> ShardEngine<S> {
             let payload_ids = S::resolve_fetch(state, &request);
             self.start_fetch(origin, shard, &payload_ids);
         } else if self.services.contains_key(&shard) && host.get_state(shard).is_some() {
+            if let Request::FlushChunk(store, deadline) = request {
+                if let Err(cause) = self.flushes.push_chunk(now, deadline, (origin, shard, store)) {
+                    self.replicas.reply(shard, origin, Err(Refusal::Busy(cause)));
+                }
+                return;
+            }
             self.call_service(now, shard, |service, leader| {
                 service.handle_request(leader, origin, request)
             });
@@ -178,6 +186,7 @@ impl<S: Service> ShardEngine<S> {
             }
             Event::LeadershipEnded { shard } => {
                 tracing::debug!(%shard, "leadership ended");
+                self.flushes.remove_shard(now, shard);
                 self.services.remove(&shard);
                 self.next_report_at = now;
             }
@@ -212,8 +221,6 @@ impl<S: Service> ShardEngine<S> {
     }
 
     fn create_report(&mut self) -> EngineReport {
-        let mut call_latencies = LatencySamples::default();
-        self.services.values_mut().for_each(|service| call_latencies += service.take_latencies());
         let host = &self.replicas.host;
         let mut replicas = host.get_replica_statuses();
         // Clients that heard of this leader before its service runs would only be refused.
@@ -238,7 +245,6 @@ impl<S: Service> ShardEngine<S> {
             },
             backlogs: self.services.keys().filter_map(get_backlog).collect(),
             statistics: self.services.keys().filter_map(get_statistics).collect(),
-            call_latencies,
             transferred_bytes: usage.written_bytes + self.fetched_bytes,
             copied_bytes: host.get_copied_bytes(),
             disk_used_bytes: usage.used_bytes,
@@ -255,7 +261,9 @@ impl<S: Service> Engine for ShardEngine<S> {
             EngineInput::Request(origin, shard, request) => {
                 self.handle_request(now, origin, shard, request)
             }
+            EngineInput::BulkShare(share) => self.flushes.share = share,
             EngineInput::Disconnected(connection) => {
+                self.flushes.remove_connection(connection);
                 self.services
                     .values_mut()
                     .for_each(|service| service.handle_disconnect(connection));
@@ -286,6 +294,11 @@ impl<S: Service> Engine for ShardEngine<S> {
         for shard in due_services.map(|(&shard, _)| shard).collect::<Vec<_>>() {
             self.call_service(now, shard, |service, leader| service.handle_timeout(leader));
         }
+        while let Some((origin, shard, store)) = self.flushes.poll_chunk(now) {
+            self.call_service(now, shard, |service, leader| {
+                service.handle_request(leader, origin, Request::StoreChunk(store))
+            });
+        }
         if self.replicas.host.poll_timeout() <= now {
             self.replicas.host.handle_timeout(now);
         }
@@ -299,6 +312,7 @@ impl<S: Service> Engine for ShardEngine<S> {
             std::iter::from_fn(|| host.poll_transmit())
                 .map(|(store, message)| EngineOutput::Peer(store, message)),
         );
+        self.flushes.record_replies(now, &self.replicas.outputs);
         outputs.append(&mut self.replicas.outputs);
         // The logs share one quota, so the others must soon learn of each new file.
         let disk_bytes = self.replicas.host.get_disk_used_bytes();
@@ -314,7 +328,9 @@ impl<S: Service> Engine for ShardEngine<S> {
             return self.processed_at;
         }
         let own_timeout = self.replicas.host.poll_timeout().min(self.next_report_at);
-        self.services.values().filter_map(S::poll_timeout).fold(own_timeout, Instant::min)
+        let service_timeouts = self.services.values().filter_map(S::poll_timeout);
+        let flush_timeout = self.flushes.poll_timeout(self.processed_at);
+        service_timeouts.chain(flush_timeout).fold(own_timeout, Instant::min)
     }
 
     fn list_applied_indexes(&self) -> Vec<(ShardId, LogIndex)> {

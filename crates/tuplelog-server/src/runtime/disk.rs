@@ -5,6 +5,7 @@ use std::thread::Scope;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Sender, unbounded};
+use tuplelog_bulk::Share;
 use tuplelog_protocol::ids::ShardKind;
 use tuplelog_replication::{DiskCompletion, DiskJob};
 use tuplelog_storage::JobQueue;
@@ -111,6 +112,10 @@ impl DiskPools {
 }
 
 impl DiskQueues {
+    pub fn get_bulk_share(&self, now: Instant) -> Share {
+        self.file_system.get_bulk_share(now)
+    }
+
     pub fn may_write_inline(&self) -> bool {
         !self.max_inline_write_duration.is_zero()
     }

@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use std::time::Instant;
 
 use tokio::time::{Sleep, sleep_until};
-use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::ids::{ShardKind, StoreId};
 use tuplelog_transport::Dialer;
 
 use super::ServerError;
@@ -75,6 +75,9 @@ impl EngineDriver {
         let has_more_messages = self.receive_peer_messages(context, now);
         if is_round_due || self.is_round_open {
             self.is_round_open = self.receive_requests(context, now, pacer);
+        }
+        if self.id.kind == ShardKind::Chunk {
+            self.engine.handle_input(now, EngineInput::BulkShare(self.disk.get_bulk_share(now)));
         }
         self.engine.process(now, &mut self.outputs);
         let has_worked = !self.outputs.is_empty();

@@ -31,7 +31,7 @@ impl ChunkService {
         request: Request,
     ) -> Result<(), Refusal> {
         let command = match request {
-            Request::StoreChunk(store) => {
+            Request::StoreChunk(store) | Request::FlushChunk(store, _) => {
                 return store_chunk(leader, origin, store, Claim::default());
             }
             Request::ClaimedPut(claim, part) => {

@@ -37,7 +37,7 @@ use tuplelog_state::control::{
 };
 
 use self::clock::{Clock, Uptime};
-use self::flush::{ChunkShares, FlushMonitor, FlushPacer};
+use self::flush::{ChunkShares, FlushAdmission, FlushMonitor};
 use self::holders::Holders;
 use self::leases::Leases;
 use self::long_strings::LongStringCache;
@@ -59,8 +59,6 @@ const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
 pub struct ControlService {
     clock: Clock,
     next_tick: Instant,
-    /// When a flush that waits for the rate may get its permit.
-    next_pacing: Option<Instant>,
     next_planning: Uptime,
     servers: ServerMonitor,
     leases: Leases,
@@ -70,7 +68,7 @@ pub struct ControlService {
     holders: Holders,
     standbys: Standbys,
     scheduler: Scheduler,
-    flushes: FlushPacer,
+    flushes: FlushAdmission,
     flush_monitor: FlushMonitor,
     suspensions: Suspensions,
     /// Planning waits for these, so that it never works from an outdated placement.
@@ -89,7 +87,6 @@ impl Service for ControlService {
         Self {
             clock: Clock::new(now),
             next_tick: now + TICK_INTERVAL,
-            next_pacing: None,
             next_planning: Uptime::ZERO,
             servers: ServerMonitor::default(),
             leases: Leases::default(),
@@ -99,7 +96,7 @@ impl Service for ControlService {
             holders: Holders::default(),
             standbys: Standbys::default(),
             scheduler: Scheduler::default(),
-            flushes: FlushPacer::default(),
+            flushes: FlushAdmission::default(),
             flush_monitor: FlushMonitor::default(),
             suspensions: Suspensions::default(),
             unapplied_cluster_command_count: 0,
@@ -133,15 +130,14 @@ impl Service for ControlService {
             self.standbys.record_open(leader.state(), opened.process, now);
             let holder = LeaseHolder::Process(opened.process, opened.incarnation);
             self.leases.renew_lease(leader.state(), holder, now);
-            self.flushes.end_flush(opened.process);
+            self.flushes.handle_open(opened.process);
             self.flush_monitor.record_open(opened.process, now);
         }
         match output.event {
             Some(ControlEvent::UploadEnded(process)) if output.result.is_ok() => {
-                self.flushes.complete_permit(process, now);
-                self.flushes.end_flush(process);
+                self.flushes.handle_commit(process, now);
                 self.flush_monitor.record_commit(process, now);
-                self.grant_permits(leader);
+                self.admit_flushes(leader);
             }
             Some(ControlEvent::StandbysChanged) => self.standbys.is_change_unapplied = false,
             Some(ControlEvent::LeasesExpired) => self.is_expiry_unapplied = false,
@@ -205,18 +201,15 @@ impl Service for ControlService {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        Some(self.next_pacing.map_or(self.next_tick, |time| time.min(self.next_tick)))
+        Some(self.next_tick)
     }
 
     fn handle_timeout(&mut self, leader: &mut impl Leader<Self>) {
         let now = self.clock.advance_to(leader.now());
-        if leader.now() < self.next_tick {
-            return self.grant_permits(leader);
-        }
         self.next_tick = leader.now() + TICK_INTERVAL;
         self.polls.answer_expired(leader, now);
         self.flushes.handle_tick(now);
-        self.grant_permits(leader);
+        self.admit_flushes(leader);
         self.check_standbys(leader);
         self.check_leases(leader);
         self.check_suspensions(leader);
@@ -295,7 +288,7 @@ impl ControlService {
             Request::PollAssignments { agent, known_version } => {
                 return self.handle_poll(leader, origin, agent, known_version);
             }
-            Request::AcquireFlushPermit(request) => {
+            Request::AdmitFlush(request) => {
                 return self.handle_flush_request(leader, origin, request);
             }
             Request::ReportLiveness(report) => {
@@ -368,7 +361,7 @@ impl ControlService {
         self.flush_monitor.scan_if_due(leader.state(), &self.holders, now);
         let shares = ChunkShares::new(leader.state().cluster());
         let capacity = self.servers.measure_capacity(&shares, now);
-        self.flushes.handle_heartbeat(capacity, heartbeat.health.call_latencies);
+        self.flushes.set_capacity(capacity);
         if !was_up && !leader.state().cluster().is_initialized() {
             self.plan_placement(leader);
         }
@@ -424,15 +417,14 @@ impl ControlService {
         }
         self.flush_monitor.record_request(request.length);
         self.flushes.handle_request(origin, request, self.clock.now());
-        self.grant_permits(leader);
+        self.admit_flushes(leader);
     }
 
-    fn grant_permits(&mut self, leader: &mut impl Leader<Self>) {
+    fn admit_flushes(&mut self, leader: &mut impl Leader<Self>) {
         let now = self.clock.now();
         while let Some((origin, result)) = self.flushes.poll_reply(now) {
             leader.reply(origin, result.map(|()| Response::Done).map_err(Refusal::Busy));
         }
-        self.next_pacing = self.flushes.poll_timeout(now).map(|delay| leader.now() + delay);
     }
 
     fn propose_cluster_command(

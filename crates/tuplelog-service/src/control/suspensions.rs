@@ -7,7 +7,7 @@ use tuplelog_protocol::ids::JobId;
 use tuplelog_state::control::ControlState;
 
 use super::clock::Uptime;
-use super::flush::FlushPacer;
+use super::flush::FlushAdmission;
 use super::holders::Holders;
 
 /// After its timeout, a suspension ends once its flushes have made no progress for this long, or
@@ -31,7 +31,7 @@ impl Suspensions {
     pub fn take_ended(
         &mut self,
         state: &ControlState,
-        flushes: &FlushPacer,
+        flushes: &FlushAdmission,
         holders: &Holders,
         now: Uptime,
     ) -> Vec<(JobId, u64)> {

@@ -42,10 +42,11 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
         ControlRequest::ListProcesses { filter: ProcessFilter::Space(space), .. } => {
             validate_name("space", space)
         }
-        &ControlRequest::AcquireFlushPermit(FlushRequest { length, stored_bytes, .. }) => {
+        &ControlRequest::AdmitFlush(FlushRequest { length, stored_bytes, .. }) => {
             validate_checkpoint_length(length)?;
-            require(stored_bytes < length, || {
-                format!("stored_bytes is {stored_bytes}; it must be less than the length, {length}")
+            let stored_bytes = stored_bytes.unwrap_or(0);
+            require(stored_bytes <= length, || {
+                format!("stored_bytes is {stored_bytes}; it must not exceed the length, {length}")
             })
         }
         ControlRequest::CommitCheckpoint { manifest, .. }

@@ -14,7 +14,6 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::{Call, DeterminantPosition, Operation, ProbeResult, Selector};
 use tuplelog_protocol::claim::{Claim, PutPart};
-use tuplelog_protocol::flush::LatencySamples;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardKind, SpaceId};
 use tuplelog_protocol::inspect::{Inspection, Report, ShardActivity, ShardStatistics};
 use tuplelog_protocol::key::TemplateKey;
@@ -59,7 +58,6 @@ pub struct TupleService {
     deferred_requests: Vec<(Origin, Request)>,
     /// The call whose commit latency is being measured, and when it was proposed.
     timed_call: Option<(Origin, Instant)>,
-    latencies: LatencySamples,
     is_collecting_garbage: bool,
     next_housekeeping: Instant,
 }
@@ -264,7 +262,6 @@ impl Service for TupleService {
             reads: ReadAdmission::default(),
             deferred_requests: Vec::new(),
             timed_call: None,
-            latencies: LatencySamples::default(),
             is_collecting_garbage: false,
             next_housekeeping: now,
         }
@@ -285,9 +282,7 @@ impl Service for TupleService {
         TupleOutput { result, unblocked }: TupleOutput,
     ) {
         if let Some((_, proposed_at)) = self.timed_call.take_if(|call| Some(call.0) == origin) {
-            let latency = leader.now() - proposed_at;
-            self.watches.record_commit_latency(latency);
-            self.latencies += latency.into();
+            self.watches.record_commit_latency(leader.now() - proposed_at);
         }
         unblocked.into_iter().for_each(|process| self.waits.handle_unblocked(leader, process));
         match &result {
@@ -377,10 +372,6 @@ impl Service for TupleService {
             self.sampler.start_window(now);
             self.collect_garbage(leader);
         }
-    }
-
-    fn take_latencies(&mut self) -> LatencySamples {
-        std::mem::take(&mut self.latencies)
     }
 
     fn resolve_fetch(state: &TupleState, request: &Request) -> Vec<Option<PayloadId>> {

@@ -7,7 +7,7 @@ use tuplelog_protocol::call::Gathered;
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::{ControlRequest, Opened};
-use tuplelog_protocol::flush::{FlushPriority, FlushRequest};
+use tuplelog_protocol::flush::FlushRequest;
 use tuplelog_protocol::ids::{CheckpointId, JobId, Sequence};
 use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_protocol::message::{Request, Response};
@@ -23,16 +23,8 @@ fn start_checkpoint(script: &mut Script, data: impl Into<Bytes>) -> CheckpointId
 }
 
 fn commit_checkpoint(script: &mut Script) -> (CheckpointManifest, Chunks) {
-    let mut chunks = Chunks::default();
-    let commit = loop {
-        chunks.extend(accept_chunks(script));
-        let request = script.take_request();
-        let ControlRequest::AcquireFlushPermit(flush) = request.get_control_request() else {
-            break request;
-        };
-        assert_eq!(flush.stored_bytes, (chunks.len() * CHUNK_BYTES) as u64);
-        script.reply(&request, Response::Done);
-    };
+    let chunks = accept_chunks(script);
+    let commit = script.take_request();
     let &ControlRequest::CommitCheckpoint { manifest, .. } = commit.get_control_request() else {
         panic!("{commit:?}");
     };
@@ -76,7 +68,7 @@ fn committed_checkpoint_is_restored_by_the_next_incarnation() {
         start_checkpoint(&mut script, data.clone());
         if length > 100 {
             let admit = script.take_request();
-            assert!(matches!(admit.get_control_request(), ControlRequest::AcquireFlushPermit(_)));
+            assert!(matches!(admit.get_control_request(), ControlRequest::AdmitFlush(_)));
             script.reply(&admit, Response::Done);
         }
         let (manifest, chunks) = commit_checkpoint(&mut script);
@@ -93,28 +85,47 @@ fn committed_checkpoint_is_restored_by_the_next_incarnation() {
 }
 
 #[test]
-fn flush_that_waits_for_a_permit_takes_a_newer_checkpoint_and_its_priority() {
+fn flush_that_waits_for_admission_takes_a_newer_checkpoint_and_its_deadline() {
     let mut script = Script::open();
     script.advance_time(Duration::from_secs(10));
     start_checkpoint(&mut script, create_bytes(100_000));
     let first = script.take_request();
-    script.advance_time(Duration::from_secs(29));
-    assert!(is_due(&script));
-    let report = script.take_request();
-    assert!(matches!(report.get_control_request(), ControlRequest::ReportSlowRecovery(_)));
-
     let data = create_bytes(200_000).into();
     script.session.start_checkpoint(script.now, data, Durability::Immediate).unwrap();
     let second = script.take_request();
     let requests = [&first, &second].map(|sent| match *sent.get_control_request() {
-        ControlRequest::AcquireFlushPermit(FlushRequest { priority, deadline, .. }) => {
-            (priority, deadline.as_secs())
-        }
+        ControlRequest::AdmitFlush(FlushRequest { deadline, .. }) => deadline.as_secs(),
         _ => panic!("{sent:?}"),
     });
-    assert_eq!(requests, [(FlushPriority::Recovery, 19), (FlushPriority::Urgent, 0)]);
+    assert_eq!(requests, [19, 0]);
+
+    script.advance_time(Duration::from_secs(29));
+    assert!(is_due(&script));
+    let report = script.take_request();
+    assert!(matches!(report.get_control_request(), ControlRequest::ReportSlowRecovery(_)));
+    start_checkpoint(&mut script, create_bytes(300_000));
     script.reply(&second, Response::Done);
-    assert_eq!(commit_checkpoint(&mut script).0.length, 200_000);
+    assert_eq!(commit_checkpoint(&mut script).0.length, 300_000);
+}
+
+#[test]
+fn flush_renews_its_admission_and_repeats_its_chunk_with_an_earlier_deadline() {
+    let mut script = Script::open();
+    start_checkpoint(&mut script, create_bytes(3 * CHUNK_BYTES));
+    for _ in 0..2 {
+        let request = script.take_request();
+        script.reply(&request, Response::Done);
+    }
+    let Request::FlushChunk(chunk, deadline) = script.take_request().request else { panic!() };
+    assert_eq!((chunk.chunk.part, deadline.as_secs()), (1, 29));
+
+    script.advance_time(Duration::from_secs(1));
+    let renewal = script.take_request();
+    let ControlRequest::AdmitFlush(request) = renewal.get_control_request() else { panic!() };
+    assert_eq!(request.stored_bytes, Some(CHUNK_BYTES as u64));
+
+    script.session.start_checkpoint(script.now, "newer".into(), Durability::Immediate).unwrap();
+    assert!(script.take_request().request == Request::FlushChunk(chunk, Duration::ZERO));
 }
 
 #[test]
@@ -122,11 +133,11 @@ fn take_waits_for_the_chunks_of_its_own_flush_on_exhausted_disks() {
     let mut script = Script::open();
     script.pressure = Pressure::Exhausted;
     start_checkpoint(&mut script, create_bytes(100_000));
-    let permit = script.take_request();
-    script.reply(&permit, Response::Done);
+    let admission = script.take_request();
+    script.reply(&admission, Response::Done);
     start_take(&mut script);
     let chunk = script.take_request();
-    assert!(matches!(chunk.request, Request::StoreChunk(_)));
+    assert!(matches!(chunk.request, Request::FlushChunk(..)));
     script.reply(&chunk, Response::Done);
     complete_take(&mut script, 1);
 }

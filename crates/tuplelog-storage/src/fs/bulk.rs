@@ -1,94 +1,58 @@
-//! A limit on the large transfers that a device has in flight, which shrinks while commits are slow.
+//! The bulk scheduler of a disk: large transfers wait for it, and small commits steer it.
 //!
 //! A device serves requests roughly in order, so each of the requests of a small commit waits for
 //! every byte that was submitted before it. A few MiB in flight keep a device busy; more only adds
 //! to that wait.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+use tuplelog_bulk::{
+    BulkScheduler, ControllerConfig, Grant, LatencyController, SchedulerConfig, Share,
+};
 
 use super::{BLOCK_BYTES, File};
 
 /// A transfer up to this size delays others little, and does not wait.
 const MAX_UNQUEUED_BYTES: usize = 128 << 10;
-/// The window settles where half of the small commits take longer than this.
-const TARGET_COMMIT_DURATION: Duration = Duration::from_micros(2500);
-/// On a slow device the target is this many times its fastest recent commit.
-const TARGET_SLOWDOWN_FACTOR: u32 = 4;
-/// A commit is recent during the period in which it ended and the next one that has a commit.
-const MINIMUM_PERIOD: Duration = Duration::from_secs(10);
-/// One commit changes the window by this fraction of the limit.
-const WINDOW_STEP_DIVISOR: usize = 32;
-/// The window keeps this fraction of the limit, so that checkpoints progress on any device.
-const MIN_WINDOW_DIVISOR: usize = 4;
-/// After this long without a small commit, the window is the whole limit.
-const FEEDBACK_TIMEOUT: Duration = Duration::from_millis(100);
+const TARGET_COMMIT_DURATION: Duration = Duration::from_millis(3);
+/// A commit may take its target once more for each this many bytes that it writes.
+const COMMIT_BYTES_PER_TARGET: f64 = (512 << 10) as f64;
 
-/// The least duration of the current and the previous period.
-struct RecentMinimum {
-    previous: Duration,
-    current: Duration,
-    period_ends_at: Instant,
+thread_local! {
+    /// The deadline of the transfers of this thread. Without one they are due at once.
+    static DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
-impl RecentMinimum {
-    fn new(now: Instant) -> Self {
-        Self { previous: Duration::MAX, current: Duration::MAX, period_ends_at: now }
-    }
-
-    /// Returns the minimum, `duration` included.
-    fn record_duration(&mut self, now: Instant, duration: Duration) -> Duration {
-        if now >= self.period_ends_at {
-            self.previous = std::mem::replace(&mut self.current, duration);
-            self.period_ends_at = now + MINIMUM_PERIOD;
-        }
-        self.current = self.current.min(duration);
-        self.current.min(self.previous)
-    }
+/// Runs `work`, whose large transfers yield to commits and to earlier deadlines for up to `deadline`.
+pub fn run_with_deadline<T>(deadline: Duration, work: impl FnOnce() -> T) -> T {
+    let outer_deadline = DEADLINE.replace(Some(Instant::now() + deadline));
+    let result = work();
+    DEADLINE.set(outer_deadline);
+    result
 }
 
-/// The bytes that may be in flight.
-struct Window {
-    limit_bytes: usize,
-    current_bytes: usize,
-    expires_at: Instant,
-    min_commit_duration: RecentMinimum,
-}
-
-impl Window {
-    fn get_bytes(&self, now: Instant) -> usize {
-        if now < self.expires_at { self.current_bytes } else { self.limit_bytes }
-    }
-
-    /// With the whole limit, the device works on one piece while the next is submitted.
-    fn get_piece_bytes(&self, now: Instant) -> usize {
-        let piece_bytes = self.get_bytes(now).min(self.limit_bytes / 2);
-        (piece_bytes / BLOCK_BYTES * BLOCK_BYTES).max(MAX_UNQUEUED_BYTES)
-    }
-
-    fn record_commit(&mut self, now: Instant, duration: Duration) {
-        let (bytes, step_bytes) = (self.get_bytes(now), self.limit_bytes / WINDOW_STEP_DIVISOR);
-        let min_duration = self.min_commit_duration.record_duration(now, duration);
-        let is_slow = duration > TARGET_COMMIT_DURATION.max(TARGET_SLOWDOWN_FACTOR * min_duration);
-        let bytes = if is_slow { bytes - step_bytes } else { bytes.saturating_add(step_bytes) };
-        self.current_bytes = bytes.clamp(self.limit_bytes / MIN_WINDOW_DIVISOR, self.limit_bytes);
-        self.expires_at = now + FEEDBACK_TIMEOUT;
-    }
+/// A deadline that has passed counts as `now`, so that due transfers take turns.
+fn get_deadline(now: Instant) -> Instant {
+    DEADLINE.get().map_or(now, |deadline| deadline.max(now))
 }
 
 struct State {
-    window: Window,
-    arrived_count: u64,
-    started_count: u64,
-    active_bytes: usize,
+    controller: LatencyController,
+    /// The token of a piece is its number.
+    scheduler: BulkScheduler<u64>,
+    piece_count: u64,
+    /// The grants whose threads have yet to wake.
+    grants: BTreeMap<u64, Grant>,
 }
 
-/// Admits large requests in the order of their arrival, as far as the window has room.
+/// Makes the threads that have a large request for a disk wait for its [`BulkScheduler`].
 pub struct BulkQueue {
+    limit_bytes: u64,
     state: Mutex<State>,
     has_changed: Condvar,
 }
@@ -96,38 +60,64 @@ pub struct BulkQueue {
 impl BulkQueue {
     /// Creates a queue that has at most `limit_bytes` in flight, or 256 KiB if that is more.
     pub fn new(limit_bytes: u64) -> Self {
-        let limit_bytes = (limit_bytes as usize).max(2 * MAX_UNQUEUED_BYTES);
-        let window = Window {
-            limit_bytes,
-            current_bytes: limit_bytes,
-            expires_at: Instant::now(),
-            min_commit_duration: RecentMinimum::new(Instant::now()),
+        let limit_bytes = limit_bytes.max(2 * MAX_UNQUEUED_BYTES as u64);
+        let config = ControllerConfig::new(TARGET_COMMIT_DURATION);
+        let state = State {
+            controller: LatencyController::new(config, Instant::now()),
+            scheduler: BulkScheduler::new(SchedulerConfig::new(limit_bytes)),
+            piece_count: 0,
+            grants: BTreeMap::new(),
         };
-        let state = State { window, arrived_count: 0, started_count: 0, active_bytes: 0 };
-        Self { state: Mutex::new(state), has_changed: Condvar::new() }
+        Self { limit_bytes, state: Mutex::new(state), has_changed: Condvar::new() }
     }
 
-    /// Runs `request` in its turn, counting it as `length` bytes. One request is always admitted.
+    /// Returns the share of the disk that its commits leave to bulk transfers.
+    pub(super) fn get_share(&self, now: Instant) -> Share {
+        self.state.lock().controller.get_share(now)
+    }
+
+    /// Runs `request` in its turn, counting it as `length` bytes.
     pub(super) fn run_request(
         &self,
         length: usize,
         request: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
-        let mut state = self.state.lock();
-        let position = state.arrived_count;
-        state.arrived_count += 1;
-        self.has_changed.wait_while(&mut state, |state| {
-            let is_full = state.active_bytes + length > state.window.get_bytes(Instant::now());
-            position > state.started_count || state.active_bytes > 0 && is_full
-        });
-        state.started_count += 1;
-        state.active_bytes += length;
-        drop(state);
-        self.has_changed.notify_all();
+        let grant = self.wait_for_grant(length as u64);
         let result = request();
-        self.state.lock().active_bytes -= length;
+        self.state.lock().scheduler.complete_grant(Instant::now(), grant);
         self.has_changed.notify_all();
         result
+    }
+
+    fn wait_for_grant(&self, length: u64) -> Grant {
+        let mut state = self.state.lock();
+        state.piece_count += 1;
+        let own_number = state.piece_count;
+        state.scheduler.push_piece(get_deadline(Instant::now()), length, own_number);
+        loop {
+            let now = Instant::now();
+            let share = state.controller.get_share(now);
+            while let Some((number, grant)) = state.scheduler.poll_grant(now, share) {
+                state.grants.insert(number, grant);
+                self.has_changed.notify_all();
+            }
+            if let Some(grant) = state.grants.remove(&own_number) {
+                return grant;
+            }
+            match state.scheduler.poll_timeout(now, share) {
+                Some(timeout_at) => _ = self.has_changed.wait_until(&mut state, timeout_at),
+                None => self.has_changed.wait(&mut state),
+            }
+        }
+    }
+
+    /// With the whole limit, the device works on one piece while the next is submitted.
+    fn get_piece_bytes(&self) -> usize {
+        let (state, now) = (self.state.lock(), Instant::now());
+        let share = state.controller.get_share(now);
+        let window_bytes = state.scheduler.get_window_bytes(now, share, get_deadline(now));
+        let piece_bytes = window_bytes.min(self.limit_bytes / 2) as usize;
+        (piece_bytes / BLOCK_BYTES * BLOCK_BYTES).max(MAX_UNQUEUED_BYTES)
     }
 
     /// Calls `transfer` for consecutive ranges that cover `length` bytes.
@@ -141,11 +131,17 @@ impl BulkQueue {
         }
         let mut start = 0;
         while start < length {
-            let end = length.min(start + self.state.lock().window.get_piece_bytes(Instant::now()));
+            let end = length.min(start + self.get_piece_bytes());
             self.run_request(end - start, || transfer(start..end))?;
             start = end;
         }
         Ok(())
+    }
+
+    fn record_commit(&self, started_at: Instant, length: usize) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        let latency = (now - started_at).div_f64(1.0 + length as f64 / COMMIT_BYTES_PER_TARGET);
+        state.controller.record_latency(now, latency);
     }
 }
 
@@ -177,11 +173,12 @@ impl<F: File> File for QueuedFile<F> {
     }
 }
 
-/// A file that never waits in a [`BulkQueue`], and tells it how long its small commits take.
+/// A file that never waits in a [`BulkQueue`], and tells it how long its commits take.
 pub(super) struct TimedFile<F> {
     pub file: F,
     pub queue: Arc<BulkQueue>,
-    pub commit_started_at: Cell<Option<Instant>>,
+    /// The start and the length of the write that is not yet synced.
+    pub pending_commit: Cell<Option<(Instant, usize)>>,
 }
 
 impl<F: File> File for TimedFile<F> {
@@ -190,7 +187,7 @@ impl<F: File> File for TimedFile<F> {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.commit_started_at.set((bytes.len() <= MAX_UNQUEUED_BYTES).then(Instant::now));
+        self.pending_commit.set(Some((Instant::now(), bytes.len())));
         self.file.write_at(offset, bytes)
     }
 
@@ -200,9 +197,8 @@ impl<F: File> File for TimedFile<F> {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync()?;
-        if let Some(started_at) = self.commit_started_at.take() {
-            let now = Instant::now();
-            self.queue.state.lock().window.record_commit(now, now - started_at);
+        if let Some((started_at, length)) = self.pending_commit.take() {
+            self.queue.record_commit(started_at, length);
         }
         Ok(())
     }
@@ -245,36 +241,15 @@ mod tests {
     }
 
     #[test]
-    fn window_shrinks_to_its_minimum_while_commits_are_slow_and_recovers() {
-        let mut window = BulkQueue::new(2 << 20).state.into_inner().window;
-        let now = Instant::now();
-        let get_sizes = |window: &Window, now| (window.get_bytes(now), window.get_piece_bytes(now));
-        window.record_commit(now, TARGET_COMMIT_DURATION / 10);
-        (0..100).for_each(|_| window.record_commit(now, 2 * TARGET_COMMIT_DURATION));
-        assert_eq!(get_sizes(&window, now), (512 << 10, 512 << 10));
-        assert_eq!(get_sizes(&window, now + FEEDBACK_TIMEOUT), (2 << 20, 1 << 20));
-        (0..100).for_each(|_| window.record_commit(now, TARGET_COMMIT_DURATION / 2));
-        assert_eq!(get_sizes(&window, now), (2 << 20, 1 << 20));
-    }
-
-    #[test]
-    fn device_that_has_become_slow_regains_the_whole_window() {
-        let mut window = BulkQueue::new(2 << 20).state.into_inner().window;
-        let start = Instant::now();
-        window.record_commit(start, TARGET_COMMIT_DURATION / 10);
-        let sizes = [0, 1, 2].map(|period_index| {
-            let now = start + period_index * MINIMUM_PERIOD;
-            (0..100).for_each(|_| window.record_commit(now, 2 * TARGET_COMMIT_DURATION));
-            window.get_bytes(now)
-        });
-        assert_eq!(sizes, [512 << 10, 512 << 10, 2 << 20]);
-    }
-
-    #[test]
-    fn device_whose_commits_are_always_slow_keeps_the_whole_window() {
-        let mut window = BulkQueue::new(2 << 20).state.into_inner().window;
-        let now = Instant::now();
-        (0..100).for_each(|i| window.record_commit(now, (2 + i % 3) * TARGET_COMMIT_DURATION));
-        assert_eq!(window.get_bytes(now), 2 << 20);
+    fn slow_commits_shrink_a_transfer_that_has_time_more_than_one_that_is_due() {
+        let (queue, start) = (BulkQueue::new(2 << 20), Instant::now());
+        assert_eq!(queue.get_piece_bytes(), 1 << 20);
+        // Samples from the future keep the share constant, however slowly this test runs.
+        for latency in [Duration::ZERO, Duration::from_secs(1)] {
+            let now = start + Duration::from_hours(1) + latency;
+            queue.state.lock().controller.record_latency(now, latency);
+        }
+        let piece_bytes = run_with_deadline(Duration::from_hours(1), || queue.get_piece_bytes());
+        assert_eq!((piece_bytes, queue.get_piece_bytes()), (MAX_UNQUEUED_BYTES, 512 << 10));
     }
 }

@@ -10,7 +10,7 @@ mod real_fence;
 use std::io;
 
 pub use ballast::Ballast;
-pub use bulk::BulkQueue;
+pub use bulk::{BulkQueue, run_with_deadline};
 pub use memory::{Fault, MemoryFileSystem};
 pub use paused::PausedTask;
 pub use real::{LogTraffic, RealFileSystem};

@@ -6,11 +6,13 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use memmap2::{MmapMut, MmapOptions};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, FallocateFlags, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
+use tuplelog_bulk::Share;
 
 use super::bulk::{BulkQueue, QueuedFile, TimedFile};
 use super::{
@@ -72,6 +74,11 @@ impl RealFileSystem {
     /// may share. `traffic` says whether its frames do too.
     pub fn set_bulk_queue(&mut self, queue: Arc<BulkQueue>, traffic: LogTraffic) {
         self.bulk_queue = Some((queue, traffic));
+    }
+
+    /// Returns the share of the disk that its commits leave to bulk transfers.
+    pub fn get_bulk_share(&self, now: Instant) -> Share {
+        self.bulk_queue.as_ref().map_or(Share::FULL, |(queue, _)| queue.get_share(now))
     }
 
     /// Makes `ballast`, which other logs may share, reserve space for this log.
@@ -180,7 +187,7 @@ impl FileSystem for RealFileSystem {
         Ok(match self.bulk_queue.clone() {
             Some((queue, LogTraffic::Bulk)) => Box::new(QueuedFile { file, queue }),
             Some((queue, LogTraffic::Interactive)) => {
-                Box::new(TimedFile { file, queue, commit_started_at: None.into() })
+                Box::new(TimedFile { file, queue, pending_commit: None.into() })
             }
             None => Box::new(file),
         })

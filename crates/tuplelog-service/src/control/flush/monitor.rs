@@ -10,12 +10,14 @@ use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
 use tuplelog_state::control::{ControlState, Process};
 
-use super::FlushPacer;
+use super::FlushAdmission;
 use crate::control::clock::Uptime;
 use crate::control::holders::Holders;
 
 /// How often all processes are examined.
 const SCAN_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a process may take to learn of a suspension: a heartbeat and a lease renewal.
+const SUSPENSION_DELAY: Duration = Duration::from_secs(3);
 
 /// The last commit or open of a process.
 struct LastCommit {
@@ -84,7 +86,7 @@ impl FlushMonitor {
     pub fn build_status(
         &mut self,
         state: &ControlState,
-        pacer: &FlushPacer,
+        admission: &FlushAdmission,
         holders: &Holders,
         now: Uptime,
     ) -> FlushStatus {
@@ -106,11 +108,12 @@ impl FlushMonitor {
             self.slow_recoveries.values().map(|(report, _)| *report).collect();
         slow_recoveries.sort_by_key(|report| Reverse(report.replay_time));
         FlushStatus {
-            waiting_count: pacer.queue.count_flushes() as u64,
+            waiting_count: admission.waiting.len() as u64,
             bytes_per_second: bytes_per_second.ceil() as u64,
             round_time: Duration::try_from_secs_f64(round_bytes / bytes_per_second).ok(),
-            busy_bytes_per_second: pacer.throughput.get_bytes_per_second(),
-            suspension_time: pacer.estimate_suspension_time(suspension_bytes),
+            busy_bytes_per_second: admission.throughput.get_bytes_per_second(),
+            suspension_time: (admission.throughput.estimate_time(suspension_bytes))
+                .map(|time| time + SUSPENSION_DELAY),
             slow_recoveries,
         }
     }

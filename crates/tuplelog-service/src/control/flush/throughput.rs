@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use crate::control::clock::Uptime;
 
+/// The busy time after which stored bytes have half of their weight.
+const HALF_LIFE: Duration = Duration::from_secs(30);
+
 #[derive(Default)]
 pub(super) struct BusyThroughput {
     byte_count: f64,
@@ -12,11 +15,10 @@ pub(super) struct BusyThroughput {
 }
 
 impl BusyThroughput {
-    /// Counts a chunk that is stored now. Earlier ones lose half of their weight in each
-    /// `half_life` of busy time.
-    pub fn record_chunk(&mut self, length: u64, sent_at: Uptime, now: Uptime, half_life: Duration) {
-        let busy_time = now - sent_at.max(self.last_stored_at);
-        let weight = 0.5_f64.powf(busy_time.div_duration_f64(half_life));
+    /// Counts `length` bytes that were stored between `started_at` and `now`.
+    pub fn record_bytes(&mut self, length: u64, started_at: Uptime, now: Uptime) {
+        let busy_time = now - started_at.max(self.last_stored_at);
+        let weight = 0.5_f64.powf(busy_time.div_duration_f64(HALF_LIFE));
         self.byte_count = self.byte_count * weight + length as f64;
         self.busy_seconds = self.busy_seconds * weight + busy_time.as_secs_f64();
         self.last_stored_at = now;
@@ -24,6 +26,13 @@ impl BusyThroughput {
 
     pub fn last_stored_at(&self) -> Uptime {
         self.last_stored_at
+    }
+
+    /// Returns `None` if `byte_count` is positive and nothing has been measured.
+    pub fn estimate_time(&self, byte_count: u64) -> Option<Duration> {
+        let bytes_per_second =
+            if byte_count == 0 { 1 } else { self.get_bytes_per_second()?.max(1) };
+        Some(Duration::from_secs(byte_count.div_ceil(bytes_per_second)))
     }
 
     pub fn get_bytes_per_second(&self) -> Option<u64> {

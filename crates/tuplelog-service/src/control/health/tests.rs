@@ -67,7 +67,6 @@ impl Model {
                     (StoreId(peer as u64), LinkQuality::Latency(Duration::from_millis(latency_ms)))
                 };
                 let report = HealthReport {
-                    call_latencies: Default::default(),
                     links: (0..server_count)
                         .filter(|&peer| peer != index)
                         .map(measure_link)

@@ -1,7 +1,6 @@
 use tuplelog_protocol::call::CheckpointMark;
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::control::JobChange;
-use tuplelog_protocol::flush::FlushPriority;
 use tuplelog_protocol::ids::{CallHash, CheckpointId, Digest, Sequence};
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::limits::CHUNK_BYTES;
@@ -9,19 +8,16 @@ use tuplelog_protocol::limits::CHUNK_BYTES;
 use super::leases::start_job;
 use super::*;
 
-/// One server has four urgent chunks of this length in flight.
+/// One server admits 16 due flushes of this length.
 const LENGTH: u64 = CHUNK_BYTES as u64;
 
-fn create_request(opened: &Opened, priority: FlushPriority) -> FlushRequest {
-    let Opened { process, incarnation, .. } = *opened;
+fn request_admission(harness: &mut Harness) -> (FlushRequest, Origin) {
+    let Opened { process, incarnation, .. } =
+        harness.open_process(&format!("worker-{}", harness.request_count), None);
     let deadline = Duration::ZERO;
-    FlushRequest { process, incarnation, length: LENGTH, stored_bytes: 0, priority, deadline }
-}
-
-fn request_permit(harness: &mut Harness, priority: FlushPriority) -> (FlushRequest, Origin) {
-    let opened = harness.open_process(&format!("worker-{}", harness.request_count), None);
-    let request = create_request(&opened, priority);
-    (request, harness.send(ControlRequest::AcquireFlushPermit(request)))
+    let request =
+        FlushRequest { process, incarnation, length: LENGTH, stored_bytes: None, deadline };
+    (request, harness.send(ControlRequest::AdmitFlush(request)))
 }
 
 fn commit_checkpoint(harness: &mut Harness, request: FlushRequest, counter: u64) {
@@ -33,57 +29,42 @@ fn commit_checkpoint(harness: &mut Harness, request: FlushRequest, counter: u64)
 }
 
 #[test]
-fn window_and_rate_grow_with_server_count() {
-    for server_count in [1, 5] {
-        let mut harness = Harness::start(server_count);
-        (0..30).for_each(|_| _ = request_permit(&mut harness, FlushPriority::Background));
-        assert_eq!(harness.leader.replies.len(), 1);
-        harness.run_for_seconds(0.3);
-        assert_eq!(harness.leader.replies.len(), 2 * server_count as usize);
-        (0..30).for_each(|_| _ = request_permit(&mut harness, FlushPriority::Urgent));
-        assert_eq!(harness.leader.replies.len(), 4 * server_count as usize);
-    }
-}
-
-#[test]
-fn permit_ends_with_commit_disconnect_new_incarnation_or_timeout() {
+fn admission_ends_with_commit_disconnect_new_incarnation_or_timeout() {
     let mut harness = Harness::start(1);
     let first_name = format!("worker-{}", harness.request_count);
-    let requests =
-        [FlushPriority::Urgent; 8].map(|priority| request_permit(&mut harness, priority));
-    let count_permits = |harness: &Harness| harness.leader.replies.len();
+    let requests = [(); 20].map(|()| request_admission(&mut harness));
+    let count_admissions = |harness: &Harness| harness.leader.replies.len();
 
     commit_checkpoint(&mut harness, requests[2].0, 1);
-    assert_eq!(count_permits(&harness), 5);
+    assert_eq!(count_admissions(&harness), 17);
     harness.service.handle_disconnect(requests[1].1.connection);
     harness.run_for_seconds(0.1);
-    assert_eq!(count_permits(&harness), 6);
+    assert_eq!(count_admissions(&harness), 18);
     let open =
         Open { expected_incarnation: Incarnation(1), token: 2, ..build_open(&first_name, None) };
     harness.call_control(ControlRequest::Open(open, GUARD));
-    harness.run_for_seconds(4.0);
-    assert_eq!(count_permits(&harness), 7);
+    harness.run_for_seconds(9.0);
+    assert_eq!(count_admissions(&harness), 19);
     harness.run_for_seconds(1.5);
-    assert_eq!(count_permits(&harness), 8);
+    assert_eq!(count_admissions(&harness), 20);
 }
 
 #[test]
-fn repeated_request_gets_the_same_permit_again() {
+fn repeated_request_gets_the_same_admission_again() {
     let mut harness = Harness::start(1);
-    let [(request, _), ..] =
-        [FlushPriority::Urgent; 6].map(|priority| request_permit(&mut harness, priority));
+    let [(request, _), ..] = [(); 18].map(|()| request_admission(&mut harness));
     for _ in 0..8 {
-        assert_eq!(harness.call(ControlRequest::AcquireFlushPermit(request)), Ok(Response::Done));
+        assert_eq!(harness.call(ControlRequest::AdmitFlush(request)), Ok(Response::Done));
     }
-    assert_eq!(harness.leader.replies.len(), 4);
+    assert_eq!(harness.leader.replies.len(), 16);
 }
 
 #[test]
 fn request_past_the_end_of_its_checkpoint_is_invalid() {
     let mut harness = Harness::start(1);
-    let (request, _) = request_permit(&mut harness, FlushPriority::Urgent);
-    let request = FlushRequest { stored_bytes: LENGTH + 1, ..request };
-    let result = harness.call(ControlRequest::AcquireFlushPermit(request));
+    let (request, _) = request_admission(&mut harness);
+    let request = FlushRequest { stored_bytes: Some(LENGTH + 1), ..request };
+    let result = harness.call(ControlRequest::AdmitFlush(request));
     assert!(matches!(result, Err(Refusal::Invalid(_))));
 }
 
@@ -93,14 +74,13 @@ fn run_flush(harness: &mut Harness, rank: usize, chunk_count: u64) {
         process: harness.list_assignments(0)[rank].process,
         incarnation: Incarnation(1),
         length: chunk_count * LENGTH,
-        stored_bytes: 0,
-        priority: FlushPriority::Urgent,
+        stored_bytes: None,
         deadline: Duration::ZERO,
     };
-    for _ in 0..chunk_count {
-        harness.call(ControlRequest::AcquireFlushPermit(request)).unwrap();
+    for index in 1..=chunk_count {
+        harness.call(ControlRequest::AdmitFlush(request)).unwrap();
         harness.run_for_seconds(1.0);
-        request.stored_bytes += LENGTH;
+        request.stored_bytes = Some(index * LENGTH);
     }
     commit_checkpoint(harness, request, 1);
 }

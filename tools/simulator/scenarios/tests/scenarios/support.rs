@@ -98,7 +98,7 @@ pub fn is_fence(message: &Message) -> bool {
 }
 
 pub fn is_chunk_store(message: &Message) -> bool {
-    matches!(message.as_request(), Some(Request::StoreChunk(_)))
+    matches!(message.as_request(), Some(Request::StoreChunk(_) | Request::FlushChunk(..)))
 }
 
 pub fn is_checkpoint_commit(message: &Message) -> bool {
