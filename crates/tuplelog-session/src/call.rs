@@ -26,6 +26,14 @@ pub enum Call {
     ReadAll { template: Template, max_count: Option<u64> },
     /// Logs a value. The output is `Value`: the value of the first execution of this call.
     Record(Value),
+    /// Starts a sequence of calls that `AbortAttempt` may void. It has no sequence number, and the
+    /// output is `Done`, unless the log has an attempt that started here and was aborted. A replay
+    /// then skips those calls, and the output is the `Value` of the abort.
+    BeginAttempt,
+    /// Like `Record`, but removes the calls since `BeginAttempt` from the hash chain, so that a
+    /// changed program need not repeat them. Their effects stand, so the caller must know that they
+    /// have influenced no process, and must end this incarnation.
+    AbortAttempt(Value),
     /// Adds the process `name` to the job of the caller. The output is `Done`.
     Spawn { name: String, command: Vec<String> },
     /// Ends the logical process, and drops a checkpoint that is still uploading. The output is

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
+use bytes::Bytes;
 use tuplelog_protocol::call::{Determinant, LastCall};
 use tuplelog_protocol::control::Opened;
-use tuplelog_protocol::ids::ShardId;
+use tuplelog_protocol::ids::{CallHash, Sequence, ShardId};
 use tuplelog_protocol::message::Response;
 use tuplelog_protocol::space::Space;
 use tuplelog_protocol::tuple::Tuple;
@@ -44,6 +45,10 @@ pub(crate) struct Executor {
     space: Space,
     planner: Planner,
     last_call: LastCall,
+    /// The hash chain at the last `BeginAttempt`.
+    attempt_hash: CallHash,
+    /// Whether the remaining step is the record of an abort, whose hash is `attempt_hash`.
+    is_aborting: bool,
     current: Option<CurrentStep>,
     later_steps: VecDeque<Step>,
     output_shape: OutputShape,
@@ -62,6 +67,8 @@ impl Executor {
             space: opened.space.clone(),
             planner: Planner::new(&opened.space),
             last_call: LastCall::default(),
+            attempt_hash: CallHash::default(),
+            is_aborting: false,
             current: None,
             later_steps: VecDeque::new(),
             output_shape: OutputShape::Done,
@@ -107,8 +114,26 @@ impl Executor {
     }
 
     pub fn start_call(&mut self, call: Call) -> Result<(), Error> {
+        let is_begin = matches!(call, Call::BeginAttempt);
+        self.is_aborting = matches!(call, Call::AbortAttempt(_));
         self.output_shape = self.planner.plan_call(call, &mut self.later_steps)?;
+        if is_begin {
+            self.begin_attempt();
+        }
         Ok(())
+    }
+
+    /// If the log has an aborted attempt that starts here, drops its matches and repeats its abort.
+    fn begin_attempt(&mut self) {
+        self.attempt_hash = self.last_call.call_hash;
+        let Some((sequence, unfetched_count)) = self.log.skip_aborted_calls(self.last_call) else {
+            return;
+        };
+        let call = LastCall { sequence: Sequence(sequence.0 - 1), ..self.last_call };
+        let expectation = Expectation::default();
+        self.current = Some(CurrentStep { call, expectation, live: None, unfetched_count });
+        self.later_steps.push_back(Step::Record(Bytes::new()));
+        (self.is_aborting, self.output_shape) = (true, OutputShape::Value);
     }
 
     /// A process that finished before the frontier would drop calls that others have seen (R9).
@@ -176,7 +201,10 @@ impl Executor {
         expectation: Expectation,
     ) -> Result<(), Error> {
         let step = self.later_steps.pop_front().expect("the caller has seen the step");
-        let call = step.extend_chain(self.last_call, &mut self.hash_buffer);
+        let mut call = step.extend_chain(self.last_call, &mut self.hash_buffer);
+        if self.is_aborting {
+            call.call_hash = self.attempt_hash;
+        }
         let action = if self.has_completed_frontier() {
             ReplayAction::Execute
         } else {

@@ -90,6 +90,8 @@ impl Planner {
                 (Step::ReadAll { selector, candidates }, OutputShape::Tuples)
             }
             Call::Record(value) => (plan_record(value)?, OutputShape::Value),
+            Call::BeginAttempt => return Ok(OutputShape::Done),
+            Call::AbortAttempt(value) => (plan_record(value)?, OutputShape::Value),
             Call::Spawn { name, command } => (plan_spawn(name, command)?, OutputShape::Done),
         };
         steps.push_back(step);

@@ -11,6 +11,10 @@ use crate::fetch::Fetcher;
 use crate::gather::GatheredLog;
 use crate::step::Step;
 
+/// No attempt has more calls than this, which bounds the search for its abort. The longest is a
+/// collective of the largest group.
+const MAX_ATTEMPT_CALL_COUNT: u64 = 256;
+
 /// One logged take, read or `record` that has not been replayed yet.
 struct LoggedOutcome {
     sequence: Sequence,
@@ -66,6 +70,19 @@ impl ReplayLog {
 
     pub fn frontier(&self) -> Sequence {
         self.frontier
+    }
+
+    /// Drops the calls between `start` and the abort of an attempt that began there, if the log has
+    /// one. Returns the sequence number of the abort, and the number of matches of those calls.
+    ///
+    /// Only an abort repeats an earlier hash of the chain.
+    pub fn skip_aborted_calls(&mut self, start: LastCall) -> Option<(Sequence, u64)> {
+        let index = (self.outcomes.iter())
+            .take_while(|outcome| outcome.sequence.0 <= start.sequence.0 + MAX_ATTEMPT_CALL_COUNT)
+            .position(|outcome| outcome.call_hash == start.call_hash)?;
+        let sequence = self.outcomes[index].sequence;
+        self.rows.retain(|(_, row)| row.sequence >= sequence);
+        Some((sequence, self.outcomes.drain(..index).map(|outcome| outcome.match_count).sum()))
     }
 
     /// Compares `call`, which is the identity of `step` and is not past the frontier, with the log.

@@ -122,6 +122,7 @@ pub(crate) fn describe_call(call: &Call) -> history::Call {
         Call::Record(value) => history::Call::Record(get_integer(value)),
         Call::Spawn { name, .. } => history::Call::Spawn(name.clone()),
         Call::Finish => history::Call::Finish,
+        Call::BeginAttempt | Call::AbortAttempt(_) => unreachable!("no collective fails"),
     }
 }
 

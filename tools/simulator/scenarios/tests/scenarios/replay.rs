@@ -71,6 +71,38 @@ fn replay_repeats_empty_results_and_recorded_values() {
 }
 
 #[test]
+fn replay_skips_aborted_attempts_and_checks_the_calls_around_them() {
+    let mut cluster = Cluster::default();
+    let producer = cluster.open_process("producer");
+    (0..4).for_each(|index| cluster.put_tuple(producer, &make_item(index)));
+    let expect_value = |index| Ok(CallOutput::Value(Value::Int(index)));
+    let begin_attempt = |cluster: &mut Cluster, aborted_count| {
+        let worker = cluster.open_process("worker");
+        assert_eq!(cluster.take_tuple(worker, &item_template()), make_item(0));
+        for index in 0..aborted_count {
+            assert_eq!(cluster.run_call(worker, Call::BeginAttempt), expect_value(index));
+        }
+        assert_eq!(cluster.run_call(worker, Call::BeginAttempt), Ok(CallOutput::Done));
+        worker
+    };
+    for index in 0..2 {
+        let worker = begin_attempt(&mut cluster, index);
+        cluster.put_tuple(worker, &make_large_tuple(1));
+        assert_eq!(cluster.take_tuple(worker, &item_template()), make_item(index + 1));
+        let abort = Call::AbortAttempt(Value::Int(index));
+        assert_eq!(cluster.run_call(worker, abort), expect_value(index));
+    }
+
+    for _ in 0..2 {
+        let worker = begin_attempt(&mut cluster, 2);
+        assert_eq!(cluster.take_tuple(worker, &item_template()), make_item(3));
+    }
+    let worker = begin_attempt(&mut cluster, 2);
+    let result = cluster.run_call(worker, make_take(large_template()));
+    assert!(matches!(result, Err(Error::Divergence { .. })), "{result:?}");
+}
+
+#[test]
 fn put_is_dropped_when_repeated_to_a_new_leader() {
     let mut cluster = Cluster::default();
     let worker = cluster.open_process("worker");
