@@ -19,6 +19,7 @@ pub fn convert_error(py: Python<'_>, error: &Error) -> PyErr {
         Error::Configuration(_) => "ConfigurationError",
         Error::Forked => "ForkedError",
         Error::LogTrimmed { .. }
+        | Error::Suspended { .. }
         | Error::Refused(_)
         | Error::Interrupted
         | Error::InvalidResponse(_) => "Error",

@@ -212,7 +212,9 @@ impl Admin {
             let current = request_variant!(self, request => Job)?;
             let is_in_effect = match change {
                 JobChange::Suspend { .. } => current.state != JobState::Running,
-                JobChange::Resume => current.state == JobState::Running,
+                JobChange::Resume | JobChange::UnverifiedResume => {
+                    current.state == JobState::Running
+                }
                 JobChange::Cancel => current.state == JobState::Cancelled,
             };
             if is_in_effect || current.state == JobState::Finished || current.revision == revision {

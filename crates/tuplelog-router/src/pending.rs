@@ -103,7 +103,9 @@ impl PendingRequest {
                 if self.target.is_some()
                     && matches!(
                         **request,
-                        ControlRequest::AdmitFlush(_) | ControlRequest::PollAssignments { .. }
+                        ControlRequest::AdmitFlush(_)
+                            | ControlRequest::AwaitVerification(_)
+                            | ControlRequest::PollAssignments { .. }
                     ) =>
             {
                 config.max_query_interval

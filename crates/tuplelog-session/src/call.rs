@@ -34,6 +34,9 @@ pub enum Call {
     /// changed program need not repeat them. Their effects stand, so the caller must know that they
     /// have influenced no process, and must end this incarnation.
     AbortAttempt(Value),
+    /// Logs whether the job is suspending. The output is `Value`, a bool. From then on the suspension
+    /// waits for a checkpoint with `Durability::Final`, and for no other.
+    IsSuspendRequested,
     /// Adds the process `name` to the job of the caller. The output is `Done`.
     Spawn { name: String, command: Vec<String> },
     /// Ends the logical process, and drops a checkpoint that is still uploading. The output is

@@ -11,7 +11,7 @@ use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::flush::MAX_FLUSH_DEADLINE;
-use tuplelog_protocol::ids::{CheckpointId, Digest};
+use tuplelog_protocol::ids::{CheckpointId, Digest, Sequence};
 use tuplelog_protocol::peer::{CallFootprint, CheckpointCopy, CheckpointLabel};
 
 use crate::agent::AgentEvent;
@@ -31,6 +31,8 @@ pub enum Durability {
     Eventual,
     /// It waits for the commit. No peer has a copy before that (R19).
     Immediate,
+    /// Like `Immediate`, for `suspend`: after the commit the session fails with `Error::Suspended`.
+    Final,
 }
 
 #[derive(Clone)]
@@ -42,7 +44,15 @@ pub(crate) struct SavedCheckpoint {
     pub saved_at: Instant,
     /// Whether its flush may have been put off since before a suspension began.
     pub is_deferred: bool,
-    durability: Durability,
+    pub durability: Durability,
+    usage: Usage,
+}
+
+/// The state after a replayed call. It is stored only if the retention limit needs it (R18).
+struct ReplayedCheckpoint {
+    last_call: LastCall,
+    footprint: CallFootprint,
+    data: Bytes,
     usage: Usage,
 }
 
@@ -55,6 +65,10 @@ pub(crate) struct Checkpointer {
     sharing: Option<PeerReplication>,
     /// A peer checkpoint of an earlier incarnation, until the frontier call has been checked.
     restored: Option<(CheckpointCopy, Usage)>,
+    /// The last checkpoint of the replay, until the program saves a newer one.
+    replayed: Option<ReplayedCheckpoint>,
+    /// The usage after each call of a standby, any of which may become the trim point.
+    standby_usages: Vec<(Sequence, Usage)>,
     newest: Option<SavedCheckpoint>,
     /// The footprint of the last call.
     footprint: CallFootprint,
@@ -79,6 +93,8 @@ impl Checkpointer {
             recovery_monitor: None,
             sharing: context.options.peer_checkpoints.map(|_| PeerReplication::default()),
             restored: None,
+            replayed: None,
+            standby_usages: Vec::new(),
             newest: None,
             footprint: CallFootprint::default(),
             last_counter: 0,
@@ -90,22 +106,46 @@ impl Checkpointer {
         }
     }
 
-    pub fn record_call(&mut self, Expectation { determinant_count, shard_count, .. }: Expectation) {
+    pub fn record_call(&mut self, context: &Context, sequence: Sequence, expectation: Expectation) {
+        let Expectation { determinant_count, shard_count, .. } = expectation;
         self.footprint = CallFootprint { determinant_count, shard_count };
         self.schedule.record_call(determinant_count);
+        if context.is_standby() && determinant_count > 0 {
+            self.standby_usages.push((sequence, self.schedule.get_usage(context.now)));
+        }
     }
 
     /// Learns that the replay starts from `copy`, which is newer than the durable checkpoint.
     pub fn record_restored(&mut self, copy: CheckpointCopy) {
         let usage = self.schedule.record_restore(&copy.header);
         self.footprint = copy.header.label.footprint;
+        self.standby_usages.push((copy.header.label.last_call.sequence, usage));
         self.restored = Some((copy, usage));
     }
 
-    /// Forgets the restored peer checkpoint if the original has committed it, or a newer one, while this
-    /// session was a standby. Its flush would be refused (R3).
-    pub fn discard_restored_before(&mut self, min_id: CheckpointId) {
-        self.restored.take_if(|(copy, _)| copy.header.label.id < min_id);
+    /// Adopts the trim point of a promotion, which the original may have advanced while this session was
+    /// a standby (R23). An older checkpoint is forgotten, because its flush would be refused (R3).
+    pub fn handle_promotion(&mut self, opened: &Opened) {
+        let trim_point = opened.checkpoint.map(|manifest| manifest.mark).unwrap_or_default();
+        self.restored.take_if(|(copy, _)| copy.header.label.id < opened.min_peer_checkpoint);
+        self.replayed.take_if(|replayed| replayed.last_call.sequence <= trim_point.sequence);
+        let mut usages = std::mem::take(&mut self.standby_usages).into_iter();
+        if let Some((_, usage)) = usages.rfind(|&(sequence, _)| sequence <= trim_point.sequence) {
+            self.schedule.record_trim(usage);
+        }
+    }
+
+    /// Keeps `data`, the state after the replayed call `last_call`, without storing it (R8).
+    pub fn keep_replayed(&mut self, now: Instant, last_call: LastCall, data: Bytes) {
+        let (footprint, usage) = (self.footprint, self.schedule.get_usage(now));
+        self.replayed = Some(ReplayedCheckpoint { last_call, footprint, data, usage });
+    }
+
+    /// A replay may end in the middle of a step, where the program cannot save its state. So it keeps a
+    /// checkpoint as often as the retention limit would have made one due.
+    pub fn is_due_in_replay(&self) -> bool {
+        let kept_usage = self.replayed.as_ref().map(|replayed| replayed.usage);
+        self.schedule.is_due_for_retention(kept_usage)
     }
 
     /// Starts to check the replay budget, makes a restored peer checkpoint the first of this
@@ -128,8 +168,9 @@ impl Checkpointer {
         durability: Durability,
     ) -> CheckpointId {
         assert!(self.restored.is_none(), "a live process has adopted its restored checkpoint");
+        self.replayed = None;
         let is_urgent =
-            std::mem::take(&mut self.is_due_for_suspension) || durability == Durability::Immediate;
+            std::mem::take(&mut self.is_due_for_suspension) || durability != Durability::Eventual;
         let usage = self.schedule.record_checkpoint_start(context.now, data.len() as u64);
         let checkpoint = self.add_checkpoint(context, last_call, data, usage);
         checkpoint.durability = durability;
@@ -180,16 +221,24 @@ impl Checkpointer {
         })
     }
 
+    /// Returns whether the newest checkpoint has committed.
+    pub fn is_flushed(&self) -> bool {
+        self.last_counter == self.committed_counter
+    }
+
     fn get_unflushed(&self) -> Option<&SavedCheckpoint> {
         self.newest.as_ref().filter(|_| self.last_counter > self.committed_counter)
     }
 
     /// Offers the newest checkpoint to the agent, and starts its flush, if either is due.
     pub fn advance(&mut self, context: &mut Context) {
+        if context.is_held {
+            return;
+        }
         if let Some(monitor) = &mut self.recovery_monitor {
             monitor.check_budget(context, &self.schedule);
         }
-        let is_flushed = self.last_counter == self.committed_counter;
+        let is_flushed = self.is_flushed();
         if let Some(sharing) = &mut self.sharing {
             let may_share =
                 |newest: &&SavedCheckpoint| is_flushed || newest.durability == Durability::Eventual;
@@ -313,7 +362,7 @@ impl Checkpointer {
         let was_released = self.newest.is_none() && self.last_counter > self.committed_counter;
         let is_due = self.is_due_for_suspension
             || was_released
-            || schedule.is_due_for_retention()
+            || schedule.is_due_for_retention(None)
             || (can_use_newer && schedule.is_due_for_replay(now))
             || (!is_flushing && schedule.is_due_for_space(now, context.router.get_pressure(now)));
         if is_due {
@@ -323,14 +372,24 @@ impl Checkpointer {
     }
 
     /// Returns whether the process may log more determinants. At the retention limit it must wait
-    /// for a flush (R18); without a checkpoint to flush, waiting would never end.
-    pub fn has_retention_capacity(&self, context: &Context) -> Result<bool, Error> {
+    /// for a flush (R18); without a checkpoint to flush, waiting would never end. A program that was
+    /// told to save none may then use the whole limit from that answer on.
+    pub fn has_retention_capacity(&mut self, context: &Context) -> Result<bool, Error> {
         let retained_bytes = self.schedule.get_retained_bytes();
         let limit_bytes = self.schedule.get_retention_limit_bytes();
         if retained_bytes > limit_bytes && self.get_unflushed().is_none() && self.restored.is_none()
         {
-            let process = context.get_name();
-            return Err(Error::RetentionLimit { process, retained_bytes, limit_bytes });
+            let Some(ReplayedCheckpoint { last_call, footprint, data, usage }) =
+                self.replayed.take()
+            else {
+                if self.schedule.measure_bytes_since_declined() <= limit_bytes {
+                    return Ok(true);
+                }
+                let process = context.get_name();
+                return Err(Error::RetentionLimit { process, retained_bytes, limit_bytes });
+            };
+            self.add_checkpoint(context, last_call, data, usage).label.footprint = footprint;
+            self.urgent_counter = self.last_counter;
         }
         // A blocked take admits overdue puts, which would use up the space of the flush.
         let must_yield = self.flusher.needs_disk_space()

@@ -36,7 +36,11 @@ pub(crate) enum Purpose {
     Checkpoint(CheckpointRequest),
     Finish,
     Lease,
-    Report,
+    /// Waits for the other processes of a resumed job (R26).
+    Verification,
+    /// The incarnation waits for its commit, so that no call precedes it (R19).
+    FrontierReport,
+    LiveReport,
     ReportStrings,
     ReportSlowRecovery,
     RenewFlush,
@@ -83,6 +87,10 @@ pub(crate) struct Context {
     /// Present until the promotion, which starts `incarnation`.
     pub standby: Option<AssignmentId>,
     pub open_token: u64,
+    /// Whether nothing may go beyond the log, because the job has not been verified yet (R26).
+    pub is_held: bool,
+    /// Whether the program has asked for `is_suspend_requested`, and so will call `suspend`.
+    pub is_cooperative: bool,
     pub router: Router,
     pub backpressure: Backpressure,
     pub rollback_detector: RollbackDetector,
@@ -114,6 +122,8 @@ impl Context {
             incarnation: Incarnation::default(),
             standby: options.standby.filter(|_| options.mode == OpenMode::Recover),
             open_token: 0,
+            is_held: false,
+            is_cooperative: false,
             router: Router::new(0, random.u64(..)),
             backpressure: Backpressure::default(),
             rollback_detector: RollbackDetector::default(),
@@ -132,6 +142,10 @@ impl Context {
         self.open_token = opened.lineage.get_current_token();
         self.incarnation =
             if self.is_standby() { opened.incarnation.next() } else { opened.incarnation };
+        if let Some(run) = opened.run.filter(|_| opened.is_held && !self.is_read_only()) {
+            self.is_held = true;
+            self.send_control(ControlRequest::AwaitVerification(run), Purpose::Verification);
+        }
     }
 
     pub fn is_standby(&self) -> bool {
@@ -162,7 +176,9 @@ impl Context {
             Request::FlushChunk(..) => true,
             _ => matches!(
                 purpose,
-                Purpose::Watch { .. } | Purpose::Checkpoint(CheckpointRequest::Admission)
+                Purpose::Watch { .. }
+                    | Purpose::Verification
+                    | Purpose::Checkpoint(CheckpointRequest::Admission)
             ),
         };
         let unanswered_since = (!may_block).then_some(self.now);

@@ -47,6 +47,10 @@ pub enum Error {
     )]
     AlreadyFinished { process: String },
 
+    /// `suspend` has committed its checkpoint.
+    #[error("process {process:?} has called `suspend`; exit, and another worker continues it")]
+    Suspended { process: String },
+
     /// The log of the process is at its limit, and no checkpoint is in progress.
     #[error(
         "process {process:?} retains {retained_bytes} bytes since its last checkpoint; the limit \
@@ -118,6 +122,6 @@ pub enum DivergenceCause {
     MissingDeterminant,
     #[error("the logged call timed out, but the call now has no timeout")]
     TimeoutRemoved,
-    #[error("the program finished before it had repeated these calls")]
+    #[error("the program finished or suspended before it had repeated these calls")]
     EarlyFinish,
 }

@@ -185,8 +185,9 @@ impl Executor {
             // The limit cannot apply during replay, when the program is unable to checkpoint (R8).
             if self.has_completed_frontier() && !context.is_standby() {
                 self.check_writable(context)?;
-                if expectation.determinant_count > 0
-                    && !checkpointer.has_retention_capacity(context)?
+                if context.is_held
+                    || (expectation.determinant_count > 0
+                        && !checkpointer.has_retention_capacity(context)?)
                 {
                     return Ok(None);
                 }
@@ -262,7 +263,7 @@ impl Executor {
                 self.tuples.push(tuple.map_err(|cause| Error::InvalidResponse(cause.to_string()))?);
             }
         }
-        checkpointer.record_call(current.expectation);
+        checkpointer.record_call(context, current.call.sequence, current.expectation);
         self.statistics.replayed_call_count += u64::from(is_replayed);
         self.last_call = current.call;
         self.current = None;

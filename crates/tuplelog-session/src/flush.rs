@@ -15,7 +15,7 @@ use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::Request;
 
 use crate::assembly::DigestBuilder;
-use crate::checkpoint::SavedCheckpoint;
+use crate::checkpoint::{Durability, SavedCheckpoint};
 use crate::context::{CheckpointRequest, Context, Purpose};
 use crate::upload::split_into_chunks;
 
@@ -71,7 +71,8 @@ impl CheckpointUpload {
 
     /// Sends the first chunk that is not stored, or else the manifest.
     fn send_request(&mut self, context: &mut Context, deadline: Duration) {
-        let SavedCheckpoint { label, ref data, digest, is_deferred, .. } = self.checkpoint;
+        let SavedCheckpoint { label, ref data, digest, is_deferred, durability, .. } =
+            self.checkpoint;
         let length = data.len() as u64;
         if let Some((shard, store)) = self.unstored.front().cloned() {
             let request = match length {
@@ -90,7 +91,9 @@ impl CheckpointUpload {
             digest: digest.unwrap_or_else(|| self.digest.finish()),
         };
         let process = context.process;
-        let request = if is_deferred {
+        let request = if durability == Durability::Final {
+            ControlRequest::CommitFinalCheckpoint { process, manifest }
+        } else if is_deferred || context.is_cooperative {
             ControlRequest::CommitDeferredCheckpoint { process, manifest }
         } else {
             ControlRequest::CommitCheckpoint { process, manifest }

@@ -73,6 +73,7 @@ impl Opening {
             expected_incarnation,
             token: self.token,
             assignment: options.assignment.map(|assignment| assignment.epoch),
+            worker: options.worker,
         };
         let guard = match options.assignment {
             Some(assignment) => OpenGuard::Process(assignment.process),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tuplelog_protocol::cluster::WorkerLocation;
+use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::space::SpaceSettings;
 
@@ -33,6 +34,8 @@ pub struct SessionOptions {
     /// mode `Recover`, the session then replays without a fence, and promotes the worker before it
     /// changes anything.
     pub standby: Option<AssignmentId>,
+    /// The assigned process of the worker, also if this session opens another one.
+    pub worker: Option<ProcessId>,
     /// Present if the driver can reach an agent, which keeps peer checkpoints.
     pub peer_checkpoints: Option<PeerCheckpointConfig>,
     /// Where the program runs, for `status`.
@@ -61,6 +64,7 @@ impl SessionOptions {
             space_settings: SpaceSettings::default(),
             assignment: None,
             standby: None,
+            worker: None,
             peer_checkpoints: None,
             location: WorkerLocation::default(),
             mode: OpenMode::default(),

@@ -73,6 +73,7 @@ impl Planner {
             Call::PutAndTakeEach(tuples, templates) => {
                 return self.plan_put_and_take_each(tuples, &templates, steps);
             }
+            Call::IsSuspendRequested => unreachable!("the process replaces it by a `Record`"),
             Call::Finish => return Ok(OutputShape::Done),
             Call::Take { template, timeout } => {
                 (self.plan_selection(&template, Access::Take, 1, timeout)?, OutputShape::Tuple)

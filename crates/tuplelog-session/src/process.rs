@@ -3,9 +3,13 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened, RecoveryProgress};
-use tuplelog_protocol::ids::{CheckpointId, ShardId};
+use tuplelog_protocol::control::{
+    ControlRequest, ControlResponse, JobRun, Opened, RecoveryProgress,
+};
+use tuplelog_protocol::ids::{CheckpointId, Incarnation, JobId, ShardId};
 use tuplelog_protocol::message::{Refusal, Response};
+use tuplelog_protocol::peer::CheckpointLabel;
+use tuplelog_protocol::value::Value;
 
 use crate::agent::{AgentEvent, AgentRequest};
 use crate::call::{Call, CallOutput};
@@ -33,6 +37,10 @@ pub(crate) enum Stage {
     Idle,
     Calling,
     Promoting(PromotionCause),
+    /// A `finish` waits for the other processes of a resumed job (R26).
+    Held,
+    /// The checkpoint of `suspend` is being flushed.
+    Suspending,
     Finishing,
     Finished,
 }
@@ -40,16 +48,26 @@ pub(crate) enum Stage {
 pub(crate) struct Process {
     pub stage: Stage,
     pub executor: Executor,
+    pub run: Option<JobRun>,
+    pub group_job: Option<JobId>,
+    pub is_format_2_space: bool,
     checkpointer: Checkpointer,
     supervision: Supervision,
     long_strings: LongStringReporter,
-    /// Present in the stage `Restoring`.
+    /// Present in the stage `Restoring`, until the frontier is known.
     restore: Option<Box<Restore>>,
-    /// Present in the stage `Promoting`.
+    /// Present in the rest of that stage.
+    opened_event: Option<Event>,
+    /// Present in the stage `Promoting`, until the frontier is known.
     promotion: Option<Box<PendingPromotion>>,
     /// The durable checkpoint at the open, or the peer checkpoint that was restored instead.
     restored_id: Option<CheckpointId>,
+    /// The label of that peer checkpoint.
+    restored_label: Option<CheckpointLabel>,
     has_reported_live: bool,
+    /// A suspension with a lower revision ended before the open.
+    job_revision: u64,
+    is_suspend_requested: bool,
     /// Present in the stage `Finishing`, if the session has an agent.
     relay_finish_at: Option<Instant>,
 }
@@ -63,13 +81,20 @@ impl Process {
         Self {
             stage: Stage::Restoring,
             executor,
+            run: opened.run,
+            group_job: opened.group_job,
+            is_format_2_space: opened.is_format_2_space,
             checkpointer: Checkpointer::new(context, opened),
             supervision,
             long_strings: LongStringReporter::default(),
             restore: Some(Box::new(restore)),
+            opened_event: None,
             promotion: None,
             restored_id: opened.checkpoint.map(|manifest| manifest.mark.id),
+            restored_label: None,
             has_reported_live: false,
+            job_revision: opened.job_revision,
+            is_suspend_requested: false,
             relay_finish_at: None,
         }
     }
@@ -90,9 +115,13 @@ impl Process {
         self.stage = Stage::Promoting(cause);
     }
 
-    pub fn start_call(&mut self, context: &mut Context, call: Call) -> Result<(), Error> {
+    pub fn start_call(&mut self, context: &mut Context, mut call: Call) -> Result<(), Error> {
         if matches!(call, Call::Finish) {
             return self.start_finish(context);
+        }
+        if call == Call::IsSuspendRequested {
+            context.is_cooperative = true;
+            call = Call::Record(Value::Bool(self.is_suspend_requested));
         }
         if !context.is_read_only() {
             self.long_strings.collect_strings(context.now, &call);
@@ -110,6 +139,10 @@ impl Process {
         self.supervision.handle_call_start(context);
         if context.is_standby() {
             self.start_promotion(context, PromotionCause::Finish);
+            return Ok(());
+        }
+        if context.is_held {
+            self.stage = Stage::Held;
             return Ok(());
         }
         context.cancel(|_| true);
@@ -132,11 +165,19 @@ impl Process {
         context: &mut Context,
         data: Bytes,
         durability: Durability,
-    ) -> Option<CheckpointId> {
+    ) -> Result<Option<CheckpointId>, Error> {
         self.supervision.handle_call_end(context.now);
+        if durability == Durability::Final {
+            self.executor.check_finish(context)?;
+            self.supervision.handle_call_start(context);
+            self.stage = Stage::Suspending;
+        }
         let last_call = self.executor.last_call();
-        self.can_checkpoint(context)
-            .then(|| self.checkpointer.start(context, last_call, data, durability))
+        if !self.can_checkpoint(context) {
+            self.checkpointer.keep_replayed(context.now, last_call, data);
+            return Ok(None);
+        }
+        Ok(Some(self.checkpointer.start(context, last_call, data, durability)))
     }
 
     pub fn release_checkpoint(&mut self, context: &Context) {
@@ -144,9 +185,17 @@ impl Process {
     }
 
     pub fn is_checkpoint_due(&self, context: &Context, now: Instant) -> bool {
-        self.stage == Stage::Idle
-            && self.can_checkpoint(context)
-            && self.checkpointer.is_due(context, now)
+        if self.stage != Stage::Idle || context.options.mode == OpenMode::ReadOnlyReplay {
+            return false;
+        }
+        let is_due = match self.can_checkpoint(context) {
+            true => self.checkpointer.is_due(context, now),
+            false => self.checkpointer.is_due_in_replay(),
+        };
+        if !is_due {
+            self.checkpointer.schedule.record_negative_answer();
+        }
+        is_due
     }
 
     pub fn set_computing(&mut self, now: Instant, is_computing: bool) {
@@ -181,7 +230,14 @@ impl Process {
                 let promotion = self.promotion.as_mut().expect("a promotion outlasts its commit");
                 let opened = promotion.handle_commit(context, response)?;
                 self.supervision = Supervision::start(context, &opened);
-                self.checkpointer.discard_restored_before(opened.min_peer_checkpoint);
+                // The lineage that the standby saw may have lacked the report of the original (R19).
+                if let Some(CheckpointLabel { open_token, last_call, .. }) = self.restored_label
+                    && !opened.lineage.contains(open_token, last_call.sequence)
+                {
+                    let current = opened.incarnation;
+                    return Err(context.convert_refusal(Refusal::Fenced { current }));
+                }
+                self.checkpointer.handle_promotion(&opened);
             }
             Purpose::Gather => match (&mut self.restore, &mut self.promotion) {
                 (Some(restore), _) => restore.handle_response(context, shard, response)?,
@@ -197,6 +253,8 @@ impl Process {
             }
             Purpose::DeclineHint
             | Purpose::HealthCheck
+            | Purpose::FrontierReport
+            | Purpose::LiveReport
             | Purpose::ReportStrings
             | Purpose::RenewFlush
             | Purpose::ReportSlowRecovery => {}
@@ -216,17 +274,30 @@ impl Process {
             Purpose::Checkpoint(request) => {
                 expect_done(shard, &response)?;
                 self.checkpointer.handle_acknowledgement(context, request);
+                if self.stage == Stage::Suspending && self.checkpointer.is_flushed() {
+                    return Err(Error::Suspended { process: context.get_name() });
+                }
             }
             Purpose::Finish => {
                 expect_done(shard, &response)?;
                 self.complete_finish(context);
             }
             Purpose::Lease => {
-                if let Response::LeaseRenewed { suspension_revision: Some(revision) } = response {
+                let Response::LeaseRenewed { suspension_revision } = response else {
+                    return Ok(());
+                };
+                self.is_suspend_requested = suspension_revision >= Some(self.job_revision);
+                if let Some(revision) = suspension_revision {
                     self.checkpointer.handle_suspension(revision);
                 }
             }
-            Purpose::Report => self.supervision.handle_report_acknowledgement(context),
+            Purpose::Verification => {
+                expect_done(shard, &response)?;
+                context.is_held = false;
+                if self.stage == Stage::Held {
+                    self.start_finish(context)?;
+                }
+            }
         }
         Ok(())
     }
@@ -259,14 +330,16 @@ impl Process {
         }
     }
 
-    pub fn poll_timeout(&self) -> Option<Instant> {
+    pub fn poll_timeout(&self, context: &Context) -> Option<Instant> {
         let Self { executor, supervision, .. } = self;
         let timeouts = [
             executor.poll_timeout(),
             executor.fetcher.poll_timeout(),
             supervision.poll_timeout(),
             self.restore.as_ref().and_then(|restore| restore.poll_timeout()),
-            self.checkpointer.poll_timeout().filter(|_| self.stage != Stage::Finishing),
+            self.checkpointer
+                .poll_timeout()
+                .filter(|_| self.stage != Stage::Finishing && !context.is_held),
             self.long_strings.poll_timeout(),
             self.relay_finish_at,
         ];
@@ -285,7 +358,7 @@ impl Process {
                 }
                 output.map(Event::CallCompleted)
             }
-            Stage::Idle => None,
+            Stage::Idle | Stage::Held | Stage::Suspending => None,
             Stage::Promoting(_) | Stage::Finishing | Stage::Finished => return Ok(()),
         };
         if let Some(event) = event {
@@ -300,7 +373,7 @@ impl Process {
             && self.executor.has_reached_frontier()
         {
             self.has_reported_live = true;
-            self.supervision.report_progress(context, RecoveryProgress::Live);
+            report_progress(context, RecoveryProgress::Live, Purpose::LiveReport);
             if !context.is_read_only() {
                 self.checkpointer.handle_frontier(context);
             }
@@ -311,13 +384,15 @@ impl Process {
 
     /// Continues what the promotion has held up, once that is complete.
     fn poll_promotion(&mut self, context: &mut Context) -> Result<(), Error> {
-        let (Stage::Promoting(cause), Some(promotion)) = (self.stage, &mut self.promotion) else {
+        if let Some(log) = self.promotion.as_mut().and_then(|promotion| promotion.poll_log()) {
+            self.promotion = None;
+            report_frontier(context, &log);
+            self.executor.extend_replay(context, log);
+        }
+        let Stage::Promoting(cause) = self.stage else { return Ok(()) };
+        if self.promotion.is_some() || is_reporting_frontier(context) {
             return Ok(());
-        };
-        let Some(log) = promotion.poll_log() else { return Ok(()) };
-        self.promotion = None;
-        self.report_frontier(context, &log);
-        self.executor.extend_replay(context, log);
+        }
         match cause {
             PromotionCause::Call => self.stage = Stage::Calling,
             PromotionCause::Checkpoint => {
@@ -329,23 +404,23 @@ impl Process {
         Ok(())
     }
 
-    fn report_frontier(&mut self, context: &mut Context, log: &GatheredLog) {
-        let (frontier, replay_bytes) = (log.get_frontier(), log.measure_match_bytes());
-        let progress = RecoveryProgress::Replaying { frontier, replay_bytes };
-        self.supervision.report_progress(context, progress);
+    fn poll_restore(&mut self, context: &mut Context) -> Result<Option<Event>, Error> {
+        if let Some(restore) = &mut self.restore
+            && let Some((source, log)) = restore.poll_result(context, &mut self.executor.fetcher)?
+        {
+            self.start_replay(context, source, log);
+        }
+        Ok(self.opened_event.take_if(|_| !is_reporting_frontier(context)))
     }
 
-    fn poll_restore(&mut self, context: &mut Context) -> Result<Option<Event>, Error> {
-        let restore = self.restore.as_mut().expect("the stage is `Restoring`");
-        let Some((source, log)) = restore.poll_result(context, &mut self.executor.fetcher)? else {
-            return Ok(None);
-        };
+    fn start_replay(&mut self, context: &mut Context, source: Source, log: GatheredLog) {
         self.restore = None;
         let restored_checkpoint = match source {
             Source::Durable(data) => data,
             Source::Peer(copy) => {
                 let (id, data) = (copy.header.label.id, copy.data.clone());
                 if self.restored_id.replace(id) != Some(id) {
+                    self.restored_label = Some(copy.header.label);
                     self.checkpointer.record_restored(copy);
                 }
                 Some(data)
@@ -353,8 +428,29 @@ impl Process {
         };
         let length = restored_checkpoint.as_ref().map_or(0, Bytes::len);
         self.executor.statistics.checkpoint_bytes = length as u64;
-        self.report_frontier(context, &log);
+        report_frontier(context, &log);
         self.executor.start_replay(context, log);
-        Ok(Some(Event::Opened { restored_checkpoint }))
+        self.opened_event = Some(Event::Opened { restored_checkpoint });
+    }
+}
+
+fn report_frontier(context: &mut Context, log: &GatheredLog) {
+    let progress = RecoveryProgress::Replaying {
+        frontier: log.get_frontier(),
+        replay_bytes: log.measure_match_bytes(),
+        restore_point: log.restore_point.sequence,
+    };
+    report_progress(context, progress, Purpose::FrontierReport);
+}
+
+fn is_reporting_frontier(context: &Context) -> bool {
+    context.has_pending(|purpose| matches!(purpose, Purpose::FrontierReport))
+}
+
+fn report_progress(context: &mut Context, progress: RecoveryProgress, purpose: Purpose) {
+    let Context { process, incarnation, .. } = *context;
+    if incarnation > Incarnation(1) && !context.is_read_only() {
+        let request = ControlRequest::ReportRecovery { process, incarnation, progress };
+        context.send_control(request, purpose);
     }
 }

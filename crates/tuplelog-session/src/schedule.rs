@@ -74,6 +74,8 @@ pub(crate) struct CheckpointSchedule {
     computing_since: Option<Instant>,
     /// When the program was last told that a checkpoint is due, if it has made no call since.
     due_answered_at: Cell<Option<Instant>>,
+    /// The retained bytes of `usage` when the program was last told that no checkpoint is due.
+    declined_bytes: Cell<u64>,
     /// The usage that the newest checkpoint covers, committed or not.
     started_usage: Usage,
     /// The usage that the last committed checkpoint covers. Retention counts from here (R18).
@@ -98,6 +100,7 @@ impl CheckpointSchedule {
             usage: Usage::default(),
             computing_since: None,
             due_answered_at: Cell::new(None),
+            declined_bytes: Cell::new(0),
             started_usage: Usage::default(),
             committed_usage: Usage::default(),
             committed_at: now,
@@ -148,6 +151,21 @@ impl CheckpointSchedule {
     /// Starts to time the serialization of a checkpoint.
     pub fn record_due_answer(&self, now: Instant) {
         self.due_answered_at.set(Some(now));
+    }
+
+    /// Learns that the program was told that no checkpoint is due.
+    pub fn record_negative_answer(&self) {
+        self.declined_bytes.set(self.usage.retained_bytes);
+    }
+
+    /// Returns the retained bytes that follow the last negative answer.
+    pub fn measure_bytes_since_declined(&self) -> u64 {
+        self.usage.retained_bytes - self.declined_bytes.get()
+    }
+
+    /// Learns that another incarnation has committed a checkpoint that covers `usage`.
+    pub fn record_trim(&mut self, usage: Usage) {
+        (self.started_usage, self.committed_usage) = (usage, usage);
     }
 
     /// Returns the usage that a checkpoint of the current state covers.
@@ -243,8 +261,9 @@ impl CheckpointSchedule {
 
     /// Returns whether a checkpoint is due even if one is uploading. Otherwise a program that
     /// follows the schedule could reach the retention limit with nothing to wait for.
-    pub fn is_due_for_retention(&self) -> bool {
-        self.is_near_retention_limit(self.usage - self.started_usage)
+    /// `kept_usage` is that of a checkpoint of the replay, which has not been started.
+    pub fn is_due_for_retention(&self, kept_usage: Option<Usage>) -> bool {
+        self.is_near_retention_limit(self.usage - kept_usage.unwrap_or(self.started_usage))
     }
 
     /// Returns whether a checkpoint is due in order to shorten the replay.
@@ -313,7 +332,7 @@ impl CheckpointSchedule {
         amount >= limit * self.due_fraction
     }
 
-    fn get_usage(&self, now: Instant) -> Usage {
+    pub fn get_usage(&self, now: Instant) -> Usage {
         let elapsed = self.computing_since.map_or(Duration::ZERO, |since| now - since);
         Usage { compute_time: self.usage.compute_time + elapsed, ..self.usage }
     }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId, Sequence, StoreId};
+use tuplelog_protocol::ids::{CheckpointId, Incarnation, JobId, ProcessId, Sequence, StoreId};
 use tuplelog_protocol::limits::MAX_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::{Channel, Refusal, ServerMessage};
 use tuplelog_protocol::tuple::{ArgumentError, validate_name};
@@ -82,7 +82,7 @@ impl Session {
     }
 
     /// Starts to store `data` as the state after the last call, and returns the id of the
-    /// checkpoint. During replay, and in a standby, it does nothing and returns `None` (R8).
+    /// checkpoint. During replay, and in a standby, it stores nothing and returns `None` (R8).
     ///
     /// It replaces any checkpoint whose upload has not started. It is durable once
     /// [`Event::CheckpointCommitted`] names this id or a higher one.
@@ -95,9 +95,9 @@ impl Session {
         assert!(durability == Durability::Eventual || !self.needs_promotion(), "R24 is violated");
         let (process, context) = self.get_idle_process(now)?;
         check_length("checkpoint", data.len(), MAX_CHECKPOINT_BYTES)?;
-        let id = process.start_checkpoint(context, data, durability);
+        let result = process.start_checkpoint(context, data, durability);
         self.stall_monitor.start_checking(now);
-        Ok(id)
+        result.inspect_err(|error| self.fail(error.clone()))
     }
 
     /// Drops the data of the newest checkpoint if nothing needs it on this machine, so that the next
@@ -203,6 +203,22 @@ impl Session {
     /// Returns the incarnation, or 0 before the open has committed.
     pub fn incarnation(&self) -> Incarnation {
         self.context.incarnation
+    }
+
+    /// Returns the job that created the process, itself or through a worker. It never changes, and is
+    /// `None` for a job that is older than control format 3.
+    pub fn group_job(&self) -> Option<JobId> {
+        self.process.as_ref()?.group_job
+    }
+
+    /// Returns whether the space is older than control format 3.
+    pub fn is_format_2_space(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.is_format_2_space)
+    }
+
+    /// Returns how often the job of the process, or of its worker, had been resumed at the open.
+    pub fn resume_count(&self) -> Option<u64> {
+        Some(self.process.as_ref()?.run?.resume_count)
     }
 
     /// Returns the sequence number of the last completed call.
@@ -349,7 +365,7 @@ impl Endpoint for Session {
         let timeouts = [
             self.context.router.poll_timeout(),
             self.stall_monitor.poll_timeout(),
-            self.process.as_ref().and_then(Process::poll_timeout),
+            self.process.as_ref().and_then(|process| process.poll_timeout(&self.context)),
         ];
         timeouts.into_iter().flatten().min().filter(|_| self.is_active())
     }

@@ -161,7 +161,7 @@ fn list_awaited_requests(
             | Purpose::ReportStrings
             | Purpose::RenewFlush
             | Purpose::ReportSlowRecovery
-            | Purpose::Report => {
+            | Purpose::LiveReport => {
                 return None;
             }
             Purpose::Watch { slot } => {

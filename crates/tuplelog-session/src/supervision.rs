@@ -1,13 +1,12 @@
-//! What a process tells the control shard about itself: that it runs, and how far it has recovered.
+//! What a process tells the control shard about itself: that it runs.
 //!
 //! No call waits for any of this, so the data path continues without the control shard.
 
-use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::{LeaseHolder, WorkerActivity};
-use tuplelog_protocol::control::{ControlRequest, Opened, RecoveryProgress};
-use tuplelog_protocol::ids::{Incarnation, JobId};
+use tuplelog_protocol::control::Opened;
+use tuplelog_protocol::ids::JobId;
 use tuplelog_protocol::message::ServerRequest;
 
 use crate::context::{Context, Purpose};
@@ -31,8 +30,6 @@ pub(crate) struct Supervision {
     heartbeat_at: Option<Instant>,
     /// When the program last got control back, or `None` during the open or a call.
     call_ended_at: Option<Instant>,
-    /// The first report is in flight. They go one at a time so that they apply in order.
-    reports: VecDeque<RecoveryProgress>,
 }
 
 impl Supervision {
@@ -45,7 +42,6 @@ impl Supervision {
             renew_at: may_renew.then_some(context.now),
             heartbeat_at: (opened.uses_standbys && !context.is_read_only()).then_some(context.now),
             call_ended_at: None,
-            reports: VecDeque::new(),
         };
         supervision.handle_timeout(context);
         supervision
@@ -91,27 +87,5 @@ impl Supervision {
             WorkerActivity { location: context.options.location.clone(), time_since_call };
         let request = ServerRequest::RenewLease(holder, self.job, Some(activity));
         context.send_to_any_server(request, Purpose::Lease);
-    }
-
-    pub fn report_progress(&mut self, context: &mut Context, progress: RecoveryProgress) {
-        if context.incarnation == Incarnation(1) || context.is_read_only() {
-            return;
-        }
-        self.reports.push_back(progress);
-        if self.reports.len() == 1 {
-            self.send_first_report(context);
-        }
-    }
-
-    pub fn handle_report_acknowledgement(&mut self, context: &mut Context) {
-        self.reports.pop_front();
-        self.send_first_report(context);
-    }
-
-    fn send_first_report(&self, context: &mut Context) {
-        let Some(&progress) = self.reports.front() else { return };
-        let Context { process, incarnation, .. } = *context;
-        let request = ControlRequest::ReportRecovery { process, incarnation, progress };
-        context.send_control(request, Purpose::Report);
     }
 }

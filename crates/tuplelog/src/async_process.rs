@@ -155,7 +155,7 @@ impl AsyncProcess {
         durability: Durability,
     ) -> Result<()> {
         self.check_no_exchange()?;
-        if durability == Durability::Immediate && self.inspect_session(Session::needs_promotion) {
+        if durability != Durability::Eventual && self.inspect_session(Session::needs_promotion) {
             let start = |session: &mut Session| session.start_promotion(Instant::now());
             self.driver.get()?.run(start, |_, progress| progress.output.take()).await?;
         }

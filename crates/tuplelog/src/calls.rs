@@ -157,6 +157,19 @@ define_calls! {
         async { process.checkpoint_and_wait(read_restart_file(path.into()).await?).await }
     }
 
+    /// Returns whether the job is being suspended. The answer is logged, so the program may branch on
+    /// it. A suspension waits until a process that has called this calls [`suspend`](Self::suspend).
+    fn is_suspend_requested() -> bool {
+        process.run_call(Call::IsSuspendRequested, |output| Some(expect_value(output)? == Value::Bool(true)))
+    }
+
+    /// Commits `data` as a durable checkpoint after which there is nothing to replay, so any program
+    /// that can read it may continue the process. The worker must then exit: later calls fail with
+    /// [`Error::Suspended`](crate::Error::Suspended). In a running job, it is started again.
+    fn suspend(data: impl Into<Bytes>) -> () {
+        process.run_checkpoint(data.into(), Durability::Final)
+    }
+
     /// Ends the logical process, and frees its log and checkpoints. Its name cannot be opened again.
     fn finish() -> () {
         process.run_call(Call::Finish, expect_done)

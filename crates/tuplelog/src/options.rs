@@ -9,7 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use std::{env, fmt};
 
 use tuplelog_protocol::cluster::WorkerLocation;
-use tuplelog_protocol::job::environment;
+use tuplelog_protocol::job::{AssignmentId, environment};
 use tuplelog_protocol::space::SpaceSettings;
 use tuplelog_session::{OpenMode, PeerCheckpointConfig, SessionOptions};
 use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer};
@@ -179,10 +179,12 @@ impl OpenOptions {
         let agent_socket = own_variables(environment::AGENT_SOCKET).map(PathBuf::from);
         let peer_config = PeerCheckpointConfig::new(UNIX_EPOCH.elapsed().unwrap_or_default());
         let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let worker_assignment = parse_variable::<AssignmentId>(variables, environment::ASSIGNMENT)?;
         let options = SessionOptions {
             location: WorkerLocation { host, pid: std::process::id() },
             space_settings: self.space_settings.clone(),
             assignment: parse_variable(&own_variables, environment::ASSIGNMENT)?,
+            worker: worker_assignment.map(|assignment| assignment.process),
             standby: parse_variable(&standby_variables, environment::ASSIGNMENT)?,
             mode: self.mode.or(default_mode).unwrap_or_default(),
             peer_checkpoints: agent_socket.is_some().then_some(peer_config),

@@ -123,6 +123,7 @@ pub(crate) fn describe_call(call: &Call) -> history::Call {
         Call::Spawn { name, .. } => history::Call::Spawn(name.clone()),
         Call::Finish => history::Call::Finish,
         Call::BeginAttempt | Call::AbortAttempt(_) => unreachable!("no collective fails"),
+        Call::IsSuspendRequested => unreachable!("no simulated program stops cooperatively"),
     }
 }
 

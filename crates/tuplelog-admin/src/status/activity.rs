@@ -8,7 +8,8 @@ use tuplelog_protocol::call::Access;
 use tuplelog_protocol::control::RecoveryProgress;
 use tuplelog_protocol::ids::{JobId, ProcessId, ShardId, ShardKind, SpaceId};
 use tuplelog_protocol::inspect::{
-    Inspection, KeyRate, ProcessFilter, ProcessState, ProcessSummary, Report, ShardActivity,
+    Inspection, JobSummary, KeyRate, ProcessFilter, ProcessState, ProcessSummary, Report,
+    ShardActivity,
 };
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::key::{FieldKey, StringTable, TemplateKey};
@@ -36,6 +37,8 @@ pub struct ActivityReport {
     pub unassigned_process_count: usize,
     /// The processes that have crashed and are not live again.
     pub recoveries: Vec<RecoveryRow>,
+    /// The resumed jobs that wait until their processes have checked their logs.
+    pub held_jobs: Vec<HeldJobRow>,
     /// The templates that processes wait for, those with the most processes first.
     pub blocked: Vec<BlockedRow>,
     /// The processes that the blocked ones may be waiting for, the longest without a call first.
@@ -67,6 +70,19 @@ pub struct RecoveryRow {
     pub replay_call_count: Option<u64>,
     /// The size of the tuples that it replays, once it has gathered them.
     pub replay_bytes: Option<u64>,
+}
+
+/// A resumed job whose processes may not go beyond their logs yet.
+#[derive(Clone, Debug, Serialize)]
+pub struct HeldJobRow {
+    /// The job.
+    pub job: JobId,
+    /// The name of its space.
+    pub space: String,
+    /// The number of processes that have yet to check their logs.
+    pub awaited_count: u64,
+    /// The names of the first few of those.
+    pub awaited_processes: Vec<String>,
 }
 
 /// The processes that wait for one template.
@@ -162,7 +178,7 @@ struct Names {
     processes: BTreeMap<ProcessId, ProcessSummary>,
     spaces: BTreeMap<SpaceId, String>,
     long_strings: StringTable,
-    running_jobs: BTreeSet<JobId>,
+    running_jobs: BTreeMap<JobId, JobSummary>,
 }
 
 impl Names {
@@ -176,7 +192,7 @@ impl Names {
         Ok(Self {
             has_control_answered: true,
             long_strings: StringTable::new(),
-            running_jobs: jobs.iter().map(|job| job.id).collect(),
+            running_jobs: jobs.into_iter().map(|job| (job.id, job)).collect(),
             processes: processes.into_iter().map(|process| (process.id, process)).collect(),
             spaces: spaces.into_iter().map(|space| (space.id, space.name)).collect(),
         })
@@ -195,7 +211,7 @@ impl Names {
     /// The processes of a stopped job are pending too, but do not wait for a slot.
     fn needs_slot(&self, process: &ProcessSummary) -> bool {
         process.state == ProcessState::Pending
-            && process.job.is_some_and(|job| self.running_jobs.contains(&job))
+            && process.job.is_some_and(|job| self.running_jobs.contains_key(&job))
     }
 
     /// Returns the names of the space and of the process.
@@ -225,6 +241,7 @@ fn summarize_activity(names: &Names, activity: &ShardActivity) -> ActivityReport
             .filter(|process| names.needs_slot(process))
             .count(),
         recoveries: processes.filter_map(|process| describe_recovery(names, process)).collect(),
+        held_jobs: names.running_jobs.values().filter_map(describe_held_job).collect(),
         blocked: group_blocked_calls(names, activity),
         stragglers: list_stragglers(names.processes.values(), &activity.blocked),
         retention: rank_retention(names, activity),
@@ -243,16 +260,22 @@ fn list_blocked_spaces(names: &Names, activity: &ShardActivity) -> Vec<String> {
     spaces.into_iter().filter(|&(_, is_blocked)| is_blocked).map(|(name, _)| name.clone()).collect()
 }
 
+fn describe_held_job(job: &JobSummary) -> Option<HeldJobRow> {
+    (job.unverified_count > 0).then(|| HeldJobRow {
+        job: job.id,
+        space: job.space.clone(),
+        awaited_count: job.unverified_count,
+        awaited_processes: job.unverified_names.clone(),
+    })
+}
+
 fn describe_recovery(names: &Names, process: &ProcessSummary) -> Option<RecoveryRow> {
     let awaits_start = process.state == ProcessState::Starting || names.needs_slot(process);
     let replay = match (process.state, process.replay) {
         (
             ProcessState::Recovering,
-            Some(RecoveryProgress::Replaying { frontier, replay_bytes }),
-        ) => {
-            let start = process.checkpoint.map_or(0, |manifest| manifest.mark.sequence.0);
-            Some((frontier.0.saturating_sub(start), replay_bytes))
-        }
+            Some(RecoveryProgress::Replaying { frontier, replay_bytes, restore_point }),
+        ) => Some((frontier.0.saturating_sub(restore_point.0), replay_bytes)),
         (ProcessState::Recovering, _) => None,
         _ if awaits_start && process.incarnation.0 > 0 => None,
         _ => return None,

@@ -8,7 +8,9 @@ mod links;
 mod report;
 mod stragglers;
 
-pub use activity::{ActivityReport, BlockedRow, KeyRow, RecoveryRow, RetentionRow, get_activity};
+pub use activity::{
+    ActivityReport, BlockedRow, HeldJobRow, KeyRow, RecoveryRow, RetentionRow, get_activity,
+};
 pub use flushes::{FlushReport, SlowRecoveryRow};
 use futures_util::future::join_all;
 pub use health::{describe_agents, describe_servers, get_status};

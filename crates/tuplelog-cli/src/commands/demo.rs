@@ -250,7 +250,7 @@ impl Monitor<'_> {
         let (checkpoint_bytes, checkpoint_sequence) = (old.checkpoint.as_ref())
             .map_or((0, Sequence(0)), |manifest| (manifest.length, manifest.mark.sequence));
         let (frontier, replayed_bytes) = match new.replay {
-            Some(RecoveryProgress::Replaying { frontier, replay_bytes }) => {
+            Some(RecoveryProgress::Replaying { frontier, replay_bytes, .. }) => {
                 (frontier, replay_bytes)
             }
             _ => (checkpoint_sequence, 0),

@@ -88,6 +88,7 @@ impl Overview {
         });
         let sections = [
             Some(self.format_summary()),
+            format_section("Resumed jobs that wait for replays", &activity.held_jobs),
             format_section("Recoveries in progress", &activity.recoveries),
             format_section("Recoveries that would exceed their budget", &activity.slow_recoveries),
             format_section("Servers", &status.servers),

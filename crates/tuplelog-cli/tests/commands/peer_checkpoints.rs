@@ -12,19 +12,25 @@ use crate::support::{Background, TestCluster, wait_until};
 /// Makes a checkpoint longer than the window of a transfer.
 const REPETITION_COUNT: usize = 400_000;
 const DIRECTORY_VARIABLE: &str = "RESTORED_DIRECTORY";
+/// While this file exists, a new worker does not open its process.
+const OPEN_BARRIER_FILE: &str = "barrier";
 
 /// Like `support::run_worker`, with a large checkpoint after each term. It writes the sum that it
 /// restored to a file with the name of its incarnation, and crashes at the term 13.
 #[test]
 #[ignore = "this is the worker of the other tests"]
 fn run_worker() {
+    let directory = std::env::var(DIRECTORY_VARIABLE).unwrap();
+    while std::fs::exists(format!("{directory}/{OPEN_BARRIER_FILE}")).unwrap() {
+        std::fs::write(format!("{directory}/{OPEN_BARRIER_FILE}-reached"), "").unwrap();
+        std::thread::sleep(Duration::from_millis(20));
+    }
     let mut process = tuplelog::open().unwrap();
     let rank = process.rank().unwrap();
     let mut sum = process.restored_checkpoint().map_or(0, |bytes| {
         assert!(bytes == bytes[..8].repeat(REPETITION_COUNT));
         i64::from_le_bytes(bytes[..8].try_into().unwrap())
     });
-    let directory = std::env::var(DIRECTORY_VARIABLE).unwrap();
     std::fs::write(format!("{directory}/{rank}-{}", process.incarnation()), sum.to_string())
         .unwrap();
     loop {
@@ -197,4 +203,27 @@ fn failing_job_flushes_the_checkpoint_of_a_blocked_survivor() {
 
     fixture.cluster.expect_exit("job attach test", 1);
     assert_eq!(fixture.describe_process()["checkpoint_sequence"], 2);
+}
+
+#[test]
+fn worker_that_crashes_during_its_restore_leaves_the_peer_checkpoint_usable() {
+    let fixture = Fixture::start("");
+    let (cluster, directory) = (&fixture.cluster, fixture.restored_directory.path());
+    (1..=2).for_each(|sum| fixture.increment_sum(sum));
+    let agent = fixture.describe_process()["agent"].as_str().unwrap().to_owned();
+    std::fs::write(directory.join(OPEN_BARRIER_FILE), "").unwrap();
+    cluster.find_worker("worker-0").handle.send_signal(Signal::KILL);
+    let reached_path = directory.join(format!("{OPEN_BARRIER_FILE}-reached"));
+    wait_until("the second worker has started", || reached_path.exists().then_some(()));
+
+    // The second incarnation waits for its paused agent, and so never reports a frontier.
+    cluster.0.pause_node(&agent).unwrap();
+    std::fs::remove_file(directory.join(OPEN_BARRIER_FILE)).unwrap();
+    wait_until("it has opened", || (fixture.describe_process()["incarnation"] == 2).then_some(()));
+    cluster.find_worker("worker-0").handle.send_signal(Signal::KILL);
+    cluster.0.resume_node(&agent).unwrap();
+
+    assert!(!directory.join("0-2").exists());
+    assert_eq!(fixture.wait_for_restored_sum(3), 2);
+    fixture.finish_job(3);
 }

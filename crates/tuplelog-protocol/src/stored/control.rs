@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::control_format::AddedIn;
 use crate::ids::{AssignmentEpoch, FeedVersion, Incarnation, ProcessId, Sequence, SpaceId};
 use crate::space::SpaceSettings;
 use crate::stored::call::CheckpointMark;
@@ -45,6 +46,9 @@ pub struct Open {
     pub token: u64,
     /// The assignment of a worker that an agent started.
     pub assignment: Option<AssignmentEpoch>,
+    /// The assigned process of the worker that opens this one, under whatever name.
+    #[serde(with = "AddedIn::<3>")]
+    pub worker: Option<ProcessId>,
 }
 
 /// Makes a standby the assignment of its process, unless the standby has ended (R22).
@@ -79,6 +83,9 @@ pub enum RecoveryProgress {
         frontier: Sequence,
         /// The bytes of the tuples that the determinants name.
         replay_bytes: u64,
+        /// The last call that the restored checkpoint includes.
+        #[serde(with = "AddedIn::<3>")]
+        restore_point: Sequence,
     },
     /// The replay has reached the frontier call.
     Live,
@@ -92,10 +99,12 @@ pub enum JobChange {
         /// How long to wait for the checkpoints.
         timeout: Duration,
     },
-    /// Starts the unfinished processes of a suspended or failed job.
-    Resume,
+    /// A `Resume` without R26, as formats 1 and 2 logged it.
+    UnverifiedResume,
     /// Stops and finishes the processes.
     Cancel,
+    /// Starts the unfinished processes of a suspended or failed job.
+    Resume,
 }
 
 /// What an operator does to a server.

@@ -172,4 +172,6 @@ pub enum ProcessState {
     Failed,
     /// It has finished.
     Finished,
+    /// It has called `suspend`.
+    Suspended,
 }

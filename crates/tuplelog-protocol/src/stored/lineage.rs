@@ -15,8 +15,8 @@ const MAX_INCARNATION_COUNT: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Ancestor {
     open_token: u64,
-    /// The frontier that the next incarnation has reported.
-    frontier: Option<Sequence>,
+    /// The last call that had completed when the next incarnation took over, once that has reported.
+    last_completed: Option<Sequence>,
 }
 
 /// The last incarnations of a process, oldest first.
@@ -26,21 +26,21 @@ pub struct Lineage(Vec<Ancestor>);
 impl Lineage {
     /// Adds a new current incarnation.
     pub fn add_incarnation(&mut self, open_token: u64) {
-        // Without a report, nobody knows at which call the last incarnation took over.
-        if let Some(index) = self.0.len().checked_sub(2)
-            && self.0[index].frontier.is_none()
-        {
-            self.0.remove(index);
+        // An incarnation neither calls nor saves a checkpoint before its report has committed.
+        if let [.., Ancestor { last_completed: None, .. }, _] = self.0[..] {
+            self.0.pop();
         } else if self.0.len() == MAX_INCARNATION_COUNT {
             self.0.remove(0);
         }
-        self.0.push(Ancestor { open_token, frontier: None });
+        self.0.push(Ancestor { open_token, last_completed: None });
     }
 
-    /// Records the `frontier` that the current incarnation has gathered.
-    pub fn record_frontier(&mut self, frontier: Sequence) {
+    /// Records the `frontier` that the current incarnation has gathered. That call had completed only
+    /// if it is the `restore_point`.
+    pub fn record_frontier(&mut self, frontier: Sequence, restore_point: Sequence) {
         if let [.., predecessor, _] = &mut self.0[..] {
-            predecessor.frontier.get_or_insert(frontier);
+            let last_completed = restore_point.max(Sequence(frontier.0.saturating_sub(1)));
+            predecessor.last_completed.get_or_insert(last_completed);
         }
     }
 
@@ -54,7 +54,7 @@ impl Lineage {
     pub fn contains(&self, open_token: u64, sequence: Sequence) -> bool {
         self.0.iter().any(|ancestor| {
             ancestor.open_token == open_token
-                && ancestor.frontier.is_none_or(|frontier| sequence < frontier)
+                && ancestor.last_completed.is_none_or(|last| sequence <= last)
         })
     }
 }
@@ -69,10 +69,10 @@ mod tests {
         [10, 20].into_iter().for_each(|token| lineage.add_incarnation(token));
         assert!(lineage.contains(10, Sequence(9)) && !lineage.contains(11, Sequence(1)));
 
-        lineage.record_frontier(Sequence(5));
+        lineage.record_frontier(Sequence(5), Sequence(2));
         [30, 40].into_iter().for_each(|token| lineage.add_incarnation(token));
 
         assert!(lineage.contains(10, Sequence(4)) && !lineage.contains(10, Sequence(5)));
-        assert!(!lineage.contains(20, Sequence(1)) && lineage.contains(30, Sequence(9)));
+        assert!(lineage.contains(20, Sequence(9)) && !lineage.contains(30, Sequence(1)));
     }
 }

@@ -45,6 +45,10 @@ pub enum ControlRequest {
     /// Like `CommitCheckpoint`, for one that may be older than the current suspension of the job,
     /// which therefore keeps waiting for the process.
     CommitDeferredCheckpoint { process: ProcessId, manifest: CheckpointManifest },
+    /// Commits the checkpoint of `suspend`. The exit of the worker is then no failure.
+    CommitFinalCheckpoint { process: ProcessId, manifest: CheckpointManifest },
+    /// Waits until the processes of a resumed job have checked their logs (R26). It is not logged.
+    AwaitVerification(JobRun),
     /// Adds the process `name` to the job of the caller (R15).
     Spawn { header: CallHeader, name: String, command: Vec<String> },
     /// Ends a logical process (R10).
@@ -163,4 +167,22 @@ pub struct Opened {
     pub lineage: Lineage,
     /// The last `spawn` of the process (R15).
     pub last_call: LastCall,
+    /// The run of the job of the process, or else of `group_job`.
+    pub run: Option<JobRun>,
+    /// Whether the incarnation must wait for the verification of `run` (R26).
+    pub is_held: bool,
+    /// The job that created the process, itself or through a worker, unless that job is older than
+    /// control format 3. It never changes.
+    pub group_job: Option<JobId>,
+    /// Whether the space is older than control format 3.
+    pub is_format_2_space: bool,
+}
+
+/// A job from its submission or one resume until the next resume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct JobRun {
+    /// The job.
+    pub job: JobId,
+    /// The number of resumes before this run.
+    pub resume_count: u64,
 }

@@ -115,6 +115,11 @@ pub struct JobSummary {
     pub pending_count: u64,
     /// The number of incarnations after the first, over all its processes.
     pub restart_count: u64,
+    /// The number of processes that have yet to check their logs after a resume. The others wait for
+    /// them (R26).
+    pub unverified_count: u64,
+    /// The names of the first few of those.
+    pub unverified_names: Vec<String>,
 }
 
 /// Selects processes.

@@ -246,6 +246,8 @@ impl ControlRequest {
             | Self::AdmitFlush(_)
             | Self::CommitDeferredCheckpoint { .. }
             | Self::CommitCheckpoint { .. }
+            | Self::CommitFinalCheckpoint { .. }
+            | Self::AwaitVerification(_)
             | Self::Spawn { .. }
             | Self::Finish { .. }
             | Self::SubmitJob { .. }

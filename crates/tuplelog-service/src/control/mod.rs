@@ -22,6 +22,7 @@ mod suspensions;
 #[cfg(test)]
 mod tests;
 mod validation;
+mod verifications;
 
 use std::time::{Duration, Instant};
 
@@ -47,6 +48,7 @@ use self::scheduler::Scheduler;
 use self::servers::ServerMonitor;
 use self::standbys::Standbys;
 use self::suspensions::Suspensions;
+use self::verifications::Verifications;
 use crate::{ConnectionId, Leader, Origin, Service};
 
 /// How often leases and timeouts are checked.
@@ -71,6 +73,7 @@ pub struct ControlService {
     flushes: FlushAdmission,
     flush_monitor: FlushMonitor,
     suspensions: Suspensions,
+    verifications: Verifications,
     /// Planning waits for these, so that it never works from an outdated placement.
     unapplied_cluster_command_count: usize,
     is_expiry_unapplied: bool,
@@ -99,6 +102,7 @@ impl Service for ControlService {
             flushes: FlushAdmission::default(),
             flush_monitor: FlushMonitor::default(),
             suspensions: Suspensions::default(),
+            verifications: Verifications::default(),
             unapplied_cluster_command_count: 0,
             is_expiry_unapplied: false,
         }
@@ -151,6 +155,7 @@ impl Service for ControlService {
         if let Some(origin) = origin {
             leader.reply(origin, output.result);
         }
+        self.verifications.answer_ended(leader);
         for agent in output.changed_agents {
             self.polls.answer_agent(leader, agent);
         }
@@ -213,6 +218,7 @@ impl Service for ControlService {
         self.check_standbys(leader);
         self.check_leases(leader);
         self.check_suspensions(leader);
+        self.verifications.handle_tick(leader, now);
         for report in self.progress.find_hung_workers(leader.state(), &self.leases, now) {
             leader.propose(self.scheduler.judge_exit(leader.state(), report), None);
         }
@@ -244,10 +250,18 @@ impl ControlService {
                 Command::ReportRecovery { process, incarnation, progress }
             }
             Request::CommitCheckpoint { process, manifest } => {
-                Command::CommitCheckpoint { process, manifest }
+                let is_progress = leader.state().is_new_state(process, &manifest);
+                Command::CommitCheckpoint { process, manifest, is_progress }
             }
             Request::CommitDeferredCheckpoint { process, manifest } => {
-                Command::CommitDeferredCheckpoint { process, manifest }
+                let is_progress = leader.state().is_new_state(process, &manifest);
+                Command::CommitDeferredCheckpoint { process, manifest, is_progress }
+            }
+            Request::CommitFinalCheckpoint { process, manifest } => {
+                Command::CommitFinalCheckpoint { process, manifest }
+            }
+            Request::AwaitVerification(run) => {
+                return self.verifications.handle_request(leader, origin, run);
             }
             Request::Spawn { header, name, command } => Command::Spawn { header, name, command },
             Request::Finish { process, incarnation } => Command::Finish { process, incarnation },

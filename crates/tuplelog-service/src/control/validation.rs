@@ -50,6 +50,7 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
             })
         }
         ControlRequest::CommitCheckpoint { manifest, .. }
+        | ControlRequest::CommitFinalCheckpoint { manifest, .. }
         | ControlRequest::CommitDeferredCheckpoint { manifest, .. } => {
             validate_checkpoint_length(manifest.length)
         }

@@ -137,21 +137,18 @@ fn calls_before_the_frontier_are_local_and_a_frontier_put_is_sent_again() {
 }
 
 #[test]
-fn progress_is_reported_in_order_without_delaying_the_replay() {
+fn end_of_the_replay_is_reported_without_delaying_the_program() {
     let mut recording = Recording::new();
     recording.run_call(try_take(), Vec::new());
     let mut script = recording.recover();
     script.start_call(try_take());
     assert_eq!(script.take_output(), CallOutput::Tuple(None));
-    let replaying = RecoveryProgress::Replaying { frontier: Sequence(1), replay_bytes: 0 };
-    for expected in [replaying, RecoveryProgress::Live] {
-        let [report] = script.take_matching(is_report).try_into().unwrap();
-        let request = report.get_control_request();
-        assert!(
-            matches!(request, ControlRequest::ReportRecovery { progress, .. } if *progress == expected)
-        );
-        script.reply(&report, Response::Done);
-    }
+    let [report] = script.take_matching(is_report).try_into().unwrap();
+    let request = report.get_control_request();
+    assert!(matches!(
+        request,
+        ControlRequest::ReportRecovery { progress: RecoveryProgress::Live, .. }
+    ));
 }
 
 #[test]

@@ -80,6 +80,10 @@ pub fn create_opened(incarnation: u64) -> Opened {
         incarnation,
         job: None,
         job_revision: 0,
+        run: None,
+        is_held: false,
+        group_job: None,
+        is_format_2_space: false,
         min_peer_checkpoint: CheckpointId { incarnation: Incarnation(1), counter: 0 },
         uses_standbys: false,
         lineage: Default::default(),
@@ -149,12 +153,15 @@ impl Script {
         Self::open_with(create_options(), create_opened(1))
     }
 
-    /// Answers each fence with the page that `get_page` returns.
+    /// Answers each fence with the page that `get_page` returns, and then the frontier report.
     pub fn answer_fences(&mut self, get_page: impl Fn(ShardId) -> Gathered) {
         let incarnation = self.session.incarnation();
         for fence in self.take_matching(|request| matches!(request, Request::Fence(_))) {
             let page = Gathered { incarnation, ..get_page(fence.shard) };
             self.reply(&fence, Response::Gathered(page));
+        }
+        if let Some(report) = self.take_matching(is_report).pop() {
+            self.reply(&report, Response::Done);
         }
     }
 

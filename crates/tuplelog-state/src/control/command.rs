@@ -7,9 +7,10 @@ use tuplelog_protocol::call::CallHeader;
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
 use tuplelog_protocol::control::{
-    AgentChange, JobChange, Open, OpenGuard, Promotion, RecoveryProgress, ServerChange,
+    AgentChange, JobChange, JobRun, Open, OpenGuard, Promotion, RecoveryProgress, ServerChange,
     SpaceTableVersion,
 };
+use tuplelog_protocol::control_format::AddedIn;
 use tuplelog_protocol::ids::{
     AgentId, AssignmentEpoch, Incarnation, JobId, PlacementVersion, ProcessId, ShardId, SpaceId,
     StoreId,
@@ -35,6 +36,9 @@ pub enum ControlCommand {
     CommitCheckpoint {
         process: ProcessId,
         manifest: CheckpointManifest,
+        /// Whether it resets the failure count, even without a new call.
+        #[serde(with = "AddedIn::<3>")]
+        is_progress: bool,
     },
     Spawn {
         header: CallHeader,
@@ -81,6 +85,9 @@ pub enum ControlCommand {
     CommitDeferredCheckpoint {
         process: ProcessId,
         manifest: CheckpointManifest,
+        /// Whether it resets the failure count, even without a new call.
+        #[serde(with = "AddedIn::<3>")]
+        is_progress: bool,
     },
     /// The action applies if the exit is a failure.
     ReportExit(ExitReport, FailureAction),
@@ -116,6 +123,12 @@ pub enum ControlCommand {
         ended: Vec<AssignmentId>,
         started: Vec<ProcessPlacement>,
     },
+    CommitFinalCheckpoint {
+        process: ProcessId,
+        manifest: CheckpointManifest,
+    },
+    /// Lets a resumed job continue without the processes that get no slot (R26).
+    EndVerification(JobRun),
 }
 
 /// What the leader decided for a process that has failed.
@@ -234,6 +247,7 @@ impl ControlCommand {
         match self {
             Self::CommitCheckpoint { process, .. }
             | Self::CommitDeferredCheckpoint { process, .. }
+            | Self::CommitFinalCheckpoint { process, .. }
             | Self::Finish { process, .. } => Some(ControlEvent::UploadEnded(*process)),
             Self::ExpireLeases(_) => Some(ControlEvent::LeasesExpired),
             Self::Cluster(_) => Some(ControlEvent::ClusterChanged),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, JobId, ProcessId};
+use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause, ExitReport};
 
 use super::failures::{FailureCount, FailureCounter};
@@ -38,7 +39,9 @@ impl ControlState {
         report: &'a ExitReport,
     ) -> Option<FailureHistory<'a>> {
         self.get_assigned_agent(report.process, report.epoch)?;
-        let process = self.get_process(report.process)?;
+        let process = self
+            .get_process(report.process)
+            .filter(|process| process.state != ProcessState::Suspended)?;
         self.build_history(process, &self.count_exit(process, &report.cause)?, &report.cause)
     }
 
@@ -97,6 +100,12 @@ impl ControlState {
         if process.epoch != epoch {
             let is_repeated = process.restarted_epoch == Some(epoch) && !process.is_finished();
             return self.build_assignment(id).filter(|_| is_repeated);
+        }
+        if process.state == ProcessState::Suspended {
+            if !self.stop_suspended_process(id) {
+                self.restart_process(id, epoch);
+            }
+            return self.build_assignment(id);
         }
         let Some(mut failures) = self.count_exit(process, &cause) else {
             // `Unknown` is no evidence of a failure.

@@ -74,7 +74,7 @@ impl ControlState {
         let mut remaining = BTreeSet::from_iter(members.iter().copied());
         remaining.retain(|&member| self.get_process(member).is_some());
         assert_eq!(job.remaining, remaining, "job {id}");
-        let unfinished: Vec<_> =
+        let unfinished: BTreeSet<_> =
             remaining.iter().filter(|id| !self.tables.processes[id].is_finished()).collect();
         let pending = members.iter().filter(|&&member| self.tables.agents.is_waiting(id, member));
         assert_eq!(
@@ -87,6 +87,8 @@ impl ControlState {
         assert_eq!(has_ended, remaining.is_empty(), "job {id} is {:?}", job.state);
         let is_stopped = unfinished.iter().all(|id| self.tables.processes[id].agent.is_none());
         assert!(job.is_active() || (is_stopped && job.pending_count == 0), "job {id}");
+        assert!(job.unverified.iter().all(|id| unfinished.contains(&id)), "job {id}");
+        assert!(job.unverified.is_empty() || job.state != JobState::Suspending, "job {id}");
         let awaited = self.get_awaited_processes(id);
         assert_eq!(awaited.is_some(), job.state == JobState::Suspending, "job {id}");
         assert!(awaited.is_none_or(|awaited| !awaited.is_empty() && awaited.is_subset(&remaining)));

@@ -47,6 +47,11 @@ pub(super) struct Job {
     pub finished_count: u64,
     pub pending_count: u64,
     pub restart_count: u64,
+    #[serde(with = "AddedIn::<3>")]
+    pub resume_count: u64,
+    /// The processes that have yet to check their logs after the last resume (R26).
+    #[serde(with = "AddedIn::<3>")]
+    pub unverified: BTreeSet<ProcessId>,
 }
 
 /// The progress of a job in the state `Suspending`.
@@ -104,6 +109,8 @@ impl Job {
             finished_count: 0,
             pending_count: 0,
             restart_count: 0,
+            resume_count: 0,
+            unverified: BTreeSet::new(),
         }
     }
 
@@ -164,7 +171,7 @@ impl ControlState {
         });
         self.tables.jobs.ids_by_token.insert(token, job);
         for (name, launch) in iterate_members(&groups) {
-            let process = self.create_process(space, &name)?;
+            let process = self.create_process(space, &name, Some(job))?;
             self.add_to_job(job, process, Some(launch));
         }
         Ok(job)
@@ -226,16 +233,24 @@ impl ControlState {
         if record.revision != revision {
             return Ok(());
         }
+        let is_resume = matches!(change, JobChange::Resume | JobChange::UnverifiedResume);
         match (change, record.state) {
-            (JobChange::Resume, state @ (Finished | Cancelled)) => {
+            (_, state @ (Finished | Cancelled)) if is_resume => {
                 let state = if state == Finished { "has finished" } else { "was cancelled" };
                 return Err(Refusal::Invalid(format!("cannot resume job {job}: it {state}")));
             }
-            (JobChange::Resume, Suspending) => {
-                self.resume_job(job, self.list_failed_processes(job))
+            // The other processes have not stopped, so there is nothing to hold back.
+            (_, Suspending) if is_resume => {
+                let states = [ProcessState::Failed, ProcessState::Suspended];
+                let mut stopped = self.list_processes_in(job, &states);
+                stopped.retain(|id| self.tables.processes[id].agent.is_none());
+                self.resume_job(job, stopped);
             }
-            (JobChange::Resume, Suspended | Failed) => {
-                self.resume_job(job, self.tables.jobs.list_remaining(job))
+            (_, Suspended | Failed) if is_resume => {
+                self.resume_job(job, self.tables.jobs.list_remaining(job));
+                if change != JobChange::UnverifiedResume {
+                    self.begin_verification(job);
+                }
             }
             (JobChange::Suspend { timeout }, Running) => self.begin_suspension(job, timeout),
             (JobChange::Cancel, Running | Suspending | Suspended | Failed) => self.cancel_job(job),
@@ -259,7 +274,8 @@ impl ControlState {
     fn begin_suspension(&mut self, job: JobId, timeout: Duration) {
         let mut awaited = self.tables.jobs.list_remaining(job);
         awaited.retain(|&id| self.get_process(id).is_some_and(|process| process.is_open()));
-        if awaited.is_empty() {
+        // Until the verification has ended, no process has saved a checkpoint or extended its log.
+        if awaited.is_empty() || !self.tables.jobs.records[&job].unverified.is_empty() {
             return self.complete_suspension(job);
         }
         self.set_job_state(job, JobState::Suspending);
@@ -277,6 +293,19 @@ impl ControlState {
         }
     }
 
+    /// Ends the assignment of a process for the rest of a suspension, if it has called `suspend`.
+    /// Returns whether it did.
+    pub(super) fn stop_suspended_process(&mut self, id: ProcessId) -> bool {
+        let process = &self.tables.processes[&id];
+        let job = process.job.filter(|job| self.tables.jobs.suspensions.contains_key(job));
+        let is_stopped = job.is_some() && process.state == ProcessState::Suspended;
+        if is_stopped {
+            self.unassign_process(id);
+            self.stop_awaiting_checkpoint(job, id);
+        }
+        is_stopped
+    }
+
     pub(super) fn end_suspension(&mut self, job: JobId, revision: u64) {
         let is_due = |job: &Job| job.state == JobState::Suspending && job.revision == revision;
         if self.tables.jobs.get(job).is_ok_and(is_due) {
@@ -285,24 +314,23 @@ impl ControlState {
     }
 
     fn complete_suspension(&mut self, job: JobId) {
-        match self.list_failed_processes(job).first() {
+        match self.list_processes_in(job, &[ProcessState::Failed]).first() {
             Some(&id) => self.fail_job(id),
             None => self.stop_job(job, JobState::Suspended),
         }
     }
 
-    fn list_failed_processes(&self, job: JobId) -> Vec<ProcessId> {
+    fn list_processes_in(&self, job: JobId, states: &[ProcessState]) -> Vec<ProcessId> {
         let mut processes = self.tables.jobs.list_remaining(job);
-        processes.retain(|&id| {
-            self.get_process(id).is_some_and(|row| row.state == ProcessState::Failed)
-        });
+        processes.retain(|&id| self.get_process(id).is_some_and(|row| states.contains(&row.state)));
         processes
     }
 
     /// Returns the processes that `job` still waits for, if it fails when its suspension ends.
     pub fn get_awaited_survivors(&self, job: JobId) -> Option<&BTreeSet<ProcessId>> {
         let suspension = self.tables.jobs.suspensions.get(&job)?;
-        (!self.list_failed_processes(job).is_empty()).then_some(&suspension.awaited)
+        (!self.list_processes_in(job, &[ProcessState::Failed]).is_empty())
+            .then_some(&suspension.awaited)
     }
 
     /// Stops process `id`, which has failed too often, and suspends the others. A resumed job uses no
@@ -337,6 +365,7 @@ impl ControlState {
 
     fn resume_job(&mut self, job: JobId, stopped_processes: Vec<ProcessId>) {
         self.set_job_state(job, JobState::Running);
+        self.tables.jobs.get_mut(job).expect("a resumed job exists").resume_count += 1;
         for id in stopped_processes {
             if let Some(process) = self.tables.processes.get_mut(&id) {
                 process.failures.reset_weight();

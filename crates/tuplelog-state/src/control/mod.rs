@@ -22,6 +22,7 @@ mod standbys;
 mod supervision;
 #[cfg(test)]
 mod tests;
+mod verification;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -136,11 +137,19 @@ impl ControlState {
             Command::ReportRecovery { process, incarnation, progress } => {
                 return respond_with_done(self.report_recovery(process, incarnation, progress));
             }
-            Command::CommitCheckpoint { process, manifest } => {
-                return respond_with_done(self.commit_checkpoint(process, manifest));
+            Command::CommitCheckpoint { process, manifest, is_progress } => {
+                return respond_with_done(self.commit_checkpoint(process, manifest, is_progress));
             }
-            Command::CommitDeferredCheckpoint { process, manifest } => {
-                return respond_with_done(self.replace_checkpoint(process, manifest).map(drop));
+            Command::CommitDeferredCheckpoint { process, manifest, is_progress } => {
+                let result = self.replace_checkpoint(process, manifest, is_progress);
+                return respond_with_done(result.map(drop));
+            }
+            Command::CommitFinalCheckpoint { process, manifest } => {
+                return respond_with_done(self.suspend_process(process, manifest));
+            }
+            Command::EndVerification(run) => {
+                self.end_verification(run);
+                return Ok(Response::Done);
             }
             Command::Spawn { header, name, command } => {
                 return respond_with_done(self.spawn_process(header, &name, command));

@@ -5,10 +5,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::call::{CallHeader, LastCall};
 use tuplelog_protocol::chunk::CheckpointManifest;
-use tuplelog_protocol::control::{ControlResponse, Open, OpenGuard, Opened, RecoveryProgress};
-use tuplelog_protocol::control_format::AddedIn;
+use tuplelog_protocol::control::{
+    ControlResponse, JobRun, Open, OpenGuard, Opened, RecoveryProgress,
+};
+use tuplelog_protocol::control_format::{AddedIn, RemovedIn};
 use tuplelog_protocol::ids::{
-    AgentId, AssignmentEpoch, CheckpointId, Incarnation, JobId, ProcessId, SpaceId,
+    AgentId, AssignmentEpoch, CheckpointId, Incarnation, JobId, ProcessId, Sequence, SpaceId,
 };
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::lineage::Lineage;
@@ -35,10 +37,15 @@ pub struct Process {
     #[serde(with = "AddedIn::<2>")]
     pub(super) stopped_incarnation: Incarnation,
     #[serde(with = "AddedIn::<2>")]
+    _lineage: RemovedIn<3, Vec<(u64, Option<Sequence>)>>,
+    #[serde(with = "AddedIn::<3>")]
     pub(super) lineage: Lineage,
     pub(super) last_call: LastCall,
     pub(super) replay: Option<RecoveryProgress>,
     pub(super) job: Option<JobId>,
+    /// See [`Opened::group_job`].
+    #[serde(with = "AddedIn::<3>")]
+    group_job: Option<JobId>,
     /// `None` for a process that only an outside launcher can start.
     pub(super) launch: Option<LaunchSource>,
     pub(super) agent: Option<AgentId>,
@@ -134,6 +141,7 @@ impl ControlState {
         &mut self,
         space: SpaceId,
         name: &str,
+        group_job: Option<JobId>,
     ) -> Result<ProcessId, Refusal> {
         let id = self.tables.last_process.next();
         self.tables.spaces.get_mut(space)?.process_ids.insert(get_id_range(id));
@@ -148,10 +156,12 @@ impl ControlState {
             open_token: None,
             checkpoint: None,
             stopped_incarnation: Incarnation(0),
+            _lineage: RemovedIn::default(),
             lineage: Lineage::default(),
             last_call: LastCall::default(),
             replay: None,
             job: None,
+            group_job,
             launch: None,
             agent: None,
             epoch: AssignmentEpoch(0),
@@ -210,7 +220,8 @@ impl ControlState {
             }
             None => {
                 let space = self.get_or_create_space(open.space, open.space_settings)?;
-                self.create_process(space, &open.name)?
+                let group_job = open.worker.and_then(|id| self.get_process(id)?.group_job);
+                self.create_process(space, &open.name, group_job)?
             }
         };
         let process = self.get_unfinished(id)?;
@@ -255,8 +266,12 @@ impl ControlState {
         let process = self.get_process(id).filter(|process| !process.is_finished());
         let process = process.ok_or(Refusal::Finished)?;
         let job = process.job.and_then(|job| self.tables.jobs.get(job).ok());
+        let space = self.tables.spaces.get(process.space)?;
+        // A process that a worker has opened runs the same program, so it waits with that worker.
+        let owner = process.job.or(process.group_job);
+        let owner = owner.and_then(|id| Some((id, self.tables.jobs.get(id).ok()?)));
         Ok(Opened {
-            space: self.tables.spaces.get(process.space)?.space.clone(),
+            space: space.space.clone(),
             process: id,
             incarnation: process.incarnation,
             job: process.job,
@@ -266,6 +281,10 @@ impl ControlState {
             min_peer_checkpoint: process.get_min_peer_checkpoint(),
             lineage: process.lineage.clone(),
             last_call: process.last_call,
+            run: owner.map(|(job, record)| JobRun { job, resume_count: record.resume_count }),
+            is_held: owner.is_some_and(|(_, job)| job.is_active() && !job.unverified.is_empty()),
+            group_job: process.group_job,
+            is_format_2_space: !space.is_of_format_3,
         })
     }
 
@@ -277,9 +296,15 @@ impl ControlState {
     ) -> Result<(), Refusal> {
         let process = self.get_incarnation(id, incarnation)?;
         match progress {
-            RecoveryProgress::Live => process.mark_live(),
-            RecoveryProgress::Replaying { frontier, .. } => {
-                process.lineage.record_frontier(frontier);
+            RecoveryProgress::Live => {
+                process.mark_live();
+                // A delayed report from before the stop says nothing about the resumed program.
+                if incarnation > process.stopped_incarnation {
+                    self.stop_awaiting_verification(id);
+                }
+            }
+            RecoveryProgress::Replaying { frontier, restore_point, .. } => {
+                process.lineage.record_frontier(frontier, restore_point);
                 // A report that arrives after the exit says nothing about that exit.
                 if process.replay.replace(progress).is_none() && process.is_open() {
                     process.failures.record_frontier(frontier);
@@ -289,13 +314,33 @@ impl ControlState {
         Ok(())
     }
 
+    /// Returns whether `manifest` has other contents than the committed checkpoint of process `id`.
+    pub fn is_new_state(&self, id: ProcessId, manifest: &CheckpointManifest) -> bool {
+        let current = self.get_process(id).and_then(|process| process.checkpoint);
+        current.is_none_or(|current| current.digest != manifest.digest)
+    }
+
     pub(super) fn commit_checkpoint(
         &mut self,
         id: ProcessId,
         manifest: CheckpointManifest,
+        is_progress: bool,
     ) -> Result<(), Refusal> {
-        if self.replace_checkpoint(id, manifest)? {
+        if self.replace_checkpoint(id, manifest, is_progress)? {
             self.stop_awaiting_checkpoint(self.tables.processes[&id].job, id);
+        }
+        Ok(())
+    }
+
+    /// A suspension keeps waiting for the exit of the worker, which may be closing its files.
+    pub(super) fn suspend_process(
+        &mut self,
+        id: ProcessId,
+        manifest: CheckpointManifest,
+    ) -> Result<(), Refusal> {
+        if self.replace_checkpoint(id, manifest, true)? && self.tables.processes[&id].is_open() {
+            self.end_standby(id);
+            self.get_unfinished(id)?.state = ProcessState::Suspended;
         }
         Ok(())
     }
@@ -306,6 +351,7 @@ impl ControlState {
         &mut self,
         id: ProcessId,
         manifest: CheckpointManifest,
+        is_progress: bool,
     ) -> Result<bool, Refusal> {
         let mark = manifest.mark;
         let process = self.get_incarnation(id, mark.id.incarnation)?;
@@ -319,6 +365,9 @@ impl ControlState {
         }
         process.checkpoint = Some(manifest);
         process.failures.record_progress(mark.sequence);
+        if is_progress {
+            process.failures.reset_weight();
+        }
         process.mark_live();
         self.tables.feed.publish_checkpoint(id, mark);
         Ok(true)
@@ -336,7 +385,7 @@ impl ControlState {
         if !parent.check_new_call(&header)? {
             return Ok(());
         }
-        let (space, job) = (parent.space, parent.job);
+        let Process { space, job, group_job, .. } = *parent;
         let launch = LaunchSource::inherit(parent.launch.as_ref(), command);
         if self.process_ids.get(&space).is_some_and(|ids| ids.contains_key(name)) {
             return Err(Refusal::Invalid(format!(
@@ -346,7 +395,7 @@ impl ControlState {
         self.get_unfinished(header.process)?.last_call =
             LastCall { sequence: header.sequence, call_hash: header.call_hash };
         let job = job.unwrap_or_else(|| self.create_implicit_job(space, header.process));
-        let child = self.create_process(space, name)?;
+        let child = self.create_process(space, name, group_job)?;
         self.add_to_job(job, child, Some(launch));
         Ok(())
     }
@@ -370,6 +419,7 @@ impl ControlState {
     /// Ends the logical process. Its worker keeps its slot until it has exited.
     pub(super) fn finish_process(&mut self, id: ProcessId) {
         self.end_standby(id);
+        self.stop_awaiting_verification(id);
         let Ok(process) = self.get_unfinished(id) else { return };
         // A worker that has not opened the process never will, so there is no exit to wait for.
         let has_worker = process.agent.is_some() && process.is_open();

@@ -18,6 +18,7 @@ use super::{Agent, ControlState, Process, SlotKind};
 
 /// The most processes in one page. Each may carry 4 KiB of output.
 const PROCESS_PAGE_LENGTH: usize = 1024;
+const MAX_NAMED_PROCESS_COUNT: usize = 10;
 
 impl ControlState {
     /// Returns the registered agents.
@@ -124,6 +125,7 @@ impl ControlState {
 
     pub(super) fn summarize_job(&self, id: JobId) -> Result<JobSummary, Refusal> {
         let job = self.tables.jobs.get(id)?;
+        let unverified = job.unverified.iter().filter(|_| job.is_active());
         Ok(JobSummary {
             id,
             revision: job.revision,
@@ -134,6 +136,10 @@ impl ControlState {
             finished_count: job.finished_count,
             pending_count: job.pending_count,
             restart_count: job.restart_count,
+            unverified_count: unverified.clone().count() as u64,
+            unverified_names: (unverified.take(MAX_NAMED_PROCESS_COUNT))
+                .map(|id| self.tables.processes[id].name.to_string())
+                .collect(),
         })
     }
 

@@ -102,7 +102,9 @@ impl ControlState {
     /// Ends the assignment of a process, and lets it wait for any kind of slot.
     pub(super) fn displace_process(&mut self, id: ProcessId) {
         self.tables.processes.get_mut(&id).expect("an assigned process exists").is_displaced = true;
-        self.requeue_process(id);
+        if !self.stop_suspended_process(id) {
+            self.requeue_process(id);
+        }
     }
 
     pub(super) fn expire_leases(&mut self, expiry: LeaseExpiry) {

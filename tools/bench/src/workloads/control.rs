@@ -229,6 +229,7 @@ async fn run_process(
         space_settings: SpaceSettings::default(),
         name: assignment.name,
         expected_incarnation: assignment.incarnation,
+        worker: None,
         token: fastrand::u64(..),
         assignment: Some(assignment.epoch),
     };

@@ -120,6 +120,12 @@ impl Cluster {
         }
     }
 
+    /// Returns whether the program of `client` should save a checkpoint now.
+    pub fn is_checkpoint_due(&mut self, client: Client) -> bool {
+        let now = self.now;
+        self.get_session(client).is_checkpoint_due(now)
+    }
+
     /// Starts a checkpoint, and returns its id unless the session skips it.
     pub fn start_checkpoint(&mut self, client: Client, data: &str) -> Option<CheckpointId> {
         self.start_checkpoint_with(client, data, Durability::Eventual)

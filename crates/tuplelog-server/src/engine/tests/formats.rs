@@ -202,6 +202,7 @@ impl TestStore {
             space_settings,
             name: "worker-0".into(),
             expected_incarnation: Incarnation(0),
+            worker: None,
             token: run.0,
             assignment: Some(AssignmentEpoch(1)),
         };

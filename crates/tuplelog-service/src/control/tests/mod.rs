@@ -118,6 +118,7 @@ fn build_open(name: &str, assignment: Option<AssignmentEpoch>) -> Open {
         space_settings: SpaceSettings::default(),
         name: name.into(),
         expected_incarnation: Incarnation(0),
+        worker: None,
         token: 1,
         assignment,
     }

@@ -67,7 +67,11 @@ impl Harness {
         self.call_control(ControlRequest::Open(open, GUARD));
         if let Some(frontier) = frontier.map(Sequence) {
             let (process, incarnation) = (worker.process, worker.incarnation.next());
-            let progress = RecoveryProgress::Replaying { frontier, replay_bytes: 0 };
+            let progress = RecoveryProgress::Replaying {
+                frontier,
+                replay_bytes: 0,
+                restore_point: Default::default(),
+            };
             self.call(ControlRequest::ReportRecovery { process, incarnation, progress }).unwrap();
         }
         worker

@@ -55,6 +55,7 @@ fn build_open(name: &str, expected_incarnation: u64, token: u64) -> Open {
         space_settings: SpaceSettings::default(),
         name: name.into(),
         expected_incarnation: Incarnation(expected_incarnation),
+        worker: None,
         token,
         assignment: None,
     }
@@ -153,7 +154,8 @@ impl ControlState {
         process: ProcessId,
         manifest: CheckpointManifest,
     ) -> Result<(), Refusal> {
-        self.run_command(ControlCommand::CommitCheckpoint { process, manifest }).map(drop)
+        self.run_command(ControlCommand::CommitCheckpoint { process, manifest, is_progress: false })
+            .map(drop)
     }
 
     fn request_finish(&mut self, process: ProcessId, incarnation: u64) -> Result<(), Refusal> {
@@ -163,8 +165,11 @@ impl ControlState {
 
     fn report_frontier(&mut self, opened: &Opened, frontier: u64) {
         let Opened { process, incarnation, .. } = *opened;
-        let progress =
-            RecoveryProgress::Replaying { frontier: Sequence(frontier), replay_bytes: 0 };
+        let progress = RecoveryProgress::Replaying {
+            frontier: Sequence(frontier),
+            replay_bytes: 0,
+            restore_point: Default::default(),
+        };
         self.run_command(ControlCommand::ReportRecovery { process, incarnation, progress })
             .unwrap();
     }

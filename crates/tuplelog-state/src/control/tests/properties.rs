@@ -27,7 +27,7 @@ fn build_command((kind, first, second, third): (u8, u64, u64, u64)) -> ControlCo
         }
         3 => {
             let manifest = build_manifest(second, third, first);
-            ControlCommand::CommitCheckpoint { process, manifest }
+            ControlCommand::CommitCheckpoint { process, manifest, is_progress: false }
         }
         4 => build_spawn(process, second, third, &format!("child-{third}")),
         5 => ControlCommand::Finish { process, incarnation },
@@ -57,8 +57,11 @@ fn build_command((kind, first, second, third): (u8, u64, u64, u64)) -> ControlCo
             forgotten_agents: vec![AgentId(first)],
         }),
         16 => {
-            let progress =
-                RecoveryProgress::Replaying { frontier: Sequence(third), replay_bytes: 0 };
+            let progress = RecoveryProgress::Replaying {
+                frontier: Sequence(third),
+                replay_bytes: 0,
+                restore_point: Default::default(),
+            };
             ControlCommand::ReportRecovery { process, incarnation, progress }
         }
         17..20 => ControlCommand::HandleFailures { process, epoch, action },

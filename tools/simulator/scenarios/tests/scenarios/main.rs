@@ -3,11 +3,14 @@
 mod admission;
 mod flushes;
 mod hints;
+mod jobs;
 mod limits;
 mod parking;
 mod peer_checkpoints;
 mod random_faults;
 mod replay;
+mod resumes;
+mod retention;
 mod rules;
 mod standbys;
 mod support;

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use tuplelog_protocol::control::ControlRequest;
-use tuplelog_protocol::ids::{CallHash, Sequence, ShardId, SpaceId};
-use tuplelog_protocol::space::SpaceLimits;
+use tuplelog_protocol::ids::{CallHash, Sequence};
 use tuplelog_scenarios::{Client, Cluster, Message};
 use tuplelog_session::{Call, Durability, Error, Event};
 
@@ -16,11 +15,6 @@ fn count_determinants(cluster: &mut Cluster) -> u64 {
 
 fn is_deferred_commit(message: &Message) -> bool {
     matches!(message.as_control_request(), Some(ControlRequest::CommitDeferredCheckpoint { .. }))
-}
-
-fn run_step(cluster: &mut Cluster, worker: Client, step: i64) {
-    cluster.put_tuple(worker, &make_item(step));
-    assert_eq!(cluster.take_tuple(worker, &item_template()), make_item(step));
 }
 
 /// Runs four steps, with a durable checkpoint after the first and peer checkpoints after the next two.
@@ -74,10 +68,7 @@ fn r18_restored_checkpoint_is_flushed_while_the_frontier_call_blocks() {
 #[test]
 fn r18_retention_counts_from_the_trim_point_and_waits_for_the_flush() {
     let mut cluster = crash_after_peer_checkpoints();
-    // One step retains about 270 bytes.
-    let limits = SpaceLimits { retention_limit_bytes: 700, ..SpaceLimits::default() };
-    let request = ControlRequest::SetSpaceLimits { space: SpaceId(1), limits };
-    cluster.send_request(ShardId::CONTROL, request.into()).unwrap();
+    set_retention_limit(&mut cluster, 700);
     let worker = cluster.open_process("worker");
     cluster.hold_messages(is_deferred_commit);
     run_step(&mut cluster, worker, 4);
@@ -243,4 +234,49 @@ fn newest_checkpoint_of_a_blocked_process_is_flushed_within_the_replay_budget() 
     cluster.advance_time(Duration::from_secs(10));
 
     assert_eq!(cluster.poll_event(worker), Some(Event::CheckpointCommitted(newest)));
+}
+
+fn is_frontier_report(message: &Message) -> bool {
+    matches!(message.as_control_request(), Some(ControlRequest::ReportRecovery { .. }))
+}
+
+#[test]
+fn r19_crashes_before_the_frontier_report_keep_the_peer_checkpoint_usable() {
+    let mut cluster = crash_after_peer_checkpoints();
+    for is_lost in [is_fence, is_frontier_report].repeat(10) {
+        cluster.hold_messages(is_lost);
+        let worker = cluster.start_open("worker");
+        cluster.crash_client(worker);
+        cluster.stop_holding();
+    }
+
+    assert_eq!(cluster.recover_process("worker").1.unwrap(), "step 3");
+}
+
+#[test]
+fn r19_copy_at_the_frontier_stays_usable_after_a_crash_of_the_incarnation_that_restored_it() {
+    let mut cluster = Cluster::with_peer_checkpoints();
+    let worker = cluster.open_process("worker");
+    run_step(&mut cluster, worker, 1);
+    cluster.start_checkpoint(worker, "step 1");
+    cluster.hold_messages(is_chunk_store);
+    let worker = cluster.open_process("worker");
+    cluster.crash_client(worker);
+    cluster.stop_holding();
+    cluster.peer_copies_mut().truncate(1);
+
+    assert_eq!(cluster.recover_process("worker").1.unwrap(), "step 1");
+}
+
+#[test]
+fn r19_incarnation_cannot_extend_the_log_before_its_frontier_report_has_committed() {
+    let mut cluster = crash_after_peer_checkpoints();
+    cluster.hold_messages(is_frontier_report);
+
+    let worker = cluster.start_open("worker");
+
+    assert_eq!(cluster.poll_event(worker), None);
+    let report = cluster.stop_holding();
+    cluster.deliver_messages(&report);
+    assert!(matches!(cluster.poll_event(worker), Some(Event::Opened { .. })));
 }

@@ -6,34 +6,16 @@ use tuplelog_protocol::cluster::{LeaseHolder, LivenessReport};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{AgentId, Incarnation, LogIndex, ProcessId, ShardId, StoreId};
 use tuplelog_protocol::inspect::{ProcessFilter, ProcessState, ProcessSummary};
-use tuplelog_protocol::job::{
-    AgentDescriptor, Assignment, AssignmentId, ExitCause, ExitReport, JobSpec, Launch, ProcessGroup,
-};
-use tuplelog_protocol::message::Response;
+use tuplelog_protocol::job::{AssignmentId, ExitCause, ExitReport, JobSpec};
 use tuplelog_scenarios::{Client, Cluster, Message, SPACE_NAME};
 use tuplelog_session::{Call, CallOutput, Error, Event};
 
+use crate::jobs::*;
 use crate::support::*;
 
 const NAME: &str = "worker-0";
 const ORIGINAL_AGENT: AgentId = AgentId(1);
 const STANDBY_AGENT: AgentId = AgentId(2);
-
-fn call_control(cluster: &mut Cluster, request: ControlRequest) -> ControlResponse {
-    match cluster.send_request(ShardId::CONTROL, request.into()) {
-        Ok(Response::Control(response)) => *response,
-        result => panic!("expected a control response, got {result:?}"),
-    }
-}
-
-fn list_assignments(cluster: &mut Cluster, id: AgentId) -> Vec<Assignment> {
-    let (name, rack) = (format!("agent-{id}"), format!("rack-{id}"));
-    let agent = AgentDescriptor { id, name, rack, slot_count: 1, spare_slot_count: 1 };
-    match call_control(cluster, ControlRequest::PollAssignments { agent, known_version: None }) {
-        ControlResponse::Assignments(list) => list.assignments,
-        response => panic!("expected assignments, got {response:?}"),
-    }
-}
 
 fn get_summary(cluster: &mut Cluster) -> ProcessSummary {
     let filter = ProcessFilter::Space(SPACE_NAME.into());
@@ -47,17 +29,7 @@ fn get_summary(cluster: &mut Cluster) -> ProcessSummary {
 fn start_job() -> (Cluster, Client) {
     let mut cluster = Cluster::default();
     list_assignments(&mut cluster, ORIGINAL_AGENT);
-    let launch = Launch { command: vec!["model".into()], ..Launch::default() };
-    let spec = JobSpec {
-        space: SPACE_NAME.into(),
-        space_settings: Default::default(),
-        groups: vec![ProcessGroup { name: "worker".into(), count: 1, launch }],
-        output_directory: None,
-        max_failure_count: 1,
-        progress_timeout: None,
-        uses_standbys: true,
-    };
-    call_control(&mut cluster, ControlRequest::SubmitJob { token: 1, spec });
+    submit_job(&mut cluster, JobSpec { uses_standbys: true, ..build_job_spec(1) });
     let assignment = list_assignments(&mut cluster, ORIGINAL_AGENT)[0].get_id();
     let original = cluster.start_open_with(NAME, |options| options.assignment = Some(assignment));
     assert!(matches!(cluster.poll_event(original), Some(Event::Opened { .. })));
@@ -377,4 +349,22 @@ fn standby_creates_a_process_only_if_it_is_promoted() {
         );
         assert_eq!(get_summary(&mut cluster).agent == Some(ORIGINAL_AGENT), is_original_heard);
     }
+}
+
+#[test]
+fn r23_promoted_standby_counts_retention_from_the_trim_point_of_the_reply() {
+    let (mut cluster, original) = start_job();
+    // No incarnation ever has more than two steps untrimmed.
+    set_retention_limit(&mut cluster, 5 * STEP_RETAINED_BYTES / 2);
+    (1..=2).for_each(|step| run_step(&mut cluster, original, step));
+    let standby = start_standby(&mut cluster);
+    cluster.commit_checkpoint(original, "step 2");
+    run_step(&mut cluster, original, 3);
+    cluster.crash_client(original);
+
+    (1..=5).for_each(|step| run_step(&mut cluster, standby, step));
+
+    let result = cluster.run_call(standby, make_try_take(item_template()));
+    let Err(Error::RetentionLimit { retained_bytes, .. }) = result else { panic!("{result:?}") };
+    assert_eq!(retained_bytes, 3 * STEP_RETAINED_BYTES);
 }

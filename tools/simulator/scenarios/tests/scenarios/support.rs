@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use tuplelog_protocol::call::Operation;
 use tuplelog_protocol::control::ControlRequest;
+use tuplelog_protocol::ids::{ShardId, SpaceId};
 use tuplelog_protocol::key::TupleKey;
 use tuplelog_protocol::message::Request;
+use tuplelog_protocol::space::SpaceLimits;
 use tuplelog_protocol::tuple::{Template, Tuple};
 use tuplelog_protocol::value::FieldType;
 use tuplelog_protocol::{template, tuple};
-use tuplelog_scenarios::{Cluster, Message};
+use tuplelog_scenarios::{Client, Cluster, Message};
 use tuplelog_session::{Call, CallOutput, Error};
 
 /// Returns a tuple that [`item_template`] matches on one shard.
@@ -64,6 +66,21 @@ pub fn expect_match(tuple: &Tuple) -> Result<CallOutput, Error> {
 }
 
 pub const NO_MATCH: Result<CallOutput, Error> = Ok(CallOutput::Tuple(None));
+
+/// What one [`run_step`] counts toward the retention limit.
+pub const STEP_RETAINED_BYTES: u64 = 265;
+
+pub fn run_step(cluster: &mut Cluster, worker: Client, step: i64) {
+    cluster.put_tuple(worker, &make_item(step));
+    assert_eq!(cluster.take_tuple(worker, &item_template()), make_item(step));
+}
+
+/// The limit applies from the next open.
+pub fn set_retention_limit(cluster: &mut Cluster, retention_limit_bytes: u64) {
+    let limits = SpaceLimits { retention_limit_bytes, ..SpaceLimits::default() };
+    let request = ControlRequest::SetSpaceLimits { space: SpaceId(1), limits };
+    cluster.send_request(ShardId::CONTROL, request.into()).unwrap();
+}
 
 pub fn count_tuples(cluster: &mut Cluster) -> u64 {
     cluster.sum_statistic(|statistics| statistics.tuple_count)
