@@ -36,6 +36,17 @@ pub(crate) enum StoreEvent {
     },
 }
 
+impl StoreEvent {
+    /// Returns the length of the checkpoint that this event carries between agents.
+    pub fn count_copy_bytes(&self) -> usize {
+        match self {
+            Self::HolderRequest { action: StoreAction::Push { copy, .. }, .. }
+            | Self::HolderResponse { copy: Some(copy), .. } => copy.data.len(),
+            _ => 0,
+        }
+    }
+}
+
 /// One run of the store.
 pub(crate) struct StoreHost {
     store: CheckpointStore<Bytes>,

@@ -18,10 +18,15 @@ use crate::checkpoint_store::StoreEvent;
 use crate::lasting_faults::LastingFault;
 use crate::replica_states::ReplicaStates;
 use crate::scenario::Scenario;
+use crate::stability::{Hardware, Host, Traffic, Transmission};
 
 const MAX_DELAY: Duration = Duration::from_secs(3);
 /// After this long a client learns that its connection over a cut link has failed.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// After this long a client closes a connection on which a message is stuck.
+const TCP_USER_TIMEOUT: Duration = Duration::from_secs(5);
+const PACKET_HEADER_BYTES: u64 = 60;
 
 /// A machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -104,6 +109,27 @@ pub(crate) enum Event {
     Timer,
 }
 
+impl Event {
+    /// Returns the length of the message that this event delivers, and whether it is a datagram.
+    fn measure_message(&self) -> (usize, bool) {
+        match self {
+            Self::Server(ServerEvent::Datagram { datagram, .. })
+            | Self::Endpoint { event: EndpointEvent::Datagram(_, datagram), .. } => {
+                (datagram.len(), true)
+            }
+            Self::Server(ServerEvent::Request { frame, .. } | ServerEvent::Peer { frame, .. })
+            | Self::Endpoint { event: EndpointEvent::Message(_, frame), .. } => {
+                (frame.len(), false)
+            }
+            Self::Store(event) => (event.count_copy_bytes(), false),
+            _ => (0, false),
+        }
+    }
+}
+
+/// An event is large, and the queue moves its values. Most are timers, which are `None`.
+type QueuedEvent = Option<Box<Event>>;
+
 pub(crate) struct Environment {
     pub scenario: Scenario,
     pub now: Instant,
@@ -121,9 +147,12 @@ pub(crate) struct Environment {
     pub worker_machines: BTreeMap<usize, usize>,
     /// A machine that loses its heartbeats and nothing else, and the end of that fault.
     pub muted_machine: Option<(usize, Instant)>,
+    /// `None` if links and disks have a latency, and no limit on their rate.
+    hardware: Option<Hardware>,
+    pub traffic: Traffic,
     pub replica_states: ReplicaStates,
     pub counts: BTreeMap<&'static str, u64>,
-    events: BTreeMap<(Instant, u64), (Node, Event)>,
+    events: BTreeMap<(Instant, u64), (Node, QueuedEvent)>,
     event_count: u64,
     /// The earliest queued timer of each node.
     timers: BTreeMap<Node, Instant>,
@@ -134,6 +163,12 @@ impl Environment {
         Self {
             now: Instant::now(),
             random: Rng::with_seed(scenario.seed),
+            hardware: scenario
+                .stability
+                .as_ref()
+                .map(|plan| Hardware::new(plan.link_bytes_per_second, plan.disk_bytes_per_second)),
+            traffic: Traffic::default(),
+            replica_states: ReplicaStates::new(&scenario),
             scenario,
             is_faulty: true,
             cut_links: BTreeSet::new(),
@@ -142,7 +177,6 @@ impl Environment {
             lasting_fault: None,
             worker_machines: BTreeMap::new(),
             muted_machine: None,
-            replica_states: ReplicaStates::default(),
             counts: BTreeMap::new(),
             events: BTreeMap::new(),
             event_count: 0,
@@ -156,6 +190,7 @@ impl Environment {
 
     pub fn schedule(&mut self, time: Instant, node: Node, event: Event) {
         self.event_count += 1;
+        let event = (!matches!(event, Event::Timer)).then(|| Box::new(event));
         self.events.insert((time.max(self.now), self.event_count), (node, event));
     }
 
@@ -174,12 +209,12 @@ impl Environment {
         while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= limit) {
             let ((time, _), (node, event)) = entry.remove_entry();
             self.now = time;
-            if !matches!(event, Event::Timer) {
-                return Some((node, event));
+            if let Some(event) = event {
+                return Some((node, *event));
             }
             if self.timers.get(&node) == Some(&time) {
                 self.timers.remove(&node);
-                return Some((node, event));
+                return Some((node, Event::Timer));
             }
         }
         self.now = limit;
@@ -206,8 +241,51 @@ impl Environment {
         self.is_faulty && self.random.f64() < probability
     }
 
+    pub fn get_hardware(&mut self) -> &mut Hardware {
+        self.hardware.as_mut().expect("the scenario has finite hardware")
+    }
+
+    /// Returns the hosts of two nodes. The operator and the submitter have none, and perfect links.
+    fn find_hosts(&self, from: Node, to: Node) -> Option<(Host, Host)> {
+        let find_host = |node| match node {
+            Node::Server(index) => Some(Host::Server(index)),
+            Node::Agent(index) => Some(Host::Machine(index)),
+            Node::Worker(index) => self.worker_machines.get(&index).copied().map(Host::Machine),
+            Node::Operator | Node::Submitter | Node::Replayer => None,
+        };
+        find_host(from).zip(find_host(to))
+    }
+
+    /// Returns whether the cluster may have to move the workers of a machine.
+    pub fn is_machine_impaired(&self, index: usize) -> bool {
+        let mut impairments = self.hardware.iter().flat_map(|hardware| &hardware.impairments);
+        self.lasting_fault.is_some_and(|fault| fault.impairs_machine(index))
+            || impairments.any(|impairment| impairment.host == Host::Machine(index))
+    }
+
+    /// Returns how long the disk of a server takes for `length` bytes, beyond its latency.
+    pub fn charge_disk_job(&mut self, server_index: usize, length: u64) -> Duration {
+        let Some(hardware) = &mut self.hardware else { return Duration::ZERO };
+        hardware.charge_disk_job(self.now, Host::Server(server_index), length)
+    }
+
+    /// Returns how long `event` takes beyond the latency, or `None` if the hardware loses it.
+    fn draw_hardware_delay(&mut self, from: Node, to: Node, event: &Event) -> Option<Duration> {
+        let hosts = self.hardware.as_ref().and_then(|_| self.find_hosts(from, to));
+        let Some((hardware, hosts)) = self.hardware.as_mut().zip(hosts) else {
+            return Some(Duration::ZERO);
+        };
+        let (length, is_datagram) = event.measure_message();
+        let length = length as u64 + PACKET_HEADER_BYTES;
+        let transmission = Transmission { nodes: (from, to), hosts, length, is_datagram };
+        hardware.draw_link_delay(self.now, transmission, &mut self.random)
+    }
+
     fn is_link_cut(&self, from: Node, to: Node) -> bool {
         self.cut_links.contains(&(from, to))
+            || self.hardware.as_ref().is_some_and(|hardware| {
+                self.find_hosts(from, to).is_some_and(|(from, to)| hardware.is_link_cut(from, to))
+            })
             || self
                 .lasting_fault
                 .is_some_and(|fault| fault.cuts_link(from, to, &self.worker_machines))
@@ -218,10 +296,17 @@ impl Environment {
         if self.is_link_cut(from, to) || self.draw_fault(self.scenario.loss_probability) {
             return;
         }
+        let event = create_event();
+        let Some(hardware_delay) = self.draw_hardware_delay(from, to, &event) else {
+            if let Event::Server(ServerEvent::Request { from, store, channel, .. }) = event {
+                self.schedule_disconnect(from, store, channel, TCP_USER_TIMEOUT);
+            }
+            return;
+        };
         let draw_delay = |fault: LastingFault| fault.draw_link_delay(from, to, &mut self.random);
         let delay = self.lasting_fault.map_or(Duration::ZERO, draw_delay);
         let time = self.draw_completion_time(self.scenario.network_latency) + delay;
-        self.schedule(time, to, create_event());
+        self.schedule(time + hardware_delay, to, event);
         if self.draw_fault(self.scenario.duplicate_probability) {
             let time = self.now + MAX_DELAY.mul_f64(self.random.f64().powi(3));
             self.schedule(time, to, create_event());
@@ -284,15 +369,28 @@ impl Environment {
             return;
         }
         let frame = codec::encode(&*message);
+        if channel == Channel::Bulk {
+            self.traffic.uploaded_bytes += frame.len() as u64;
+        }
         let create_event =
             || Event::Server(ServerEvent::Request { from, store, channel, frame: frame.clone() });
         let server = Node::Server(self.stores[&store]);
         self.transmit(from.node, server, create_event);
         if self.is_link_cut(from.node, server) {
-            let event = EndpointEvent::Disconnect(store, channel);
-            let event = Event::Endpoint { boot_count: from.boot_count, event };
-            self.schedule(self.now + CONNECT_TIMEOUT, from.node, event);
+            self.schedule_disconnect(from, store, channel, CONNECT_TIMEOUT);
         }
+    }
+
+    fn schedule_disconnect(
+        &mut self,
+        client: Address,
+        store: StoreId,
+        channel: Channel,
+        delay: Duration,
+    ) {
+        let event = EndpointEvent::Disconnect(store, channel);
+        let event = Event::Endpoint { boot_count: client.boot_count, event };
+        self.schedule(self.now + delay, client.node, event);
     }
 
     /// Tells `endpoint` of the stores, if there are more than the `known_count` that it knows.

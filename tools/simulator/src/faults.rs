@@ -311,7 +311,7 @@ impl World {
         }
     }
 
-    fn restore_disk_capacity(&self) {
+    pub fn restore_disk_capacity(&self) {
         self.servers
             .iter()
             .flat_map(|server| &server.disk.logs)

@@ -13,7 +13,7 @@ use crate::world::World;
 use crate::{Violation, ensure};
 
 /// The longest time in which no process may complete a new call.
-const MAX_STALL_DURATION: Duration = Duration::from_secs(60);
+pub(crate) const MAX_STALL_DURATION: Duration = Duration::from_secs(60);
 const STUTTER_PERIOD: Duration = Duration::from_millis(500);
 const STUTTER_DURATION: Duration = Duration::from_millis(450);
 const SLOW_LINK_DELAY: Duration = Duration::from_millis(50);
@@ -202,9 +202,7 @@ impl World {
             machine_index: random.choice(0..self.machines.len()),
         };
         if kind == LastingFaultKind::FullDisk {
-            let server = &mut self.servers[index];
-            server.expects_io_error = true;
-            server.disk.logs.iter().for_each(|log| log.set_capacity_bytes(log.get_used_bytes()));
+            self.servers[index].fill_disk();
         }
         tracing::debug!(?fault, "lasting fault");
         self.environment.increment_count(kind.get_name());

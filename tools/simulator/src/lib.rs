@@ -28,6 +28,7 @@ mod replica_states;
 mod scenario;
 mod script;
 mod server;
+mod stability;
 mod submitter;
 mod supervision;
 mod suspicion;

@@ -21,7 +21,7 @@ use crate::Violation;
 use crate::collective::{Progress, evaluate_collective};
 use crate::history::{describe_call, describe_output};
 use crate::scenario::{Scenario, choose};
-use crate::script::{Label, Script, Step};
+use crate::script::{BALLAST_BYTES, BALLAST_TAG, Label, Script, Step};
 
 /// Encoded tuples above this size go to the chunk shards.
 const CHUNK_THRESHOLD_BYTES: u32 = 512;
@@ -72,12 +72,21 @@ fn generate_payload(random: &mut Rng, scenario: &Scenario) -> Bytes {
     let is_large = scenario.has_large_values && random.u8(..50) == 0;
     let length =
         if is_large { CHUNK_BYTES + 100 } else { choose(random, [8, 8, 100, 400, 600, 5000]) };
+    generate_bytes(random, length)
+}
+
+fn generate_bytes(random: &mut Rng, length: usize) -> Bytes {
     repeat_with(|| random.u64(..).to_le_bytes()).flatten().take(length).collect()
 }
 
 fn create_tuples(labels: Vec<Label>, random: &mut Rng, scenario: &Scenario) -> Vec<Tuple> {
-    let create_tuple =
-        |(tag, key, qualifier)| tuple![tag, key, qualifier, generate_payload(random, scenario)];
+    let create_tuple = |(tag, key, qualifier)| {
+        let payload = match tag {
+            BALLAST_TAG => generate_bytes(random, BALLAST_BYTES),
+            _ => generate_payload(random, scenario),
+        };
+        tuple![tag, key, qualifier, payload]
+    };
     labels.into_iter().map(create_tuple).collect()
 }
 

@@ -7,15 +7,22 @@ use tuplelog_protocol::ids::{LogIndex, ShardId};
 use tuplelog_server::engine::Engine;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Violation, ensure};
+use crate::{Scenario, Violation, ensure};
 
 /// The hash of every state that has been sampled.
-#[derive(Default)]
 pub(crate) struct ReplicaStates {
+    /// Only the indexes that are multiples of this are sampled.
+    index_stride: u64,
     hashes: BTreeMap<(ShardId, LogIndex), u64>,
 }
 
 impl ReplicaStates {
+    pub fn new(scenario: &Scenario) -> Self {
+        // The states of a large cluster would take a fifth of the time of its run.
+        let index_stride = if scenario.stability.is_some() { 16 } else { 1 };
+        Self { index_stride, hashes: BTreeMap::new() }
+    }
+
     /// Checks the invariants of the replicas of `engine` that have moved past `checked_indexes`, and
     /// compares their states with earlier samples. Returns the number of comparisons.
     pub fn check_engine(
@@ -25,7 +32,9 @@ impl ReplicaStates {
     ) -> Result<usize, Violation> {
         let mut comparison_count = 0;
         for (shard, index) in engine.list_applied_indexes() {
-            if checked_indexes.insert(shard, index) == Some(index) {
+            if checked_indexes.insert(shard, index) == Some(index)
+                || !index.0.is_multiple_of(self.index_stride)
+            {
                 continue;
             }
             let hash = xxh3_64(&engine.audit_state(shard));

@@ -15,6 +15,7 @@ use tuplelog_storage::Options;
 use crate::checkpoint_format::CheckpointFormat;
 use crate::faults::FaultKind;
 use crate::lasting_faults::LastingFaultKind;
+use crate::stability::StabilityPlan;
 use crate::submitter::Abort;
 
 /// What a range of seeds tests. A new class gets a new range, so a seed keeps its scenario.
@@ -24,11 +25,14 @@ pub enum ScenarioClass {
     Protocol,
     /// The same clusters and faults, with the features of [`Workload`].
     Features,
+    /// 20 servers and 40 agents with finite disks and links, under one or two faults. The reaction
+    /// must be proportionate. A seed takes about a hundred times longer than one of the others.
+    Stability,
 }
 
 impl ScenarioClass {
     /// Every class, in the order of their seeds.
-    pub const ALL: [Self; 2] = [Self::Protocol, Self::Features];
+    pub const ALL: [Self; 3] = [Self::Protocol, Self::Features, Self::Stability];
     const SEED_COUNT: u64 = 1_000_000_000;
 
     /// Returns the first seed of the class.
@@ -74,6 +78,8 @@ pub struct Scenario {
     pub(crate) worker_count: u32,
     pub(crate) round_count: u32,
     pub(crate) workload: Workload,
+    /// Replaces the faults and the scripts of the other classes.
+    pub(crate) stability: Option<StabilityPlan>,
     /// The mean computation between two calls.
     pub(crate) compute_time: Duration,
     /// The probability of a checkpoint after a call.
@@ -103,15 +109,14 @@ impl Scenario {
     /// Draws the scenario of `seed`.
     pub fn generate(seed: u64) -> Self {
         let random = &mut Rng::with_seed(seed ^ 0x9e37_79b9_7f4a_7c15);
-        let mut scenario = Self::draw_small_cluster(seed, random);
         match ScenarioClass::from_seed(seed) {
-            ScenarioClass::Protocol => {}
-            ScenarioClass::Features => scenario.add_features(random),
+            ScenarioClass::Protocol => Self::draw_small_cluster(seed, random),
+            ScenarioClass::Features => Self::draw_small_cluster(seed, random).add_features(random),
+            ScenarioClass::Stability => Self::draw_large_cluster(seed, random),
         }
-        scenario
     }
 
-    fn add_features(&mut self, random: &mut Rng) {
+    fn add_features(mut self, random: &mut Rng) -> Self {
         let default_limits = SpaceLimits::default();
         let retention_limit_bytes = choose(
             random,
@@ -132,6 +137,7 @@ impl Scenario {
             (self.abort, self.lasting_fault) = (None, None);
             self.fault_phase_duration = Duration::from_secs(60);
         }
+        self
     }
 
     fn draw_small_cluster(seed: u64, random: &mut Rng) -> Self {
@@ -197,6 +203,7 @@ impl Scenario {
             worker_count,
             round_count: random.u32(10..=40),
             workload: Workload::default(),
+            stability: None,
             compute_time: Duration::from_millis(choose(random, [5, 40, 150])),
             checkpoint_probability: choose(random, [0.0, 0.03, 0.2, 0.8]),
             has_large_values,

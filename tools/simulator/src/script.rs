@@ -1,6 +1,7 @@
 //! The job: a script for each worker. In every round all workers follow one pattern, and each round
 //! takes every tuple that it puts, so the job cannot deadlock and must leave the space empty.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -15,6 +16,11 @@ use crate::scenario::{Scenario, choose};
 const SHARED_ELEMENT_COUNT: u32 = 4100;
 /// What a message of a collective retains besides its array, at most.
 const COLLECTIVE_MESSAGE_OVERHEAD_BYTES: u64 = 500;
+
+/// The tag of the tuples that fill the disks throughout a coupled job.
+pub(crate) const BALLAST_TAG: &str = "ballast";
+pub(crate) const BALLAST_BYTES: usize = 8 << 10;
+const BALLAST_BATCH_LENGTH: usize = 8;
 
 /// The fields `(tag, key, qualifier)` of a tuple. Its fourth field is a payload.
 pub(crate) type Label = (&'static str, i64, i64);
@@ -49,6 +55,8 @@ pub(crate) enum Step {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Script {
     pub steps: Vec<Step>,
+    /// In a coupled job, the indexes of the exchanges. Each is one call.
+    pub coupled_rounds: Range<usize>,
 }
 
 fn select((tag, key, qualifier): Label) -> Template {
@@ -72,6 +80,10 @@ struct Generator {
 /// Returns the scripts of the `worker_count` initial workers, followed by those of spawned ones.
 pub(crate) fn generate_scripts(scenario: &Scenario) -> Vec<Script> {
     let worker_count = scenario.worker_count as usize;
+    if let Some(plan) = &scenario.stability {
+        let generate = |worker| generate_coupled_script(scenario, plan.ballast_count, worker);
+        return (0..i64::from(scenario.worker_count)).map(generate).collect();
+    }
     let mut generator = Generator {
         random: Rng::with_seed(!scenario.seed),
         worker_count,
@@ -101,6 +113,26 @@ pub(crate) fn generate_scripts(scenario: &Scenario) -> Vec<Script> {
     generator.add(0, take_one(template!["counter", generator.increment_count]));
     generator.scripts.iter_mut().for_each(|script| script.steps.push(Step::Finish));
     generator.scripts
+}
+
+/// The worker puts its ballast, exchanges halos in a ring, and takes the ballast back.
+fn generate_coupled_script(scenario: &Scenario, ballast_count: u32, worker: i64) -> Script {
+    let ballast: Vec<_> =
+        (0..ballast_count).map(|index| (BALLAST_TAG, worker, index.into())).collect();
+    let batches = || ballast.chunks(BALLAST_BATCH_LENGTH);
+    let mut steps: Vec<_> = batches().map(|batch| Step::Put(batch.to_vec())).collect();
+    let coupled_rounds = steps.len()..steps.len() + scenario.round_count as usize;
+    let get_neighbor = |offset: i64| (worker + offset).rem_euclid(scenario.worker_count.into());
+    steps.extend((0..i64::from(scenario.round_count)).map(|round| {
+        Step::PutAndTakeEach(
+            vec![("east", get_neighbor(1), round), ("west", get_neighbor(-1), round)],
+            vec![select(("east", worker, round)), select(("west", worker, round))],
+        )
+    }));
+    steps
+        .extend(batches().map(|batch| Step::TakeEach(batch.iter().copied().map(select).collect())));
+    steps.push(Step::Finish);
+    Script { steps, coupled_rounds }
 }
 
 impl Generator {
@@ -230,7 +262,8 @@ impl Generator {
     fn add_spawn(&mut self, round: i64) {
         let (parent, label) = (self.random.usize(..self.worker_count), ("child", 0, round));
         self.add(parent, Step::Spawn(self.scripts.len()));
-        self.scripts.push(Script { steps: vec![Step::Record, Step::Put(vec![label])] });
+        let steps = vec![Step::Record, Step::Put(vec![label])];
+        self.scripts.push(Script { steps, ..Script::default() });
         self.add(parent, take_one(select(label)));
     }
 }

@@ -76,8 +76,11 @@ pub(crate) struct Server {
 
 impl Server {
     pub fn new(environment: &mut Environment, index: usize) -> Self {
-        let mut draw_count =
-            || NonZeroU32::MIN.saturating_add(u32::from(environment.random.u8(..4) == 0));
+        let has_equal_quotas = environment.scenario.stability.is_some();
+        let mut draw_count = || {
+            let has_second_engine = environment.random.u8(..4) == 0 && !has_equal_quotas;
+            NonZeroU32::MIN.saturating_add(u32::from(has_second_engine))
+        };
         let layout =
             EngineLayout { tuple_engine_count: draw_count(), chunk_engine_count: draw_count() };
         let disk = Disk::format(environment, layout);
@@ -147,6 +150,12 @@ impl Server {
     /// Kills the superseded processes, whose open files do not survive a change of the disk.
     pub fn kill_superseded(&mut self) {
         self.superseded.clear();
+    }
+
+    /// Lets another program take all the free space.
+    pub fn fill_disk(&mut self) {
+        self.expects_io_error = true;
+        self.disk.logs.iter().for_each(|log| log.set_capacity_bytes(log.get_used_bytes()));
     }
 
     /// Closes one client connection at both ends.
@@ -342,8 +351,12 @@ impl Server {
                 self.broadcast_input(environment, || EngineInput::PeerUnreachable(store))
             }
             ServerEvent::RunJob { boot_count, engine_index, job } if is_current(boot_count) => {
-                let completion = job.run(&self.disk.logs[engine_index]);
-                let time = environment.draw_completion_time(environment.scenario.disk_latency / 4);
+                let log = &self.disk.logs[engine_index];
+                let earlier_bytes = log.get_transferred_bytes();
+                let completion = job.run(log);
+                let time = environment.draw_completion_time(environment.scenario.disk_latency / 4)
+                    + environment
+                        .charge_disk_job(self.index, log.get_transferred_bytes() - earlier_bytes);
                 environment.schedule(
                     time,
                     node,
@@ -454,11 +467,13 @@ impl Server {
 
     fn send_to_peer(&self, environment: &mut Environment, to: StoreId, message: &PeerMessage) {
         let (node, from) = (Node::Server(self.index), self.disk.store);
+        let (receiver_index, frame) = (environment.stores[&to], codec::encode(message));
         if message.is_bulk() {
             environment.increment_count("snapshot transfer message");
+            let key = (receiver_index, message.get_shard().kind);
+            *environment.traffic.copied_bytes.entry(key).or_default() += frame.len() as u64;
         }
-        let (receiver, frame) = (Node::Server(environment.stores[&to]), codec::encode(message));
-        environment.transmit(node, receiver, || {
+        environment.transmit(node, Node::Server(receiver_index), || {
             Event::Server(ServerEvent::Peer { from, to, frame: frame.clone() })
         });
     }

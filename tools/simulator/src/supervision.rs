@@ -156,8 +156,7 @@ impl SupervisionHistory {
         let lease = environment.scenario.settings.lease;
         // A renewal passes through any server, so any cut link may lose it.
         let is_silent = |node| !environment.cut_links.is_empty() || is_halted(node);
-        let is_impaired =
-            |index| environment.lasting_fault.is_some_and(|fault| fault.impairs_machine(index));
+        let is_impaired = |index| environment.is_machine_impaired(index);
         for (index, machine) in self.machines.iter_mut().enumerate() {
             let is_silent = is_silent(Node::Agent(index));
             machine.may_have_been_lost |=

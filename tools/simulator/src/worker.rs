@@ -59,7 +59,7 @@ struct Execution {
 pub(crate) struct Job {
     pub processes: Vec<LogicalProcess>,
     executions: BTreeMap<usize, Execution>,
-    execution_count: usize,
+    pub execution_count: usize,
     pub history: History,
     pub supervision: SupervisionHistory,
     /// Whether the job may have been cancelled, or its space deleted.
@@ -105,6 +105,23 @@ impl Job {
 
     pub fn count_completed_calls(&self) -> usize {
         self.processes.iter().map(|process| process.states.len() - 1).sum()
+    }
+
+    pub fn count_slowest_calls(&self) -> usize {
+        self.processes.iter().map(|process| process.states.len() - 1).min().unwrap_or(0)
+    }
+
+    pub fn has_put_ballast(&self) -> bool {
+        self.count_slowest_calls() > self.processes[0].script.coupled_rounds.start
+    }
+
+    /// Removes from the scripts the rounds of a coupled job that no process has begun.
+    pub fn end_coupled_rounds(&mut self) {
+        let invoked_counts = self.processes.iter().map(|process| process.original.invoked_count);
+        let end_index = invoked_counts.max().unwrap_or(0);
+        for LogicalProcess { script, .. } in &mut self.processes {
+            script.steps.drain(end_index.min(script.coupled_rounds.end)..script.coupled_rounds.end);
+        }
     }
 
     pub fn list_executions(&self) -> Vec<usize> {
@@ -435,8 +452,14 @@ impl Job {
                     let compute_time =
                         environment.scenario.compute_time / if is_replaying { 20 } else { 1 };
                     let returned_at = execution.wait_at.unwrap_or(environment.now);
-                    execution.next_call_at =
-                        Some(returned_at + environment.draw_duration(compute_time));
+                    // The speed of a coupled job is measured, so its steps are equal.
+                    let is_constant = environment.scenario.stability.is_some();
+                    let compute_time = if is_constant {
+                        compute_time
+                    } else {
+                        environment.draw_duration(compute_time)
+                    };
+                    execution.next_call_at = Some(returned_at + compute_time);
                     match step {
                         Step::Collective(_) => environment.increment_count("collective completed"),
                         Step::Spawn(child_index) => self.spawn_process(environment, child_index),

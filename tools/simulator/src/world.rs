@@ -19,7 +19,7 @@ use crate::{Summary, Violation, ensure};
 
 /// The virtual time in which a healed cluster must finish the job, and then again the time in which
 /// it must free everything and restore its redundancy.
-const LIVENESS_TIMEOUT: Duration = Duration::from_secs(300);
+pub(crate) const LIVENESS_TIMEOUT: Duration = Duration::from_secs(300);
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct World {
@@ -70,7 +70,10 @@ impl World {
     }
 
     fn run_job(&mut self) -> Result<(), Violation> {
-        self.run_fault_phase()?;
+        match self.environment.scenario.stability.clone() {
+            Some(plan) => self.run_stability_plan(&plan)?,
+            None => self.run_fault_phase()?,
+        }
         tracing::debug!("healing");
         self.heal_faults();
         if let Some(kind) = self.environment.scenario.lasting_fault {

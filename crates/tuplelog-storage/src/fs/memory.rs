@@ -44,6 +44,7 @@ struct Machine {
     marker_epoch: u64,
     capacity_bytes: u64,
     operation_count: u64,
+    transferred_bytes: u64,
     /// The fault, and the value of `operation_count` from which it applies.
     fault: Option<(Fault, u64)>,
     rng: fastrand::Rng,
@@ -152,6 +153,7 @@ impl MemoryFileSystem {
             marker_epoch: 0,
             capacity_bytes: 1 << 40,
             operation_count: 0,
+            transferred_bytes: 0,
             fault: None,
             rng: fastrand::Rng::with_seed(seed),
         })))
@@ -191,6 +193,11 @@ impl MemoryFileSystem {
     /// Returns the number of operations so far.
     pub fn get_operation_count(&self) -> u64 {
         self.0.lock().operation_count
+    }
+
+    /// Returns the bytes that have been read and written so far.
+    pub fn get_transferred_bytes(&self) -> u64 {
+        self.0.lock().transferred_bytes
     }
 
     /// Limits the total length of the files.
@@ -380,6 +387,7 @@ impl File for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         assert_aligned(offset, buffer);
         let mut machine = self.file_system.begin_operation()?;
+        machine.transferred_bytes += buffer.len() as u64;
         let content = &machine.disk.get_inode(self.number)?.content;
         let source = content.get(offset as usize..offset as usize + buffer.len());
         buffer.copy_from_slice(source.ok_or(io::ErrorKind::UnexpectedEof)?);
@@ -389,6 +397,7 @@ impl File for MemoryFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         assert_aligned(offset, bytes);
         let mut machine = self.file_system.begin_operation()?;
+        machine.transferred_bytes += bytes.len() as u64;
         let (start, end) = (offset as usize, offset as usize + bytes.len());
         let inode = machine.extend_file(self.number, end)?;
         let (old_sectors, _) = inode.content[start..end].as_chunks::<SECTOR_BYTES>();

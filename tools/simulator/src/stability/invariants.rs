@@ -1,0 +1,93 @@
+//! The stability invariants. The cluster's reaction must be in proportion to the disturbance.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tuplelog_protocol::ids::ShardKind;
+
+use super::actions::ActionLog;
+use super::impairments::{Host, Impairment, ImpairmentKind};
+
+const MAX_COPY_RATIO: f64 = 1.5;
+/// A server that returns misses further writes until it is current.
+const CATCH_UP_TIME: Duration = Duration::from_secs(5);
+
+/// What a server held when the disturbance began.
+pub(super) struct Holdings {
+    pub payload_bytes: u64,
+    pub chunk_replica_count: usize,
+}
+
+/// What a disturbance has caused.
+pub(super) struct Reaction<'a> {
+    pub impairments: &'a [Impairment],
+    pub duration: Duration,
+    pub holdings: &'a [Holdings],
+    /// What the job writes to the chunk replicas of one server.
+    pub write_bytes_per_second: f64,
+    pub actions: &'a ActionLog,
+    pub copied_bytes: &'a BTreeMap<(usize, ShardKind), u64>,
+}
+
+impl Reaction<'_> {
+    /// Without a fault nothing is blamed, and one machine's word moves the leaders of one server.
+    pub fn find_wrong_blame(&self) -> Option<String> {
+        let mut healthy_hosts = self.actions.blamed_hosts.clone();
+        healthy_hosts.retain(|host, _| self.impairments.iter().all(|own| own.host != *host));
+        let tolerated_count =
+            self.impairments.iter().filter(|own| own.may_implicate_server()).count();
+        let is_tolerated = healthy_hosts.len() <= tolerated_count
+            && healthy_hosts.keys().all(|host| matches!(host, Host::Server(_)));
+        (!is_tolerated).then(|| {
+            format!("{} healthy hosts were blamed: {healthy_hosts:?}", healthy_hosts.len())
+        })
+    }
+
+    /// Faults of worker machines move no byte. Those of servers move at most 1.5 times what was lost
+    /// or missed. The snapshots of the other shards are not scaled down, so only chunks count there.
+    pub fn find_excess_copy(&self) -> Option<String> {
+        let faulty_servers: Vec<_> = (self.impairments.iter())
+            .filter_map(|own| match own.host {
+                Host::Server(index) => Some((index, own)),
+                Host::Machine(_) => None,
+            })
+            .collect();
+        if faulty_servers.is_empty() {
+            let copied_bytes: u64 = self.copied_bytes.values().sum();
+            return (copied_bytes > 0)
+                .then(|| format!("{copied_bytes} bytes were copied, and no server had a fault"));
+        }
+        let get_copied_bytes =
+            |index| *self.copied_bytes.get(&(index, ShardKind::Chunk)).unwrap_or(&0);
+        let missed_bytes =
+            self.write_bytes_per_second * (self.duration + CATCH_UP_TIME).as_secs_f64();
+        let mut total_bytes = 0.0;
+        for &(index, impairment) in &faulty_servers {
+            let Holdings { payload_bytes, chunk_replica_count } = self.holdings[index];
+            let kept_count = self.actions.min_replica_counts[&index];
+            let replaced_fraction = 1.0 - kept_count as f64 / chunk_replica_count as f64;
+            let replaced_bytes = payload_bytes as f64 * replaced_fraction;
+            let is_lost = self.actions.lost_servers.contains(&index)
+                || matches!(
+                    impairment.kind,
+                    ImpairmentKind::Destruction | ImpairmentKind::FullDisk
+                );
+            // A server that returns after its replacement is as empty as a new one, and is filled.
+            let own_bytes = match impairment.kind {
+                ImpairmentKind::Destruction => 0.0,
+                _ => missed_bytes + if is_lost { replaced_bytes } else { 0.0 },
+            };
+            let copied_bytes = get_copied_bytes(index);
+            if copied_bytes as f64 > MAX_COPY_RATIO * own_bytes {
+                return Some(format!(
+                    "server {index} copied {copied_bytes} bytes, and lacked {own_bytes:.0}"
+                ));
+            }
+            total_bytes += own_bytes + if is_lost { payload_bytes as f64 } else { 0.0 };
+        }
+        let copied_bytes: u64 = (0..self.holdings.len()).map(get_copied_bytes).sum();
+        (copied_bytes as f64 > MAX_COPY_RATIO * total_bytes).then(|| {
+            format!("{copied_bytes} bytes were copied, and {total_bytes:.0} were lost or missed")
+        })
+    }
+}
