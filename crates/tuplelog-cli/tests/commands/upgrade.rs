@@ -1,21 +1,21 @@
-//! Continues a job from the data directory of a server of release 0.1. The program beside the archive
-//! shows what that job had done when its cluster was killed.
+//! Continues jobs from the data directories of earlier releases. The program beside each archive shows
+//! what those jobs had done when their cluster stopped.
+
+#[path = "../../testdata/format-2/model.rs"]
+mod model;
 
 use std::process::Command;
 
 use serde_json::Value;
-use tuplelog::{FieldType, template, tuple};
+use tuplelog::{ANY, FieldType, OpenOptions, template, tuple};
 use tuplelog_local::LocalOptions;
 use tuplelog_protocol::cluster::ClusterSettings;
 
 use crate::support::{Background, TestCluster};
 
-const ARCHIVE_PATH: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/testdata/release-0.1/server.tar.gz");
-
 /// Its calls must stay those of the stored log.
 #[test]
-#[ignore = "this is the worker of the other test"]
+#[ignore = "this is the worker of another test"]
 fn run_worker() {
     let mut process = tuplelog::open().unwrap();
     let rank = process.rank().unwrap();
@@ -34,50 +34,91 @@ fn run_worker() {
     }
 }
 
-/// Replaces the data of the server. Only the cluster id stays, because it depends on the credentials.
-fn install_archive(cluster: &TestCluster) {
-    let directory = &cluster.0.get_node("server-0").unwrap().data_dir;
-    let identity_path = directory.join("store.json");
-    let read_identity =
-        || serde_json::from_slice::<Value>(&std::fs::read(&identity_path).unwrap()).unwrap();
-    let cluster_id = read_identity()["cluster_id"].take();
-    cluster.0.remove_rollback_markers("server-0").unwrap();
-    std::fs::remove_dir_all(directory).unwrap();
-    std::fs::create_dir(directory).unwrap();
-    let status = Command::new("tar").args(["-xzf", ARCHIVE_PATH]).current_dir(directory).status();
-    assert!(status.unwrap().success());
-    let mut identity = read_identity();
-    identity["cluster_id"] = cluster_id;
-    std::fs::write(&identity_path, identity.to_string()).unwrap();
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_model() {
+    model::run_model();
 }
 
-#[test]
-fn unfinished_job_of_release_0_1_recovers_on_new_agents_and_finishes() {
+/// Starts a cluster with `settings`, whose agent runs the ignored test `worker`, and replaces the data
+/// of its servers by `archive`. Only the cluster id stays, because it depends on the credentials.
+fn start_from_archive(archive: &str, settings: ClusterSettings, worker: &str) -> TestCluster {
     let program = std::env::current_exe().unwrap().into_os_string().into_string().unwrap();
+    let server_count = settings.initial_server_count;
     let mut cluster = TestCluster::start_with(LocalOptions {
-        server_count: 1,
+        server_count,
         agent_count: 1,
-        settings: Some(ClusterSettings {
-            tuple_shard_count: 1,
-            chunk_shard_count: 1,
-            ..ClusterSettings::new(1)
-        }),
+        settings: Some(settings),
         agent_environment: vec![
             ("WORKER".into(), program),
-            ("WORKER_ARGUMENTS".into(), "--exact upgrade::run_worker --ignored".into()),
+            ("WORKER_ARGUMENTS".into(), format!("--exact upgrade::{worker} --ignored")),
         ],
         ..LocalOptions::default()
     });
     cluster.0.stop().unwrap();
-
-    install_archive(&cluster);
+    let archive_path = format!("{}/testdata/{archive}", env!("CARGO_MANIFEST_DIR"));
+    for name in (0..server_count).map(|index| format!("server-{index}")) {
+        let directory = &cluster.0.get_node(&name).unwrap().data_dir;
+        let identity_path = directory.join("store.json");
+        let read_identity =
+            || serde_json::from_slice::<Value>(&std::fs::read(&identity_path).unwrap()).unwrap();
+        let cluster_id = read_identity()["cluster_id"].take();
+        cluster.0.remove_rollback_markers(&name).unwrap();
+        std::fs::remove_dir_all(directory).unwrap();
+        std::fs::create_dir(directory).unwrap();
+        // The archive of a single server is its directory.
+        let member = if server_count == 1 { "." } else { &name };
+        let mut tar = Command::new("tar");
+        tar.args(["--strip-components=1", "-xzf", &archive_path, member]).current_dir(directory);
+        assert!(tar.status().unwrap().success());
+        let mut identity = read_identity();
+        identity["cluster_id"] = cluster_id;
+        std::fs::write(&identity_path, identity.to_string()).unwrap();
+    }
     cluster.0.start_stopped_nodes().unwrap();
+    cluster
+}
+
+#[test]
+fn job_of_format_2_that_was_suspended_in_an_allreduce_resumes_to_the_same_bits() {
+    let settings =
+        ClusterSettings { tuple_shard_count: 3, chunk_shard_count: 2, ..ClusterSettings::new(3) };
+    let cluster = start_from_archive("format-2/servers.tar.gz", settings, "run_model");
+    assert_eq!(cluster.get_json("job list")[1]["state"], "suspended");
+    assert!(cluster.get_json("process inspect worker-1")["checkpoint_sequence"].is_u64());
+
+    cluster.expect_exit("job resume test", 0);
+    cluster.get_json("tuple put continue");
+    Background::spawn(&mut cluster.build_command("job attach test")).expect_exit(0);
+
+    let [results, expected] = ["test", "reference"].map(|space| {
+        let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space(space);
+        let mut reader = options.name("reader").open().unwrap();
+        let ranks = 0..model::RANK_COUNT;
+        ranks
+            .map(|rank| reader.try_take(&template!["result", rank, ANY]).unwrap().unwrap())
+            .collect::<Vec<_>>()
+    });
+    assert_eq!(results, expected);
+    assert_eq!(cluster.get_json("job list")[1]["restart_count"], model::RANK_COUNT);
+    assert_eq!(cluster.get_json("tuple list"), Value::Array(Vec::new()));
+}
+
+#[test]
+fn unfinished_job_of_release_0_1_recovers_on_new_agents_and_finishes() {
+    let settings =
+        ClusterSettings { tuple_shard_count: 1, chunk_shard_count: 1, ..ClusterSettings::new(1) };
+    let cluster = start_from_archive("release-0.1/server.tar.gz", settings, "run_worker");
 
     assert_eq!((cluster.add_term(0, 1000), cluster.add_term(1, 1000)), (924, 959));
+    // The workers now replay logs that both releases have written.
+    cluster.expect_exit("job suspend test --timeout 0s", 0);
+    cluster.expect_exit("job resume test", 0);
+    assert_eq!((cluster.add_term(0, 1), cluster.add_term(1, 1)), (925, 960));
     let large = cluster.open_process("reader").try_read(&template!["large", FieldType::Bytes]);
     assert_eq!(large.unwrap(), Some(tuple!["large", vec![7u8; 100_000]]));
     cluster.finish_workers(2);
     Background::spawn(&mut cluster.build_command("job attach test")).expect_exit(0);
     // One restart is only in the entries after the snapshot of the control shard.
-    assert_eq!(cluster.get_json("job list")[0]["restart_count"], 3);
+    assert_eq!(cluster.get_json("job list")[0]["restart_count"], 5);
 }
