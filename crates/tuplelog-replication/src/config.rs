@@ -31,10 +31,8 @@ pub struct HostConfig {
     /// The host is saturated while it has more than this of unapplied proposals or of unwritten
     /// entries. At twice as many unwritten bytes its followers drop further entries.
     pub uncommitted_limit_bytes: u64,
-    /// The size of one piece of a snapshot transfer.
+    /// The size of one piece of a catch-up.
     pub transfer_piece_bytes: usize,
-    /// The rate at which the host sends snapshot transfers, to all peers together.
-    pub transfer_bytes_per_second: u64,
     /// The number of replicas that the cluster gives each shard. Unless it is 1, a sole voter
     /// without a rollback marker is taken for an old copy, and waits for a cluster map. It also
     /// sets `storage.corruption_policy`: a damaged replica is retired only if it has other copies.
@@ -52,7 +50,6 @@ impl Default for HostConfig {
             pipeline_entry_count: 2,
             uncommitted_limit_bytes: 64 << 20,
             transfer_piece_bytes: 1 << 20,
-            transfer_bytes_per_second: 128 << 20,
             replica_count: 3,
             peer_check_timeout: Duration::from_secs(1),
         }

@@ -12,9 +12,10 @@ use crate::config::HostConfig;
 use crate::event::{Event, StoreFailure};
 use crate::job::{Computation, Computed};
 use crate::message::{Body, PeerMessage};
+use crate::transfer::{ImportSlots, Supplier};
 
 /// The sender of a message.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Address {
     pub shard: ShardId,
     pub replica: ReplicaId,
@@ -32,8 +33,8 @@ pub(crate) struct Resources {
     pub memory_pressure: Pressure,
     /// Why the replicas should not lead, if they should not.
     pub eviction: Option<EvictionCause>,
-    /// The bytes that transfers may still send in this tick. A large piece makes it negative.
-    pub transfer_budget_bytes: i64,
+    pub supplier: Supplier,
+    pub import_slots: ImportSlots,
     /// The number of snapshots that the host holds for sending.
     pub export_count: usize,
     /// The length of the pieces that the host has received since it opened, duplicates included.

@@ -41,8 +41,9 @@ pub(crate) struct Follower {
     /// An entry that it needs and that the leader failed to read.
     pub unreadable_index: Option<u64>,
     pub export: Option<Export>,
-    /// No export starts before this tick.
-    pub next_export_tick: u64,
+    pub next_invitation_tick: u64,
+    /// Whether it has asked for a snapshot since the replica last advanced.
+    pub is_snapshot_requested: bool,
     /// For how many consecutive ticks it has been current.
     pub current_tick_count: u64,
 }

@@ -9,7 +9,7 @@ use tuplelog_storage::LogMark;
 
 use crate::membership::Membership;
 use crate::raft_message::RaftMessage;
-use crate::transfer::{Offer, Piece, PieceRequest};
+use crate::transfer::{Invitation, Offer, Piece, PieceRequest};
 
 /// A message between two replicas of one shard. It may be lost, duplicated or reordered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +51,10 @@ pub(crate) enum Body {
         entries: Vec<(u64, Payload)>,
         commit_index: u64,
     },
+    /// Repeated by a leader whose log does not reach a follower, until that asks for a snapshot.
+    Invitation(Invitation),
+    /// The follower lacks few payloads.
+    SnapshotRequest,
     /// Repeated by a leader until its follower has installed the snapshot.
     Offer(Offer),
     /// The response to an offer, which keeps the transfer pinned.
@@ -58,11 +62,12 @@ pub(crate) enum Body {
         index: u64,
     },
     PieceRequest {
-        index: u64,
+        /// The index of the snapshot, or `None` in a round.
+        index: Option<u64>,
         request: PieceRequest,
     },
     Piece {
-        index: u64,
+        index: Option<u64>,
         piece: Piece,
     },
     RepairRequest(PayloadId),

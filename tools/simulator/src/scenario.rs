@@ -186,7 +186,6 @@ impl Scenario {
                 },
                 pipeline_entry_count: choose(random, [1, 2, 8]),
                 uncommitted_limit_bytes: choose(random, [16 << 10, 64 << 20]),
-                transfer_bytes_per_second: choose(random, [1 << 20, 128 << 20]),
                 replica_count,
                 ..HostConfig::default()
             },

@@ -8,7 +8,6 @@ use tuplelog_state::StateMachine;
 use tuplelog_storage::{Event as StoreEvent, RetiredReplica, Trust};
 
 use super::ReplicaHost;
-use crate::config::count_ticks;
 use crate::context::{Address, Context};
 use crate::event::Event;
 use crate::job::{Completion, Computed, ReplicaFault};
@@ -146,9 +145,6 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         resources.tick += 1;
         resources.store.handle_tick(now);
         resources.memory_pressure = memory_pressure;
-        let refill_bytes = (resources.config.transfer_bytes_per_second / count_ticks(1_000)).max(1);
-        resources.transfer_budget_bytes =
-            resources.transfer_budget_bytes.min(0) + refill_bytes as i64;
         self.is_store_active = true;
         self.update_all_replicas(Replica::handle_tick);
         self.reload_stopped_replicas();
@@ -193,7 +189,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
                     }
                     Computed::Dropped | Computed::Reloaded { .. } => {}
                     Computed::Restored { index, state } => {
-                        replica.handle_restored(tick, index, state)
+                        replica.handle_restored(&mut context.resources, index, state)
                     }
                 }
                 Ok(())
@@ -226,12 +222,15 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
                 });
             }
             StoreEvent::PayloadsRead { read, shard, mut payloads } => {
+                if self.context.resources.supplier.has_read(read) {
+                    return self.context.resources.finish_supply_read(read, payloads);
+                }
                 if let Some(token) = self.payload_reads.remove(&read) {
                     let payload = payloads.pop().and_then(|(_, result)| result.ok());
                     return self.context.push_event(Event::PayloadRead { shard, token, payload });
                 }
                 self.notify_replica(shard, |replica, context| {
-                    replica.handle_payloads_read(&mut context.resources, read, payloads);
+                    replica.handle_repair_read(&mut context.resources, read, payloads);
                 });
             }
             StoreEvent::PayloadsImported(shard) => {
@@ -241,7 +240,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
                 self.notify_replica(shard, |replica, _| replica.handle_snapshot_staged());
             }
             StoreEvent::ImportFailed(shard) => self.notify_replica(shard, |replica, context| {
-                replica.handle_import_failed(context.resources.tick);
+                replica.handle_import_failed(&mut context.resources);
             }),
             StoreEvent::ReplicaReloaded(shard, result) => self.handle_reloaded(shard, result),
             StoreEvent::PayloadCorrupt { shard, payload } => {

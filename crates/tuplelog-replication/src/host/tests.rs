@@ -80,10 +80,14 @@ fn draw_body(rng: &mut fastrand::Rng, term: u64, boot_id: u64) -> Body {
                 state_digest: Digest::compute(&[]),
             })
         }
-        2 => Body::PieceRequest { index, request: PieceRequest::State { offset: draw_number() } },
-        3 => {
-            Body::Piece { index, piece: Piece::List { start: PayloadId(0), payloads: Vec::new() } }
-        }
+        2 => Body::PieceRequest {
+            index: Some(index),
+            request: PieceRequest::State { offset: draw_number() },
+        },
+        3 => Body::Piece {
+            index: None,
+            piece: Piece::List { start: PayloadId(0), payloads: Vec::new() },
+        },
         4 => Body::RepairRequest(PayloadId(index)),
         5 => Body::RepairResponse(PayloadId(index), Payload::default()),
         _ => Body::Raft(RaftMessage {

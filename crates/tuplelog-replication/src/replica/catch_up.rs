@@ -1,4 +1,4 @@
-//! Accepts a snapshot from the leader, and installs it once it is durable.
+//! Follows the invitation of a leader to catch up, and installs its snapshot once that is durable.
 
 use std::any::Any;
 
@@ -12,21 +12,36 @@ use tuplelog_storage::HardState;
 use super::Replica;
 use super::open::build_node;
 use super::persist::Writes;
-use crate::config::count_ticks;
 use crate::context::{Context, Resources};
 use crate::message::Body;
-use crate::transfer::{Import, Offer, Piece, SnapshotHeader};
-
-/// Longer than the timeout of an export, so that a replica with a full disk releases the pin.
-const IMPORT_RETRY_TICKS: u64 = count_ticks(6_000);
+use crate::transfer::{Import, ImportStatus, Invitation, Offer, Piece, SnapshotHeader};
 
 impl<M: StateMachine, T> Replica<M, T> {
-    pub(super) fn handle_offer(&mut self, resources: &mut Resources, from: Member, offer: Offer) {
-        let raft = &self.node.raft;
-        if offer.leader_term != raft.term
-            || from.replica.0 != raft.leader_id
-            || !offer.is_well_formed()
+    pub(super) fn handle_invitation(
+        &mut self,
+        resources: &mut Resources,
+        from: Member,
+        mut invitation: Invitation,
+    ) {
+        let (address, tick) = (self.address, resources.tick);
+        if !self.is_following(from, invitation.leader_term)
+            || self.import.as_ref().is_some_and(|import| import.is_suspended(tick))
+            || self.lacks_space_for_import(resources)
+            || !resources.import_slots.claim_slot(address.shard, tick)
         {
+            return;
+        }
+        invitation.sources.retain(|source| {
+            let peer = self.peers.get_peer(source.replica);
+            peer.is_some_and(|peer| peer.member == *source && peer.check.is_some())
+        });
+        let log_end = self.get_last_position();
+        let import = self.import.get_or_insert_with(|| Import::new(address, log_end, from, tick));
+        import.handle_invitation(tick, from, invitation);
+    }
+
+    pub(super) fn handle_offer(&mut self, resources: &mut Resources, from: Member, offer: Offer) {
+        if !self.is_following(from, offer.leader_term) || !offer.is_well_formed() {
             return;
         }
         let (index, tick) = (offer.header.index, resources.tick);
@@ -34,20 +49,21 @@ impl<M: StateMachine, T> Replica<M, T> {
             self.node.raft.raft_log.commit_to(index);
             return self.acknowledge_commit_index();
         }
-        let is_superseded = |import: &Import<M>| import.supersedes(&offer);
-        if tick < self.next_import_tick
-            || self.lacks_space_for_import(resources)
-            || self.import.as_ref().is_some_and(is_superseded)
-        {
-            return;
+        if self.import.as_mut().is_some_and(|import| import.handle_offer(tick, from, offer)) {
+            resources.send_message(self.address, from, Body::OfferAccepted { index });
         }
-        if !self.import.as_mut().is_some_and(|import| import.resume(tick, from, &offer)) {
-            self.import = Some(Import::begin(resources, self.address, from, offer));
-        }
-        resources.send_message(self.address, from, Body::OfferAccepted { index });
     }
 
-    pub(super) fn handle_piece(&mut self, resources: &mut Resources, index: u64, piece: Piece) {
+    fn is_following(&self, leader: Member, term: u64) -> bool {
+        (self.node.raft.leader_id, self.node.raft.term) == (leader.replica.0, term)
+    }
+
+    pub(super) fn handle_piece(
+        &mut self,
+        resources: &mut Resources,
+        index: Option<u64>,
+        piece: Piece,
+    ) {
         resources.copied_bytes += piece.get_length() as u64;
         if let Some(import) = self.get_import(index) {
             import.handle_piece(resources, piece);
@@ -66,46 +82,49 @@ impl<M: StateMachine, T> Replica<M, T> {
         }
     }
 
-    pub fn handle_restored(&mut self, tick: u64, index: u64, state: Option<Box<dyn Any + Send>>) {
-        let Some(import) = self.get_import(index) else { return };
+    pub fn handle_restored(
+        &mut self,
+        resources: &mut Resources,
+        index: u64,
+        state: Option<Box<dyn Any + Send>>,
+    ) {
+        let Some(import) = self.get_import(Some(index)) else { return };
         match state.and_then(|state| state.downcast().ok()) {
             Some(state) => import.handle_restored(*state),
-            None => self.handle_import_failed(tick),
+            None => import.handle_failure(resources),
         }
     }
 
-    pub fn handle_import_failed(&mut self, tick: u64) {
-        tracing::warn!(shard = %self.address.shard, "cannot import a snapshot; retrying");
-        self.import = None;
-        self.next_import_tick = tick + IMPORT_RETRY_TICKS;
+    pub fn handle_import_failed(&mut self, resources: &mut Resources) {
+        if let Some(import) = &mut self.import {
+            import.handle_failure(resources);
+        }
     }
 
     pub(super) fn abort_import(&mut self, resources: &mut Resources) {
         self.import = None;
+        resources.import_slots.release_slot(self.address.shard);
         resources.store.abort_import(self.address.shard);
     }
 
     pub(super) fn advance_import(&mut self, context: &mut Context<M, T>) {
         let resources = &mut context.resources;
         let Some(mut import) = self.import.take() else { return };
-        // A log that reaches the snapshot may have acknowledged later entries, which must stay.
-        if import.has_expired(resources.tick)
-            || self.has_log_through(import.get_header())
+        // A log that has changed is reached by a leader again. One that reaches the snapshot may
+        // have acknowledged later entries, which must stay.
+        if import.log_end != self.get_last_position()
+            || import.get_header().is_some_and(|header| self.has_log_through(header))
             || self.node.raft.state == StateRole::Leader
+            || self.lacks_space_for_import(resources)
         {
             return self.abort_import(resources);
         }
-        if self.lacks_space_for_import(resources) {
-            self.abort_import(resources);
-            return self.handle_import_failed(resources.tick);
-        }
-        // The next import adopts what this one has written, and by then more may have been freed.
-        if import.lacks_room(resources) {
-            return self.handle_import_failed(resources.tick);
-        }
         match import.advance(resources) {
-            Some(state) => self.install_snapshot(resources, import.get_header().clone(), state),
-            None => self.import = Some(import),
+            ImportStatus::Pending => self.import = Some(import),
+            ImportStatus::Complete(header, state) => {
+                self.install_snapshot(resources, header, state)
+            }
+            ImportStatus::Expired => self.abort_import(resources),
         }
     }
 
@@ -115,8 +134,8 @@ impl<M: StateMachine, T> Replica<M, T> {
         self.applied_index == 0 && resources.store.get_pressure() >= Pressure::Exhausted
     }
 
-    fn get_import(&mut self, index: u64) -> Option<&mut Import<M>> {
-        self.import.as_mut().filter(|import| import.get_header().index == index)
+    fn get_import(&mut self, index: Option<u64>) -> Option<&mut Import<M>> {
+        self.import.as_mut().filter(|import| import.get_index() == index)
     }
 
     fn has_log_through(&self, snapshot: &SnapshotHeader) -> bool {
@@ -128,6 +147,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     fn install_snapshot(&mut self, resources: &mut Resources, header: SnapshotHeader, state: M) {
         let shard = self.address.shard;
         tracing::info!(%shard, index = header.index, "installing a snapshot");
+        resources.import_slots.release_slot(shard);
         let hard_state = HardState { commit: LogIndex(header.index), ..self.get_hard_state() };
         self.writes = Writes::new(resources.store.install_snapshot(shard, hard_state));
         let leader_id = self.node.raft.leader_id;

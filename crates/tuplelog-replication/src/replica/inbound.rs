@@ -47,10 +47,12 @@ impl<M: StateMachine, T> Replica<M, T> {
             Body::LogTail { previous, entries, commit_index } => {
                 self.append_log_tail(previous, entries, commit_index)
             }
+            Body::Invitation(invitation) => self.handle_invitation(resources, from, invitation),
+            Body::SnapshotRequest => self.handle_snapshot_request(from),
             Body::Offer(offer) => self.handle_offer(resources, from, offer),
-            Body::OfferAccepted { index } => self.handle_piece_request(tick, from, index, None),
+            Body::OfferAccepted { index } => self.handle_offer_accepted(tick, from, index),
             Body::PieceRequest { index, request } => {
-                self.handle_piece_request(tick, from, index, Some(request));
+                self.handle_piece_request(resources, from, index, request);
             }
             Body::Piece { index, piece } => self.handle_piece(resources, index, piece),
             Body::RepairRequest(payload) => self.handle_repair_request(resources, from, payload),

@@ -14,6 +14,7 @@ mod persist;
 mod reconcile;
 mod repair;
 mod replicate;
+mod supply;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -93,8 +94,6 @@ pub(crate) struct Replica<M, T> {
     reported_leader: Option<(u64, u64)>,
 
     import: Option<Import<M>>,
-    /// After a failed import, no other starts before this tick.
-    next_import_tick: u64,
     corrupt_payloads: BTreeSet<PayloadId>,
     repair_reads: Vec<(ReadId, Member)>,
 }
@@ -141,6 +140,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         });
         self.end_leadership(context);
         self.abort_import(&mut context.resources);
+        context.resources.supplier.cancel_requests(|request| request.source.shard == shard);
         self.is_stopped = true;
     }
 

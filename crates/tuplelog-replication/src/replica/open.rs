@@ -149,7 +149,6 @@ impl<M: StateMachine, T> Replica<M, T> {
             leadership: None,
             reported_leader: None,
             import: None,
-            next_import_tick: 0,
             corrupt_payloads: BTreeSet::new(),
             repair_reads: Vec::new(),
         }

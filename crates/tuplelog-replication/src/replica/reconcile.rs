@@ -140,7 +140,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             .max_by_key(|id| (!self.is_evicted(*id), get_matched_index(id)))
     }
 
-    fn is_evicted(&self, replica: ReplicaId) -> bool {
+    pub(super) fn is_evicted(&self, replica: ReplicaId) -> bool {
         self.peers.get_peer(replica).is_some_and(|peer| peer.eviction.is_some())
     }
 

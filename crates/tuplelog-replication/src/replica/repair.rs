@@ -54,7 +54,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         }
     }
 
-    pub(super) fn handle_repair_read(
+    pub fn handle_repair_read(
         &mut self,
         resources: &mut Resources,
         read: ReadId,

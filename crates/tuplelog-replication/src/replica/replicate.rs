@@ -1,23 +1,22 @@
-//! Supplies lagging followers with entries from the store, or with a snapshot.
+//! Supplies lagging followers with entries from the store, or invites them to catch up.
 
 use raft::RawNode;
 use tuplelog_protocol::cluster::Member;
-use tuplelog_protocol::ids::{Digest, LogIndex, PayloadId};
+use tuplelog_protocol::ids::{Digest, LogIndex};
 use tuplelog_state::StateMachine;
 use tuplelog_storage::{Entry, ReadError, ReadId};
 
 use super::Replica;
-use crate::config::{APPEND_MESSAGE_BYTES, count_ticks};
+use crate::config::APPEND_MESSAGE_BYTES;
 use crate::context::Resources;
 use crate::job::{ReplicaFault, catch_panic};
-use crate::leadership::Follower;
 use crate::log_view::{LogView, build_entry};
 use crate::membership::Health;
-use crate::transfer::{Export, PieceRequest};
+use crate::message::Body;
+use crate::transfer::{Export, Invitation, REPEAT_INTERVAL_TICKS};
 
 /// The most serialized states that a host holds in memory for sending.
 const MAX_EXPORT_COUNT: usize = 4;
-const EXPORT_RETRY_TICKS: u64 = count_ticks(500);
 
 impl<M: StateMachine, T> Replica<M, T> {
     pub(super) fn replicate_to_followers(
@@ -63,20 +62,33 @@ impl<M: StateMachine, T> Replica<M, T> {
             !is_alive || (export.is_installed() && (needs_snapshot || health == Health::Current))
         }) {
             export.end(resources);
-            follower.next_export_tick = resources.tick + EXPORT_RETRY_TICKS;
         }
-        if health == Health::Silent {
-            return Ok(());
-        }
-        if !needs_snapshot {
-            self.stream_entries(resources, member);
-        } else if follower.export.is_none()
-            && resources.tick >= follower.next_export_tick
-            && resources.export_count < MAX_EXPORT_COUNT
-        {
-            self.begin_export(resources, member)?;
+        let is_snapshot_requested = std::mem::take(&mut follower.is_snapshot_requested);
+        match needs_snapshot {
+            _ if health == Health::Silent => {}
+            false => self.stream_entries(resources, member),
+            true if follower.export.is_some() => {}
+            true if is_snapshot_requested && resources.export_count < MAX_EXPORT_COUNT => {
+                self.begin_export(resources, member)?;
+            }
+            true if resources.tick >= follower.next_invitation_tick => {
+                follower.next_invitation_tick = resources.tick + REPEAT_INTERVAL_TICKS;
+                self.send_invitation(resources, member);
+            }
+            true => {}
         }
         Ok(())
+    }
+
+    fn send_invitation(&self, resources: &mut Resources, member: Member) {
+        let sources = self.membership.voters.iter().copied().filter(|voter| {
+            ![self.address.replica, member.replica].contains(&voter.replica)
+                && self.get_health(*voter, resources.tick) == Health::Current
+                && !self.is_evicted(voter.replica)
+        });
+        let invitation =
+            Invitation { leader_term: self.node.raft.term, sources: sources.collect() };
+        resources.send_message(self.address, member, Body::Invitation(invitation));
     }
 
     /// Sends cached entries until the window of `member` is full, and reads the first that is not.
@@ -139,11 +151,6 @@ impl<M: StateMachine, T> Replica<M, T> {
         Ok(())
     }
 
-    fn iter_exports(&mut self) -> impl Iterator<Item = &mut Export> {
-        let followers = self.leadership.iter_mut().flat_map(|own| own.followers.values_mut());
-        followers.filter_map(|follower: &mut Follower| follower.export.as_mut())
-    }
-
     pub fn handle_serialized(
         &mut self,
         tick: u64,
@@ -151,38 +158,10 @@ impl<M: StateMachine, T> Replica<M, T> {
         state: bytes::Bytes,
         digest: Digest,
     ) {
-        for export in self.iter_exports().filter(|export| export.get_index() == index) {
+        let followers = self.leadership.iter_mut().flat_map(|own| own.followers.values_mut());
+        let exports = followers.filter_map(|follower| follower.export.as_mut());
+        for export in exports.filter(|export| export.get_index() == index) {
             export.handle_serialized(tick, state.clone(), digest);
-        }
-    }
-
-    pub(super) fn handle_piece_request(
-        &mut self,
-        tick: u64,
-        from: Member,
-        index: u64,
-        request: Option<PieceRequest>,
-    ) {
-        if let Some(leadership) = &mut self.leadership
-            && let Some(Follower { export: Some(export), .. }) =
-                leadership.followers.get_mut(&from.replica)
-            && export.get_index() == index
-        {
-            export.handle_request(tick, request);
-        }
-    }
-
-    /// Takes the result of a read for a transfer or a repair.
-    pub fn handle_payloads_read(
-        &mut self,
-        resources: &mut Resources,
-        read: ReadId,
-        payloads: Vec<(PayloadId, Result<bytes::Bytes, ReadError>)>,
-    ) {
-        let export = self.iter_exports().find(|export| export.has_read(read));
-        match export {
-            Some(export) => export.handle_payloads_read(resources, read, payloads),
-            None => self.handle_repair_read(resources, read, payloads),
         }
     }
 }

@@ -25,13 +25,15 @@ pub(super) struct Import {
     id: u64,
     /// The staging table.
     table: PayloadTable,
-    /// The payloads of superseded imports.
-    leftovers: PayloadTable,
+    /// Every payload that this import and its predecessors have written, until it is discarded.
+    copied: PayloadTable,
     pending_pack_count: usize,
     phase: Phase,
 }
 
 enum Phase {
+    /// Payloads are copied ahead of a snapshot, and the staging table stays empty.
+    Prefetching,
     Receiving,
     /// The snapshot waits for the packs.
     Waiting(SnapshotSource),
@@ -44,47 +46,57 @@ impl Import {
     pub(super) fn list_files(&self) -> impl Iterator<Item = FileId> {
         let snapshot =
             if let Phase::Staged(staged) = self.phase { Some(staged.file) } else { None };
-        self.table.list_files().chain(self.leftovers.list_files()).chain(snapshot)
+        self.table.list_files().chain(self.copied.list_files()).chain(snapshot)
     }
 
-    /// Returns every payload of this import and of its predecessors.
-    fn into_leftovers(self) -> PayloadTable {
-        let mut tables = [self.table, self.leftovers];
-        tables.sort_by_key(PayloadTable::len);
-        let [smaller, mut larger] = tables;
-        smaller.iterate_from(PayloadId(0)).for_each(|slot| larger.insert(slot));
-        larger
+    fn is_receiving(&self) -> bool {
+        matches!(self.phase, Phase::Prefetching | Phase::Receiving)
+    }
+
+    fn stage_payload(&mut self, slot: PayloadSlot) {
+        if !matches!(self.phase, Phase::Prefetching) {
+            self.table.insert(slot);
+        }
     }
 }
 
 impl LogStore {
-    /// Starts an empty staging table. It supersedes any earlier import, whose events are dropped
-    /// and whose payloads can be adopted.
-    pub fn begin_import(&mut self, shard: ShardId) {
-        let id = self.allocate_id();
-        let leftovers = self.take_import(shard).map(Import::into_leftovers).unwrap_or_default();
-        let (table, phase) = (PayloadTable::default(), Phase::Receiving);
-        self.get_replica_mut(shard).import =
-            Some(Import { id, table, leftovers, pending_pack_count: 0, phase });
+    /// Starts an import that only copies payloads, for a later [`Self::begin_import`] to adopt.
+    pub fn begin_prefetch(&mut self, shard: ShardId) {
+        self.supersede_import(shard, Phase::Prefetching);
     }
 
-    /// Adds to the staging table those of `payloads` that are already on disk, and returns the
-    /// others.
+    /// Starts an import with an empty staging table.
+    pub fn begin_import(&mut self, shard: ShardId) {
+        self.supersede_import(shard, Phase::Receiving);
+    }
+
+    /// Drops the events of any earlier import, and keeps the payloads that it has written.
+    fn supersede_import(&mut self, shard: ShardId, phase: Phase) {
+        let id = self.allocate_id();
+        let copied = self.take_import(shard).map(|import| import.copied).unwrap_or_default();
+        let table = PayloadTable::default();
+        self.get_replica_mut(shard).import =
+            Some(Import { id, table, copied, pending_pack_count: 0, phase });
+    }
+
+    /// Returns those of `payloads` that are not on disk. The others are added to the staging table,
+    /// unless the import is a prefetch.
     pub fn adopt_payloads(&mut self, shard: ShardId, payloads: &[PayloadInfo]) -> Vec<PayloadInfo> {
         let replica = self.get_replica_mut(shard);
         let mut missing = payloads.to_vec();
-        if let Some(import @ Import { phase: Phase::Receiving, .. }) = &mut replica.import {
+        if let Some(import) = replica.import.as_mut().filter(|import| import.is_receiving()) {
             missing.retain(|info| {
-                let tables = [&import.table, &replica.table, &import.leftovers];
+                let tables = [&import.table, &replica.table, &import.copied];
                 let is_same = |slot: &PayloadSlot| slot.get_info() == *info;
                 let slot = tables.iter().find_map(|table| table.get(info.id).filter(is_same));
-                slot.inspect(|slot| import.table.insert(*slot)).is_none()
+                slot.inspect(|slot| import.stage_payload(*slot)).is_none()
             });
         }
         missing
     }
 
-    /// Frees up to `max_count` of the payloads in `ids` that the replica or a superseded import has,
+    /// Frees up to `max_count` of the payloads in `ids` that the replica or its import has,
     /// and returns their number. The caller must know that a committed entry has released them.
     pub fn discard_payloads(
         &mut self,
@@ -102,7 +114,7 @@ impl LogStore {
         let mut count = discard_from(&mut replica.table, max_count);
         replica.snapshot.has_moved_payloads |= count > 0;
         if let Some(import) = &mut replica.import {
-            count += discard_from(&mut import.leftovers, max_count - count);
+            count += discard_from(&mut import.copied, max_count - count);
         }
         self.reclaim.is_due |= count > 0;
         count
@@ -123,7 +135,10 @@ impl LogStore {
             let slots = store.check_job_result(result);
             let Some(import) = store.find_import(shard, id) else { return };
             let Some(slots) = slots else { return store.fail_import(shard, id) };
-            slots.into_iter().for_each(|slot| import.table.insert(slot));
+            for slot in slots {
+                import.copied.insert(slot);
+                import.stage_payload(slot);
+            }
             import.pending_pack_count -= 1;
             store.events.push_back(Event::PayloadsImported(shard));
             store.write_staged_snapshot_if_ready(shard, id);
@@ -134,6 +149,7 @@ impl LogStore {
     /// [`Event::SnapshotStaged`]. The replica is unchanged. Does nothing if the import has failed.
     pub fn stage_snapshot(&mut self, shard: ShardId, source: SnapshotSource) {
         let Some(import) = self.get_receiving_import(shard) else { return };
+        assert!(matches!(import.phase, Phase::Receiving), "the import of {shard} is a prefetch");
         import.phase = Phase::Waiting(source);
         let id = import.id;
         self.write_staged_snapshot_if_ready(shard, id);
@@ -176,7 +192,7 @@ impl LogStore {
 
     fn get_receiving_import(&mut self, shard: ShardId) -> Option<&mut Import> {
         let import = self.get_replica_mut(shard).import.as_mut();
-        import.filter(|import| matches!(import.phase, Phase::Receiving))
+        import.filter(|import| import.is_receiving())
     }
 
     /// Returns the import `id` unless it has failed or ended.

@@ -1,4 +1,6 @@
-//! The sending side of a catch-up: a pinned copy of the payload table.
+//! The sending side of a catch-up: reads of the payload table of a replica, or of a pinned copy.
+
+use std::ops::RangeInclusive;
 
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardId};
@@ -24,27 +26,59 @@ impl LogStore {
         transfer
     }
 
-    /// Lists up to `max_count` pinned payloads with an id of at least `start`, in id order.
+    /// Lists up to `max_count` payloads with an id of at least `start`, in id order: those that
+    /// `pin` keeps, or else those that the replica has now.
     pub fn list_transfer_payloads(
         &self,
-        transfer: TransferId,
+        shard: ShardId,
+        pin: Option<TransferId>,
         start: PayloadId,
         max_count: usize,
     ) -> Vec<PayloadInfo> {
-        let slots = self.transfers[&transfer].table.iterate_from(start);
+        let slots = self.get_transfer_table(shard, pin).iterate_from(start);
         slots.take(max_count).map(|slot| slot.get_info()).collect()
     }
 
-    /// Reads pinned payloads for one [`Event::PayloadsRead`](crate::Event::PayloadsRead). A
-    /// payload that was repaired during the transfer is read from its new location.
+    /// Reads some of those payloads for one [`Event::PayloadsRead`](crate::Event::PayloadsRead),
+    /// without filling the cache. A pinned payload that was repaired is read from its new location.
     pub fn read_transfer_payloads(
         &mut self,
-        transfer: TransferId,
+        shard: ShardId,
+        pin: Option<TransferId>,
         payloads: &[PayloadId],
     ) -> ReadId {
-        let Transfer { shard, table, .. } = &self.transfers[&transfer];
-        let read = self.plan_payload_read(table, payloads);
-        self.start_payload_read(*shard, read, CachePolicy::Bypass)
+        let read = self.plan_payload_read(self.get_transfer_table(shard, pin), payloads);
+        self.start_payload_read(shard, read, CachePolicy::Bypass)
+    }
+
+    fn get_transfer_table(&self, shard: ShardId, pin: Option<TransferId>) -> &PayloadTable {
+        pin.map_or_else(|| &self.get_replica(shard).table, |pin| &self.transfers[&pin].table)
+    }
+
+    /// Unpins the payloads of a transfer, which still keeps its entries.
+    pub fn unpin_transfer_payloads(&mut self, transfer: TransferId) {
+        self.transfers.get_mut(&transfer).expect("the transfer has not ended").table =
+            PayloadTable::default();
+        self.reclaim.is_due = true;
+    }
+
+    /// Returns the length of the data of the entries in `range` that the log of `shard` still has,
+    /// or `max_bytes` if that is less.
+    pub fn sum_entry_bytes(
+        &self,
+        shard: ShardId,
+        range: RangeInclusive<u64>,
+        max_bytes: u64,
+    ) -> u64 {
+        let log = &self.get_replica(shard).log;
+        let mut total_bytes = 0;
+        for slot in range.rev().map_while(|index| log.get_slot(LogIndex(index))) {
+            total_bytes += u64::from(slot.get_data_extent().length);
+            if total_bytes >= max_bytes {
+                return max_bytes;
+            }
+        }
+        total_bytes
     }
 
     /// Unpins a transfer. Every transfer must be ended, also after its replica is removed.

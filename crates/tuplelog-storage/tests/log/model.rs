@@ -364,7 +364,9 @@ impl Workload {
         expected.truncate(3);
         let ids: Vec<PayloadId> = expected.iter().map(|(id, _)| *id).collect();
         let read = match transfer {
-            Some((transfer, _)) => self.driver.store.read_transfer_payloads(*transfer, &ids),
+            Some((transfer, _)) => {
+                self.driver.store.read_transfer_payloads(shard, Some(*transfer), &ids)
+            }
             None => self.driver.store.read_payloads(shard, &ids),
         };
         self.expected_reads.insert(read, expected);
@@ -373,7 +375,8 @@ impl Workload {
     fn toggle_transfer(&mut self, shard: ShardId) {
         let store = &mut self.driver.store;
         if let Some((transfer, payloads)) = self.transfers.pop() {
-            let listed = store.list_transfer_payloads(transfer, PayloadId(0), usize::MAX);
+            let listed =
+                store.list_transfer_payloads(shard, Some(transfer), PayloadId(0), usize::MAX);
             assert!(listed.iter().map(|info| &info.id).eq(payloads.keys()));
             return store.end_transfer(transfer);
         }

@@ -1,0 +1,86 @@
+//! The outstanding requests of an import, and the replicas that serve them.
+
+use tuplelog_protocol::cluster::Member;
+
+use super::{PEER_TIMEOUT_TICKS, Piece, PieceRequest, SOURCE_WINDOW};
+use crate::config::count_ticks;
+
+/// The timeout of a request starts at twice the recent response time, and doubles, within these.
+const MIN_TIMEOUT_TICKS: u64 = count_ticks(250);
+const MAX_TIMEOUT_TICKS: u64 = count_ticks(4_000);
+
+struct Outstanding {
+    request: PieceRequest,
+    /// `None` is the leader, whichever replica that is.
+    source: Option<Member>,
+    start_tick: u64,
+    due_tick: u64,
+    timeout_ticks: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Requests {
+    outstanding: Vec<Outstanding>,
+    /// The current voters other than the leader.
+    pub sources: Vec<Member>,
+    /// Those that the leader reaches and this replica does not.
+    unreachable_sources: Vec<Member>,
+    /// The longest recent response time.
+    response_ticks: u64,
+}
+
+impl Requests {
+    pub fn is_empty(&self) -> bool {
+        self.outstanding.is_empty()
+    }
+
+    pub fn clear(&mut self) {
+        self.outstanding.clear();
+    }
+
+    pub fn push_request(&mut self, tick: u64, source: Option<Member>, request: PieceRequest) {
+        self.outstanding.push(Outstanding {
+            request,
+            source,
+            start_tick: tick,
+            due_tick: tick,
+            timeout_ticks: (2 * self.response_ticks).clamp(MIN_TIMEOUT_TICKS, MAX_TIMEOUT_TICKS),
+        });
+    }
+
+    /// Returns the source with the fewest requests for payloads, unless every window is full. So
+    /// each source serves at its own speed.
+    pub fn find_free_source(&self) -> Option<Option<Member>> {
+        let count_requests = |source: &Option<Member>| {
+            let own = self.outstanding.iter().filter(|other| other.source == *source);
+            own.filter(|other| matches!(other.request, PieceRequest::Payloads(_))).count()
+        };
+        let usable = self.sources.iter().filter(|own| !self.unreachable_sources.contains(own));
+        let best = usable.copied().map(Some).chain([None]).min_by_key(count_requests);
+        best.filter(|source| count_requests(source) < SOURCE_WINDOW)
+    }
+
+    /// Removes the request that `piece` answers, and returns whether there was one.
+    pub fn complete_request(&mut self, tick: u64, piece: &Piece) -> bool {
+        let is_answered = |other: &Outstanding| piece.is_response_to(&other.request);
+        let Some(index) = self.outstanding.iter().position(is_answered) else { return false };
+        let elapsed_ticks = tick - self.outstanding.remove(index).start_tick;
+        self.response_ticks = elapsed_ticks.max(self.response_ticks * 7 / 8);
+        true
+    }
+
+    /// Returns the requests to send now. A request is repeated at the same source, which recognizes
+    /// a duplicate. The leader takes it over only if that source has failed.
+    pub fn poll_due_requests(&mut self, tick: u64) -> Vec<(Option<Member>, PieceRequest)> {
+        let mut due = Vec::new();
+        for own in self.outstanding.iter_mut().filter(|own| tick >= own.due_tick) {
+            let is_overdue = tick - own.start_tick > 2 * self.response_ticks + PEER_TIMEOUT_TICKS;
+            self.unreachable_sources.extend(own.source.take_if(|_| is_overdue));
+            own.source.take_if(|source| !self.sources.contains(source));
+            own.due_tick = tick + own.timeout_ticks;
+            own.timeout_ticks = MAX_TIMEOUT_TICKS.min(2 * own.timeout_ticks);
+            due.push((own.source, own.request.clone()));
+        }
+        due
+    }
+}
