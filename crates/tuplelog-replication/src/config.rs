@@ -31,6 +31,9 @@ pub struct HostConfig {
     /// The host is saturated while it has more than this of unapplied proposals or of unwritten
     /// entries. At twice as many unwritten bytes its followers drop further entries.
     pub uncommitted_limit_bytes: u64,
+    /// Whether a leader holds back entries while a healthy follower lags by more than its share of
+    /// `uncommitted_limit_bytes`. That suits bulk data; small calls wait only for a majority.
+    pub waits_for_followers: bool,
     /// The size of one piece of a catch-up.
     pub transfer_piece_bytes: usize,
     /// The number of replicas that the cluster gives each shard. Unless it is 1, a sole voter
@@ -49,6 +52,7 @@ impl Default for HostConfig {
             entry_target_bytes: 256 << 10,
             pipeline_entry_count: 2,
             uncommitted_limit_bytes: 64 << 20,
+            waits_for_followers: false,
             transfer_piece_bytes: 1 << 20,
             replica_count: 3,
             peer_check_timeout: Duration::from_secs(1),

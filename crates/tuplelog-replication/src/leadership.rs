@@ -9,6 +9,7 @@ use tuplelog_storage::ReadId;
 
 use crate::config::count_ticks;
 use crate::entry::EntryBuilder;
+use crate::lag_limit::LagLimit;
 use crate::transfer::Export;
 
 /// A follower is current if it has everything that was committed this long ago.
@@ -40,6 +41,7 @@ pub(crate) struct Follower {
     pub entry_read: Option<ReadId>,
     /// An entry that it needs and that the leader failed to read.
     pub unreadable_index: Option<u64>,
+    pub lag_limit: LagLimit,
     pub export: Option<Export>,
     pub next_invitation_tick: u64,
     /// Whether it has asked for a snapshot since the replica last advanced.
@@ -57,7 +59,7 @@ impl<T> Leadership<T> {
             next_transfer_tick: 0,
             proposals: Proposals {
                 builder: EntryBuilder::default(),
-                sealed: Vec::new(),
+                sealed: VecDeque::new(),
                 tokens: VecDeque::new(),
                 command_count: 0,
             },
@@ -88,6 +90,19 @@ impl<T> Leadership<T> {
         }
     }
 
+    /// Returns the sealed entries that every follower allows.
+    pub fn take_allowed_entries(&mut self) -> Vec<Bytes> {
+        let mut entries = Vec::new();
+        while self.followers.values().all(|follower| follower.lag_limit.allows_entry())
+            && let Some(entry) = self.proposals.sealed.pop_front()
+        {
+            let followers = self.followers.values_mut();
+            followers.for_each(|follower| follower.lag_limit.record_entry(entry.len()));
+            entries.push(entry);
+        }
+        entries
+    }
+
     pub fn record_commit_index(&mut self, commit_index: u64) {
         if self.commit_history.len() == CURRENT_LAG_TICKS {
             self.commit_history.pop_front();
@@ -110,7 +125,7 @@ impl<T> Leadership<T> {
 pub(crate) struct Proposals<T> {
     builder: EntryBuilder,
     /// Complete entries that are not yet in the log.
-    sealed: Vec<Bytes>,
+    sealed: VecDeque<Bytes>,
     /// The token and the encoded length of each command.
     tokens: VecDeque<(T, u64)>,
     /// Counts the applied commands too.
@@ -132,12 +147,12 @@ impl<T> Proposals<T> {
     /// Completes the entry that is accumulating, if it has a command.
     pub fn seal_entry(&mut self) {
         if !self.builder.is_empty() {
-            self.sealed.push(self.builder.take_data());
+            self.sealed.push_back(self.builder.take_data());
         }
     }
 
-    pub fn take_sealed_entries(&mut self) -> Vec<Bytes> {
-        std::mem::take(&mut self.sealed)
+    pub fn has_sealed_entry(&self) -> bool {
+        !self.sealed.is_empty()
     }
 
     /// Returns the token and the encoded length of the oldest command.

@@ -9,6 +9,7 @@ mod entry;
 mod event;
 mod host;
 mod job;
+mod lag_limit;
 mod leadership;
 mod log_view;
 mod marks;

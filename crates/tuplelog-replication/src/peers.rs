@@ -36,6 +36,7 @@ pub(crate) struct Peer {
     pub check_request_tick: Option<u64>,
     /// The tick of the last message other than a check, unless the connection has failed since.
     pub heard_tick: Option<u64>,
+    pub applied_index: u64,
     pub pressure: Pressure,
     pub eviction: Option<EvictionCause>,
     pub is_trusted: bool,
@@ -72,6 +73,7 @@ impl Peers {
                 check_boot_id: 0,
                 check_request_tick: None,
                 heard_tick: None,
+                applied_index: 0,
                 pressure: Pressure::Normal,
                 eviction: None,
                 is_trusted: false,

@@ -37,7 +37,7 @@ pub(crate) const MESSAGE_TYPES: [(RaftKind, MessageType); 9] = [
     (RaftKind::TimeoutNow, MessageType::MsgTimeoutNow),
 ];
 
-/// The fields of a raft-rs message, with the same names.
+/// The fields of a raft-rs message, with the same names, and the applied index of its sender.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RaftMessage {
     pub kind: RaftKind,
@@ -51,11 +51,12 @@ pub(crate) struct RaftMessage {
     pub context: Payload,
     /// The term and the data of the entries that follow `index`.
     pub entries: Vec<(u64, Payload)>,
+    pub applied_index: u64,
 }
 
 impl RaftMessage {
     /// Returns `None` for a type that does not cross the network.
-    pub fn from_raft(message: Message) -> Option<Self> {
+    pub fn from_raft(message: Message, applied_index: u64) -> Option<Self> {
         let (kind, _) = MESSAGE_TYPES.iter().find(|(_, other)| *other == message.msg_type)?;
         let entries = message.entries.into_iter().map(|entry| (entry.term, Payload(entry.data)));
         Some(Self {
@@ -69,6 +70,7 @@ impl RaftMessage {
             reject_hint: message.reject_hint,
             context: Payload(message.context),
             entries: entries.collect(),
+            applied_index,
         })
     }
 

@@ -99,6 +99,7 @@ fn draw_body(rng: &mut fastrand::Rng, term: u64, boot_id: u64) -> Body {
             commit_term: draw_number(),
             reject: rng.bool(),
             reject_hint: draw_number(),
+            applied_index: 0,
             context: Payload(draw_number().to_le_bytes().to_vec().into()),
             entries: (0..rng.u32(..3)).map(|_| (draw_number(), Payload::default())).collect(),
         }),
@@ -196,6 +197,7 @@ fn delayed_rejection_does_not_rewind_follower_below_its_acknowledgement() {
             commit_term: 1,
             reject,
             reject_hint: 1,
+            applied_index: 0,
             context: Payload::default(),
             entries: Vec::new(),
         })

@@ -119,7 +119,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         {
             return self.abort_import(resources);
         }
-        match import.advance(resources) {
+        match import.advance(resources, self.is_refusing_data(resources)) {
             ImportStatus::Pending => self.import = Some(import),
             ImportStatus::Complete(header, state) => {
                 self.install_snapshot(resources, header, state)

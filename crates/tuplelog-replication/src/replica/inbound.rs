@@ -9,7 +9,7 @@ use tuplelog_state::StateMachine;
 use super::Replica;
 use super::admission::Admission;
 use crate::config::ELECTION_TICKS;
-use crate::context::Context;
+use crate::context::{Context, Resources};
 use crate::job::{ReplicaFault, catch_panic};
 use crate::message::{Body, LogPosition, PeerMessage};
 use crate::raft_message::{RaftKind, RaftMessage};
@@ -38,6 +38,9 @@ impl<M: StateMachine, T> Replica<M, T> {
         }
         (peer.heard_tick, peer.pressure) = (Some(tick), message.pressure);
         peer.eviction = message.eviction;
+        if let Body::Raft(message) = &message.body {
+            peer.applied_index = message.applied_index;
+        }
         (peer.is_trusted, peer.unverified_boot) = (message.is_trusted, None);
         self.peers.marks.record_mark(from, message.mark);
         let resources = &mut context.resources;
@@ -80,16 +83,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             RaftKind::Heartbeat if message.term >= raft.term && message.commit > last_index => {
                 return Err(ReplicaFault::Stale { peer: from.store });
             }
-            // The leader no longer limits its entries to the room here. Control entries are small,
-            // and are what moves the replicas.
-            RaftKind::Append
-                if context.resources.eviction == Some(EvictionCause::Full)
-                    && context.resources.get_pressure() >= Pressure::Full
-                    && self.membership.can_commit_without_one_voter()
-                    && self.address.shard != ShardId::CONTROL =>
-            {
-                false
-            }
+            RaftKind::Append if self.is_refusing_data(&context.resources) => false,
             // Each heartbeat response reopens the window of the leader, so that does not bound the
             // entries that wait for a stalled disk.
             RaftKind::Append => {
@@ -123,6 +117,19 @@ impl<M: StateMachine, T> Replica<M, T> {
         }
         // The only error is a response from a replica that is no longer a member.
         catch_panic(|| self.node.step(message)).map(drop)
+    }
+
+    /// Returns whether the disk is full, and the leader no longer limits its entries to the room here.
+    pub(super) fn is_refusing_data(&self, resources: &Resources) -> bool {
+        self.is_bypassed(resources.eviction) && resources.get_pressure() >= Pressure::Full
+    }
+
+    /// Returns whether the shard continues without a replica that has `eviction`. Control entries
+    /// are small, and are what moves the replicas.
+    pub(super) fn is_bypassed(&self, eviction: Option<EvictionCause>) -> bool {
+        eviction == Some(EvictionCause::Full)
+            && self.membership.can_commit_without_one_voter()
+            && self.address.shard != ShardId::CONTROL
     }
 
     /// Stops streaming entries to `store`. If it is the leader, only the variable part of the election

@@ -7,7 +7,7 @@ use tuplelog_protocol::ids::ShardKind;
 use tuplelog_state::StateMachine;
 
 use super::Replica;
-use crate::context::Context;
+use crate::context::{Context, Resources};
 use crate::event::Event;
 use crate::leadership::Leadership;
 use crate::log_view::build_entry;
@@ -66,6 +66,9 @@ impl<M: StateMachine, T> Replica<M, T> {
     /// Hands the queued requests to the Raft node. Commands wait while the pipeline is full, unless
     /// they fill an entry, and during a transfer of the leadership, which may still be abandoned.
     pub(super) fn submit_requests(&mut self, context: &Context<M, T>) {
+        if context.resources.config.waits_for_followers {
+            self.update_lag_limits(&context.resources);
+        }
         let Some(leadership) = &mut self.leadership else { return };
         let (resources, last_index) = (&context.resources, self.node.raft.raft_log.last_index());
         // A blocked call tests its shard with a confirmed read, which must not succeed while a hung
@@ -81,12 +84,32 @@ impl<M: StateMachine, T> Replica<M, T> {
             return;
         }
         let uncommitted_count = raft.raft_log.last_index() - raft.raft_log.committed;
-        if uncommitted_count < context.resources.config.pipeline_entry_count {
+        if uncommitted_count < resources.config.pipeline_entry_count
+            && !leadership.proposals.has_sealed_entry()
+        {
             leadership.proposals.seal_entry();
         }
-        let entries = leadership.proposals.take_sealed_entries();
+        let entries = leadership.take_allowed_entries();
         if !entries.is_empty() {
             self.append_entries(entries);
+        }
+    }
+
+    /// The replicas of a follower share its disk, so each gets a share of what may be unwritten
+    /// there. The hosts of a cluster have about the same number of replicas.
+    fn update_lag_limits(&mut self, resources: &Resources) {
+        let Resources { store, config, tick, .. } = resources;
+        let window_bytes = config.uncommitted_limit_bytes.div_ceil(store.count_replicas() as u64);
+        for (id, follower) in self.leadership.iter_mut().flat_map(|own| &mut own.followers) {
+            let is_evicted = self.peers.get_peer(*id).is_none_or(|peer| peer.eviction.is_some());
+            let limit = &mut follower.lag_limit;
+            match self.node.raft.prs().get(id.0).filter(|_| !is_evicted) {
+                Some(progress) => {
+                    let shard = self.address.shard;
+                    limit.update_allowance(store, shard, progress.matched, window_bytes, *tick);
+                }
+                None => limit.lift_limit(),
+            }
         }
     }
 

@@ -127,7 +127,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         for (_, message) in held_messages.extract_if(.., |(ticket, _)| *ticket <= durable_ticket) {
             if let Some(peer) = self.peers.get_peer(ReplicaId(message.to))
                 && peer.check.is_some()
-                && let Some(message) = RaftMessage::from_raft(message)
+                && let Some(message) = RaftMessage::from_raft(message, self.applied_index)
             {
                 resources.send_message(self.address, peer.member, Body::Raft(message));
             }

@@ -36,16 +36,20 @@ impl<M: StateMachine, T> Replica<M, T> {
         self.check_peers(context);
     }
 
-    /// Returns how well `member` follows this replica, which must lead.
+    /// Returns how well `member` follows this replica, which must lead. A restarted follower has its
+    /// entries at once, but can neither lead nor serve until it has replayed them.
     pub(super) fn get_health(&self, member: Member, tick: u64) -> Health {
         if member.replica == self.address.replica {
             return Health::Current;
         }
-        if !self.peers.get_peer(member.replica).is_some_and(|peer| peer.is_responsive(tick)) {
+        let peer = self.peers.get_peer(member.replica);
+        let Some(peer) = peer.filter(|peer| peer.is_responsive(tick)) else {
             return Health::Silent;
-        }
+        };
         match (&self.leadership, self.node.raft.prs().get(member.replica.0)) {
-            (Some(own), Some(progress)) if progress.matched >= own.get_current_index() => {
+            (Some(own), Some(progress))
+                if progress.matched.min(peer.applied_index) >= own.get_current_index() =>
+            {
                 Health::Current
             }
             _ => Health::Lagging,

@@ -1,7 +1,7 @@
 //! Supplies lagging followers with entries from the store, or invites them to catch up.
 
 use raft::RawNode;
-use tuplelog_protocol::cluster::Member;
+use tuplelog_protocol::cluster::{Member, Pressure};
 use tuplelog_protocol::ids::{Digest, LogIndex};
 use tuplelog_state::StateMachine;
 use tuplelog_storage::{Entry, ReadError, ReadId};
@@ -47,6 +47,11 @@ impl<M: StateMachine, T> Replica<M, T> {
             // raft-rs lets a delayed rejection move this below what the follower has acknowledged.
             progress.next_idx = progress.next_idx.max(progress.matched + 1);
         }
+        // A full follower drops the entries that would free its payloads, and a catch-up frees them.
+        let is_dropping_entries = health == Health::Lagging
+            && (self.peers.get_peer(member.replica)).is_some_and(|peer| {
+                self.is_bypassed(peer.eviction) && peer.pressure >= Pressure::Full
+            });
         let raft = &self.node.raft;
         let (Some(leadership), Some(progress)) =
             (&mut self.leadership, raft.prs().get(member.replica.0))
@@ -55,7 +60,8 @@ impl<M: StateMachine, T> Replica<M, T> {
         };
         let follower = leadership.followers.entry(member.replica).or_default();
         let needs_snapshot = progress.next_idx < raft.raft_log.first_index()
-            || follower.unreadable_index == Some(progress.next_idx);
+            || follower.unreadable_index == Some(progress.next_idx)
+            || is_dropping_entries;
         let lag = raft.raft_log.last_index() - progress.matched;
         if let Some(export) = follower.export.take_if(|export| {
             let is_alive = export.advance(resources, raft.term, progress.matched, lag);

@@ -66,6 +66,7 @@ struct Pass {
     state_bytes: Vec<u8>,
     listed_bytes: usize,
     copied_bytes: usize,
+    lacks_room: bool,
 }
 
 /// A catch-up. The state and the log of the replica are unchanged until all of it is durable.
@@ -228,14 +229,19 @@ impl<M: StateMachine> Import<M> {
         self.state = Some(state);
     }
 
-    /// Requests and writes what is due.
-    pub fn advance(&mut self, resources: &mut Resources) -> ImportStatus<M> {
+    /// Requests and writes what is due. With `is_refusing_data` it only frees payloads.
+    pub fn advance(
+        &mut self,
+        resources: &mut Resources,
+        is_refusing_data: bool,
+    ) -> ImportStatus<M> {
         let silent_ticks = resources.tick - self.heard_tick;
         if silent_ticks > EXPIRY_TICKS {
             return ImportStatus::Expired;
         }
         self.discard_released_payloads(resources);
         if self.pass.released_ranges.is_empty() && silent_ticks < PEER_TIMEOUT_TICKS {
+            self.skip_payloads_without_room(resources, is_refusing_data);
             self.copy_payloads(resources);
         }
         let state = self.state.take_if(|_| self.phase == Phase::Staged);
@@ -258,12 +264,19 @@ impl<M: StateMachine> Import<M> {
         }
     }
 
-    fn copy_payloads(&mut self, resources: &mut Resources) {
-        if self.unwritten_bytes > 0
-            && !resources.store.has_room_for_import(self.unwritten_bytes as u64)
-        {
-            return self.handle_failure(resources);
+    /// The pass still continues to the end of the list, which may free the room for the next.
+    fn skip_payloads_without_room(&mut self, resources: &Resources, is_refusing_data: bool) {
+        let unwritten_bytes = self.unwritten_bytes as u64;
+        self.pass.lacks_room |= is_refusing_data && !self.pass.missing.is_empty()
+            || unwritten_bytes > 0 && !resources.store.has_room_for_import(unwritten_bytes);
+        if self.pass.lacks_room {
+            self.pass.missing.clear();
+            self.unwritten.clear();
+            self.unwritten_bytes = 0;
         }
+    }
+
+    fn copy_payloads(&mut self, resources: &mut Resources) {
         if self.phase == Phase::Starting && self.unwritten.is_empty() && self.write_count == 0 {
             self.begin_pass(resources);
         }
@@ -284,6 +297,7 @@ impl<M: StateMachine> Import<M> {
         }
         if is_complete && self.phase == Phase::Receiving {
             match self.offer.clone() {
+                _ if self.pass.lacks_room => self.handle_failure(resources),
                 Some(offer) => self.stage_snapshot(resources, offer),
                 None => self.end_round(resources),
             }

@@ -10,10 +10,9 @@ use tuplelog_protocol::codec::{self, DecodeError, Payload};
 use tuplelog_protocol::ids::PayloadId;
 use tuplelog_state::{PayloadChange, StateMachine, StateSnapshot};
 
-/// The number of payloads that a state retains.
-const QUEUE_LENGTH: usize = 100;
-
 thread_local! {
+    /// The number of payloads that a state retains.
+    pub static QUEUE_LENGTH: Cell<usize> = const { Cell::new(100) };
     /// How many more applications of [`Command::Panic`] do panic. Each test has its own thread.
     pub static REMAINING_PANIC_COUNT: Cell<u32> = const { Cell::new(0) };
 }
@@ -73,9 +72,10 @@ impl StateMachine for Recorder {
         let payload_id = PayloadId(self.history.len() as u64);
         self.payloads.push_back((payload_id, command_id));
         payload_changes.push(PayloadChange::Retain(payload_id, payload.0));
-        if self.payloads.len() > QUEUE_LENGTH {
+        if self.payloads.len() > QUEUE_LENGTH.get() {
             // Not always the oldest, so that some payloads outlive many snapshots.
-            let (released, _) = self.payloads.remove(command_id as usize % QUEUE_LENGTH).unwrap();
+            let (released, _) =
+                self.payloads.remove(command_id as usize % QUEUE_LENGTH.get()).unwrap();
             payload_changes.push(PayloadChange::Release(released));
         }
         self.history.len() - 1

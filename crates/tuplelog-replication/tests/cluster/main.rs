@@ -1,5 +1,6 @@
 //! Hosts on in-memory disks, connected by a simulated network.
 
+mod catch_up;
 mod controller;
 mod damage;
 mod machine;

@@ -228,7 +228,7 @@ fn dead_follower_pins_no_log_and_catches_up_through_lossy_network() {
     simulation.run_until(60_000, |this| {
         this.get_state(2, 0).is_some_and(|state| state.history.len() >= length)
     });
-    assert!(simulation.bulk_message_count > 0);
+    assert!(simulation.sum_bulk_bytes() > 0);
     simulation.verify_convergence();
 }
 
@@ -240,7 +240,7 @@ fn new_leader_sends_snapshot_to_follower_that_its_first_commit_needs() {
     simulation.kill_node(0);
     simulation.start_node(2);
     simulation.verify_convergence();
-    assert!(simulation.bulk_message_count > 0);
+    assert!(simulation.sum_bulk_bytes() > 0);
 }
 
 #[test]
@@ -261,7 +261,7 @@ fn corrupt_payload_is_repaired_from_peer() {
     }
     simulation.request_all_payloads();
     simulation.run_for(2_000);
-    assert!(simulation.bulk_message_count > 0);
+    assert!(simulation.sum_bulk_bytes() > 0);
     simulation.verify_convergence();
 }
 

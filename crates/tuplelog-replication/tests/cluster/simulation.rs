@@ -8,6 +8,7 @@ use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 use tuplelog_replication::{DiskJob, Event, HostConfig, RecoveryAction, ReplicaHost, StoreFailure};
+use tuplelog_storage::JobQueue;
 use tuplelog_storage::fs::MemoryFileSystem;
 
 use crate::controller::Controller;
@@ -39,6 +40,14 @@ pub struct Node {
     /// The shards of which the node has ever reported a failed replica.
     pub failed_shards: BTreeSet<u32>,
     pub is_disk_stalled: bool,
+    /// The additional duration of a read.
+    pub read_delay_ms: u64,
+    /// The rate at which the disk writes frames.
+    pub write_bytes_per_ms: u64,
+    /// The length of the catch-up messages that the node has sent.
+    pub sent_bulk_bytes: u64,
+    /// The length of the frames whose writes have been scheduled.
+    written_bytes: u64,
     /// The jobs, each with the time at which it runs.
     jobs: Vec<(u64, DiskJob)>,
 }
@@ -57,8 +66,6 @@ pub struct Simulation {
     /// The longest history that any replica of each shard has applied.
     pub histories: Vec<Vec<u64>>,
     pub confirmation_count: u64,
-    pub bulk_message_count: u64,
-
     read_payload_count: usize,
     leaders: BTreeMap<(ShardId, Term), usize>,
     /// The receiver, the sender and the encoding of the messages that arrive at each time.
@@ -82,8 +89,6 @@ impl Simulation {
             time_ms: 0,
             histories: vec![Vec::new(); shards.len()],
             confirmation_count: 0,
-            bulk_message_count: 0,
-
             read_payload_count: 0,
             leaders: BTreeMap::new(),
             messages: BTreeMap::new(),
@@ -112,6 +117,10 @@ impl Simulation {
             failure: None,
             failed_shards: BTreeSet::new(),
             is_disk_stalled: false,
+            read_delay_ms: 0,
+            write_bytes_per_ms: u64::MAX,
+            sent_bulk_bytes: 0,
+            written_bytes: 0,
             jobs: Vec::new(),
         }
     }
@@ -181,6 +190,10 @@ impl Simulation {
 
     pub fn find_leader(&self, shard: u32) -> Option<usize> {
         self.nodes.iter().position(|node| node.led_shards.contains(&ShardId::tuple(shard)))
+    }
+
+    pub fn sum_bulk_bytes(&self) -> u64 {
+        self.nodes.iter().map(|node| node.sent_bulk_bytes).sum()
     }
 
     pub fn run_for(&mut self, duration_ms: u64) {
@@ -324,7 +337,9 @@ impl Simulation {
             let Some(receiver) = self.nodes.iter().position(|node| node.store == to) else {
                 continue;
             };
-            self.bulk_message_count += u64::from(message.is_bulk());
+            if message.is_bulk() {
+                self.nodes[index].sent_bulk_bytes += codec::encode(&message).len() as u64;
+            }
             for delay_ms in self.network.draw_delays_ms(&mut self.rng, index, receiver) {
                 let message = codec::encode(&message);
                 let arrivals = self.messages.entry(self.time_ms + delay_ms.max(1)).or_default();
@@ -334,7 +349,17 @@ impl Simulation {
         while let Some(job) = self.get_host(index).poll_disk_job() {
             let time_ms =
                 self.time_ms + self.rng.u64(self.min_disk_delay_ms..=self.max_disk_delay_ms);
-            self.nodes[index].jobs.push((time_ms, job));
+            let written_bytes = self.get_host(index).get_disk_usage().written_bytes;
+            let node = &mut self.nodes[index];
+            let delay_ms = match job.queue() {
+                JobQueue::Read => node.read_delay_ms,
+                JobQueue::Writer => {
+                    let earlier_bytes = std::mem::replace(&mut node.written_bytes, written_bytes);
+                    written_bytes.saturating_sub(earlier_bytes) / node.write_bytes_per_ms
+                }
+                JobQueue::Background => 0,
+            };
+            node.jobs.push((time_ms + delay_ms, job));
         }
     }
 

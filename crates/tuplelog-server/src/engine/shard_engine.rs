@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::codec::Payload;
-use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardId};
+use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardId, ShardKind};
 use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
 use tuplelog_protocol::verification::VerificationReport;
-use tuplelog_replication::{Event, ReplicaHost, StoreFailure};
+use tuplelog_replication::{Event, HostConfig, ReplicaHost, StoreFailure};
 use tuplelog_service::{Origin, Service};
 use tuplelog_state::StateMachine;
 use tuplelog_storage::FileSystem;
@@ -56,6 +56,7 @@ impl<S: Service> ShardEngine<S> {
     ) -> Result<Self, StoreFailure> {
         let EngineConfig { id, layout, store, host, tuple_limits, seed } = config;
         let mut random = fastrand::Rng::with_seed(seed);
+        let host = HostConfig { waits_for_followers: id.kind == ShardKind::Chunk, ..host };
         let host = ReplicaHost::open(file_system, store, host, random.u64(..), now)?;
         Ok(Self {
             id,

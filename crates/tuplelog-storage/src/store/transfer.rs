@@ -62,6 +62,11 @@ impl LogStore {
         self.reclaim.is_due = true;
     }
 
+    /// Returns the number of replicas in the log.
+    pub fn count_replicas(&self) -> usize {
+        self.replicas.len()
+    }
+
     /// Returns the length of the data of the entries in `range` that the log of `shard` still has,
     /// or `max_bytes` if that is less.
     pub fn sum_entry_bytes(

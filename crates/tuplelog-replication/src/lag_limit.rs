@@ -1,0 +1,69 @@
+//! Keeps a leader from appending faster than a healthy follower can follow.
+//!
+//! A majority commits without the slowest follower. Under bulk writes that one would fall behind the
+//! log of its leader, and the shard would have one copy fewer for as long as they last.
+
+use tuplelog_protocol::ids::ShardId;
+use tuplelog_storage::LogStore;
+
+use crate::config::count_ticks;
+
+/// A follower that has acknowledged nothing for this long is not waited for.
+const PROGRESS_TIMEOUT_TICKS: u64 = count_ticks(500);
+
+/// What a leader may still append on account of one follower.
+#[derive(Default)]
+pub(crate) struct LagLimit {
+    /// An entry may be appended while this is positive.
+    allowance_bytes: i64,
+    matched_index: u64,
+    /// When the follower last acknowledged an entry, or lacked none.
+    progress_tick: Option<u64>,
+}
+
+impl LagLimit {
+    /// Notes that the follower has the log of `shard` through `matched_index`.
+    ///
+    /// Within `window_bytes` of the end of the log it limits nothing. Further behind, as after a
+    /// pause, it allows three quarters of what it acknowledges, so it catches up while writes go on.
+    pub fn update_allowance(
+        &mut self,
+        store: &LogStore,
+        shard: ShardId,
+        matched_index: u64,
+        window_bytes: u64,
+        tick: u64,
+    ) {
+        let earlier_index = std::mem::replace(&mut self.matched_index, matched_index);
+        let last_index = store.get_last_index(shard).0;
+        if matched_index > earlier_index || matched_index >= last_index {
+            self.progress_tick = Some(tick);
+        }
+        let sum_bytes = |range| store.sum_entry_bytes(shard, range, window_bytes) as i64;
+        let window_bytes = window_bytes as i64;
+        self.allowance_bytes = match window_bytes - sum_bytes(matched_index + 1..=last_index) {
+            0 => {
+                let acknowledged_bytes = sum_bytes(earlier_index + 1..=matched_index);
+                window_bytes.min(self.allowance_bytes + acknowledged_bytes * 3 / 4)
+            }
+            room_bytes => room_bytes,
+        };
+        if self.progress_tick.is_none_or(|last| tick - last >= PROGRESS_TIMEOUT_TICKS) {
+            self.lift_limit();
+        }
+    }
+
+    /// Allows any entry until the next update.
+    pub fn lift_limit(&mut self) {
+        self.progress_tick = None;
+        self.allowance_bytes = 0;
+    }
+
+    pub fn allows_entry(&self) -> bool {
+        self.progress_tick.is_none() || self.allowance_bytes > 0
+    }
+
+    pub fn record_entry(&mut self, length: usize) {
+        self.allowance_bytes -= length as i64;
+    }
+}
