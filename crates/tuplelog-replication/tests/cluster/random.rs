@@ -25,7 +25,7 @@ fn start_cluster(seed: u64, shards: &[&[usize]]) -> Simulation {
     // It applies from the first restart of a node on.
     simulation.nodes.iter_mut().for_each(|node| {
         (node.config.waits_for_followers, node.config.uncommitted_limit_bytes) =
-            if seed % 2 == 0 { (false, 64 << 20) } else { (true, 16 << 10) };
+            if seed.is_multiple_of(2) { (false, 64 << 20) } else { (true, 16 << 10) };
     });
     simulation.network.loss_percent = simulation.rng.u32(..8);
     simulation.network.disorder_percent = simulation.rng.u32(..8);

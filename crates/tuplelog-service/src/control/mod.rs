@@ -7,6 +7,7 @@
 mod clock;
 mod evacuation;
 mod flush;
+mod full_servers;
 mod health;
 mod holders;
 mod leases;
@@ -388,7 +389,7 @@ impl ControlService {
                 self.flush_monitor.get_max_length(),
             ),
             map: (is_outdated && has_map).then(|| state.build_map()),
-            eviction: self.servers.health.get_eviction(heartbeat.server.store),
+            eviction: self.servers.get_eviction(heartbeat.server.store),
             routes: self.servers.list_routes(state.cluster()),
             silent_stores: self.servers.list_silent_stores(state.cluster(), now),
         };

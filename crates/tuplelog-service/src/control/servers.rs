@@ -7,15 +7,16 @@ use tuplelog_protocol::cluster::{
     ClusterSettings, LeadershipStatus, Member, Pressure, ReplicaStatus, ServerDescriptor,
     ServerHeartbeat, ShardRoute,
 };
-use tuplelog_protocol::health::EvictionCause;
+use tuplelog_protocol::health::{Eviction, EvictionCause};
 use tuplelog_protocol::ids::{ReplicaId, ShardId, StoreId, Term};
 use tuplelog_protocol::inspect::{ServerState, ServerSummary, ShardSummary};
 use tuplelog_state::control::{Cluster, ClusterCommand, PlacementRecord, Server};
 
 use super::clock::Uptime;
 use super::flush::{Capacity, ChunkShares};
+use super::full_servers::FullServers;
 use super::health::HealthMonitor;
-use super::planner::{self, Health, LoadMonitor, ServerView};
+use super::planner::{self, Health, LoadMonitor, MovementConfig, ServerView, ShardView};
 use super::replacements::ReplacementLimiter;
 
 /// A server is up, and its reports are current, for this long after a heartbeat.
@@ -23,8 +24,14 @@ pub(super) const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct ServerMonitor {
+    config: MovementConfig,
     servers: BTreeMap<StoreId, ServerReport>,
     shards: BTreeMap<ShardId, ShardReport>,
+    /// The live bytes of each shard, as its leader or else any replica has reported them.
+    shard_bytes: BTreeMap<ShardId, u64>,
+    /// Since when each server has had more than its share of the bytes.
+    uneven_starts: BTreeMap<StoreId, Uptime>,
+    full_servers: FullServers,
     /// When a server was last heard for the first time in this term. While servers keep arriving,
     /// the cluster is starting, and the missing ones are presumed to be on their way.
     last_arrival: Uptime,
@@ -81,7 +88,7 @@ impl ServerMonitor {
         if self.servers.insert(store, report).is_none() {
             self.last_arrival = now;
         }
-        self.health.handle_report(store, &heartbeat.health, pressure, disk_capacity_bytes, now);
+        self.health.handle_report(store, &heartbeat.health, now);
         let mut converged = Vec::new();
         for status in &heartbeat.replicas {
             let shard = status.route.shard;
@@ -92,6 +99,11 @@ impl ServerMonitor {
                 converged.push((shard, record.placement.version));
             }
         }
+        let majority_pressure = match pressure {
+            Pressure::Normal | Pressure::High => None,
+            _ => self.find_majority_pressure(cluster, store, now),
+        };
+        self.full_servers.record_pressure(&self.config, store, pressure, majority_pressure, now);
         let mut commands = Vec::new();
         if cluster.settings().is_none() && store == leader_store {
             commands.push(ClusterCommand::Bootstrap(heartbeat.settings.clone(), store));
@@ -113,7 +125,9 @@ impl ServerMonitor {
         if known.is_some_and(|known| known.term > route.term) {
             return;
         }
+        self.shard_bytes.entry(route.shard).or_insert(status.payload_bytes);
         if let Some(LeadershipStatus { current_voters, command_count, .. }) = &status.leadership {
+            self.shard_bytes.insert(route.shard, status.payload_bytes);
             self.loads.record_report(route.shard, route.term, *command_count, now);
             let route = ShardRoute { leader: Some(store), ..route.clone() };
             let current_voters = current_voters.clone();
@@ -127,6 +141,33 @@ impl ServerMonitor {
 
     fn get_current_report(&self, shard: ShardId, now: Uptime) -> Option<&ShardReport> {
         self.shards.get(&shard).filter(|report| now - report.received_at < HEARTBEAT_TIMEOUT)
+    }
+
+    /// Returns the highest pressure that a shard of `store` would have with a majority of its other
+    /// voters, or `None` if one has no such majority. A sole replica is not bypassed but moved.
+    fn find_majority_pressure(
+        &self,
+        cluster: &Cluster,
+        store: StoreId,
+        now: Uptime,
+    ) -> Option<Pressure> {
+        let find_pressure = |record: &PlacementRecord| {
+            let report = self.get_current_report(record.placement.shard, now)?;
+            let others = report.current_voters.iter().filter(|voter| **voter != store);
+            let mut pressures: Vec<_> =
+                others.filter_map(|voter| Some(self.servers.get(voter)?.pressure)).collect();
+            pressures.sort_unstable();
+            pressures.get(report.route.replicas.len() / 2).copied()
+        };
+        let records = cluster.placements().values();
+        let own = records.filter(|record| record.stores().any(|member| member == store));
+        own.map(find_pressure).collect::<Option<Vec<_>>>()?.into_iter().max()
+    }
+
+    /// Returns why `store` should lead no shard, if it should not.
+    pub fn get_eviction(&self, store: StoreId) -> Option<Eviction> {
+        let bypass = Eviction { cause: EvictionCause::Full, hold_time: Duration::ZERO };
+        self.full_servers.is_bypassed(store).then_some(bypass).or(self.health.get_eviction(store))
     }
 
     pub fn list_routes(&self, cluster: &Cluster) -> Vec<ShardRoute> {
@@ -168,15 +209,26 @@ impl ServerMonitor {
             server.failed_shards = self.select_failed_shards(cluster, server.descriptor.store, now);
         }
         self.loads.update_loads(now);
-        let count_voters = |shard| Some(self.get_current_report(shard, now)?.current_voters.len());
-        let changes =
-            planner::plan_placements(cluster, &servers, self.loads.get_loads(), count_voters);
+        let view_shard = |shard| ShardView {
+            bytes: self.get_shard_bytes(shard),
+            voters: (self.get_current_report(shard, now))
+                .map(|report| (&report.route.replicas[..], &report.current_voters[..])),
+        };
+        let loads = self.loads.get_loads();
+        let planner::Outcome { changes, uneven_stores } =
+            planner::plan_placements(&self.config, cluster, &servers, loads, view_shard);
+        let get_start = |store| (store, self.uneven_starts.get(&store).copied().unwrap_or(now));
+        self.uneven_starts = uneven_stores.into_iter().map(get_start).collect();
         if changes.is_empty() {
             return None;
         }
         tracing::info!(shard_count = changes.len(), "placement changes");
         tracing::debug!(?changes);
         Some(ClusterCommand::Place(changes))
+    }
+
+    fn get_shard_bytes(&self, shard: ShardId) -> u64 {
+        self.shard_bytes.get(&shard).copied().unwrap_or(0)
     }
 
     /// Returns the shards whose failed replica on `store` is retiring already, or may be replaced now.
@@ -202,7 +254,12 @@ impl ServerMonitor {
         let view_server = |(store, server): (&StoreId, &Server)| ServerView {
             descriptor: server.descriptor.clone(),
             health: self.assess_health(cluster, settings, server, now),
+            is_evicted: self.get_eviction(*store).is_some(),
             pressure: self.servers.get(store).map_or(Pressure::Normal, |report| report.pressure),
+            capacity_bytes: self.servers.get(store).map_or(0, |report| report.disk_capacity_bytes),
+            is_lastingly_uneven: (self.uneven_starts.get(store))
+                .is_some_and(|start| now - *start >= self.config.min_imbalance_duration),
+            is_lastingly_full: self.full_servers.is_lastingly_full(&self.config, *store),
             failed_shards: Vec::new(),
         };
         cluster.servers().iter().map(view_server).collect()
@@ -242,23 +299,28 @@ impl ServerMonitor {
         let silence = now - self.get_last_heard(store).max(self.last_mass_silence);
         match server.state {
             ServerState::Lost => Health::Dead,
-            ServerState::Active if self.is_up(store, now) => self.assess_active_server(store),
+            ServerState::Active if self.is_up(store, now) => Health::Up,
             ServerState::Draining if self.is_up(store, now) => Health::Draining,
             _ if self.is_replaced(cluster, &server.descriptor, now) => Health::Dead,
-            _ if silence >= settings.repair_delay.max(HEARTBEAT_TIMEOUT) => Health::Dead,
+            _ if silence >= self.compute_repair_delay(cluster, settings, store) => Health::Dead,
             _ => Health::Silent,
         }
     }
 
-    /// A full server gives up replicas until it has room again.
-    fn assess_active_server(&self, store: StoreId) -> Health {
-        match self.health.get_eviction(store).map(|eviction| eviction.cause) {
-            None => Health::Up,
-            Some(EvictionCause::Full) if self.servers[&store].pressure > Pressure::Normal => {
-                Health::Draining
-            }
-            Some(_) => Health::Evicted,
-        }
+    /// Adds the time that the repair of `store` would take, so that a reboot does not recopy a
+    /// large server.
+    fn compute_repair_delay(
+        &self,
+        cluster: &Cluster,
+        settings: &ClusterSettings,
+        store: StoreId,
+    ) -> Duration {
+        let records = cluster.placements().values();
+        let own = records.filter(|record| record.stores().any(|member| member == store));
+        let bytes: u64 = own.map(|record| self.get_shard_bytes(record.placement.shard)).sum();
+        let target_count = cluster.servers().len().saturating_sub(1).max(1);
+        let rate = self.config.repair_bytes_per_second * target_count as f64;
+        settings.repair_delay.max(HEARTBEAT_TIMEOUT) + Duration::from_secs_f64(bytes as f64 / rate)
     }
 
     pub fn summarize_servers(&self, cluster: &Cluster, now: Uptime) -> Vec<ServerSummary> {
@@ -268,7 +330,7 @@ impl ServerMonitor {
                 descriptor: server.descriptor.clone(),
                 state: server.state,
                 is_up: self.is_up(server.descriptor.store, now),
-                eviction: self.health.get_eviction(server.descriptor.store).map(|own| own.cause),
+                eviction: self.get_eviction(server.descriptor.store).map(|own| own.cause),
                 copied_bytes: report.map_or(0, |report| report.copied_bytes),
                 disk_used_bytes: report.map_or(0, |report| report.disk_used_bytes),
                 disk_capacity_bytes: report.map_or(0, |report| report.disk_capacity_bytes),
@@ -282,9 +344,8 @@ impl ServerMonitor {
     pub fn measure_capacity(&self, shares: &ChunkShares, now: Uptime) -> Capacity {
         let reports = self.servers.iter().filter(|(store, _)| self.is_up(**store, now));
         let get_room_bytes = |(&store, report): (&StoreId, &ServerReport)| {
-            let cause = self.health.get_eviction(store).map(|eviction| eviction.cause);
             let room_bytes = shares.scale_to_cluster(store, report.checkpoint_room_bytes);
-            room_bytes.filter(|_| cause != Some(EvictionCause::Full))
+            room_bytes.filter(|_| !self.full_servers.is_bypassed(store))
         };
         Capacity {
             server_count: reports.clone().count().max(1) as u64,

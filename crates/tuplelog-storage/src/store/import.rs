@@ -4,6 +4,7 @@
 //! One log record then switches the replica to them.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tuplelog_protocol::ids::{PayloadId, ShardId};
@@ -16,10 +17,13 @@ use crate::format::pack::{get_pack_length, write_pack};
 use crate::format::record::Change;
 use crate::format::snapshot::SnapshotFile;
 use crate::format::{Extent, FileId, FileKind, compute_checksum};
-use crate::fs::FileSystem;
+use crate::fs::{FileSystem, run_with_deadline};
 use crate::job::JobQueue;
 use crate::table::{PayloadSlot, PayloadTable};
 use crate::types::{Event, HardState, PayloadInfo, SnapshotSource, WriteTicket};
+
+/// For how long the write of a pack yields to commits and flushes, while its sender pins nothing.
+const PREFETCH_DEADLINE: Duration = Duration::from_millis(100);
 
 pub(super) struct Import {
     id: u64,
@@ -127,10 +131,14 @@ impl LogStore {
         let Some(import) = self.get_receiving_import(shard) else { return };
         import.pending_pack_count += 1;
         let id = import.id;
+        let is_prefetch = matches!(import.phase, Phase::Prefetching);
+        let deadline = if is_prefetch { PREFETCH_DEADLINE } else { Duration::ZERO };
         let payload_bytes = payloads.iter().map(|(_, bytes)| bytes.len() as u64).sum();
         let file = self.files.allocate_id(FileKind::Pack, get_pack_length(payload_bytes));
         self.update_pressure();
-        let work = move |file_system: &dyn FileSystem| write_payloads(file_system, file, &payloads);
+        let work = move |file_system: &dyn FileSystem| {
+            run_with_deadline(deadline, || write_payloads(file_system, file, &payloads))
+        };
         self.submit_job(JobQueue::Background, vec![file], work, move |store, result| {
             let slots = store.check_job_result(result);
             let Some(import) = store.find_import(shard, id) else { return };

@@ -97,7 +97,6 @@ impl Scenario {
                     ..Options::tiny()
                 },
                 transfer_piece_bytes: 32 << 10,
-                transfer_bytes_per_second: choose(random, [128 << 10, 128 << 20]),
                 ..HostConfig::default()
             },
             // Each server has one tuple log and one chunk log.

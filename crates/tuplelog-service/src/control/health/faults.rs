@@ -1,12 +1,10 @@
-//! Finds the servers that are unreachable, slow or full at one instant.
+//! Finds the servers that are unreachable or slow at one instant.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::health::{EvictionCause, LinkQuality, Load};
 use tuplelog_protocol::ids::StoreId;
-use tuplelog_state::control::Cluster;
 
 use super::{HealthConfig, Observation, Observations, Outages};
 use crate::control::clock::Uptime;
@@ -14,7 +12,6 @@ use crate::control::clock::Uptime;
 /// Returns the faults of `servers`, starting with the server that the most clients cannot reach.
 pub(super) fn find_faults(
     config: &HealthConfig,
-    cluster: &Cluster,
     servers: &Observations,
     outages: &Outages,
     now: Uptime,
@@ -26,11 +23,7 @@ pub(super) fn find_faults(
             || is_charged_with_broken_link(config, servers, store, now)
             || server.is_continuously_up(config, now)
                 && qualities.get(&store) == Some(&LinkQuality::Unreachable);
-        let cause = if server.pressure >= Pressure::Full
-            && has_room_elsewhere(cluster, servers, store)
-        {
-            EvictionCause::Full
-        } else if is_unreachable {
+        let cause = if is_unreachable {
             EvictionCause::Unreachable
         } else if is_slow(config, servers, &qualities, store) && !is_busy(config, servers, store) {
             EvictionCause::Slow
@@ -111,51 +104,6 @@ fn is_busy(config: &HealthConfig, servers: &Observations, store: StoreId) -> boo
     };
     is_outlier(config.min_busy_operations_per_second, |load| load.operations_per_second)
         || is_outlier(config.min_busy_bytes_per_second, |load| load.bytes_per_second)
-}
-
-/// Returns whether the shards of the full server `store` should continue without it.
-///
-/// If enough servers have room for its replicas, each shard only needs a majority that accepts
-/// writes meanwhile. Otherwise new data has one copy fewer for as long as `store` is full, which
-/// gains nothing in a cluster that is evenly full.
-fn has_room_elsewhere(cluster: &Cluster, servers: &Observations, store: StoreId) -> bool {
-    let targets = servers.values().filter(|server| server.pressure == Pressure::Normal);
-    let can_move_replicas = targets.count() >= cluster.replica_count();
-    let reaches_other_servers = |server: &Observation| {
-        let mut links = server.links.iter();
-        links.all(|(peer, quality)| {
-            *quality != LinkQuality::Unreachable || *peer == store || !servers.contains_key(peer)
-        })
-    };
-    let has_room = |member: &StoreId| {
-        servers.get(member).is_some_and(|server| {
-            can_move_replicas && server.pressure < Pressure::Full
-                || has_more_room(server, &servers[&store]) && reaches_other_servers(server)
-        })
-    };
-    let mut records = cluster
-        .placements()
-        .values()
-        .filter(|record| record.stores().any(|own| own == store))
-        .peekable();
-    (can_move_replicas || records.peek().is_some())
-        && records.all(|record| match record.stores().count() {
-            1 => can_move_replicas,
-            member_count => 2 * record.stores().filter(has_room).count() > member_count,
-        })
-}
-
-/// A much larger disk counts even when it is full itself. Its own pressure then slows the producers,
-/// while that of `full_server` would also refuse the requests that drain it.
-fn has_more_room(server: &Observation, full_server: &Observation) -> bool {
-    if full_server.disk_capacity_bytes < server.disk_capacity_bytes / 4 * 3 {
-        server.pressure < Pressure::Depleted
-    } else {
-        // An equal disk is full of its own data, and needs the entries that free it.
-        full_server.disk_capacity_bytes < server.disk_capacity_bytes / 10 * 9
-            && server.pressure < Pressure::Full
-            && full_server.pressure == Pressure::Depleted
-    }
 }
 
 fn find_lower_median<T: Ord + Copy>(values: impl IntoIterator<Item = T>) -> Option<T> {

@@ -14,9 +14,9 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tuplelog_protocol::cluster::{LeaseHolder, Pressure};
+use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::health::{
-    BrokenLink, Eviction, EvictionCause, HealthReport, LinkQuality, Load, OutageReport,
+    BrokenLink, Eviction, HealthReport, LinkQuality, Load, OutageReport,
 };
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_state::control::{Cluster, ControlState};
@@ -34,9 +34,6 @@ struct Observation {
     /// The peer that it cannot reach, and since when, if it reaches all others.
     sole_unreachable_peer: Option<(StoreId, Uptime)>,
     load: Load,
-    pressure: Pressure,
-    /// What its logs use plus what they may still use. Files of other programs lower it.
-    disk_capacity_bytes: u64,
     received_at: Uptime,
     /// The end of the last gap in its heartbeats, if this leader has seen one.
     up_since: Option<Uptime>,
@@ -62,14 +59,7 @@ pub(super) struct HealthMonitor {
 }
 
 impl HealthMonitor {
-    pub fn handle_report(
-        &mut self,
-        store: StoreId,
-        report: &HealthReport,
-        pressure: Pressure,
-        disk_capacity_bytes: u64,
-        now: Uptime,
-    ) {
+    pub fn handle_report(&mut self, store: StoreId, report: &HealthReport, now: Uptime) {
         let previous = self.servers.get(&store);
         if let (None, Some(eviction)) = (previous, report.eviction) {
             self.evictions.adopt_eviction(store, eviction, now);
@@ -88,15 +78,8 @@ impl HealthMonitor {
                 let last = previous.and_then(|last| last.sole_unreachable_peer);
                 last.filter(|(last_peer, _)| *last_peer == peer).unwrap_or((peer, now))
             });
-        let observation = Observation {
-            links,
-            sole_unreachable_peer,
-            load,
-            pressure,
-            disk_capacity_bytes,
-            received_at: now,
-            up_since,
-        };
+        let observation =
+            Observation { links, sole_unreachable_peer, load, received_at: now, up_since };
         self.servers.insert(store, observation);
         if load.operations_per_second > self.config.max_idle_operations_per_second {
             self.last_operation_at = now;
@@ -119,15 +102,8 @@ impl HealthMonitor {
         });
         self.outages.drop_expired_reports(&self.config, now);
         self.outages.drop_reports_about(|store| !self.servers.contains_key(&store));
-        let faults = faults::find_faults(&self.config, cluster, &self.servers, &self.outages, now);
-        // A server that is evicted as full drops entries, so that ends as soon as a shard needs it.
-        self.evictions.cancel_evictions(|store, cause| {
-            self.servers.get(&store).is_none_or(|server| {
-                cause == EvictionCause::Full
-                    && server.pressure >= Pressure::Full
-                    && !faults.contains(&(store, cause))
-            })
-        });
+        let faults = faults::find_faults(&self.config, &self.servers, &self.outages, now);
+        self.evictions.cancel_evictions(|store, _| !self.servers.contains_key(&store));
         let server_count = faults::list_running_servers(&self.servers).len();
         self.evictions.apply_faults(&self.config, &faults, server_count, now);
     }

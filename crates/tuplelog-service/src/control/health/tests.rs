@@ -1,8 +1,9 @@
 //! The verdicts of the health monitor, on up to five servers with scripted measurements.
 
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
-use tuplelog_protocol::ids::{Incarnation, PlacementVersion, ProcessId, ShardId};
-use tuplelog_state::control::{ClusterCommand, PlacementChange};
+use tuplelog_protocol::health::EvictionCause;
+use tuplelog_protocol::ids::{Incarnation, ProcessId};
+use tuplelog_state::control::ClusterCommand;
 
 use super::*;
 
@@ -14,8 +15,6 @@ struct Model {
     /// A link is as slow as the slower of its ends.
     latencies_ms: [u64; 5],
     loads: [Load; 5],
-    pressures: [Pressure; 5],
-    disk_capacities_bytes: [u64; 5],
     broken_link: Option<(usize, usize)>,
     silent_server: Option<usize>,
     outages: Vec<OutageReport>,
@@ -37,19 +36,6 @@ impl Model {
             .apply(ClusterCommand::Bootstrap(ClusterSettings::new(server_count), StoreId(0)))
             .unwrap();
         assert_eq!(model.run_for(5), []);
-        model
-    }
-
-    /// Three servers with equal disks, and a shard that has a replica on each.
-    fn without_spare_server() -> Self {
-        let mut model = Self { disk_capacities_bytes: [1 << 30; 5], ..Self::with_server_count(3) };
-        let placement = PlacementChange {
-            shard: ShardId::tuple(0),
-            base_version: PlacementVersion(0),
-            stores: (0..3).map(StoreId).collect(),
-            preferred_leader: None,
-        };
-        model.cluster.apply(ClusterCommand::Place(vec![placement])).unwrap();
         model
     }
 
@@ -75,13 +61,7 @@ impl Model {
                     load: self.loads[index],
                     eviction: None,
                 };
-                self.monitor.handle_report(
-                    StoreId(index as u64),
-                    &report,
-                    self.pressures[index],
-                    self.disk_capacities_bytes[index],
-                    self.now,
-                );
+                self.monitor.handle_report(StoreId(index as u64), &report, self.now);
             }
             self.monitor.update_evictions(&self.cluster, self.now);
         }
@@ -191,43 +171,11 @@ fn failed_connections_to_a_restarting_server_do_not_evict_it() {
 }
 
 #[test]
-fn full_server_is_evicted_only_while_others_have_room() {
-    let mut model = Model::new();
-    model.pressures[1] = Pressure::Full;
-    assert_eq!(model.run_for(1), [StoreId(1)]);
-    model.pressures[2..4].fill(Pressure::High);
-    assert_eq!(model.run_for(1), []);
-}
-
-#[test]
-fn full_disk_without_a_spare_server_is_evicted_until_a_shard_needs_it() {
-    let mut model = Model::without_spare_server();
-    (model.pressures[1], model.disk_capacities_bytes[1]) = (Pressure::Depleted, 1 << 20);
-    assert_eq!(model.run_for(1), [StoreId(1)]);
-    (model.pressures[0], model.pressures[2]) = (Pressure::Full, Pressure::Exhausted);
-    assert_eq!(model.run_for(30), [StoreId(1)]);
-    model.pressures[2] = Pressure::Depleted;
-    assert_eq!(model.run_for(1), []);
-}
-
-#[test]
-fn first_of_three_equal_disks_to_fill_is_not_evicted() {
-    let mut model = Model::without_spare_server();
-    model.pressures[1] = Pressure::Full;
-    assert_eq!(model.run_for(5), []);
-    model.pressures[1] = Pressure::Depleted;
-    assert_eq!(model.run_for(5), []);
-    model.pressures = [Pressure::Full; 5];
-    model.pressures[1] = Pressure::Depleted;
-    assert_eq!(model.run_for(5), []);
-}
-
-#[test]
 fn new_control_leader_continues_an_eviction() {
     let mut model = Model { monitor: HealthMonitor::default(), ..Model::new() };
     let eviction = Eviction { cause: EvictionCause::Slow, hold_time: Duration::from_secs(40) };
     let report = HealthReport { eviction: Some(eviction), ..HealthReport::default() };
-    model.monitor.handle_report(StoreId(3), &report, Pressure::Normal, 0, model.now);
+    model.monitor.handle_report(StoreId(3), &report, model.now);
     assert_eq!(model.run_for(39), [StoreId(3)]);
     assert_eq!(model.run_for(2), []);
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tuplelog_protocol::ids::{ShardId, ShardKind};
 
-use super::{Health, Plan, ServerIndex, ShardLoads};
+use super::{Plan, ServerIndex, ShardLoads};
 
 /// A leader moves only if its new server then has at most this fraction of the load that its old
 /// one has now. Noise within that margin cannot move it back.
@@ -13,7 +13,7 @@ const MAX_TARGET_LOAD_FRACTION: f64 = 0.9;
 /// Each shard counts for this fraction of the mean load besides its own, so idle ones are spread too.
 const BASE_LOAD_FRACTION: f64 = 0.1;
 
-impl Plan {
+impl Plan<'_> {
     /// Gives the servers equal shares of the leaders of each kind, as far as the members allow. The
     /// control shard has no preferred leader, because each change of its leader restarts every lease.
     pub(super) fn balance_leaders(&mut self, loads: &ShardLoads) {
@@ -62,7 +62,7 @@ impl Plan {
 
     fn list_transfers(&self, shard: usize) -> impl Iterator<Item = Transfer> {
         let members = self.shards[shard].members.iter().copied();
-        let targets = members.filter(|&target| self.servers[target].health == Health::Up);
+        let targets = members.filter(|&target| self.servers[target].can_lead());
         targets.filter_map(move |target| Some((shard, self.shards[shard].leader?, target)))
     }
 
@@ -70,14 +70,14 @@ impl Plan {
     fn assign_missing_leaders(&mut self, kind: ShardKind) -> Vec<Vec<usize>> {
         let mut led_shards = vec![Vec::new(); self.servers.len()];
         let shards = self.shards.iter_mut().enumerate().filter(|(_, shard)| shard.id.kind == kind);
-        let is_up = |server: ServerIndex| self.servers[server].health == Health::Up;
+        let can_lead = |server: ServerIndex| self.servers[server].can_lead();
         let (led, leaderless): (Vec<_>, Vec<_>) =
-            shards.partition(|(_, shard)| shard.leader.is_some_and(is_up));
+            shards.partition(|(_, shard)| shard.leader.is_some_and(can_lead));
         for (index, shard) in led.into_iter().chain(leaderless) {
             let members = shard.members.iter().copied();
             let least_loaded =
-                members.min_by_key(|&member| (!is_up(member), led_shards[member].len()));
-            shard.leader = shard.leader.filter(|&leader| is_up(leader)).or(least_loaded);
+                members.min_by_key(|&member| (!can_lead(member), led_shards[member].len()));
+            shard.leader = shard.leader.filter(|&leader| can_lead(leader)).or(least_loaded);
             shard.leader.into_iter().for_each(|leader| led_shards[leader].push(index));
         }
         led_shards
@@ -110,8 +110,8 @@ impl Plan {
             }
             for &shard in &led_shards[source] {
                 for &target in &self.shards[shard].members {
-                    let is_up = self.servers[target].health == Health::Up;
-                    if is_up && !std::mem::replace(&mut is_visited[target], true) {
+                    let can_lead = self.servers[target].can_lead();
+                    if can_lead && !std::mem::replace(&mut is_visited[target], true) {
                         queue
                             .push_back((target, [&chain[..], &[(shard, source, target)]].concat()));
                     }

@@ -1,12 +1,14 @@
 //! Decides where replicas and leaders should be. It is a pure function of the logged placement and
-//! of the health of the servers.
+//! of what the servers report.
 //!
-//! In order of priority, a shard has its full number of replicas on working servers, in as many
-//! racks as possible, and each server has an equal share of the replicas and of the leaders of each
-//! kind of shard. Once tuple shards have been busy, their leaders are weighted by load.
+//! Data moves only to restore a missing copy or to drain a server (`repair`), or to lower a bounded
+//! measure of imbalance (`balance`). An eviction moves leaders, and never data.
 
+mod balance;
+mod config;
 mod leaders;
 mod loads;
+mod repair;
 mod replicas;
 #[cfg(test)]
 mod tests;
@@ -17,19 +19,18 @@ use tuplelog_protocol::cluster::{Pressure, ServerDescriptor};
 use tuplelog_protocol::ids::{PlacementVersion, ShardId, ShardKind, StoreId};
 use tuplelog_state::control::{Cluster, PlacementChange, PlacementRecord};
 
+pub(super) use self::config::MovementConfig;
 pub(super) use self::loads::LoadMonitor;
 use self::loads::ShardLoads;
 
 /// The number of replicas of the control shard in a replicated cluster with that many servers.
 const CONTROL_REPLICA_COUNT: usize = 5;
 
-/// What the planner may do with a server. The replicas of the last go first.
+/// What becomes of the replicas of a server. Those of the last go first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Health {
     /// It may get replicas.
     Up,
-    /// It is up but faulty. It leads nothing, gets no replicas, and is in no majority that a shard needs.
-    Evicted,
     /// It keeps its replicas, because it may return, and gets no more.
     Silent,
     /// It is up and its replicas move. It gets one only if a shard would otherwise lack a copy.
@@ -43,35 +44,62 @@ pub(super) enum Health {
 pub(super) struct ServerView {
     pub descriptor: ServerDescriptor,
     pub health: Health,
+    /// It leads nothing, and gets a replica only if no other server can take that.
+    pub is_evicted: bool,
     pub pressure: Pressure,
+    pub capacity_bytes: u64,
+    /// Whether it has been among [`Outcome::uneven_stores`] for `min_imbalance_duration`.
+    pub is_lastingly_uneven: bool,
+    /// Whether its disk or its memory has been full for as long.
+    pub is_lastingly_full: bool,
     /// The shards whose replica on this server has failed and is to be replaced.
     pub failed_shards: Vec<ShardId>,
 }
 
-/// Returns the next changes. `count_voters` returns the number of up-to-date voters of a shard, or
-/// `None` if it has no leader.
-pub(super) fn plan_placements(
+/// A shard, as its replicas have reported it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ShardView<'a> {
+    /// The length of its live payloads.
+    pub bytes: u64,
+    /// Its voters, and those of them that are up to date. `None` if it has no leader.
+    pub voters: Option<(&'a [StoreId], &'a [StoreId])>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Outcome {
+    pub changes: Vec<PlacementChange>,
+    /// The servers that have more than their share of the bytes after `changes`.
+    pub uneven_stores: Vec<StoreId>,
+}
+
+/// Returns the next changes.
+pub(super) fn plan_placements<'a>(
+    config: &MovementConfig,
     cluster: &Cluster,
     servers: &[ServerView],
     loads: &ShardLoads,
-    count_voters: impl Fn(ShardId) -> Option<usize>,
-) -> Vec<PlacementChange> {
-    let mut plan = Plan::new(cluster, servers, count_voters);
+    view_shard: impl Fn(ShardId) -> ShardView<'a>,
+) -> Outcome {
+    let mut plan = Plan::new(config, cluster, servers, view_shard);
     if cluster.placements().len() == 1 {
         if !plan.create_shards(cluster) {
-            return Vec::new();
+            return Outcome::default();
         }
         plan.balance_leaders(loads);
     }
     plan.repair_shards();
-    // Balance is not worth a move while the set of servers is in doubt or a repair is under way.
-    if cluster.is_initialized() && plan.is_stable() {
-        plan.balance_replicas();
-        if plan.shards.iter().all(|shard| shard.is_settled) {
+    if cluster.is_initialized() {
+        // Balance is not worth a move while the set of servers is in doubt or a repair is under way.
+        let is_stable = plan.is_stable();
+        plan.relieve_servers(is_stable);
+        if is_stable {
+            plan.balance_replicas();
+        }
+        if is_stable && plan.shards.iter().all(|shard| shard.is_settled) {
             plan.balance_leaders(loads);
         }
     }
-    plan.list_changes(cluster)
+    Outcome { changes: plan.list_changes(cluster), uneven_stores: plan.list_uneven_stores() }
 }
 
 /// Returns how many members the shard of `record` should have.
@@ -87,7 +115,7 @@ pub(super) fn get_target_replica_count(
     if record.placement.shard != ShardId::CONTROL || replica_count == 1 {
         return replica_count;
     }
-    let is_extended = record.placement.members.len() > replica_count;
+    let is_extended = record.placement.members.len() >= CONTROL_REPLICA_COUNT;
     let worst_health = if is_extended { Health::Silent } else { Health::Up };
     let usable = servers.iter().filter(|server| server.health <= worst_health);
     // A store that is being replaced and its successor have one name, and count once.
@@ -99,26 +127,38 @@ pub(super) fn get_target_replica_count(
 type ServerIndex = usize;
 
 /// A working copy of the placement.
-struct Plan {
-    servers: Vec<ServerPlan>,
+struct Plan<'a> {
+    config: &'a MovementConfig,
+    servers: Vec<ServerPlan<'a>>,
     shards: Vec<ShardPlan>,
+    /// The fill above which a server is uneven. No move changes it.
+    uneven_fill: f64,
 }
 
-struct ServerPlan {
-    store: StoreId,
+struct ServerPlan<'a> {
+    view: &'a ServerView,
     rack_index: usize,
-    health: Health,
-    pressure: Pressure,
     /// The number of members on the server, indexed by `ShardKind`.
     replica_counts: [usize; 3],
     /// The number of those that are being copied to it.
     joining_count: usize,
+    /// The size of its members. One that is being copied has its whole size reserved.
+    member_bytes: u64,
+    /// The number and the size of the former members that it still stores.
+    retiring_count: usize,
+    retiring_bytes: u64,
 }
 
 struct ShardPlan {
     id: ShardId,
     target_count: usize,
+    bytes: u64,
     members: Vec<ServerIndex>,
+    /// The members that do not vote yet, because they are being copied.
+    joining: Vec<ServerIndex>,
+    /// The voters that are up to date.
+    current: Vec<ServerIndex>,
+    /// The former members that still have their replica.
     retiring: Vec<ServerIndex>,
     /// The servers with a failed replica. They can get a new one once that has been deleted.
     failed: Vec<ServerIndex>,
@@ -127,37 +167,64 @@ struct ShardPlan {
     is_changeable: bool,
     /// Whether its members are converged, and unchanged in this plan.
     is_settled: bool,
-    /// Whether every member is up to date.
-    is_current: bool,
 }
 
-impl ServerPlan {
+impl ServerPlan<'_> {
     fn count_replicas(&self, kind: ShardKind) -> usize {
         self.replica_counts[kind as usize]
     }
+
+    fn compute_fill(&self, bytes: u64) -> f64 {
+        bytes as f64 / self.view.capacity_bytes.max(1) as f64
+    }
+
+    fn can_lead(&self) -> bool {
+        self.view.health == Health::Up && !self.view.is_evicted
+    }
 }
 
-impl Plan {
-    fn new(
+impl ShardPlan {
+    fn new(id: ShardId, target_count: usize) -> Self {
+        Self {
+            id,
+            target_count,
+            bytes: 0,
+            members: Vec::new(),
+            joining: Vec::new(),
+            current: Vec::new(),
+            retiring: Vec::new(),
+            failed: Vec::new(),
+            leader: None,
+            is_changeable: false,
+            is_settled: false,
+        }
+    }
+}
+
+impl<'a> Plan<'a> {
+    fn new<'b>(
+        config: &'a MovementConfig,
         cluster: &Cluster,
-        views: &[ServerView],
-        count_voters: impl Fn(ShardId) -> Option<usize>,
+        views: &'a [ServerView],
+        view_shard: impl Fn(ShardId) -> ShardView<'b>,
     ) -> Self {
         let mut rack_indexes = BTreeMap::new();
         let servers = views.iter().enumerate().map(|(index, view)| ServerPlan {
-            store: view.descriptor.store,
+            view,
             rack_index: *rack_indexes.entry(&view.descriptor.rack).or_insert(index),
-            health: view.health,
-            pressure: view.pressure,
             replica_counts: [0; 3],
             joining_count: 0,
+            member_bytes: 0,
+            retiring_count: 0,
+            retiring_bytes: 0,
         });
-        let mut plan = Self { servers: servers.collect(), shards: Vec::new() };
-        let indexes = plan.servers.iter().zip(0..).map(|(server, index)| (server.store, index));
+        let mut plan =
+            Self { config, servers: servers.collect(), shards: Vec::new(), uneven_fill: 0.0 };
+        let indexes = views.iter().zip(0..).map(|(view, index)| (view.descriptor.store, index));
         let indexes: BTreeMap<StoreId, ServerIndex> = indexes.collect();
         for (&id, record) in cluster.placements() {
             let target_count = get_target_replica_count(cluster, views, record);
-            plan.add_existing_shard(record, target_count, count_voters(id), &indexes);
+            plan.add_existing_shard(record, target_count, view_shard(id), &indexes);
         }
         for (index, view) in
             views.iter().enumerate().filter(|(_, view)| !view.failed_shards.is_empty())
@@ -166,6 +233,7 @@ impl Plan {
                 plan.shards.iter_mut().filter(|shard| view.failed_shards.contains(&shard.id));
             shards.for_each(|shard| shard.failed.push(index));
         }
+        plan.uneven_fill = plan.compute_uneven_fill();
         plan
     }
 
@@ -173,7 +241,7 @@ impl Plan {
         &mut self,
         record: &PlacementRecord,
         target_count: usize,
-        voter_count: Option<usize>,
+        view: ShardView,
         indexes: &BTreeMap<StoreId, ServerIndex>,
     ) {
         let placement = &record.placement;
@@ -182,39 +250,52 @@ impl Plan {
         let Some(members) = record.stores().map(find_index).collect::<Option<Vec<_>>>() else {
             return;
         };
-        for &member in &members {
-            let server = &mut self.servers[member];
-            server.replica_counts[placement.shard.kind as usize] += 1;
-            server.joining_count += usize::from(record.joining.contains(&server.store));
-        }
-        let has_leader = voter_count.is_some() || placement.shard == ShardId::CONTROL;
-        self.shards.push(ShardPlan {
-            id: placement.shard,
-            target_count,
+        let is_joining = |store: &StoreId| match view.voters {
+            Some((voters, _)) => !record.is_converged && !voters.contains(store),
+            None => record.joining.contains(store),
+        };
+        let current = view.voters.iter().flat_map(|(_, current)| current.iter().copied());
+        let has_leader = view.voters.is_some() || placement.shard == ShardId::CONTROL;
+        let shard = ShardPlan {
+            bytes: view.bytes,
+            members,
+            joining: record.stores().filter(is_joining).filter_map(find_index).collect(),
+            current: current.filter_map(find_index).collect(),
             retiring: placement.retiring.iter().filter_map(|old| find_index(old.store)).collect(),
-            failed: Vec::new(),
             leader: placement.preferred_leader.and_then(find_index),
             is_changeable: has_leader && record.is_changeable(),
             is_settled: record.is_converged,
-            is_current: voter_count == Some(members.len()),
-            members,
-        });
+            ..ShardPlan::new(placement.shard, target_count)
+        };
+        for &member in &shard.members {
+            let server = &mut self.servers[member];
+            server.replica_counts[shard.id.kind as usize] += 1;
+            server.joining_count += usize::from(shard.joining.contains(&member));
+            server.member_bytes += shard.bytes;
+        }
+        for &former in &shard.retiring {
+            self.servers[former].retiring_count += 1;
+            self.servers[former].retiring_bytes += shard.bytes;
+        }
+        self.shards.push(shard);
+    }
+
+    fn get_health(&self, server: ServerIndex) -> Health {
+        self.servers[server].view.health
     }
 
     /// Returns whether no server with replicas is silent, and no working shard has one to move.
     fn is_stable(&self) -> bool {
         let mut shards = self.shards.iter().filter(|shard| shard.is_changeable);
-        shards.all(|shard| {
-            shard.members.iter().all(|&index| self.servers[index].health <= Health::Evicted)
-        })
+        shards.all(|shard| shard.members.iter().all(|&index| self.get_health(index) == Health::Up))
     }
 
     fn list_changes(&self, cluster: &Cluster) -> Vec<PlacementChange> {
+        let get_store = |index: ServerIndex| self.servers[index].view.descriptor.store;
         let build_change = |shard: &ShardPlan| {
-            let mut stores: Vec<_> =
-                shard.members.iter().map(|&index| self.servers[index].store).collect();
+            let mut stores: Vec<_> = shard.members.iter().copied().map(get_store).collect();
             stores.sort_unstable();
-            let preferred_leader = shard.leader.map(|index| self.servers[index].store);
+            let preferred_leader = shard.leader.map(get_store);
             let old = cluster.placements().get(&shard.id);
             let is_unchanged = old.is_some_and(|old| {
                 old.stores().eq(stores.iter().copied())

@@ -6,14 +6,21 @@ use proptest::prelude::*;
 use tuplelog_protocol::cluster::ClusterSettings;
 use tuplelog_state::control::ClusterCommand;
 
-use super::replicas::MAX_REPAIRS_PER_SERVER;
 use super::*;
+
+const CAPACITY_BYTES: u64 = 1_000_000;
+const CONFIG: MovementConfig = MovementConfig::DEFAULT;
 
 #[derive(Default)]
 struct Model {
     cluster: Cluster,
     servers: Vec<ServerView>,
     loads: ShardLoads,
+    shard_bytes: BTreeMap<ShardId, u64>,
+    /// The members of each shard when it last converged.
+    voters: BTreeMap<ShardId, Vec<StoreId>>,
+    /// The size of the replicas that have been added.
+    copied_bytes: u64,
 }
 
 impl Model {
@@ -36,7 +43,11 @@ impl Model {
         self.servers.push(ServerView {
             descriptor,
             health: Health::Up,
+            is_evicted: false,
             pressure: Pressure::Normal,
+            capacity_bytes: CAPACITY_BYTES,
+            is_lastingly_uneven: true,
+            is_lastingly_full: false,
             failed_shards: Vec::new(),
         });
     }
@@ -46,20 +57,48 @@ impl Model {
     }
 
     fn plan_changes(&self) -> Vec<PlacementChange> {
-        let count_voters = |shard| Some(self.cluster.placements()[&shard].stores().count());
-        plan_placements(&self.cluster, &self.servers, &self.loads, count_voters)
+        let view_shard = |shard| ShardView {
+            bytes: self.shard_bytes.get(&shard).copied().unwrap_or(0),
+            voters: self.voters.get(&shard).map(|voters| (&voters[..], &voters[..])),
+        };
+        plan_placements(&CONFIG, &self.cluster, &self.servers, &self.loads, view_shard).changes
+    }
+
+    /// Gives the chunk shards equal sizes, with which the mean fill is `fill`.
+    fn fill_chunk_shards(&mut self, fill: f64) {
+        let shards: Vec<_> =
+            self.list_records(ShardKind::Chunk).map(|own| own.placement.shard).collect();
+        let total_bytes = fill * (CAPACITY_BYTES * self.servers.len() as u64) as f64;
+        let bytes = total_bytes as u64 / (3 * shards.len() as u64);
+        self.shard_bytes.extend(shards.into_iter().map(|shard| (shard, bytes)));
+    }
+
+    /// Returns the fill of each server.
+    fn compute_fills(&self) -> Vec<f64> {
+        let mut fills = vec![0.0; self.servers.len()];
+        for (shard, bytes) in &self.shard_bytes {
+            for store in self.cluster.placements()[shard].stores() {
+                fills[store.0 as usize] +=
+                    *bytes as f64 / self.get_server(store).capacity_bytes as f64;
+            }
+        }
+        fills
     }
 
     /// Applies one plan without letting it converge, and checks what every plan must respect.
     fn start_changes(&mut self) -> usize {
-        let changes = self.plan_changes();
+        let (changes, mut copied_bytes) = (self.plan_changes(), 0);
         for change in &changes {
             let old = self.cluster.placements().get(&change.shard);
             let is_new =
                 |store: &&StoreId| old.is_none_or(|old| old.stores().all(|s| s != **store));
             for server in change.stores.iter().filter(is_new).map(|&store| self.get_server(store)) {
                 assert!(matches!(server.health, Health::Up | Health::Draining));
-                assert!(server.pressure < Pressure::Full);
+                let mut voters = self.voters.get(&change.shard).into_iter().flatten();
+                if voters.all(|voter| *voter != server.descriptor.store) {
+                    assert!(server.pressure < Pressure::Full);
+                    copied_bytes += self.shard_bytes.get(&change.shard).unwrap_or(&0);
+                }
             }
         }
         self.cluster.apply(ClusterCommand::Place(changes.clone())).unwrap();
@@ -67,10 +106,7 @@ impl Model {
             let record = &self.cluster.placements()[&change.shard];
             assert!(record.stores().eq(change.stores.iter().copied()), "{change:?} was ignored");
         }
-        let joining = self.cluster.placements().values().flat_map(|record| &record.joining);
-        assert!(
-            self.count_by_server(joining.copied()).iter().all(|&n| n <= MAX_REPAIRS_PER_SERVER)
-        );
+        self.copied_bytes += copied_bytes;
         changes.len()
     }
 
@@ -80,6 +116,8 @@ impl Model {
         let map = self.cluster.placements().clone();
         let versions = map.iter().map(|(shard, record)| (*shard, record.placement.version));
         self.cluster.apply(ClusterCommand::Converge(versions.collect())).unwrap();
+        self.voters =
+            map.iter().map(|(shard, record)| (*shard, record.stores().collect())).collect();
         !self.plan_changes().is_empty()
     }
 
@@ -135,6 +173,12 @@ fn silent_server_keeps_replicas_and_dead_one_is_repaired_on_many_servers_at_once
 
     model.servers[7].health = Health::Dead;
     model.start_changes();
+    assert_eq!(
+        model.count_replicas(ShardKind::Chunk).iter().filter(|&&count| count == 7).count(),
+        6
+    );
+    assert_eq!(model.plan_changes(), []);
+    model.run_until_stable();
     assert_eq!(model.count_replicas(ShardKind::Chunk)[7], 0);
     assert_eq!(model.count_replicas(ShardKind::Chunk).into_iter().max(), Some(7));
 }
@@ -157,7 +201,8 @@ fn draining_server_gets_replicas_only_while_no_other_server_can_restore_redundan
 fn shard_without_leader_is_not_moved() {
     let mut model = Model::new(0..6);
     model.servers[1].health = Health::Dead;
-    let changes = plan_placements(&model.cluster, &model.servers, &model.loads, |_| None);
+    model.voters.clear();
+    let changes = model.plan_changes();
     assert!(changes.iter().all(|change| change.shard == ShardId::CONTROL));
 }
 
@@ -186,7 +231,7 @@ proptest! {
     #[test]
     fn any_history_ends_replicated_and_spread_over_racks(
         racks in prop::collection::vec(0..5usize, 3..10),
-        events in prop::collection::vec((0..8u8, 0..16usize), 0..40),
+        events in prop::collection::vec((0..10u8, 0..16usize), 0..40),
     ) {
         let mut model = Model::new(racks);
         for (kind, number) in events {
@@ -198,12 +243,14 @@ proptest! {
                 3 => model.servers[index].health = Health::Draining,
                 4 => model.servers[index].health = Health::Dead,
                 5 => model.servers[index].pressure = Pressure::Full,
+                6 => model.servers[index].is_evicted = true,
+                7 => drop(model.shard_bytes.insert(ShardId::chunk(number as u32 % 12), 3_000 * number as u64)),
                 _ => drop(model.run_round()),
             }
             model.start_changes();
         }
         for (index, server) in model.servers.iter_mut().enumerate() {
-            server.pressure = Pressure::Normal;
+            (server.pressure, server.is_evicted) = (Pressure::Normal, false);
             if index < 5 || server.health == Health::Silent {
                 server.health = Health::Up;
             }
@@ -266,10 +313,143 @@ fn leader_of_a_hot_shard_leads_no_other_and_noise_moves_no_leader() {
 fn evicted_server_gets_no_leader_by_load_until_it_is_readmitted() {
     let mut model = Model::new(0..6);
     set_hot_shard(&mut model, ShardId::tuple(0), 0);
-    model.servers[1].health = Health::Evicted;
+    model.servers[1].is_evicted = true;
     model.run_until_stable();
     assert_eq!(model.count_leaders(ShardKind::Tuple)[1], 0);
-    model.servers[1].health = Health::Up;
+    model.servers[1].is_evicted = false;
     model.run_until_stable();
     assert!(model.count_leaders(ShardKind::Tuple)[1] > 0);
+}
+
+fn list_stores(model: &Model) -> Vec<Vec<StoreId>> {
+    model.cluster.placements().values().map(|record| record.stores().collect()).collect()
+}
+
+#[test]
+fn evictions_move_no_replica_even_if_they_include_every_member_of_a_shard() {
+    let mut model = Model::new(0..20);
+    model.fill_chunk_shards(0.6);
+    let stores = list_stores(&model);
+    for store in stores[1].iter().copied().chain((0..6).map(StoreId)) {
+        model.servers[store.0 as usize].is_evicted = true;
+        model.run_until_stable();
+    }
+    assert_eq!(list_stores(&model), stores);
+}
+
+#[test]
+fn returning_or_reactivated_server_cancels_its_unfinished_replacements() {
+    for health in [Health::Dead, Health::Draining] {
+        let mut model = Model::new(0..20);
+        let old_placements = model.cluster.placements().clone();
+        model.servers[7].health = health;
+        assert!(model.start_changes() >= 12);
+        // A new control leader has not yet waited for the repair delay.
+        model.servers[7].health = Health::Silent;
+        assert_eq!(model.plan_changes(), []);
+        model.servers[7].health = Health::Up;
+        model.run_until_stable();
+        for (shard, old) in old_placements {
+            assert_eq!(model.cluster.placements()[&shard].placement.members, old.placement.members);
+        }
+    }
+}
+
+#[test]
+fn lost_server_is_copied_once_whether_or_not_an_empty_one_replaces_it() {
+    for has_successor in [false, true] {
+        let mut model = Model::new(0..20);
+        model.fill_chunk_shards(0.5);
+        let lost_bytes = 6 * model.shard_bytes[&ShardId::chunk(0)];
+        model.servers[7].health = Health::Dead;
+        if has_successor {
+            model.add_server(7);
+        }
+        model.run_until_stable();
+        assert_eq!(model.copied_bytes, lost_bytes);
+    }
+}
+
+#[test]
+fn drain_stops_at_the_high_fill_and_a_repair_at_the_maximum() {
+    let mut model = Model::new(0..4);
+    model.fill_chunk_shards(0.63);
+    for (health, max_fill) in
+        [(Health::Draining, CONFIG.high_fill), (Health::Dead, CONFIG.max_fill)]
+    {
+        model.servers[3].health = health;
+        model.run_until_stable();
+        for fill in &model.compute_fills()[..3] {
+            assert!((max_fill - 0.07..=max_fill).contains(fill), "{fill} with {health:?}");
+        }
+    }
+}
+
+#[test]
+fn replaced_disk_gets_as_full_as_the_others() {
+    let mut model = Model::new(0..3);
+    model.fill_chunk_shards(0.85);
+    model.servers[2].health = Health::Dead;
+    model.add_server(2);
+    model.run_until_stable();
+    assert_eq!(model.count_replicas(ShardKind::Chunk), [12, 12, 0, 12]);
+}
+
+#[test]
+fn small_disk_sheds_bytes_only_when_it_is_lastingly_uneven() {
+    let mut model = Model::new(0..20);
+    model.fill_chunk_shards(0.3);
+    (model.servers[0].capacity_bytes, model.servers[0].is_lastingly_uneven) =
+        (CAPACITY_BYTES / 2, false);
+    assert_eq!(model.plan_changes(), []);
+    model.servers[0].is_lastingly_uneven = true;
+    model.run_until_stable();
+    assert_eq!(model.count_replicas(ShardKind::Chunk)[0], 4);
+    assert_eq!(model.copied_bytes, 2 * model.shard_bytes[&ShardId::chunk(0)]);
+}
+
+#[test]
+fn full_server_gives_up_one_replica_at_a_time_and_only_to_servers_with_room() {
+    let mut model = Model::new(0..6);
+    model.fill_chunk_shards(0.1);
+    model.servers.iter_mut().for_each(|server| server.pressure = Pressure::High);
+    (model.servers[0].pressure, model.servers[0].is_lastingly_full) = (Pressure::Full, true);
+    assert_eq!(model.plan_changes(), []);
+    model.servers[1..].iter_mut().for_each(|server| server.pressure = Pressure::Normal);
+    assert_eq!(model.start_changes(), 1);
+    assert_eq!(model.plan_changes(), []);
+    model.run_until_stable();
+    assert_eq!(model.cluster.count_replicas(StoreId(0)), 0);
+}
+
+#[test]
+fn copy_to_a_server_that_stays_full_goes_elsewhere() {
+    let mut model = Model::new(0..6);
+    model.servers[0].health = Health::Dead;
+    model.start_changes();
+    (model.servers[1].pressure, model.servers[1].is_lastingly_full) = (Pressure::Depleted, true);
+    model.start_changes();
+    let mut records = model.list_records(ShardKind::Chunk);
+    assert!(records.all(|record| !record.joining.contains(&StoreId(1))));
+}
+
+proptest! {
+    #[test]
+    fn optional_moves_end_and_take_no_target_past_the_high_fill(
+        servers in prop::collection::vec((0..6usize, 300_000..2_000_000u64), 4..12),
+        sizes in prop::collection::vec(0..150_000u64, 12),
+        added_count in 0..3usize,
+    ) {
+        let mut model = Model::new(servers.iter().map(|(rack, _)| *rack));
+        for (server, (_, capacity_bytes)) in model.servers.iter_mut().zip(servers) {
+            server.capacity_bytes = capacity_bytes;
+        }
+        (0..added_count).for_each(|index| model.add_server(6 + index));
+        model.shard_bytes = (0..).map(ShardId::chunk).zip(sizes).collect();
+        let old_fills = model.compute_fills();
+        model.run_until_stable();
+        for (fill, old_fill) in model.compute_fills().into_iter().zip(old_fills) {
+            prop_assert!(fill <= old_fill.max(CONFIG.high_fill) + 1e-9);
+        }
+    }
 }

@@ -1,0 +1,114 @@
+//! Replaces the replicas of dead and draining servers.
+//!
+//! The replacement joins as a further member, and the old one stays until that votes. So a shard
+//! whose server returns has a member too many, and drops the one that is unfinished. No leader of
+//! the control shard has to remember why a copy began.
+
+use tuplelog_protocol::cluster::Pressure;
+
+use super::{Health, Plan, ServerIndex, ShardPlan};
+
+impl Plan<'_> {
+    /// Gives each shard its target number of members on servers that are not dead or draining. The
+    /// shards with the fewest working replicas get the free space first.
+    pub(super) fn repair_shards(&mut self) {
+        let mut order: Vec<usize> =
+            (0..self.shards.len()).filter(|&index| self.shards[index].is_changeable).collect();
+        order.sort_by_key(|&index| self.list_members(&self.shards[index], Health::Draining).len());
+        for shard_index in order {
+            self.remove_failed_members(shard_index);
+            while let Some(target) = self.choose_repair_target(&self.shards[shard_index]) {
+                self.add_member(shard_index, target);
+            }
+            while let Some(member) = self.choose_surplus_member(&self.shards[shard_index]) {
+                self.remove_member(shard_index, member);
+            }
+        }
+    }
+
+    /// A copy to a server that stays full would never end.
+    fn get_member_health(&self, shard: &ShardPlan, member: ServerIndex) -> Health {
+        let view = self.servers[member].view;
+        let is_stuck = view.is_lastingly_full
+            && view.pressure >= Pressure::Full
+            && shard.joining.contains(&member)
+            && !shard.current.contains(&member);
+        if is_stuck { Health::Dead } else { view.health }
+    }
+
+    fn list_members(&self, shard: &ShardPlan, worst_health: Health) -> Vec<ServerIndex> {
+        let members = shard.members.iter().copied();
+        members.filter(|&member| self.get_member_health(shard, member) <= worst_health).collect()
+    }
+
+    /// Keeps at least a majority of the target count, so that a fault which stops one replica after
+    /// another cannot wear the shard down. The leader removes a voter, and lets its files be
+    /// deleted, only while a majority of the others is current.
+    fn remove_failed_members(&mut self, shard_index: usize) {
+        for server in self.shards[shard_index].failed.clone() {
+            let shard = &self.shards[shard_index];
+            if shard.members.contains(&server) && shard.members.len() - 1 > shard.target_count / 2 {
+                self.remove_member(shard_index, server);
+            }
+        }
+    }
+
+    /// Returns the server for the next replica, if `shard` needs one and it fits anywhere.
+    ///
+    /// Only a missing copy goes to a draining server or past `high_fill`. It may make its target as
+    /// full as a server that the shard already waits for.
+    fn choose_repair_target(&self, shard: &ShardPlan) -> Option<ServerIndex> {
+        let staying = self.list_members(shard, Health::Silent);
+        if staying.len() >= shard.target_count {
+            return None;
+        }
+        let working = self.list_members(shard, Health::Draining);
+        let is_copy_missing = working.len() < shard.target_count;
+        let max_fill = match is_copy_missing {
+            true => (working.iter().map(|&member| self.get_fill(member)))
+                .fold(self.config.max_fill, f64::max),
+            false => self.config.high_fill,
+        };
+        let is_candidate = |&server: &ServerIndex| {
+            let view = self.servers[server].view;
+            let has_room =
+                view.pressure < Pressure::Full && self.predict_fill(shard, server) <= max_fill;
+            (view.health == Health::Up || view.health == Health::Draining && is_copy_missing)
+                && (has_room || shard.current.contains(&server))
+                && shard.can_add_member(server)
+        };
+        (0..self.servers.len()).filter(is_candidate).min_by_key(|&server| {
+            let (view, fill) = (self.servers[server].view, self.predict_fill(shard, server));
+            (
+                view.health,
+                self.count_rack_peers(&staying, server),
+                !shard.retiring.contains(&server),
+                view.is_evicted,
+                fill > self.config.high_fill,
+                fill > self.uneven_fill,
+                self.rank_load(shard, server),
+            )
+        })
+    }
+
+    /// Returns a member that `shard` can do without now.
+    fn choose_surplus_member(&self, shard: &ShardPlan) -> Option<ServerIndex> {
+        if shard.members.len() <= shard.target_count {
+            return None;
+        }
+        let is_replacement_surplus =
+            self.list_members(shard, Health::Up).len() > shard.target_count;
+        let worst = shard.members.iter().copied().max_by_key(|&member| {
+            let is_joining = shard.joining.contains(&member);
+            (
+                is_joining && is_replacement_surplus,
+                self.get_member_health(shard, member),
+                is_joining,
+                self.count_rack_peers(&shard.members, member),
+                !shard.current.contains(&member),
+                self.rank_load(shard, member),
+            )
+        })?;
+        (shard.joining.is_empty() || shard.joining.contains(&worst)).then_some(worst)
+    }
+}
