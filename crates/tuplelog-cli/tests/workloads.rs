@@ -152,7 +152,7 @@ fn history_of_a_killed_worker_passes_the_check_unless_a_result_is_changed() {
 fn workloads_that_kill_nodes_verify_every_tuple() {
     for (workload, key) in [
         ("worker-kill --seconds 2 --keys 100", "replayed_call_count"),
-        ("restart --seconds 2 --keys 100", "replayed_call_count"),
+        ("restart --seconds 2 --keys 100 --backlog-tuples 1000", "replayed_call_count"),
         ("control --seconds 2 --processes-per-agent 2 --servers 3", "recovery_seconds_max"),
         ("churn --seconds 3", "finished_process_count"),
         ("capacity --seconds 1 --tuples 1000", "restart_seconds"),

@@ -109,6 +109,7 @@ impl CommonOptions {
             worker_count,
             generator_count: self.count_generators(worker_count),
             initial_item_count: 0,
+            backlog_item_count: 0,
             sizes: self.tuple_bytes,
             seed: self.seed,
             rate: self.rate.filter(|&rate| rate > 0).map(|rate| share * f64::from(rate)),
@@ -128,6 +129,10 @@ pub struct KeyOptions {
     #[arg(long, value_name = "COUNT", default_value_t = 10_000)]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     pub keys: u32,
+    /// The number of further tuples that stay live throughout the run. The workers put them before
+    /// the warm-up, and take and verify them at the end
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    pub backlog_tuples: u32,
 }
 
 impl KeyOptions {
@@ -135,7 +140,7 @@ impl KeyOptions {
     pub fn create_mixed_group(self, common: &CommonOptions, worker_count: u32) -> Group {
         let pattern = Pattern::Mixed { key_count: self.keys };
         let group = common.create_group("worker", pattern, worker_count);
-        Group { initial_item_count: self.keys, ..group }
+        Group { initial_item_count: self.keys, backlog_item_count: self.backlog_tuples, ..group }
     }
 }
 

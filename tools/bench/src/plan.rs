@@ -72,6 +72,8 @@ pub struct Group {
     pub generator_count: u32,
     /// The number of items that the workers put before the warm-up, with the ids from 0.
     pub initial_item_count: u32,
+    /// The number of further items, which stay in the space until the end of the run.
+    pub backlog_item_count: u32,
     pub sizes: Sizes,
     pub seed: u64,
     /// The operations per second of the whole group in an open loop; `None` is a closed loop.

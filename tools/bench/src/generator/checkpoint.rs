@@ -14,6 +14,8 @@ pub struct State {
     /// The number of completed steps.
     pub step: u64,
     pub ledger: Ledger,
+    /// The progress through the backlog, once the steps have ended.
+    pub taken_batch_count: Option<usize>,
 }
 
 /// The first line of a checkpoint. Pseudorandom padding follows it.
@@ -69,7 +71,7 @@ mod tests {
 
     #[test]
     fn only_an_intact_checkpoint_is_restored() {
-        let state = State { step: 7, ledger: Ledger::new(3) };
+        let state = State { step: 7, ledger: Ledger::new(3), taken_batch_count: None };
         let mut checkpoint = Padding::new(1000).encode_checkpoint(state).unwrap().to_vec();
         assert_eq!(decode_checkpoint(&checkpoint).unwrap().0, state);
         assert!(decode_checkpoint(&checkpoint[..1000]).is_err());

@@ -1,5 +1,6 @@
 //! A load generator: an operating system process that runs workers on one thread.
 
+mod backlog;
 mod checkpoint;
 mod ensemble;
 mod meter;

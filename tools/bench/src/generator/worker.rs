@@ -1,7 +1,7 @@
 //! One logical process of a workload.
 //!
 //! Its calls are a function of the seed, its index and its step, so a restarted worker replays. It
-//! stops by the clock, but never during a replay, and makes no call after that.
+//! stops by the clock, but never during a replay, and then takes only its backlog.
 
 use std::rc::Rc;
 use std::time::{Duration, Instant, SystemTime};
@@ -11,6 +11,7 @@ use fastrand::Rng;
 use tokio::sync::mpsc::UnboundedSender;
 use tuplelog::{Bytes, OpenMode, OpenOptions, Tuple};
 
+use super::backlog::{put_backlog, take_backlog};
 use super::checkpoint::{Padding, State, decode_checkpoint};
 use super::meter::{Interval, Meter, Pacer, Replay, Transfer};
 use super::timer::{Timer, consume_processor_time};
@@ -65,7 +66,8 @@ impl OpenWorker {
             replay_time: Duration::ZERO,
             recomputation_time: Duration::ZERO,
         };
-        let mut state = State { step: 0, ledger: Ledger::new(setup.group.seed) };
+        let mut state =
+            State { step: 0, ledger: Ledger::new(setup.group.seed), taken_batch_count: None };
         if let Some(checkpoint) = process.restored_checkpoint() {
             let time;
             (state, time) = decode_checkpoint(checkpoint)?;
@@ -101,6 +103,7 @@ impl OpenWorker {
             });
             self.process.put_many(items.collect()).await?;
         }
+        put_backlog(group, self.index, &mut self.process, &mut self.state).await?;
         if group.checkpoint_policy == CheckpointPolicy::InitiallyAndWhenDue {
             let checkpoint = Padding::new(group.checkpoint_bytes).encode_checkpoint(self.state)?;
             self.process.checkpoint_and_wait(checkpoint).await?;
@@ -148,7 +151,7 @@ impl Worker {
     async fn run_to_end(mut self) -> Result<State> {
         if self.setup.group.pattern == Pattern::Ensemble {
             self.run_ensemble_steps().await?;
-        } else {
+        } else if self.state.taken_batch_count.is_none() {
             self.run_independent_steps().await?;
         }
         if self.setup.group.has_process_per_worker()
@@ -161,6 +164,7 @@ impl Worker {
         if self.has_joined_storm && self.index.is_multiple_of(64) {
             self.check_storm_checkpoint().await?;
         }
+        take_backlog(&self.setup.group, self.index, &mut self.process, &mut self.state).await?;
         self.process.finish().await?;
         Ok(self.state)
     }
