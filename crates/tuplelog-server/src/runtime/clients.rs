@@ -131,7 +131,7 @@ impl Clients {
         let has_worked = self.intake.take_has_submitted() || !replies.is_empty();
         for (id, message) in &mut replies {
             raise_pressure(message, self.server_pressure);
-            if self.datagrams.as_mut().is_some_and(|paths| paths.send_reply(PathId(id.0), message))
+            if self.datagrams.as_mut().is_some_and(|paths| paths.queue_reply(PathId(id.0), message))
             {
                 continue;
             }
@@ -146,6 +146,7 @@ impl Clients {
                 self.close_connection(*id, &ConnectionError::Closed);
             }
         }
+        self.datagrams.iter_mut().for_each(DatagramServer::flush_replies);
         for (id, _) in replies.drain(..) {
             if let Some(client) = self.clients.get_mut(&id)
                 && std::mem::take(&mut client.has_new_replies)

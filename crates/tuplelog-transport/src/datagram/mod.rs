@@ -4,4 +4,4 @@ mod server;
 mod socket;
 
 pub use server::{DatagramRequest, DatagramServer, ServiceTimes};
-pub(crate) use socket::{DatagramSocket, get_connection_ips};
+pub(crate) use socket::{DatagramSocket, ReceivedDatagram, get_connection_ips};

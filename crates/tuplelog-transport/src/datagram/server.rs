@@ -12,7 +12,7 @@ use tuplelog_datagram::{ServerInput, ServerPath, read_path_id};
 use tuplelog_protocol::datagram::{PathId, PathKeys, PathNotice, PathOffer, PathRequest};
 use tuplelog_protocol::message::{ClientMessage, RequestId, ServerMessage};
 
-use super::socket::{DatagramSocket, get_connection_ips};
+use super::socket::{DatagramSocket, ReceivedDatagram, get_connection_ips};
 use crate::connection::Connection;
 use crate::driver::ReadyList;
 
@@ -20,6 +20,9 @@ use crate::driver::ReadyList;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// What one datagram occupies in a socket buffer, if the network driver gives each a page.
 const BUFFER_BYTES_PER_PATH: usize = 4 << 10;
+
+/// The most datagrams in one system call.
+const BATCH_LENGTH: usize = 32;
 
 /// Whether replies state how long their requests were on this machine. Clients subtract that from
 /// their latency, and forward calls through other servers if the rest is large.
@@ -53,6 +56,14 @@ struct SharedSocket {
     socket: DatagramSocket,
     /// The paths that it can still take, so that its buffer holds one datagram from each.
     free_path_count: usize,
+    replies: Vec<(Vec<u8>, SocketAddr)>,
+}
+
+impl SharedSocket {
+    fn flush_replies(&mut self) {
+        self.socket.send_datagrams(&self.replies);
+        self.replies.clear();
+    }
 }
 
 /// The datagram paths of some connections, and the UDP sockets that they share.
@@ -99,26 +110,41 @@ impl DatagramServer {
         }
     }
 
-    /// Reads up to `max_datagram_count` datagrams, and returns the requests among them.
+    /// Reads up to about `max_datagram_count` datagrams, and returns the requests among them.
     pub fn receive_requests(&mut self, max_datagram_count: usize) -> Vec<DatagramRequest> {
         let mut woken_indexes = Vec::new();
         self.ready_list.take_sources(&mut woken_indexes);
         self.ready_indexes.extend(woken_indexes);
         let mut requests = Vec::new();
-        for _ in 0..max_datagram_count {
+        for _ in 0..max_datagram_count.div_ceil(BATCH_LENGTH) {
             let Some(index) = self.ready_indexes.pop_front() else { break };
-            requests.extend(self.receive_request(index));
+            let socket = &self.sockets[index].socket;
+            if socket.receive_datagrams::<BATCH_LENGTH>(|datagram| {
+                requests.extend(open_datagram(&mut self.paths, &self.sockets, datagram));
+            }) {
+                self.ready_indexes.push_back(index);
+            }
         }
         requests
     }
 
-    /// Sends `message` on path `id` and returns `true`, unless it must use the connection.
-    pub fn send_reply(&mut self, id: PathId, message: &ServerMessage) -> bool {
+    /// Queues `message` on path `id` and returns `true`, unless it must use the connection.
+    /// [`Self::flush_replies`] must follow.
+    pub fn queue_reply(&mut self, id: PathId, message: &ServerMessage) -> bool {
         let Some(path) = self.paths.get_mut(&id) else { return false };
         let sent_at = (self.service_times == ServiceTimes::Reported).then(Instant::now);
         let Some(datagram) = path.state.seal_reply(sent_at, message) else { return false };
-        self.sockets[path.socket_index].socket.send_datagram(&datagram, path.client_address);
+        let shared = &mut self.sockets[path.socket_index];
+        shared.replies.push((datagram, path.client_address));
+        if shared.replies.len() == BATCH_LENGTH {
+            shared.flush_replies();
+        }
         true
+    }
+
+    /// Sends the queued replies.
+    pub fn flush_replies(&mut self) {
+        self.sockets.iter_mut().for_each(SharedSocket::flush_replies);
     }
 
     /// Treats a received request as lost, so that its client repeats it on the connection.
@@ -136,25 +162,6 @@ impl DatagramServer {
     /// Wakes `task` as soon as a further socket has a datagram, which may be now.
     pub fn register_task(&self, task: &Waker) {
         self.ready_list.register_task(task);
-    }
-
-    fn receive_request(&mut self, socket_index: usize) -> Option<DatagramRequest> {
-        let datagram = self.sockets[socket_index].socket.receive_datagram()?;
-        self.ready_indexes.push_back(socket_index);
-        let path_id = read_path_id(datagram.bytes)?;
-        let path = (self.paths.get_mut(&path_id))
-            .filter(|path| path.client_address.ip() == datagram.source.ip())?;
-        let input = path.state.handle_datagram(datagram.arrived_at, datagram.bytes)?;
-        path.client_address.set_port(datagram.source.port());
-        match input {
-            ServerInput::Echo(echo) => {
-                self.sockets[path.socket_index].socket.send_datagram(&echo, path.client_address);
-                None
-            }
-            ServerInput::Request(message) => {
-                Some(DatagramRequest { path_id, message, datagram_bytes: datagram.bytes.len() })
-            }
-        }
     }
 
     fn open_path(
@@ -191,9 +198,30 @@ impl DatagramServer {
         let socket = DatagramSocket::bind(local_address, self.ready_list.create_waker(index))?;
         let buffer_bytes = socket.enlarge_buffers(SOCKET_BUFFER_BYTES)?;
         let free_path_count = buffer_bytes.div_ceil(BUFFER_BYTES_PER_PATH);
-        self.sockets.push(SharedSocket { socket, free_path_count });
+        self.sockets.push(SharedSocket { socket, free_path_count, replies: Vec::new() });
         self.ready_indexes.push_back(index);
         Ok(index)
+    }
+}
+
+fn open_datagram(
+    paths: &mut FxHashMap<PathId, Box<Path>>,
+    sockets: &[SharedSocket],
+    datagram: ReceivedDatagram<'_>,
+) -> Option<DatagramRequest> {
+    let path_id = read_path_id(datagram.bytes)?;
+    let path =
+        paths.get_mut(&path_id).filter(|path| path.client_address.ip() == datagram.source.ip())?;
+    let input = path.state.handle_datagram(datagram.arrived_at, datagram.bytes)?;
+    path.client_address.set_port(datagram.source.port());
+    match input {
+        ServerInput::Echo(echo) => {
+            sockets[path.socket_index].socket.send_datagram(&echo, path.client_address);
+            None
+        }
+        ServerInput::Request(message) => {
+            Some(DatagramRequest { path_id, message, datagram_bytes: datagram.bytes.len() })
+        }
     }
 }
 

@@ -1,15 +1,17 @@
 //! A UDP socket that never fragments, and reports when each datagram reached the machine.
 
-use std::io::{self, IoSliceMut};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::task::{Context, Poll, Waker};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use nix::sys::socket::{
-    ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt,
+    ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg, setsockopt,
+    sockopt,
 };
 use nix::sys::time::{TimeVal, TimeValLike};
+use smallvec::SmallVec;
 use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -17,10 +19,9 @@ use tuplelog_datagram::MAX_DATAGRAM_BYTES;
 
 use crate::connection::Connection;
 
-/// Room for one control message with a timestamp, aligned for its header.
-#[derive(Default)]
-#[repr(align(8))]
-struct ControlBuffer([u8; 32]);
+type Buffer = [u8; MAX_DATAGRAM_BYTES];
+/// The length, the source and the arrival of a datagram. A source that is not IP is `None`.
+type Metadata = (usize, Option<SocketAddr>, Instant);
 
 pub(crate) struct ReceivedDatagram<'a> {
     pub bytes: &'a mut [u8],
@@ -35,7 +36,6 @@ pub(crate) struct DatagramSocket {
     socket: AsyncFd<UdpSocket>,
     pub local_address: SocketAddr,
     waker: Waker,
-    buffer: Box<[u8; MAX_DATAGRAM_BYTES]>,
 }
 
 /// Returns the local and the remote address of `connection`, with port 0.
@@ -61,7 +61,6 @@ impl DatagramSocket {
             // SAFETY: the socket owns its descriptor, and is never replaced inside the `AsyncFd`.
             socket: unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?,
             waker,
-            buffer: Box::new([0; MAX_DATAGRAM_BYTES]),
         })
     }
 
@@ -80,23 +79,50 @@ impl DatagramSocket {
         }
     }
 
-    /// Returns the next datagram. After `None`, the waker is woken when there is one.
-    pub fn receive_datagram(&mut self) -> Option<ReceivedDatagram<'_>> {
+    /// Sends each datagram to its destination, with one system call unless one of them is lost.
+    pub fn send_datagrams(&self, mut datagrams: &[(Vec<u8>, SocketAddr)]) {
+        while !datagrams.is_empty() {
+            let (slices, destinations): (Vec<_>, Vec<_>) = (datagrams.iter())
+                .map(|(bytes, to)| ([IoSlice::new(bytes)], Some(SockaddrStorage::from(*to))))
+                .unzip();
+            let mut headers = MultiHeaders::preallocate(datagrams.len(), None);
+            let descriptor = self.socket.as_raw_fd();
+            let result =
+                sendmmsg(descriptor, &mut headers, &slices, destinations, [], MsgFlags::empty());
+            let sent_count = result
+                .inspect_err(|cause| tracing::debug!(%cause, "cannot send a datagram"))
+                .map_or(1, Iterator::count);
+            datagrams = &datagrams[sent_count.max(1)..];
+        }
+    }
+
+    /// Passes up to `MAX_COUNT` datagrams to `handle_datagram`, and returns whether there may be
+    /// more. If not, the waker is woken when there is one.
+    pub fn receive_datagrams<const MAX_COUNT: usize>(
+        &self,
+        mut handle_datagram: impl FnMut(ReceivedDatagram<'_>),
+    ) -> bool {
         let context = &mut Context::from_waker(&self.waker);
-        while let Poll::Ready(Ok(mut readiness)) = self.socket.poll_read_ready(context) {
-            match readiness.try_io(|socket| read_datagram(socket.get_ref(), &mut *self.buffer)) {
-                Ok(Ok((length, source, arrived_at))) => {
-                    let bytes = &mut self.buffer[..length];
-                    return Some(ReceivedDatagram { bytes, source, arrived_at });
-                }
-                Ok(Err(cause)) => {
-                    tracing::debug!(%cause, "cannot receive a datagram");
-                    readiness.clear_ready();
-                }
-                Err(_would_block) => {}
+        let Poll::Ready(Ok(mut readiness)) = self.socket.poll_read_ready(context) else {
+            return false;
+        };
+        // The stack is in the cache, however rarely each socket of a thread is read.
+        let mut buffers = [[0; MAX_DATAGRAM_BYTES]; MAX_COUNT];
+        let batch = read_datagrams(self.socket.get_ref(), &mut buffers);
+        for (&(length, source, arrived_at), buffer) in batch.iter().zip(&mut buffers) {
+            if let Some(source) = source {
+                handle_datagram(ReceivedDatagram {
+                    bytes: &mut buffer[..length],
+                    source,
+                    arrived_at,
+                });
             }
         }
-        None
+        // A short batch has emptied the socket, which saves the read that would say so.
+        if batch.len() < MAX_COUNT {
+            readiness.clear_ready();
+        }
+        self.socket.poll_read_ready(context).is_ready()
     }
 }
 
@@ -111,25 +137,26 @@ fn forbid_fragmentation(socket: &UdpSocket, address: SocketAddr) -> rustix::io::
     }
 }
 
-/// A datagram that exceeds `buffer` is truncated, and then fails its authentication.
-fn read_datagram(
+/// A datagram that exceeds its buffer is truncated, and then fails its authentication. A socket
+/// that is not connected reports no error of a peer, so an error means that it has no datagram.
+fn read_datagrams<const COUNT: usize>(
     socket: &UdpSocket,
-    buffer: &mut [u8],
-) -> io::Result<(usize, SocketAddr, Instant)> {
-    let (mut slices, mut control) = ([IoSliceMut::new(buffer)], ControlBuffer::default());
-    let message = recvmsg::<SockaddrStorage>(
-        socket.as_raw_fd(),
-        &mut slices,
-        Some(&mut control.0),
-        MsgFlags::empty(),
-    )?;
-    let source = message.address.and_then(convert_address).ok_or(io::ErrorKind::InvalidData)?;
-    let age = match message.cmsgs()?.next() {
-        Some(ControlMessageOwned::ScmTimestamp(timestamp)) => measure_age(timestamp),
-        _ => Duration::ZERO,
-    };
-    let now = Instant::now();
-    Ok((message.bytes, source, now.checked_sub(age).unwrap_or(now)))
+    buffers: &mut [Buffer; COUNT],
+) -> SmallVec<[Metadata; COUNT]> {
+    let mut headers = MultiHeaders::preallocate(COUNT, Some(nix::cmsg_space!(TimeVal)));
+    let mut slices = buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
+    let result = recvmmsg(socket.as_raw_fd(), &mut headers, &mut slices, MsgFlags::empty(), None);
+    let (now, wall_time) = (Instant::now(), SystemTime::now());
+    (result.into_iter().flatten())
+        .map(|message| {
+            let age = match message.cmsgs().into_iter().flatten().next() {
+                Some(ControlMessageOwned::ScmTimestamp(time)) => measure_age(wall_time, time),
+                _ => Duration::ZERO,
+            };
+            let source = message.address.and_then(convert_address);
+            (message.bytes, source, now.checked_sub(age).unwrap_or(now))
+        })
+        .collect()
 }
 
 fn convert_address(address: SockaddrStorage) -> Option<SocketAddr> {
@@ -137,7 +164,7 @@ fn convert_address(address: SockaddrStorage) -> Option<SocketAddr> {
         .or_else(|| address.as_sockaddr_in6().map(|&address| address.into()))
 }
 
-fn measure_age(timestamp: TimeVal) -> Duration {
+fn measure_age(now: SystemTime, timestamp: TimeVal) -> Duration {
     let time = UNIX_EPOCH + Duration::from_micros(timestamp.num_microseconds().unsigned_abs());
-    time.elapsed().unwrap_or_default()
+    now.duration_since(time).unwrap_or_default()
 }

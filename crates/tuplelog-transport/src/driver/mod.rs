@@ -26,6 +26,7 @@ use self::link::{Disconnect, Link};
 pub use self::ready_list::ReadyList;
 use self::ready_list::Source;
 use crate::backoff::Backoff;
+use crate::datagram::ReceivedDatagram;
 use crate::dialer::Dialer;
 use crate::error::ConnectError;
 
@@ -33,6 +34,8 @@ use crate::error::ConnectError;
 const DISCOVERY_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The datagrams that one poll reads from a socket, so that a flood cannot starve the connections.
 const POLL_DATAGRAM_COUNT: usize = 256;
+/// The one reply of a call is then a short batch, which needs no second read.
+const DATAGRAM_BATCH_LENGTH: usize = 2;
 
 /// The connections, the timer and the discovery of one [`Endpoint`].
 ///
@@ -169,9 +172,8 @@ impl<E: Endpoint> Driver<E> {
     }
 
     fn receive_datagrams(&mut self, now: Instant) {
-        'sockets: for socket in &mut self.datagrams.sockets {
-            for _ in 0..POLL_DATAGRAM_COUNT {
-                let Some(datagram) = socket.receive_datagram() else { continue 'sockets };
+        for socket in &self.datagrams.sockets {
+            let mut handle_datagram = |datagram: ReceivedDatagram<'_>| {
                 if let Some(PathId(index)) = read_path_id(datagram.bytes)
                     && let Some(link) = self.links.get_mut(index as usize)
                     && let Some(reply) = link.handle_datagram(datagram.arrived_at, datagram.bytes)
@@ -181,8 +183,12 @@ impl<E: Endpoint> Driver<E> {
                     }
                     self.endpoint.handle_message(now, link.store, reply.message);
                 }
+            };
+            if (0..POLL_DATAGRAM_COUNT / DATAGRAM_BATCH_LENGTH)
+                .all(|_| socket.receive_datagrams::<DATAGRAM_BATCH_LENGTH>(&mut handle_datagram))
+            {
+                self.datagrams.waker.wake_by_ref();
             }
-            self.datagrams.waker.wake_by_ref();
         }
     }
 
