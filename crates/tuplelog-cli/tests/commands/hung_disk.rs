@@ -124,10 +124,10 @@ fn deadline_holds_while_the_only_replica_of_a_shard_hangs() {
     }
 }
 
-/// New connections go to the threads in turn, so some go to the one that hangs in its own write.
+/// New connections go to the threads in turn, so some go to the thread of the tuple engine.
 #[test]
 fn every_connection_reaches_the_control_log_while_a_tuple_log_write_hangs() {
-    let server_arguments = vec!["--max-inline-write=50ms".into(), "--threads=2".into()];
+    let server_arguments = vec!["--threads=2".into()];
     let options = LocalOptions { server_count: 1, server_arguments, ..Default::default() };
     let cluster = TestCluster::start_with(options);
     let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("test");

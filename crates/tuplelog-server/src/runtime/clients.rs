@@ -22,7 +22,7 @@ use tuplelog_transport::{Connection, ConnectionError, DatagramRequest, DatagramS
 use super::event_loop::Progress;
 use super::handshakes::admit_connection;
 use super::intake::{Intake, Submission};
-use super::mail::{Mailboxes, NetworkMail};
+use super::mail::{Mailboxes, NetworkMessage};
 use super::metrics::Metrics;
 use super::pacing::Pacer;
 use super::upload::Upload;
@@ -62,7 +62,7 @@ impl Client {
 
 pub(super) struct Clients {
     index: usize,
-    inbox: UnboundedReceiver<NetworkMail>,
+    inbox: UnboundedReceiver<NetworkMessage>,
     mailboxes: Arc<Mailboxes>,
     intake: Intake,
     clients: FxHashMap<ConnectionId, Client>,
@@ -81,7 +81,7 @@ pub(super) struct Clients {
 impl Clients {
     pub fn new(
         index: usize,
-        inbox: UnboundedReceiver<NetworkMail>,
+        inbox: UnboundedReceiver<NetworkMessage>,
         mailboxes: Arc<Mailboxes>,
         datagrams: Option<DatagramServer>,
         metrics: Arc<Metrics>,
@@ -172,15 +172,15 @@ impl Clients {
     fn receive_mail(&mut self, context: &mut Context<'_>) {
         while let Poll::Ready(Some(mail)) = self.inbox.poll_recv(context) {
             match mail {
-                NetworkMail::Accepted(incoming) => {
+                NetworkMessage::Accepted(incoming) => {
                     tokio::spawn(admit_connection(incoming, Arc::clone(&self.mailboxes)));
                 }
-                NetworkMail::Client(connection, role, channel) => {
+                NetworkMessage::Client(connection, role, channel) => {
                     self.adopt_connection(connection, role, channel)
                 }
-                NetworkMail::Replies(mut replies) => self.replies.append(&mut replies),
-                NetworkMail::Pressure(pressure) => self.server_pressure = pressure,
-                NetworkMail::Announcement(channel, message) => {
+                NetworkMessage::Replies(mut replies) => self.replies.append(&mut replies),
+                NetworkMessage::Pressure(pressure) => self.server_pressure = pressure,
+                NetworkMessage::Announcement(channel, message) => {
                     let clients =
                         self.clients.iter().filter(|(_, client)| client.channel == channel);
                     self.replies.extend(clients.map(|(&id, _)| (id, message.clone())));

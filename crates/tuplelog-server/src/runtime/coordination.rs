@@ -17,7 +17,7 @@ use tuplelog_transport::{Dialer, Driver, Listener, Publication};
 use super::ServerError;
 use super::bootstrap::{claim_bootstrap_token, get_claim_path};
 use super::data_directory::DataDirectory;
-use super::mail::{CoordinatorMail, EngineMessage, Mailboxes, NetworkMail};
+use super::mail::{CoordinatorMessage, EngineMessage, Mailboxes, NetworkMessage};
 use super::metrics::Metrics;
 use super::options::ServerConfig;
 use crate::coordinator::Coordinator;
@@ -38,7 +38,7 @@ pub(super) struct Coordination<'a> {
 impl Coordination<'_> {
     pub async fn run(
         self,
-        mut inbox: UnboundedReceiver<CoordinatorMail>,
+        mut inbox: UnboundedReceiver<CoordinatorMessage>,
     ) -> Result<(), ServerError> {
         let ServerConfig { name, rack, listen_address, settings, memory_limit, .. } = self.config;
         let store = self.directory.store();
@@ -95,16 +95,16 @@ impl Coordination<'_> {
         context: &mut Context<'_>,
         driver: &mut Driver<Coordinator>,
         dispatcher: &mut Dispatcher,
-        inbox: &mut UnboundedReceiver<CoordinatorMail>,
+        inbox: &mut UnboundedReceiver<CoordinatorMessage>,
     ) -> Poll<()> {
         let (now, coordinator) = (Instant::now(), driver.endpoint_mut());
         while let Poll::Ready(mail) = inbox.poll_recv(context) {
             match mail {
-                Some(CoordinatorMail::Report(report)) => {
+                Some(CoordinatorMessage::Report(report)) => {
                     self.metrics.record_report(&report);
                     dispatcher.handle_report(now, coordinator, report);
                 }
-                Some(CoordinatorMail::Request(origin, request, _permit)) => {
+                Some(CoordinatorMessage::Request(origin, request, _permit)) => {
                     dispatcher.handle_request(now, coordinator, origin, request);
                 }
                 None => return Poll::Ready(()),
@@ -130,14 +130,16 @@ impl Coordination<'_> {
             }
             Delivery::Reply(connection, reply) => {
                 let index = mailboxes.get_network_index(connection);
-                mailboxes.send_to_network(index, NetworkMail::Replies(vec![(connection, reply)]));
+                mailboxes
+                    .send_to_network(index, NetworkMessage::Replies(vec![(connection, reply)]));
             }
             Delivery::Announcement(channel, message) => {
-                mailboxes
-                    .broadcast_to_networks(|| NetworkMail::Announcement(channel, message.clone()));
+                mailboxes.broadcast_to_networks(|| {
+                    NetworkMessage::Announcement(channel, message.clone())
+                });
             }
             Delivery::Pressure(pressure) => {
-                mailboxes.broadcast_to_networks(|| NetworkMail::Pressure(pressure))
+                mailboxes.broadcast_to_networks(|| NetworkMessage::Pressure(pressure))
             }
             Delivery::Map(map) => {
                 // Only a control shard with a majority sends a map.
@@ -174,6 +176,6 @@ impl Coordination<'_> {
 
 async fn accept_connections(listener: Listener, mailboxes: Arc<Mailboxes>) {
     for index in mailboxes.threads.get_indexes(Channel::Bulk).cycle() {
-        mailboxes.send_to_network(index, NetworkMail::Accepted(listener.accept().await));
+        mailboxes.send_to_network(index, NetworkMessage::Accepted(listener.accept().await));
     }
 }

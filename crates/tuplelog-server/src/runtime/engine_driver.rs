@@ -13,7 +13,7 @@ use super::ServerError;
 use super::clients::{Clients, Replies};
 use super::disk::DiskQueues;
 use super::event_loop::Progress;
-use super::mail::{CoordinatorMail, EngineInbox, EngineMessage, Mailboxes, NetworkMail};
+use super::mail::{CoordinatorMessage, EngineInbox, EngineMessage, Mailboxes, NetworkMessage};
 use super::pacing::Pacer;
 use super::peers::Peers;
 use crate::engine::{Engine, EngineId, EngineInput, EngineOutput};
@@ -25,7 +25,7 @@ pub(super) struct EngineDriver {
     id: EngineId,
     engine: Box<dyn Engine>,
     inbox: EngineInbox,
-    pub disk: DiskQueues,
+    disk: DiskQueues,
     peers: Peers,
     mailboxes: Arc<Mailboxes>,
     /// Created in the first pass, because it needs the runtime of the thread.
@@ -97,9 +97,6 @@ impl EngineDriver {
             match mail {
                 EngineMessage::Input(input) => self.engine.handle_input(now, input),
                 EngineMessage::Fetch(input, _permit) => self.engine.handle_input(now, input),
-                EngineMessage::Disk(job) => self
-                    .engine
-                    .handle_input(now, EngineInput::Disk(self.disk.record_completion(job))),
                 EngineMessage::Peer { from, lane, connection } => {
                     self.peers.adopt_connection(from, lane, connection)
                 }
@@ -150,7 +147,7 @@ impl EngineDriver {
                 EngineOutput::Peer(store, message) => self.peers.queue_message(now, store, message),
                 EngineOutput::Disk(job) => self.disk.submit(job),
                 EngineOutput::Report(report) => {
-                    self.mailboxes.send_to_coordinator(CoordinatorMail::Report(report))
+                    self.mailboxes.send_to_coordinator(CoordinatorMessage::Report(report))
                 }
                 EngineOutput::Failed(cause) => {
                     return Err(ServerError::Store { engine: self.id, cause });
@@ -167,7 +164,7 @@ impl EngineDriver {
         for (index, replies) in self.replies.iter_mut().enumerate() {
             if !replies.is_empty() {
                 self.mailboxes
-                    .send_to_network(index, NetworkMail::Replies(std::mem::take(replies)));
+                    .send_to_network(index, NetworkMessage::Replies(std::mem::take(replies)));
             }
         }
     }

@@ -7,12 +7,13 @@ use std::future::poll_fn;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
+use tokio::task::unconstrained;
+
 use super::ServerError;
 use super::busy_poll::BusyPoller;
 use super::clients::Clients;
-use super::disk::Task;
 use super::engine_driver::EngineDriver;
-use super::pacing::{Pacer, PacingConfig};
+use super::pacing::{Pacer, PacingConfig, Wait};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Progress {
@@ -20,20 +21,6 @@ pub(super) enum Progress {
     Idle { has_worked: bool },
     /// Another pass is needed without any further input.
     Busy,
-}
-
-/// What precedes the next pass.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Wait {
-    /// The first input wakes the thread.
-    Input,
-    /// Inputs accumulate for this long without waking the thread.
-    Sleep(Duration),
-}
-
-enum Step {
-    Sleep(Duration),
-    Write(Task),
 }
 
 pub(super) struct EventLoop {
@@ -53,36 +40,17 @@ impl EventLoop {
         Self { clients, engine, pacer: Pacer::new(Instant::now(), pacing), busy_poller }
     }
 
-    pub fn may_write_inline(&self) -> bool {
-        self.engine.as_ref().is_some_and(|engine| engine.disk.may_write_inline())
-    }
-
-    fn is_writing_inline(&self) -> bool {
-        self.engine.as_ref().is_some_and(|engine| engine.disk.is_writing_inline())
-    }
-
-    /// Runs until there is a log write that the calling thread has time for.
-    pub async fn run_until_write(&mut self) -> Result<Task, ServerError> {
+    /// Runs until the engine fails.
+    pub async fn run(mut self) -> Result<(), ServerError> {
         loop {
-            match poll_fn(|context| self.poll_step(context)).await? {
-                Step::Sleep(duration) => sleep_and_poll_sockets(duration).await,
-                Step::Write(task) => return Ok(task),
-            }
+            // A pass bounds its own work. Tokio would refuse I/O after 128 operations in one poll.
+            let duration = unconstrained(poll_fn(|context| self.poll_pass(context))).await?;
+            sleep_and_poll_sockets(duration).await;
         }
     }
 
-    /// Runs on another thread until the write from [`Self::run_until_write`] has completed.
-    pub async fn run_during_write(&mut self) -> Result<(), ServerError> {
-        poll_fn(|context| {
-            if self.is_writing_inline() && self.run_pass(context, true)? == Progress::Busy {
-                context.waker().wake_by_ref();
-            }
-            if self.is_writing_inline() { Poll::Pending } else { Poll::Ready(Ok(())) }
-        })
-        .await
-    }
-
-    fn poll_step(&mut self, context: &mut Context<'_>) -> Poll<Result<Step, ServerError>> {
+    /// Runs a pass. If the next one is due without any input, returns the delay before it.
+    fn poll_pass(&mut self, context: &mut Context<'_>) -> Poll<Result<Duration, ServerError>> {
         let is_round_due = self.pacer.start_pass(Instant::now());
         let progress = self.run_pass(context, is_round_due)?;
         let now = Instant::now();
@@ -95,15 +63,14 @@ impl EventLoop {
             Progress::Idle { .. } => self.pacer.get_wait(now),
             Progress::Busy => Wait::Sleep(Duration::ZERO),
         };
-        match (self.engine.as_mut().and_then(|engine| engine.disk.start_write(wait)), wait) {
-            (Some(task), _) => Poll::Ready(Ok(Step::Write(task))),
-            (None, Wait::Sleep(duration)) => Poll::Ready(Ok(Step::Sleep(duration))),
-            (None, Wait::Input) => match &mut self.busy_poller {
+        match wait {
+            Wait::Sleep(duration) => Poll::Ready(Ok(duration)),
+            Wait::Input => match &mut self.busy_poller {
                 Some(poller) if poller.is_polling(now) => {
                     // Any other thread that is runnable on this core goes first.
                     std::thread::yield_now();
                     poller.record_yield(now, now.elapsed());
-                    Poll::Ready(Ok(Step::Sleep(Duration::ZERO)))
+                    Poll::Ready(Ok(Duration::ZERO))
                 }
                 _ => Poll::Pending,
             },

@@ -14,7 +14,7 @@ use tuplelog_service::Origin;
 use tuplelog_transport::{Dialer, Driver};
 
 use super::ServerError;
-use super::mail::{Mailboxes, NetworkMail};
+use super::mail::{Mailboxes, NetworkMessage};
 
 /// The sender of a call, and the share of the forwarding budget that the call occupies.
 pub(super) type Sender = (Origin, OwnedSemaphorePermit);
@@ -50,6 +50,6 @@ fn send_replies(forwarder: &mut Forwarder<Sender>, mailboxes: &Mailboxes) {
         batches[mailboxes.get_network_index(origin.connection)].push((origin.connection, message));
     }
     for (index, batch) in batches.iter_mut().enumerate().filter(|(_, batch)| !batch.is_empty()) {
-        mailboxes.send_to_network(index, NetworkMail::Replies(mem::take(batch)));
+        mailboxes.send_to_network(index, NetworkMessage::Replies(mem::take(batch)));
     }
 }

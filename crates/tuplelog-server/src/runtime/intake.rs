@@ -12,7 +12,7 @@ use tuplelog_protocol::datagram::PathRequest;
 use tuplelog_protocol::message::{ClientMessage, Role, ServerMessage};
 use tuplelog_service::ConnectionId;
 
-use super::mail::{CoordinatorMail, EngineMessage, Mailboxes, RequestBatch};
+use super::mail::{CoordinatorMessage, EngineMessage, Mailboxes, RequestBatch};
 use super::pacing::Pacer;
 use crate::dispatch::{Destination, dispatch_frame, dispatch_message};
 use crate::engine::EngineInput;
@@ -80,7 +80,7 @@ impl Intake {
             Destination::Coordinator(origin, request) => {
                 self.submit_with_permit(&mailboxes.coordinator_budget, move |mailboxes, permit| {
                     mailboxes
-                        .send_to_coordinator(CoordinatorMail::Request(origin, request, permit));
+                        .send_to_coordinator(CoordinatorMessage::Request(origin, request, permit));
                 })
             }
             // Without room the call is dropped, and its client sends it to the leader. Waiting

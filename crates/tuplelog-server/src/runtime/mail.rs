@@ -14,7 +14,6 @@ use tuplelog_service::{ConnectionId, Origin};
 use tuplelog_transport::{Connection, Incoming};
 
 use super::ServerError;
-use super::disk::FinishedJob;
 use super::forwarding::Sender;
 use super::thread_layout::ThreadLayout;
 use crate::engine::{EngineInput, EngineLayout, EngineReport};
@@ -32,7 +31,6 @@ pub(super) enum EngineMessage {
     Input(EngineInput),
     /// A fetch adds nothing to the log, so it does not wait behind the requests that do.
     Fetch(EngineInput, OwnedSemaphorePermit),
-    Disk(FinishedJob),
     /// An accepted replication connection.
     Peer {
         from: StoreId,
@@ -49,7 +47,7 @@ pub(super) struct RequestBatch {
     pub budget_bytes: usize,
 }
 
-pub(super) enum NetworkMail {
+pub(super) enum NetworkMessage {
     /// A connection for a bulk thread to authenticate.
     Accepted(Incoming),
     /// An authenticated connection for this thread to serve.
@@ -60,7 +58,7 @@ pub(super) enum NetworkMail {
     Pressure(Pressure),
 }
 
-pub(super) enum CoordinatorMail {
+pub(super) enum CoordinatorMessage {
     Report(EngineReport),
     Request(Origin, ServerRequest, OwnedSemaphorePermit),
 }
@@ -81,8 +79,8 @@ pub(super) struct EngineInbox {
 
 pub(super) struct Inboxes {
     pub engines: Vec<EngineInbox>,
-    pub networks: Vec<UnboundedReceiver<NetworkMail>>,
-    pub coordinator: UnboundedReceiver<CoordinatorMail>,
+    pub networks: Vec<UnboundedReceiver<NetworkMessage>>,
+    pub coordinator: UnboundedReceiver<CoordinatorMessage>,
     pub forwarder: UnboundedReceiver<(ForwardedCall, Sender)>,
 }
 
@@ -92,13 +90,13 @@ pub(super) struct Mailboxes {
     /// In the order of `layout.engines()`.
     pub engines: Vec<EngineMailbox>,
     /// One for each thread that serves client connections: the data threads, then the bulk threads.
-    networks: Vec<UnboundedSender<NetworkMail>>,
+    networks: Vec<UnboundedSender<NetworkMessage>>,
     pub threads: ThreadLayout,
     /// The number of open interactive connections with `Role::Client`.
     pub client_count: Arc<AtomicUsize>,
     /// The number of connections so far, indexed by `Channel`.
     assigned_counts: [AtomicUsize; 2],
-    coordinator: UnboundedSender<CoordinatorMail>,
+    coordinator: UnboundedSender<CoordinatorMessage>,
     /// The number of requests that may wait for the coordinator.
     pub coordinator_budget: Arc<Semaphore>,
     pub upload_budget: Arc<Semaphore>,
@@ -162,7 +160,7 @@ impl Mailboxes {
         let indexes = self.threads.get_indexes(channel);
         let count = self.assigned_counts[channel as usize].fetch_add(1, Ordering::Relaxed);
         let index = indexes.start + count % indexes.len();
-        self.send_to_network(index, NetworkMail::Client(connection, role, channel));
+        self.send_to_network(index, NetworkMessage::Client(connection, role, channel));
     }
 
     /// Returns the thread that serves `connection`.
@@ -174,15 +172,15 @@ impl Mailboxes {
         let _ = self.engines[index].mail.send(mail);
     }
 
-    pub fn send_to_network(&self, index: usize, mail: NetworkMail) {
+    pub fn send_to_network(&self, index: usize, mail: NetworkMessage) {
         let _ = self.networks[index].send(mail);
     }
 
-    pub fn broadcast_to_networks(&self, create_mail: impl Fn() -> NetworkMail) {
+    pub fn broadcast_to_networks(&self, create_mail: impl Fn() -> NetworkMessage) {
         (0..self.networks.len()).for_each(|index| self.send_to_network(index, create_mail()));
     }
 
-    pub fn send_to_coordinator(&self, mail: CoordinatorMail) {
+    pub fn send_to_coordinator(&self, mail: CoordinatorMessage) {
         let _ = self.coordinator.send(mail);
     }
 
@@ -190,10 +188,6 @@ impl Mailboxes {
     pub fn stop(&self, result: Result<(), ServerError>) {
         self.result.lock().get_or_insert(result);
         self.is_stopped.send_replace(true);
-    }
-
-    pub fn is_stopped(&self) -> bool {
-        *self.is_stopped.borrow()
     }
 
     pub async fn wait_until_stopped(&self) {

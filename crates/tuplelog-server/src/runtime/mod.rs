@@ -21,7 +21,6 @@ mod metrics;
 mod options;
 mod pacing;
 mod peers;
-mod scheduling;
 mod thread_layout;
 mod threads;
 mod upload;
@@ -53,7 +52,7 @@ use self::options::ServerConfig;
 pub use self::options::{ServerOptions, get_memory_bytes};
 use self::pacing::PacingConfig;
 use self::thread_layout::ThreadLayout;
-use self::threads::{spawn_async_thread, spawn_event_loop};
+use self::threads::spawn_async_thread;
 use crate::engine::{Engine, EngineConfig, EngineId, TupleLimits, open_engine};
 
 /// Why a server cannot start or continue.
@@ -150,12 +149,11 @@ fn run_store(
         let spawn_unpaced_loop = |name, clients, engine| {
             let pacing = PacingConfig::new(Duration::ZERO);
             let event_loop = EventLoop::new(clients, engine, pacing, None);
-            spawn_event_loop(scope, &mailboxes, name, Duration::ZERO, event_loop);
+            spawn_async_thread(scope, &mailboxes, name, move || event_loop.run());
         };
         let mut tuple_engines = Vec::new();
         for ((id, engine, file_system), inbox) in engines.into_iter().zip(inboxes.engines) {
-            let disk =
-                disk_pools.attach_log(scope, &mailboxes, config, id, inbox.index, file_system);
+            let disk = disk_pools.attach_log(scope, &mailboxes, id, inbox.index, file_system);
             let (dialer, mailboxes) = (dialer.clone(), Arc::clone(&mailboxes));
             let driver = EngineDriver::new(id, store, engine, inbox, disk, dialer, mailboxes);
             match id.kind {
@@ -177,7 +175,7 @@ fn run_store(
                     Arc::clone(&mailboxes.client_count),
                 );
                 let event_loop = EventLoop::new(Some(clients), engine, config.pacing, Some(poller));
-                spawn_event_loop(scope, &mailboxes, name, config.time_slice, event_loop);
+                spawn_async_thread(scope, &mailboxes, name, move || event_loop.run());
             } else {
                 spawn_unpaced_loop(
                     format!("bulk-{}", index - data_thread_count),

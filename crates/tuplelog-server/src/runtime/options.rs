@@ -77,17 +77,11 @@ pub struct ServerOptions {
     #[arg(long = "max-round", value_name = "DURATION", default_value = "4ms", value_parser = tuplelog_transport::config_value::parse_duration)]
     pub max_round_duration: Duration,
     /// How long a thread polls for its next input before it blocks, while a server with at least 4
-    /// cores has frequent calls and no more clients than cores; 0s saves that processor time
-    #[arg(long = "busy-poll", value_name = "DURATION", default_value = "1ms", value_parser = tuplelog_transport::config_value::parse_duration)]
+    /// cores has frequent calls and no more clients than cores
+    // 1ms saves a third of the latency of a few processes, at three times the processor time. Use it
+    // for serial work on servers that have cores to spare (journal/rounds.md).
+    #[arg(long = "busy-poll", value_name = "DURATION", default_value = "0s", value_parser = tuplelog_transport::config_value::parse_duration)]
     pub busy_poll_duration: Duration,
-    /// The scheduler time slice of the threads that serve small calls (Linux 6.12 or later); 0s
-    /// keeps the default of the kernel
-    #[arg(long, value_name = "DURATION", default_value = "200us", value_parser = tuplelog_transport::config_value::parse_duration)]
-    pub time_slice: Duration,
-    /// A thread with spare time writes its log itself while writes take at most this long, which
-    /// saves two wakeups; 0s leaves every write to a writer thread
-    #[arg(long = "max-inline-write", value_name = "DURATION", default_value = "1ms", value_parser = tuplelog_transport::config_value::parse_duration)]
-    pub max_inline_write_duration: Duration,
     /// Receive every call by TCP, and open no UDP port. Small calls then take twice the packets,
     /// and are not forwarded
     // For sites that allow no UDP service (journal/datagrams.md).
@@ -117,8 +111,6 @@ pub(super) struct ServerConfig {
     pub thread_count: NonZeroU32,
     pub pacing: PacingConfig,
     pub busy_poll: BusyPollConfig,
-    pub time_slice: Duration,
-    pub max_inline_write_duration: Duration,
     /// `None` if the server offers no datagram paths.
     pub datagrams: Option<ServiceTimes>,
     /// The layout that a new store gets.
@@ -144,8 +136,6 @@ impl ServerConfig {
         for (option, duration) in [
             ("--max-round", options.max_round_duration),
             ("--busy-poll", options.busy_poll_duration),
-            ("--time-slice", options.time_slice),
-            ("--max-inline-write", options.max_inline_write_duration),
         ] {
             if duration > MAX_THREAD_DELAY {
                 let message =
@@ -170,8 +160,6 @@ impl ServerConfig {
                 ..MIN_BUSY_POLL_CORE_COUNT => BusyPollConfig::new(Duration::ZERO, 0),
                 core_count => BusyPollConfig::new(options.busy_poll_duration, core_count as usize),
             },
-            time_slice: options.time_slice,
-            max_inline_write_duration: options.max_inline_write_duration,
             datagrams: (!options.no_datagrams).then_some(service_times),
             initial_layout: EngineLayout {
                 tuple_engine_count: divide_threads(thread_count, 3, 8),

@@ -10,8 +10,16 @@ use std::time::{Duration, Instant};
 use rustc_hash::FxHashMap;
 use tuplelog_protocol::ids::{ProcessId, Sequence};
 
-use super::event_loop::Wait;
 use crate::engine::EngineInput;
+
+/// What precedes the next pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Wait {
+    /// The first input wakes the thread.
+    Input,
+    /// Inputs accumulate for this long without waking the thread.
+    Sleep(Duration),
+}
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PacingConfig {
