@@ -54,8 +54,8 @@ pub struct PeerCheckpointConfig {
     pub unix_time: Duration,
     /// The shortest period. Every other is this one times a power of two.
     pub min_period: Duration,
-    /// The period is about this many times the pause that a checkpoint causes.
-    pub period_per_pause: u32,
+    /// The period is about this many times the whole cost of a checkpoint (R30).
+    pub period_per_cost: u32,
     /// The period is about this many times the delay until a holder has a checkpoint, or longer.
     pub period_per_transfer: u32,
     /// How long a recovery waits for the agent before it uses the durable checkpoint.
@@ -70,7 +70,7 @@ impl PeerCheckpointConfig {
         Self {
             unix_time,
             min_period: Duration::from_secs(2),
-            period_per_pause: 100,
+            period_per_cost: 50,
             period_per_transfer: 2,
             restore_timeout: Duration::from_secs(20),
             reconnect_delay: Duration::from_secs(1),

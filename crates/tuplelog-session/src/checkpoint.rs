@@ -88,7 +88,7 @@ impl Checkpointer {
     pub fn new(context: &mut Context, opened: &Opened) -> Self {
         let length = opened.checkpoint.map_or(0, |manifest| manifest.length);
         Self {
-            schedule: CheckpointSchedule::new(context, opened.space.settings.limits, length),
+            schedule: CheckpointSchedule::new(context, opened),
             flusher: Flusher::new(opened.space.chunk_shard_count, length),
             recovery_monitor: None,
             sharing: context.options.peer_checkpoints.map(|_| PeerReplication::default()),
@@ -236,13 +236,13 @@ impl Checkpointer {
             return;
         }
         if let Some(monitor) = &mut self.recovery_monitor {
-            monitor.check_budget(context, &self.schedule);
+            monitor.check_estimate(context, &self.schedule);
         }
         let is_flushed = self.is_flushed();
         if let Some(sharing) = &mut self.sharing {
             let may_share =
                 |newest: &&SavedCheckpoint| is_flushed || newest.durability == Durability::Eventual;
-            let deadline = self.schedule.get_holder_timeout() / 4;
+            let deadline = self.schedule.get_transfer_deadline();
             sharing.offer_checkpoint(context, self.newest.as_ref().filter(may_share), deadline);
         }
         if let Some(newest) = self.newest.as_ref().filter(|_| !is_flushed)
@@ -270,7 +270,7 @@ impl Checkpointer {
         {
             Some(schedule.get_remaining_budget(now))
         } else if frees_space {
-            Some(schedule.get_replay_budget())
+            Some(schedule.get_replay_limit())
         } else {
             (schedule.get_idle_flush_time(usage) <= now).then_some(MAX_FLUSH_DEADLINE)
         }
@@ -311,7 +311,7 @@ impl Checkpointer {
         if let Some(sharing) = &mut self.sharing
             && let Some(cost) = sharing.handle_event(context, event, self.newest.as_mut())
         {
-            self.schedule.record_transfer(cost.duration);
+            self.schedule.record_transfer(context.now, cost);
         }
     }
 

@@ -36,6 +36,7 @@ mod scatter;
 mod schedule;
 mod session;
 mod stall;
+mod start_time;
 mod step;
 mod supervision;
 mod upload;

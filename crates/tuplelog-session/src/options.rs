@@ -38,6 +38,8 @@ pub struct SessionOptions {
     pub worker: Option<ProcessId>,
     /// Present if the driver can reach an agent, which keeps peer checkpoints.
     pub peer_checkpoints: Option<PeerCheckpointConfig>,
+    /// How long the worker has run before this open, which each recovery repeats.
+    pub time_since_launch: Duration,
     /// Where the program runs, for `status`.
     pub location: WorkerLocation,
     /// Whether to become the process.
@@ -66,6 +68,7 @@ impl SessionOptions {
             standby: None,
             worker: None,
             peer_checkpoints: None,
+            time_since_launch: Duration::ZERO,
             location: WorkerLocation::default(),
             mode: OpenMode::default(),
             deadline: None,

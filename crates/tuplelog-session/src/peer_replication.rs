@@ -16,7 +16,6 @@ pub(crate) struct TransferCost {
     /// The time for which a checkpoint existed on this machine alone.
     pub duration: Duration,
     /// The processor time on both machines, without the pause of the program.
-    #[allow(dead_code, reason = "the schedule is about to use it")]
     pub cpu_time: Duration,
 }
 

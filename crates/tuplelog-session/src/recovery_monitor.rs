@@ -1,18 +1,19 @@
-//! Tells the control shard while a recovery of the process would exceed its replay budget.
+//! Tells the control shard while a recovery of the process would exceed its replay budget or
+//! miss the deadline.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::control::ControlRequest;
-use tuplelog_protocol::flush::{SLOW_RECOVERY_INTERVAL, SlowRecovery};
 use tuplelog_protocol::ids::CheckpointId;
+use tuplelog_protocol::recovery_time::{SLOW_RECOVERY_INTERVAL, SlowRecovery};
 
 use crate::context::{Context, Purpose};
 use crate::schedule::{CheckpointSchedule, Usage};
 
 /// Beyond this many, a checkpoint replaces the one before it, which can only raise the estimate.
 const MAX_UNREPLICATED_COUNT: usize = 16;
-/// The check comes this long after the budget could have been exceeded.
+/// The check comes this long after the headroom could have been used up.
 const CHECK_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct RecoveryMonitor {
@@ -21,16 +22,17 @@ pub(crate) struct RecoveryMonitor {
     /// The checkpoints after that one, oldest first.
     unreplicated: VecDeque<(CheckpointId, Usage)>,
     check_at: Instant,
-    is_over_budget: bool,
+    is_slow: bool,
 }
 
 impl RecoveryMonitor {
     pub fn new(now: Instant, schedule: &CheckpointSchedule) -> Self {
+        let headroom = schedule.estimate_recovery(now, Usage::default()).get_headroom();
         Self {
             replicated_usage: Usage::default(),
             unreplicated: VecDeque::new(),
-            check_at: now + schedule.get_remaining_budget(now) + CHECK_DELAY,
-            is_over_budget: false,
+            check_at: now + headroom.unwrap_or_default() + CHECK_DELAY,
+            is_slow: headroom.is_none(),
         }
     }
 
@@ -44,30 +46,28 @@ impl RecoveryMonitor {
         while let Some((_, usage)) = self.unreplicated.pop_front_if(|(saved, _)| *saved <= id) {
             self.replicated_usage = usage;
         }
-        if self.is_over_budget {
+        if self.is_slow {
             self.check_at = now;
         }
     }
 
     /// The estimate does not grow while the process waits in a call.
     pub fn poll_timeout(&self, schedule: &CheckpointSchedule) -> Option<Instant> {
-        (self.is_over_budget || schedule.is_computing()).then_some(self.check_at)
+        (self.is_slow || schedule.is_computing()).then_some(self.check_at)
     }
 
-    pub fn check_budget(&mut self, context: &mut Context, schedule: &CheckpointSchedule) {
+    pub fn check_estimate(&mut self, context: &mut Context, schedule: &CheckpointSchedule) {
         let Context { now, process, incarnation, .. } = *context;
         if now < self.check_at {
             return;
         }
-        let replay_time = schedule.estimate_recovery_time(now, self.replicated_usage);
-        let replay_budget = schedule.get_replay_budget();
-        let remaining_time = replay_budget.checked_sub(replay_time);
-        self.check_at =
-            now + remaining_time.map_or(SLOW_RECOVERY_INTERVAL, |time| time + CHECK_DELAY);
-        let was_over_budget = std::mem::replace(&mut self.is_over_budget, remaining_time.is_none());
-        if self.is_over_budget || was_over_budget {
+        let estimate = schedule.estimate_recovery(now, self.replicated_usage);
+        let headroom = estimate.get_headroom();
+        self.check_at = now + headroom.map_or(SLOW_RECOVERY_INTERVAL, |time| time + CHECK_DELAY);
+        let was_slow = std::mem::replace(&mut self.is_slow, headroom.is_none());
+        if self.is_slow || was_slow {
             context.cancel(|purpose| matches!(purpose, Purpose::ReportSlowRecovery));
-            let report = SlowRecovery { process, incarnation, replay_time, replay_budget };
+            let report = SlowRecovery { process, incarnation, estimate };
             let request = ControlRequest::ReportSlowRecovery(report);
             context.send_control(request, Purpose::ReportSlowRecovery);
         }

@@ -5,12 +5,16 @@ use std::ops::Sub;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::peer::{CopyHeader, LogSize};
+use tuplelog_protocol::recovery_time::{RECOVERY_DEADLINE, RecoveryEstimate};
 use tuplelog_protocol::space::SpaceLimits;
 
 use crate::context::Context;
 use crate::fetch_rate::FetchRate;
+use crate::peer_replication::TransferCost;
 use crate::period::CheckpointPeriod;
+use crate::start_time::StartTime;
 
 /// What a determinant or a match retains besides payload. It makes the retention limit bound the
 /// memory of the shards and of a replay, even for a process that only polls an empty space.
@@ -26,8 +30,10 @@ pub(crate) const PRESSURE_RETAINED_BYTES: u64 = 1 << 20;
 /// A checkpoint is due at a random fraction of each limit, so that processes drift apart.
 const MIN_DUE_FRACTION: f64 = 0.7;
 const MAX_DUE_FRACTION: f64 = 0.95;
-/// A pause counts as at least one copy at this rate, because sharing the checkpoint costs as much.
-const COPY_BYTES_PER_SECOND: f64 = 1e9;
+/// However little the deadline leaves, a replay may take this long.
+const MIN_REPLAY_LIMIT: Duration = Duration::from_secs(4);
+/// A transfer that takes longer than this fraction of the period yields less to calls.
+const TRANSFER_DEADLINES_PER_PERIOD: u32 = 4;
 /// A process that mostly waits skips a period that is this many times its replay.
 const MAX_PERIOD_PER_REPLAY: u32 = 8;
 /// However large a checkpoint is, one is flushed within this many replay budgets.
@@ -70,8 +76,12 @@ pub(crate) struct CheckpointSchedule {
     pub fetch_rate: FetchRate,
     limits: SpaceLimits,
     usage: Usage,
+    /// The lease, if an agent would restart the process.
+    detection_time: Option<Duration>,
+    start_time: StartTime,
     /// Since when the program has been computing; `None` while it waits for the session.
     computing_since: Option<Instant>,
+    waiting_since: Option<Instant>,
     /// When the program was last told that a checkpoint is due, if it has made no call since.
     due_answered_at: Cell<Option<Instant>>,
     /// The retained bytes of `usage` when the program was last told that no checkpoint is due.
@@ -91,14 +101,19 @@ pub(crate) struct CheckpointSchedule {
 }
 
 impl CheckpointSchedule {
-    pub fn new(context: &mut Context, limits: SpaceLimits, checkpoint_bytes: u64) -> Self {
+    pub fn new(context: &mut Context, opened: &Opened) -> Self {
         let Context { now, created_at, .. } = *context;
         let peer_config = context.options.peer_checkpoints;
+        let is_supervised = context.options.assignment.is_some() || peer_config.is_some();
+        let checkpoint_bytes = opened.checkpoint.map_or(0, |manifest| manifest.length);
         let mut schedule = Self {
             fetch_rate: FetchRate::default(),
-            limits,
+            limits: opened.space.settings.limits,
             usage: Usage::default(),
+            detection_time: is_supervised.then_some(opened.lease),
+            start_time: StartTime::new(context.options.time_since_launch),
             computing_since: None,
+            waiting_since: None,
             due_answered_at: Cell::new(None),
             declined_bytes: Cell::new(0),
             started_usage: Usage::default(),
@@ -119,12 +134,17 @@ impl CheckpointSchedule {
 
     pub fn start_computing(&mut self, now: Instant) {
         self.computing_since.get_or_insert(now);
+        if let (Some(period), Some(since)) = (&mut self.period, self.waiting_since.take()) {
+            period.record_wait(since, now);
+        }
     }
 
     /// Time spent in calls does not count, because a replay does not wait.
     pub fn stop_computing(&mut self, now: Instant) {
         self.usage = self.get_usage(now);
+        self.start_time.record_step(self.usage.compute_time);
         self.computing_since = None;
+        self.waiting_since.get_or_insert(now);
         self.due_answered_at.set(None);
     }
 
@@ -172,22 +192,20 @@ impl CheckpointSchedule {
     pub fn record_checkpoint_start(&mut self, now: Instant, length: u64) -> Usage {
         self.started_usage = self.get_usage(now);
         self.checkpoint_bytes = length;
+        self.start_time.record_step(self.started_usage.compute_time);
         if let Some(period) = &mut self.period {
-            let copy_time = Duration::from_secs_f64(length as f64 / COPY_BYTES_PER_SECOND);
-            let pause =
-                self.due_answered_at.take().map_or(copy_time, |time| copy_time.max(now - time));
-            period.record_checkpoint(now, pause);
+            period.record_checkpoint(now, now - self.due_answered_at.take().unwrap_or(now));
         }
-        self.update_timers();
+        self.update_period();
         self.started_usage
     }
 
-    /// Learns how long a checkpoint took to reach a holder.
-    pub fn record_transfer(&mut self, transfer_time: Duration) {
+    /// Learns what it took to get a checkpoint to a holder.
+    pub fn record_transfer(&mut self, now: Instant, cost: TransferCost) {
         if let Some(period) = &mut self.period {
-            period.record_transfer(transfer_time);
+            period.record_transfer(now, cost);
         }
-        self.update_timers();
+        self.update_period();
     }
 
     pub fn record_commit(&mut self, context: &mut Context, usage: Usage, flush_time: Duration) {
@@ -195,12 +213,11 @@ impl CheckpointSchedule {
         self.committed_at = context.now;
         self.flush_time = flush_time;
         self.due_fraction = draw_due_fraction(&mut context.random);
-        self.update_timers();
+        self.update_period();
     }
 
-    fn update_timers(&mut self) {
-        let max_period =
-            self.limits.replay_budget.mul_f64(MAX_DUE_FRACTION) - self.estimate_transfer_time();
+    fn update_period(&mut self) {
+        let max_period = self.get_max_unsaved_time();
         if let Some(period) = &mut self.period {
             period.update_duration(max_period);
         }
@@ -238,21 +255,50 @@ impl CheckpointSchedule {
         budget.min(budget / HOLDER_TIMEOUTS_PER_BUDGET + transfer_time)
     }
 
-    /// Returns the time until a replay from the durable checkpoint could exceed the budget.
+    /// Returns the time in which a checkpoint should reach a holder.
+    pub fn get_transfer_deadline(&self) -> Duration {
+        self.period.as_ref().map_or(Duration::ZERO, CheckpointPeriod::duration)
+            / TRANSFER_DEADLINES_PER_PERIOD
+    }
+
+    /// Returns the time until a replay from the durable checkpoint could exceed its limit.
     pub fn get_remaining_budget(&self, now: Instant) -> Duration {
-        let recovery_time = self.estimate_recovery_time(now, self.committed_usage);
-        self.limits.replay_budget.saturating_sub(recovery_time)
+        let replay_time = self.estimate_replay_time(now, self.committed_usage);
+        self.get_replay_limit().saturating_sub(replay_time + self.estimate_download_time())
     }
 
-    /// Returns the time to fetch a checkpoint that covers `saved_usage`, and to replay from there.
-    pub fn estimate_recovery_time(&self, now: Instant, saved_usage: Usage) -> Duration {
-        let replay_time =
-            (self.get_usage(now) - saved_usage).estimate_replay_time(&self.fetch_rate);
-        replay_time + self.fetch_rate.estimate_time(self.checkpoint_bytes)
+    /// Estimates a recovery from the checkpoint that covers `saved_usage`, or from the oldest one that
+    /// the period leaves on a holder.
+    pub fn estimate_recovery(&self, now: Instant, saved_usage: Usage) -> RecoveryEstimate {
+        let max_age = self.period.as_ref().map_or(Duration::ZERO, |period| {
+            period.duration().min(self.get_max_unsaved_time()) + period.transfer_time()
+        });
+        let replay_time = self.estimate_replay_time(now, saved_usage).max(max_age);
+        RecoveryEstimate { replay_time, ..self.estimate_recovery_without_replay() }
     }
 
-    pub fn get_replay_budget(&self) -> Duration {
-        self.limits.replay_budget
+    fn estimate_recovery_without_replay(&self) -> RecoveryEstimate {
+        RecoveryEstimate {
+            detection_time: self.detection_time,
+            start_time: self.start_time.get_total(),
+            download_time: self.estimate_download_time(),
+            replay_time: Duration::ZERO,
+            replay_budget: self.limits.replay_budget,
+        }
+    }
+
+    /// Returns how long the download and the replay may take together: what the recovery deadline
+    /// leaves for them, within the replay budget (R30).
+    ///
+    /// A budget that the deadline cannot hold twice extends the deadline. If even a recovery without
+    /// a replay would miss it, frequent checkpoints would not help, and only the budget counts.
+    pub fn get_replay_limit(&self) -> Duration {
+        let (estimate, budget) =
+            (self.estimate_recovery_without_replay(), self.limits.replay_budget);
+        let headroom = estimate.get_deadline_headroom(RECOVERY_DEADLINE.max(2 * budget));
+        headroom.map_or(budget, |time| {
+            time.max(MIN_REPLAY_LIMIT).saturating_add(estimate.download_time).min(budget)
+        })
     }
 
     pub fn is_computing(&self) -> bool {
@@ -273,10 +319,8 @@ impl CheckpointSchedule {
         let has_period_ended = self.period.as_ref().is_some_and(|period| {
             now >= period.ends_at() && replay_time >= period.duration() / MAX_PERIOD_PER_REPLAY
         });
-        let due_fraction = if self.period.is_some() { MAX_DUE_FRACTION } else { self.due_fraction };
         has_period_ended
-            || replay_time + self.estimate_transfer_time()
-                >= self.limits.replay_budget.mul_f64(due_fraction)
+            || replay_time >= self.get_max_unsaved_time()
             || self.is_near_determinant_limit(unsaved)
     }
 
@@ -307,16 +351,26 @@ impl CheckpointSchedule {
         pressure >= Pressure::High && trimmed_bytes > min_bytes
     }
 
-    /// Returns how long the next checkpoint should take to leave this machine, and then to download.
-    fn estimate_transfer_time(&self) -> Duration {
+    /// Returns the replay time at which a checkpoint must start, so that it leaves this machine and
+    /// can be downloaded within the replay limit.
+    fn get_max_unsaved_time(&self) -> Duration {
         // Without a cap, a large checkpoint would be due again before it has arrived. The lower one
-        // leaves room for a period of over half the budget.
-        let (send_time, max_fraction) = match &self.period {
-            Some(period) => (period.transfer_time(), 0.4),
-            None => (self.flush_time, 0.5),
+        // leaves room for a period of over half the limit.
+        let (send_time, max_transfer_fraction, due_fraction) = match &self.period {
+            Some(period) => (period.transfer_time(), 0.4, MAX_DUE_FRACTION),
+            None => (self.flush_time, 0.5, self.due_fraction),
         };
-        let time = send_time + self.fetch_rate.estimate_time(self.checkpoint_bytes);
-        time.min(self.limits.replay_budget.mul_f64(max_fraction))
+        let (limit, transfer_time) =
+            (self.get_replay_limit(), send_time + self.estimate_download_time());
+        limit.mul_f64(due_fraction) - transfer_time.min(limit.mul_f64(max_transfer_fraction))
+    }
+
+    fn estimate_download_time(&self) -> Duration {
+        self.fetch_rate.estimate_time(self.checkpoint_bytes)
+    }
+
+    fn estimate_replay_time(&self, now: Instant, saved_usage: Usage) -> Duration {
+        (self.get_usage(now) - saved_usage).estimate_replay_time(&self.fetch_rate)
     }
 
     /// The other half of the limit is for the calls that are made during the flush.

@@ -177,7 +177,9 @@ impl OpenOptions {
         let default_mode =
             variables(environment::READ_ONLY_REPLAY).map(|_| OpenMode::ReadOnlyReplay);
         let agent_socket = own_variables(environment::AGENT_SOCKET).map(PathBuf::from);
-        let peer_config = PeerCheckpointConfig::new(UNIX_EPOCH.elapsed().unwrap_or_default());
+        let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let peer_config = PeerCheckpointConfig::new(unix_time);
+        let launch_time = parse_variable(&own_variables, environment::LAUNCH_TIME)?;
         let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let worker_assignment = parse_variable::<AssignmentId>(variables, environment::ASSIGNMENT)?;
         let options = SessionOptions {
@@ -189,6 +191,8 @@ impl OpenOptions {
             mode: self.mode.or(default_mode).unwrap_or_default(),
             peer_checkpoints: agent_socket.is_some().then_some(peer_config),
             deadline: self.deadline,
+            time_since_launch: unix_time
+                .saturating_sub(launch_time.map_or(unix_time, Duration::from_millis)),
             ..SessionOptions::new(
                 space.ok_or_else(|| describe_missing("space", environment::SPACE))?,
                 name.ok_or_else(|| describe_missing("process name", environment::PROCESS))?,

@@ -3,18 +3,19 @@
 use std::time::Duration;
 
 use serde::Serialize;
-use tuplelog_protocol::flush::{FlushStatus, SlowRecovery};
+use tuplelog_protocol::flush::FlushStatus;
+use tuplelog_protocol::recovery_time::SlowRecovery;
 
 /// The flushes of checkpoints. A figure is `None` until the current control leader has measured it.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct FlushReport {
-    /// The number of flushes that wait for a permit.
+    /// The number of flushes that wait for admission.
     pub waiting_flush_count: u64,
     /// The rate at which the open processes have been committing checkpoints.
     pub flush_bytes_per_second: u64,
     /// The time in which that rate flushes each of their checkpoints once.
     pub flush_round_seconds: Option<u64>,
-    /// The rate while any chunk was in flight. A suspension reaches at least that.
+    /// The rate while any flush was in progress. A suspension reaches at least that.
     pub busy_flush_bytes_per_second: Option<u64>,
     /// How long a suspension of every job would take, beyond the current step of each program.
     pub suspension_seconds: Option<u64>,
@@ -31,12 +32,12 @@ impl From<FlushStatus> for FlushReport {
             flush_round_seconds: status.round_time.map(round_up_to_seconds),
             busy_flush_bytes_per_second: status.busy_bytes_per_second,
             suspension_seconds: status.suspension_time.map(round_up_to_seconds),
-            slow_recoveries: status.slow_recoveries,
+            slow_recoveries: status.slow_recoveries.into_iter().map(|(report, _)| report).collect(),
         }
     }
 }
 
-/// A process whose recovery would exceed its replay budget.
+/// A process whose recovery would exceed its replay budget or miss the recovery deadline.
 #[derive(Clone, Debug, Serialize)]
 pub struct SlowRecoveryRow {
     /// The name of its space.
@@ -47,19 +48,28 @@ pub struct SlowRecoveryRow {
     pub replay_seconds: u64,
     /// The replay budget of its space.
     pub budget_seconds: u64,
+    /// The time from the launch of its program until its first step.
+    pub start_seconds: u64,
+    /// The time until it would resume, despite a second crash.
+    pub recovery_seconds: u64,
 }
 
 impl SlowRecoveryRow {
     pub(super) fn new((space, process): (String, String), report: &SlowRecovery) -> Self {
+        let estimate = &report.estimate;
         Self {
             space,
             process,
-            replay_seconds: round_up_to_seconds(report.replay_time),
-            budget_seconds: round_up_to_seconds(report.replay_budget),
+            replay_seconds: round_up_to_seconds(
+                estimate.download_time.saturating_add(estimate.replay_time),
+            ),
+            budget_seconds: round_up_to_seconds(estimate.replay_budget),
+            start_seconds: round_up_to_seconds(estimate.start_time),
+            recovery_seconds: round_up_to_seconds(estimate.get_total_time()),
         }
     }
 }
 
-fn round_up_to_seconds(duration: Duration) -> u64 {
+pub(super) fn round_up_to_seconds(duration: Duration) -> u64 {
     duration.as_secs_f64().ceil() as u64
 }

@@ -39,6 +39,7 @@ pub async fn get_status(admin: &Admin) -> Result<StatusReport, RequestError> {
     let unavailable_shard_count = shards.iter().filter(|shard| !shard.available).count();
     let removed_servers = cluster.iter().flat_map(|cluster| &cluster.removed_servers);
     let servers = cluster.as_ref().map(describe_servers).unwrap_or_default();
+    let racks = cluster.as_ref().map(super::racks::describe_racks);
     Ok(StatusReport {
         healthy: problems.is_empty(),
         serving: unavailable_shard_count == 0
@@ -52,6 +53,9 @@ pub async fn get_status(admin: &Admin) -> Result<StatusReport, RequestError> {
             .filter_map(|shard| shard.statistics)
             .fold(Default::default(), add_statistics),
         flushes: cluster.as_ref().map(|cluster| cluster.flushes.clone().into()).unwrap_or_default(),
+        meets_recovery_deadline: (racks.as_ref())
+            .map(|racks| racks.iter().all(|rack| rack.meets_recovery_deadline)),
+        racks: racks.unwrap_or_default(),
         servers,
         removed_servers: removed_servers.map(|server| server.name.clone()).collect(),
         agents: cluster.as_ref().map(describe_agents).unwrap_or_default(),

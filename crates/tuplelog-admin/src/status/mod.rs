@@ -5,6 +5,7 @@ mod declaration;
 mod flushes;
 mod health;
 mod links;
+mod racks;
 mod report;
 mod stragglers;
 
@@ -14,6 +15,7 @@ pub use activity::{
 pub use flushes::{FlushReport, SlowRecoveryRow};
 use futures_util::future::join_all;
 pub use health::{describe_agents, describe_servers, get_status};
+pub use racks::RackRow;
 pub use report::{AgentRow, Rates, ServerRow, ShardRow, StatusReport};
 pub use stragglers::StragglerRow;
 use tuplelog_protocol::ids::ShardId;

@@ -7,6 +7,7 @@ use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::inspect::ShardStatistics;
 
 use super::flushes::FlushReport;
+use super::racks::RackRow;
 
 /// What the control shard reports, and the counters of every other shard.
 #[derive(Clone, Debug, Serialize)]
@@ -29,6 +30,11 @@ pub struct StatusReport {
     /// The flushes of checkpoints.
     #[serde(flatten)]
     pub flushes: FlushReport,
+    /// Whether every process would resume within the recovery deadline after the loss of any one
+    /// rack. `None` if the control shard did not answer.
+    pub meets_recovery_deadline: Option<bool>,
+    /// The same for each rack, and why not.
+    pub racks: Vec<RackRow>,
     /// Every server. Empty if the control shard did not answer.
     pub servers: Vec<ServerRow>,
     /// The names of the servers that an operator removed. They hold nothing until activated.

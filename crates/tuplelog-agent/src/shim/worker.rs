@@ -6,10 +6,11 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::mpsc::Sender;
+use std::time::UNIX_EPOCH;
 
 use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{self, WaitOptions};
-use tuplelog_protocol::job::{ExitCause, Launch};
+use tuplelog_protocol::job::{ExitCause, Launch, environment};
 
 use super::relay::{OutputTail, Relay};
 use super::{EAGER_COMMIT_VARIABLE, Event, set_signal_mask};
@@ -52,7 +53,11 @@ fn spawn_worker(launch: &Launch, record: File, output: &PipeWriter) -> io::Resul
     command
         .args(arguments)
         .env_remove(EAGER_COMMIT_VARIABLE)
-        .envs(launch.environment.iter().cloned());
+        .envs(launch.environment.iter().cloned())
+        .env(
+            environment::LAUNCH_TIME,
+            UNIX_EPOCH.elapsed().unwrap_or_default().as_millis().to_string(),
+        );
     command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output.try_clone()?);
     if let Some(directory) = &launch.working_directory {
         command.current_dir(directory);

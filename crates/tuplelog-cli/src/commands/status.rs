@@ -7,9 +7,10 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use tuplelog_admin::Admin;
 use tuplelog_admin::status::{
-    ActivityReport, FlushReport, Rates, StatusReport, get_activity, get_status,
+    ActivityReport, FlushReport, RackRow, Rates, StatusReport, get_activity, get_status,
 };
 use tuplelog_protocol::inspect::ShardStatistics;
+use tuplelog_protocol::recovery_time::RECOVERY_DEADLINE;
 use tuplelog_transport::config_value::parse_duration;
 
 use crate::GlobalOptions;
@@ -90,7 +91,7 @@ impl Overview {
             Some(self.format_summary()),
             format_section("Resumed jobs that wait for replays", &activity.held_jobs),
             format_section("Recoveries in progress", &activity.recoveries),
-            format_section("Recoveries that would exceed their budget", &activity.slow_recoveries),
+            format_section("Slow recoveries", &activity.slow_recoveries),
             format_section("Servers", &status.servers),
             format_section("Agents", &shown_agents.collect::<Vec<_>>()),
             format_section("Stragglers", &activity.stragglers),
@@ -208,11 +209,13 @@ fn list_warnings(
     let unassigned = Some(activity.unassigned_process_count)
         .filter(|&count| count > 0)
         .map(|count| format!("there is no free slot for {count} processes; start another agent"));
-    let slow_recoveries = activity.slow_recoveries.first().map(|slowest| {
+    let over_budget =
+        || activity.slow_recoveries.iter().filter(|row| row.replay_seconds > row.budget_seconds);
+    let slow_recoveries = over_budget().max_by_key(|row| row.replay_seconds).map(|slowest| {
         format!(
             "the recovery of {} processes would exceed the replay budget; {:?} would replay for {} s; \
              checkpoint whenever one is due, or add servers if flushes wait",
-            activity.slow_recoveries.len(),
+            over_budget().count(),
             slowest.process,
             slowest.replay_seconds,
         )
@@ -228,9 +231,25 @@ fn list_warnings(
         .chain(failed)
         .chain(unassigned)
         .chain(slow_recoveries)
+        .chain(describe_missed_deadline(&status.racks))
         .chain(quarantined.take(MAX_ROW_COUNT))
         .chain(nearly_full)
         .collect()
+}
+
+/// Names the first rack whose loss would miss the deadline, unless no agent has a process.
+fn describe_missed_deadline(racks: &[RackRow]) -> Option<String> {
+    racks.iter().find(|rack| rack.process_count > 0)?;
+    let mut failing = racks.iter().filter(|rack| !rack.meets_recovery_deadline);
+    let first = failing.next()?;
+    Some(format!(
+        "the loss of {} of {} racks would miss the recovery deadline of {} s; for {:?}, {}",
+        1 + failing.count(),
+        racks.len(),
+        RECOVERY_DEADLINE.as_secs(),
+        first.name,
+        first.reasons.join("; "),
+    ))
 }
 
 fn format_section(title: &str, rows: &[impl Serialize]) -> Option<String> {

@@ -119,6 +119,17 @@ fn producers_leave_room_for_a_checkpoint_of_a_quarter_of_the_quota() {
 }
 
 #[test]
+fn awaited_puts_leave_room_for_every_checkpoint_of_the_consumer() {
+    let mut pipeline = Pipeline {
+        quota_bytes: 1024 * MIB,
+        producer_count: 8,
+        consumer_checkpoint_bytes: 100 * MIB,
+        ..SMALL_PIPELINE
+    };
+    pipeline.run();
+}
+
+#[test]
 fn workers_that_take_and_put_drain_a_full_quota() {
     Pipeline { payload_lengths: &[400_000, 400_000], ..SMALL_PIPELINE }.run();
 }

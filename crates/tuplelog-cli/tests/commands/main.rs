@@ -30,6 +30,7 @@ mod outages;
 mod output;
 mod peer_checkpoints;
 mod placement;
+mod recovery_deadline;
 mod resumes;
 mod slow_disks;
 mod standbys;

@@ -1,11 +1,13 @@
 //! Requests to the control shard, and its responses.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::call::{CallHeader, LastCall};
 use crate::chunk::CheckpointManifest;
 use crate::cluster::{HeartbeatReply, LivenessReport, ServerHeartbeat};
-use crate::flush::{FlushRequest, SlowRecovery};
+use crate::flush::FlushRequest;
 use crate::ids::{
     AgentId, AssignmentEpoch, CheckpointId, FeedVersion, Incarnation, JobId, ProcessId, SpaceId,
     StoreId,
@@ -15,6 +17,7 @@ use crate::job::{AgentDescriptor, Assignment, AssignmentId, AssignmentList, Exit
 use crate::key::{StringDigest, StringTable};
 use crate::lineage::Lineage;
 use crate::peer::{CopyReport, Holder, HolderPlan};
+use crate::recovery_time::SlowRecovery;
 use crate::space::{Space, SpaceLimits, SpaceSettings};
 pub use crate::stored::control::*;
 
@@ -36,7 +39,7 @@ pub enum ControlRequest {
     ReportRecovery { process: ProcessId, incarnation: Incarnation, progress: RecoveryProgress },
     /// Reports strings of which match keys hold only a digest, for status. It is not logged.
     ReportStrings(Vec<String>),
-    /// Reports that a recovery would exceed the replay budget, for status. It is not logged.
+    /// Reports that a recovery would exceed the replay budget or the deadline, for status. It is not logged.
     ReportSlowRecovery(SlowRecovery),
     /// Waits until a flush may start, or renews its admission. It is not logged.
     AdmitFlush(FlushRequest),
@@ -158,6 +161,8 @@ pub struct Opened {
     pub job_revision: u64,
     /// Whether the process gets a standby when its machine is silent, and so must send heartbeats.
     pub uses_standbys: bool,
+    /// The lease of the cluster, after which a silent process is restarted.
+    pub lease: Duration,
     /// The last committed checkpoint.
     pub checkpoint: Option<CheckpointManifest>,
     /// A peer checkpoint with a lower id is older than `checkpoint` or than the last stop of the

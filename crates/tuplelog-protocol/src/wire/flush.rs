@@ -1,10 +1,11 @@
-//! Flushes, which make checkpoints durable, and estimates of recoveries. None of it is stored.
+//! Flushes, which make checkpoints durable. None of it is stored.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{Incarnation, ProcessId};
+use crate::ids::{AgentId, Incarnation, ProcessId};
+use crate::recovery_time::SlowRecovery;
 
 /// The deadline of a flush that nothing waits for, and the longest that a server accepts.
 pub const MAX_FLUSH_DEADLINE: Duration = Duration::from_hours(24);
@@ -30,22 +31,6 @@ pub struct FlushRequest {
     pub deadline: Duration,
 }
 
-/// How often a process repeats its [`SlowRecovery`] while that is true.
-pub const SLOW_RECOVERY_INTERVAL: Duration = Duration::from_secs(10);
-
-/// Says that the recovery of a process would exceed its replay budget, if its machine died now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SlowRecovery {
-    /// The sender.
-    pub process: ProcessId,
-    /// Its incarnation.
-    pub incarnation: Incarnation,
-    /// The time to fetch its newest checkpoint that another machine has, and to replay from there.
-    pub replay_time: Duration,
-    /// The budget. A `replay_time` within it withdraws the previous report.
-    pub replay_budget: Duration,
-}
-
 /// What the control leader has measured of flushes during its term.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlushStatus {
@@ -59,6 +44,6 @@ pub struct FlushStatus {
     pub busy_bytes_per_second: Option<u64>,
     /// How long the flushes would take if every job were suspended now.
     pub suspension_time: Option<Duration>,
-    /// The current reports, the longest replay first.
-    pub slow_recoveries: Vec<SlowRecovery>,
+    /// The current reports, the longest recovery first, each with the agent of its process.
+    pub slow_recoveries: Vec<(SlowRecovery, Option<AgentId>)>,
 }

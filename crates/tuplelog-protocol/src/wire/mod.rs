@@ -14,4 +14,5 @@ pub mod inspect;
 pub mod job;
 pub mod message;
 pub mod peer;
+pub mod recovery_time;
 pub mod verification;

@@ -6,10 +6,11 @@ use bytes::Bytes;
 use tuplelog_protocol::call::Gathered;
 use tuplelog_protocol::control::{ControlRequest, Opened};
 use tuplelog_protocol::ids::{CheckpointId, JobId};
-use tuplelog_protocol::message::Response;
+use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader};
+use tuplelog_protocol::tuple;
 use tuplelog_session::{
-    AgentEvent, AgentRequest, Durability, Event, PeerCheckpointConfig, SessionOptions,
+    AgentEvent, AgentRequest, Call, Durability, Event, PeerCheckpointConfig, SessionOptions,
 };
 
 use crate::payloads::accept_chunks;
@@ -45,8 +46,8 @@ fn accept_save(script: &mut Script) -> CheckpointId {
     label.id
 }
 
-fn report_held(script: &mut Script, id: CheckpointId) {
-    for event in [AgentEvent::Held { id, cpu_time: Duration::ZERO }, AgentEvent::Released(id)] {
+fn report_held(script: &mut Script, id: CheckpointId, cpu_time: Duration) {
+    for event in [AgentEvent::Held { id, cpu_time }, AgentEvent::Released(id)] {
         script.session.handle_agent_event(script.now, event);
     }
 }
@@ -58,8 +59,29 @@ fn commit_flush(script: &mut Script) -> ControlRequest {
     commit.get_control_request().clone()
 }
 
+/// What each checkpoint costs, in milliseconds.
+#[derive(Clone, Copy)]
+struct Costs {
+    pause: u64,
+    transfer: u64,
+    cpu: u64,
+    /// The time of a call during the transfer. After it, the same call takes `usual_call`.
+    transfer_call: u64,
+    usual_call: u64,
+}
+
+const NO_COSTS: Costs = Costs { pause: 0, transfer: 0, cpu: 0, transfer_call: 0, usual_call: 0 };
+
+fn run_put(script: &mut Script, milliseconds: u64) {
+    script.start_call(Call::Put(vec![tuple!["item"]]));
+    let put = script.take_matching(|request| matches!(request, Request::Call(_)));
+    script.advance_time(Duration::from_millis(milliseconds));
+    script.reply(&put[0], Response::Done);
+    script.take_output();
+}
+
 /// Returns the Unix times in seconds at which the first four checkpoints are due.
-fn list_due_times(opened_at_ms: u64, pause_ms: u64, transfer_ms: u64) -> [f64; 4] {
+fn list_due_times(opened_at_ms: u64, costs: Costs) -> [f64; 4] {
     let unix_time = Duration::from_millis(opened_at_ms);
     let mut script = Script::open_with(create_peer_options(unix_time), create_opened(1));
     let opened_at = script.now;
@@ -68,26 +90,35 @@ fn list_due_times(opened_at_ms: u64, pause_ms: u64, transfer_ms: u64) -> [f64; 4
             script.advance_time(STEP_TIME);
         }
         let due_time = unix_time + (script.now - opened_at);
-        script.advance_time(Duration::from_millis(pause_ms));
+        script.advance_time(Duration::from_millis(costs.pause));
         start_checkpoint(&mut script);
         let id = accept_save(&mut script);
-        script.advance_time(Duration::from_millis(transfer_ms));
-        report_held(&mut script, id);
+        run_put(&mut script, costs.transfer_call);
+        script.advance_time(Duration::from_millis(costs.transfer));
+        report_held(&mut script, id, Duration::from_millis(costs.cpu));
+        run_put(&mut script, costs.usual_call);
         due_time.as_secs_f64()
     })
 }
 
 #[test]
 fn processes_that_open_at_different_times_pause_together() {
-    assert_eq!(list_due_times(100, 10, 10), [2.0, 4.0, 6.0, 8.0]);
-    assert_eq!(list_due_times(1300, 0, 10), [2.0, 4.0, 6.0, 8.0]);
+    assert_eq!(list_due_times(100, Costs { pause: 10, ..NO_COSTS }), [2.0, 4.0, 6.0, 8.0]);
+    assert_eq!(list_due_times(1300, NO_COSTS), [2.0, 4.0, 6.0, 8.0]);
 }
 
 #[test]
-fn period_follows_the_measured_pause_and_transfer_within_the_replay_budget() {
-    assert_eq!(list_due_times(0, 80, 10), [2.0, 8.0, 16.0, 24.0]);
-    assert_eq!(list_due_times(0, 10, 1500), [2.0, 4.0, 8.0, 12.0]);
-    assert_eq!(list_due_times(0, 1000, 10), [2.0, 16.0, 32.0, 48.0]);
+fn period_follows_the_whole_cost_and_the_transfer_within_the_deadline() {
+    for (costs, expected) in [
+        (Costs { pause: 160, ..NO_COSTS }, [2.0, 8.0, 16.0, 24.0]),
+        (Costs { pause: 20, cpu: 140, ..NO_COSTS }, [2.0, 8.0, 16.0, 24.0]),
+        (Costs { transfer_call: 200, usual_call: 40, ..NO_COSTS }, [2.0, 4.0, 8.0, 16.0]),
+        (Costs { transfer_call: 200, usual_call: 200, ..NO_COSTS }, [2.0, 4.0, 6.0, 8.0]),
+        (Costs { transfer: 1500, ..NO_COSTS }, [2.0, 4.0, 8.0, 12.0]),
+        (Costs { pause: 1000, ..NO_COSTS }, [2.0, 16.0, 32.0, 48.0]),
+    ] {
+        assert_eq!(list_due_times(0, costs), expected);
+    }
 }
 
 #[test]

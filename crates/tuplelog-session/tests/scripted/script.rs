@@ -86,6 +86,7 @@ pub fn create_opened(incarnation: u64) -> Opened {
         is_format_2_space: false,
         min_peer_checkpoint: CheckpointId { incarnation: Incarnation(1), counter: 0 },
         uses_standbys: false,
+        lease: Duration::from_secs(10),
         lineage: Default::default(),
         checkpoint: None,
         last_call,

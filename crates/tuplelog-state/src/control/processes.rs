@@ -277,6 +277,7 @@ impl ControlState {
             job: process.job,
             job_revision: job.map_or(0, |job| job.revision),
             uses_standbys: self.is_eligible_for_standby(id),
+            lease: self.cluster().settings().map(|settings| settings.lease).unwrap_or_default(),
             checkpoint: process.checkpoint,
             min_peer_checkpoint: process.get_min_peer_checkpoint(),
             lineage: process.lineage.clone(),

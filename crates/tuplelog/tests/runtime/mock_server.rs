@@ -150,6 +150,7 @@ fn answer_open(open: Open) -> ControlResponse {
         group_job: None,
         is_format_2_space: false,
         uses_standbys: false,
+        lease: Duration::from_secs(10),
         min_peer_checkpoint: Default::default(),
         lineage: Default::default(),
         checkpoint: None,

@@ -5,9 +5,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tuplelog_protocol::flush::{FlushStatus, SLOW_RECOVERY_INTERVAL, SlowRecovery};
+use tuplelog_protocol::flush::FlushStatus;
 use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
+use tuplelog_protocol::recovery_time::{SLOW_RECOVERY_INTERVAL, SlowRecovery};
 use tuplelog_state::control::{ControlState, Process};
 
 use super::FlushAdmission;
@@ -77,7 +78,7 @@ impl FlushMonitor {
         let get_open = |id| state.get_process(id).filter(|process| process.is_open());
         self.commits.retain(|&id, _| get_open(id).is_some());
         self.slow_recoveries.retain(|&id, (report, received_at)| {
-            report.replay_time > report.replay_budget
+            report.estimate.get_headroom().is_none()
                 && now - *received_at < 2 * SLOW_RECOVERY_INTERVAL
                 && get_open(id).map(Process::incarnation) == Some(report.incarnation)
         });
@@ -104,9 +105,10 @@ impl FlushMonitor {
                 suspension_bytes += newest_length;
             }
         }
-        let mut slow_recoveries: Vec<_> =
-            self.slow_recoveries.values().map(|(report, _)| *report).collect();
-        slow_recoveries.sort_by_key(|report| Reverse(report.replay_time));
+        let mut slow_recoveries: Vec<_> = (self.slow_recoveries.iter())
+            .map(|(&id, (report, _))| (*report, state.get_process(id).and_then(Process::agent)))
+            .collect();
+        slow_recoveries.sort_by_key(|(report, _)| Reverse(report.estimate.get_total_time()));
         FlushStatus {
             waiting_count: admission.waiting.len() as u64,
             bytes_per_second: bytes_per_second.ceil() as u64,

@@ -12,6 +12,7 @@ mod replay;
 mod resumes;
 mod retention;
 mod rules;
+mod schedule;
 mod standbys;
 mod support;
 mod withdrawal;

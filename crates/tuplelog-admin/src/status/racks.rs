@@ -1,0 +1,99 @@
+//! Whether the processes of each rack would resume within the recovery deadline if it were lost now.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use tuplelog_protocol::inspect::{AgentSummary, ClusterStatus, ShardSummary};
+use tuplelog_protocol::recovery_time::RECOVERY_DEADLINE;
+
+use super::flushes::round_up_to_seconds;
+
+/// The loss of one rack.
+#[derive(Clone, Debug, Serialize)]
+pub struct RackRow {
+    /// Its name.
+    pub name: String,
+    /// The number of processes that are assigned to its agents.
+    pub process_count: u64,
+    /// The free slots of the other racks, spare ones included.
+    pub free_slot_count: u64,
+    /// Whether `reasons` is empty.
+    pub meets_recovery_deadline: bool,
+    /// Why some process would not resume in time.
+    pub reasons: Vec<String>,
+}
+
+/// Describes every rack that has a server or an agent.
+pub(super) fn describe_racks(cluster: &ClusterStatus) -> Vec<RackRow> {
+    let server_racks = cluster.servers.iter().map(|server| &server.descriptor.rack);
+    let agent_racks = cluster.agents.iter().map(|agent| &agent.descriptor.rack);
+    let racks: BTreeSet<_> = server_racks.chain(agent_racks).collect();
+    racks.into_iter().map(|rack| describe_rack(cluster, rack)).collect()
+}
+
+fn describe_rack(cluster: &ClusterStatus, rack: &str) -> RackRow {
+    let (own_agents, other_agents): (Vec<_>, Vec<_>) =
+        cluster.agents.iter().partition(|agent| agent.descriptor.rack == rack);
+    let process_count = own_agents.iter().map(|agent| u64::from(agent.process_count)).sum();
+    let free_slot_count = other_agents.into_iter().map(count_free_slots).sum();
+    let slot_reason = (process_count > free_slot_count).then(|| {
+        format!("it has {process_count} processes, and the other racks have {free_slot_count} free slots")
+    });
+    let reasons: Vec<_> = (explain_lost_majority(cluster, rack).into_iter())
+        .chain(slot_reason)
+        .chain(explain_slow_recovery(cluster, &own_agents))
+        .collect();
+    let meets_recovery_deadline = reasons.is_empty();
+    RackRow {
+        name: rack.to_owned(),
+        process_count,
+        free_slot_count,
+        meets_recovery_deadline,
+        reasons,
+    }
+}
+
+fn count_free_slots(agent: &AgentSummary) -> u64 {
+    let slot_count =
+        u64::from(agent.descriptor.slot_count) + u64::from(agent.descriptor.spare_slot_count);
+    if agent.is_up && !agent.is_draining {
+        slot_count.saturating_sub(agent.process_count.into())
+    } else {
+        0
+    }
+}
+
+fn explain_lost_majority(cluster: &ClusterStatus, rack: &str) -> Option<String> {
+    let servers: BTreeMap<_, _> =
+        cluster.servers.iter().map(|server| (server.descriptor.store, server)).collect();
+    let loses_majority = |shard: &&ShardSummary| {
+        let members = &shard.placement.members;
+        let survivors = (members.iter().filter_map(|member| servers.get(&member.store)))
+            .filter(|server| server.is_up && server.descriptor.rack != rack);
+        2 * survivors.count() <= members.len()
+    };
+    let shard_count = cluster.shards.iter().filter(loses_majority).count();
+    (shard_count > 0).then(|| format!("{shard_count} shards would have no majority"))
+}
+
+fn explain_slow_recovery(cluster: &ClusterStatus, agents: &[&AgentSummary]) -> Option<String> {
+    let agent_ids: BTreeSet<_> = agents.iter().map(|agent| agent.descriptor.id).collect();
+    let mut estimates = (cluster.flushes.slow_recoveries.iter())
+        .filter(|(_, agent)| agent.is_some_and(|agent| agent_ids.contains(&agent)))
+        .map(|(report, _)| report.estimate)
+        .filter(|estimate| estimate.get_deadline_headroom(RECOVERY_DEADLINE).is_none());
+    let slowest = estimates.next()?;
+    let [total, detection, start, download, replay] = [
+        slowest.get_total_time(),
+        slowest.detection_time?,
+        slowest.start_time,
+        slowest.download_time,
+        slowest.replay_time,
+    ]
+    .map(round_up_to_seconds);
+    Some(format!(
+        "{} processes would need up to {total} s: {detection} s of lease, {start} s to start the \
+         program, {download} s to download, and {replay} s to replay, twice after a second crash",
+        1 + estimates.count()
+    ))
+}
