@@ -115,6 +115,7 @@ impl CommonOptions {
             rate: self.rate.filter(|&rate| rate > 0).map(|rate| share * f64::from(rate)),
             compute_time: Duration::ZERO,
             uses_processor: false,
+            second_crash: None,
             checkpoint_bytes: self.checkpoint_bytes,
             checkpoint_policy: CheckpointPolicy::WhenDue,
             history_directory: self.history_dir.clone(),

@@ -59,6 +59,15 @@ pub enum CheckpointPolicy {
     Storm,
 }
 
+/// When the replacement of a lost worker crashes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum SecondCrash {
+    /// While it restores its checkpoint. A standby does not.
+    Restore,
+    /// At the end of its replay, so that all of that is repeated.
+    Frontier,
+}
+
 /// Workers that follow the same pattern. Each generator runs workers of one group.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Group {
@@ -84,6 +93,7 @@ pub struct Group {
     pub uses_processor: bool,
     pub checkpoint_bytes: usize,
     pub checkpoint_policy: CheckpointPolicy,
+    pub second_crash: Option<SecondCrash>,
     /// Where each worker records its calls, on its own machine.
     pub history_directory: Option<PathBuf>,
 }

@@ -1,55 +1,68 @@
 //! The steps of one member of a coupled ensemble.
 //!
-//! The members form a ring for the halo exchange, and a tree for the global sum. Member 0 is the
-//! root, and decides by its recorded clock after which sum all of them stop.
+//! The members form a ring for the halo exchange, which overlaps the computation. Member 0 decides by
+//! its recorded clock after which global sum all of them stop.
 
-use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use tuplelog::{ANY, Template, Tuple, Value, template, tuple};
+use rustix::process::{Signal, getpid, kill_process};
+use tuplelog::{Group, Reduction, Value};
+use tuplelog_protocol::job::{AssignmentId, environment};
 
 use super::checkpoint::Padding;
 use super::meter::Transfer;
 use super::worker::Worker;
 use crate::data::{self, Selector};
-use crate::plan::CYCLE_STEP_COUNT;
+use crate::plan::{CYCLE_STEP_COUNT, SecondCrash};
 
-/// The number of children of a member in the tree of the global sum.
-const TREE_FAN_OUT: u32 = 32;
+/// This long after its launch, a replacement has opened its process and is fetching a large checkpoint.
+const RESTORE_CRASH_DELAY: Duration = Duration::from_millis(100);
+
+/// Makes the first replacement of a lost worker crash while it restores.
+pub(super) fn schedule_restore_crash() -> Result<()> {
+    let assignment: AssignmentId = std::env::var(environment::ASSIGNMENT)?.parse().map_err(anyhow::Error::msg)?;
+    if assignment.epoch.0 == 2 {
+        std::thread::spawn(|| {
+            std::thread::sleep(RESTORE_CRASH_DELAY);
+            kill_own_process();
+        });
+    }
+    Ok(())
+}
+
+fn kill_own_process() {
+    kill_process(getpid(), Signal::KILL).expect("a process may signal itself");
+}
 
 impl Worker {
-    /// Runs steps until the root stops the ensemble.
+    /// Runs steps until member 0 stops the ensemble.
     pub(super) async fn run_ensemble_steps(&mut self) -> Result<()> {
         let mut model_state = Padding::new(self.setup.group.checkpoint_bytes);
+        let members = Group::new("ensemble", self.index, self.setup.group.worker_count)?;
         loop {
-            let step_seed = self.seed_step();
-            // A model changes all of its state in every step. That matters only before a checkpoint,
-            // and counts as part of the computation of that step.
-            let started_at = Instant::now();
             let is_checkpoint_due = self.process.is_checkpoint_due();
-            if is_checkpoint_due {
-                model_state.regenerate_bytes(step_seed);
-            }
-            self.simulate_computation(started_at).await;
-            // The client times the serialization from the last answer, as a model would get it.
-            if is_checkpoint_due && self.process.is_checkpoint_due() {
-                self.process.checkpoint(model_state.encode_checkpoint(self.state)?).await?;
-            }
-            self.exchange_halos().await?;
+            // A model changes all of its state in every step. That matters only before a checkpoint.
+            self.run_coupled_step(is_checkpoint_due.then_some(&mut model_state)).await?;
             self.state.step += 1;
             if self.state.step.is_multiple_of(CYCLE_STEP_COUNT) {
-                let is_last = self.compute_global_sum().await?;
+                let is_last = self.compute_global_sum(&members).await?;
                 self.meter.record_cycle_end();
                 if is_last {
                     self.meter.end_recovery();
                     return Ok(());
                 }
             }
+            // The client times the serialization from the last answer, as a model would get it.
+            if is_checkpoint_due && self.process.is_checkpoint_due() {
+                self.process.checkpoint(model_state.encode_checkpoint(self.state)?).await?;
+            }
         }
     }
 
-    async fn exchange_halos(&mut self) -> Result<()> {
+    /// Computes while the halos travel. Changing `model_state` counts as part of the computation.
+    async fn run_coupled_step(&mut self, model_state: Option<&mut Padding>) -> Result<()> {
+        let step_seed = self.seed_step();
         let (index, count) = (i64::from(self.index), i64::from(self.setup.group.worker_count));
         // Each member has a key for the halo from its left, and one for that from its right.
         let sent_keys = [2 * ((index + 1) % count), 2 * ((index + count - 1) % count) + 1];
@@ -61,7 +74,20 @@ impl Worker {
             self.state.ledger.create_item(key, get_id(key), length)
         });
         let templates = own_keys.map(|key| Selector::Key(key).to_template());
-        let received = self.exchange_tuples(halos.into(), &templates).await?;
+        let is_replayed = self.process.is_replaying();
+        self.process.get_unrecorded().start_exchange(halos.into(), &templates).await?;
+
+        let started_at = Instant::now();
+        if let Some(model_state) = model_state {
+            model_state.regenerate_bytes(step_seed);
+        }
+        self.simulate_computation(started_at).await;
+
+        let call = self.meter.start_call(is_replayed).await;
+        let received = self.process.get_unrecorded().wait_exchange().await?;
+        self.crash_at_frontier_if_planned();
+        let byte_count = received.iter().map(data::get_payload_length).sum();
+        self.meter.complete_call(call, Transfer::Received(2 * own_keys.len(), byte_count));
         for (key, halo) in own_keys.into_iter().zip(received) {
             ensure!(halo.get_int(2)? == get_id(key), "step {step} received the halo {halo}");
             self.state.ledger.check_taken(Selector::Key(key), &halo)?;
@@ -69,57 +95,38 @@ impl Worker {
         Ok(())
     }
 
-    /// Sums one term of each member and checks the total. Returns whether the ensemble stops.
-    async fn compute_global_sum(&mut self) -> Result<bool> {
-        let (index, step) = (self.index, self.state.step as i64);
-        let count = self.setup.group.worker_count;
-        let factor = compute_sum_factor(step);
-        let children = get_children(index, count);
-        let mut sum = factor.wrapping_mul(i64::from(index) + 1);
-        let templates = vec![template!["sum", i64::from(index), ANY]; children.len()];
-        for partial_sum in self.exchange_tuples(Vec::new(), &templates).await? {
-            sum = sum.wrapping_add(partial_sum.get_int(2)?);
-        }
-        let (total, is_last) = if index == 0 {
+    /// Sums one term of each member and checks the total. Returns whether the ensemble stops, which
+    /// member 0 adds as the lowest bit.
+    async fn compute_global_sum(&mut self, members: &Group) -> Result<bool> {
+        let (step, count) = (self.state.step, i64::from(members.size()));
+        // It differs for each step, so that a term of another step changes the total.
+        let factor = 2 * i64::from(data::hash_values(0, [step, 0, 0]) as u16);
+        let mut term = factor * (i64::from(self.index) + 1);
+        if self.index == 0 {
             let has_ended = self.meter.interval.has_ended();
-            (sum, self.process.get_unrecorded().record(has_ended).await? == Value::from(true))
-        } else {
-            let partial_sum = tuple!["sum", i64::from((index - 1) / TREE_FAN_OUT), sum];
-            let template = template!["total", i64::from(index), ANY, ANY];
-            let result = self.exchange_tuples(vec![partial_sum], &[template]).await?.remove(0);
-            (result.get_int(2)?, result.get_bool(3)?)
-        };
-        let expected = factor.wrapping_mul(i64::from(count) * (i64::from(count) + 1) / 2);
-        ensure!(total == expected, "the sum of step {step} is {total}; expected {expected}");
-        let results = children.map(|child| tuple!["total", i64::from(child), total, is_last]);
-        self.exchange_tuples(results.collect(), &[]).await?;
+            let recorded = self.process.get_unrecorded().record(has_ended).await?;
+            term += i64::from(recorded == Value::from(true));
+        }
+        let call = self.meter.start_call(self.process.is_replaying()).await;
+        let total = self.process.get_unrecorded().allreduce(term, Reduction::Sum, Some(members)).await?;
+        self.crash_at_frontier_if_planned();
+        self.meter.complete_call(call, Transfer::Received(1, 0));
+        let expected = factor * (count * (count + 1) / 2);
+        let is_last = total == Value::from(expected + 1);
+        ensure!(
+            is_last || total == Value::from(expected),
+            "the sum of step {step} is {total}; expected {expected}"
+        );
         Ok(is_last)
     }
 
-    /// Makes one timed call, unless `tuples` and `templates` are both empty.
-    async fn exchange_tuples(
-        &mut self,
-        tuples: Vec<Tuple>,
-        templates: &[Template],
-    ) -> Result<Vec<Tuple>> {
-        let operation_count = tuples.len() + templates.len();
-        if operation_count == 0 {
-            return Ok(Vec::new());
+    fn crash_at_frontier_if_planned(&self) {
+        if self.setup.group.second_crash == Some(SecondCrash::Frontier)
+            && self.process.incarnation().0 == 2
+            && !self.process.is_replaying()
+            && !self.process.is_standby()
+        {
+            kill_own_process();
         }
-        let call = self.meter.start_call(self.process.is_replaying()).await;
-        let received = self.process.get_unrecorded().put_and_take_each(tuples, templates).await?;
-        let byte_count = received.iter().map(data::get_payload_length).sum();
-        self.meter.complete_call(call, Transfer::Received(operation_count, byte_count));
-        Ok(received)
     }
-}
-
-/// Returns a number that differs for each `step`, so that a term of another step changes the total.
-fn compute_sum_factor(step: i64) -> i64 {
-    data::hash_values(0, [step as u64, 0, 0]) as i64
-}
-
-fn get_children(index: u32, member_count: u32) -> Range<u32> {
-    let first_child = index * TREE_FAN_OUT + 1;
-    first_child.min(member_count)..(first_child + TREE_FAN_OUT).min(member_count)
 }

@@ -19,7 +19,7 @@ use self::meter::Interval;
 use self::worker::{OpenWorker, Setup};
 use crate::channel::{Channel, Event, Summary};
 use crate::data::{self, Ledger};
-use crate::plan::{CheckpointPolicy, Group};
+use crate::plan::{CheckpointPolicy, Group, SecondCrash};
 
 /// The hidden subcommand of `tuplelog` that calls [`run_generator`].
 pub const GENERATOR_SUBCOMMAND: &str = "bench-generator";
@@ -45,6 +45,9 @@ pub fn run_generator(options: &GeneratorOptions) -> Result<()> {
             let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
             std::process::exit(1);
         });
+    }
+    if group.second_crash == Some(SecondCrash::Restore) {
+        ensemble::schedule_restore_crash()?;
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     LocalSet::new().block_on(&runtime, async {

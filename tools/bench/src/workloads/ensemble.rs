@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 
 use super::recovery::{RackOptions, finish_job, run_rack_fault};
 use crate::driver::{Bench, Run};
-use crate::plan::{CYCLE_STEP_COUNT, CheckpointPolicy, Group, Pattern};
+use crate::plan::{CYCLE_STEP_COUNT, CheckpointPolicy, Group, Pattern, SecondCrash};
 use crate::report::Report;
 
 /// The options of `ensemble`.
@@ -17,6 +17,9 @@ pub struct EnsembleOptions {
     /// Inject no fault, and measure the overhead over the whole run
     #[arg(long, conflicts_with_all = ["rack", "outage_seconds"])]
     no_fault: bool,
+    /// Make each replacement of a lost worker crash too, once. Times count from the first fault
+    #[arg(long, value_name = "WHEN", conflicts_with_all = ["no_fault", "outage_seconds"])]
+    second_crash: Option<SecondCrash>,
 }
 
 /// Runs the workload.
@@ -25,6 +28,7 @@ pub async fn run_ensemble(bench: &Bench, options: &EnsembleOptions) -> Result<Re
         pattern: Pattern::Ensemble,
         initial_item_count: 0,
         rate: None,
+        second_crash: options.second_crash,
         checkpoint_policy: CheckpointPolicy::WhenDue,
         ..options.rack.job.create_group(&bench.options)
     };

@@ -236,6 +236,8 @@ pub async fn finish_job(
     let mut restarted = bench.target.list_processes().await?;
     restarted.retain(|process| process.incarnation.0 > 1);
     report.add_detail("restarted_process_count", restarted.len());
+    let twice_restarted = restarted.iter().filter(|process| process.incarnation.0 > 2);
+    report.add_detail("twice_restarted_process_count", twice_restarted.count());
     restarted.retain(|process| !fault.worker_names.contains(&process.name));
     report.add_detail("restarted_survivor_count", restarted.len());
     report.add_detail("killed_process_count", fault.worker_names.len());
