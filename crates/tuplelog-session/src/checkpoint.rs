@@ -18,7 +18,7 @@ use crate::agent::AgentEvent;
 use crate::context::{CheckpointRequest, Context};
 use crate::error::Error;
 use crate::event::Event;
-use crate::flush::Flusher;
+use crate::flush::{FlushGoal, Flusher};
 use crate::peer_replication::PeerReplication;
 use crate::recovery_monitor::RecoveryMonitor;
 use crate::schedule::{CheckpointSchedule, Usage};
@@ -248,11 +248,17 @@ impl Checkpointer {
         if let Some(newest) = self.newest.as_ref().filter(|_| !is_flushed)
             && let Some(deadline) = self.get_flush_deadline(context)
         {
-            self.flusher.request_flush(context, newest, deadline);
+            let trimmed_bytes = self.schedule.measure_untrimmed_log(newest.usage).retained_bytes;
+            let goal = FlushGoal { deadline, trimmed_bytes, is_awaited: self.is_flush_awaited() };
+            self.flusher.request_flush(context, newest, goal);
         }
         if let Some(newest) = &self.newest {
             self.flusher.renew_admission(context, newest);
         }
+    }
+
+    fn is_flush_awaited(&self) -> bool {
+        self.urgent_counter > self.committed_counter || self.schedule.is_trim_due()
     }
 
     /// Returns the time in which the newest checkpoint should be durable, if its flush is due.
@@ -260,10 +266,7 @@ impl Checkpointer {
         let (now, schedule) = (context.now, &self.schedule);
         let (usage, pressure) = (self.get_unflushed()?.usage, context.router.get_pressure(now));
         let frees_space = schedule.is_flush_due_for_space(now, usage, pressure);
-        if self.urgent_counter > self.committed_counter
-            || schedule.is_trim_due()
-            || (frees_space && pressure >= Pressure::Full)
-        {
+        if self.is_flush_awaited() || (frees_space && pressure >= Pressure::Full) {
             Some(Duration::ZERO)
         } else if self.requested_counter > self.committed_counter
             || self.get_holder_timeout().is_some_and(|timeout_at| timeout_at <= now)
@@ -356,7 +359,7 @@ impl Checkpointer {
     }
 
     pub fn is_due(&self, context: &Context, now: Instant) -> bool {
-        let (schedule, is_flushing) = (&self.schedule, !self.flusher.is_idle());
+        let (schedule, pressure) = (&self.schedule, context.router.get_pressure(now));
         // A flush that still waits for its admission takes a newer checkpoint at no cost.
         let can_use_newer = self.sharing.is_some() || !self.flusher.is_uploading();
         let was_released = self.newest.is_none() && self.last_counter > self.committed_counter;
@@ -364,7 +367,8 @@ impl Checkpointer {
             || was_released
             || schedule.is_due_for_retention(None)
             || (can_use_newer && schedule.is_due_for_replay(now))
-            || (!is_flushing && schedule.is_due_for_space(now, context.router.get_pressure(now)));
+            || (self.flusher.is_idle() && schedule.is_due_for_space(now, pressure))
+            || (self.flusher.is_awaiting_admission() && schedule.is_due_for_admission(pressure));
         if is_due {
             schedule.record_due_answer(now);
         }

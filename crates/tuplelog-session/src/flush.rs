@@ -102,8 +102,21 @@ impl CheckpointUpload {
     }
 }
 
+/// Why the newest checkpoint should be flushed.
+#[derive(Clone, Copy)]
+pub(crate) struct FlushGoal {
+    /// The time in which the flush should end.
+    pub deadline: Duration,
+    /// The bytes of the log that its commit frees.
+    pub trimmed_bytes: u64,
+    /// Whether the program or its job cannot go on without the flush.
+    pub is_awaited: bool,
+}
+
 struct Flush {
     requested_at: Instant,
+    /// See [`FlushRequest::growth_bytes`].
+    growth_bytes: u64,
     due_at: Instant,
     /// `None` before the admission.
     upload: Option<CheckpointUpload>,
@@ -132,6 +145,7 @@ impl Flush {
             incarnation: context.incarnation,
             length: upload.map_or(newest, |upload| &upload.checkpoint).data.len() as u64,
             stored_bytes: upload.map(|upload| upload.stored_bytes),
+            growth_bytes: self.growth_bytes,
             deadline: self.due_at - context.now,
         })
     }
@@ -155,6 +169,10 @@ impl Flusher {
 
     pub fn is_idle(&self) -> bool {
         self.flush.is_none()
+    }
+
+    pub fn is_awaiting_admission(&self) -> bool {
+        !self.is_idle() && !self.is_uploading()
     }
 
     /// Returns whether a flush has chosen its checkpoint.
@@ -185,30 +203,30 @@ impl Flusher {
         }
     }
 
-    /// Starts a flush that should end within `deadline`, or moves the deadline of the current one forward.
+    /// Starts a flush, or repeats the request of the current one if `goal` would serve it sooner.
     pub fn request_flush(
         &mut self,
         context: &mut Context,
         newest: &SavedCheckpoint,
-        deadline: Duration,
+        goal: FlushGoal,
     ) {
-        let (requested_at, due_at) = (context.now, context.now + deadline);
-        match &mut self.flush {
-            Some(flush) if due_at + DEADLINE_TOLERANCE < flush.due_at && flush.is_queued() => {
-                flush.due_at = due_at;
-                context.cancel(|purpose| matches!(purpose, Purpose::Checkpoint(_)));
-                flush.send_request(context, newest);
-            }
-            Some(_) => {}
-            None => {
-                let freed_bytes = self.committed_length + newest.label.untrimmed_log.retained_bytes;
-                let max_length =
-                    SMALL_CHECKPOINT_BYTES.min(freed_bytes + MAX_UNADMITTED_GROWTH_BYTES);
-                let upload = (newest.data.len() as u64 <= max_length)
-                    .then(|| CheckpointUpload::new(context, newest, self.chunk_shard_count));
-                let flush = self.flush.insert(Box::new(Flush { requested_at, due_at, upload }));
-                flush.send_request(context, newest);
-            }
+        let (requested_at, due_at) = (context.now, context.now + goal.deadline);
+        let length = newest.data.len() as u64;
+        let net_bytes = length.saturating_sub(self.committed_length + goal.trimmed_bytes);
+        let growth_bytes = if goal.is_awaited { 0 } else { net_bytes };
+        let Some(flush) = &mut self.flush else {
+            let upload = (length <= SMALL_CHECKPOINT_BYTES
+                && net_bytes <= MAX_UNADMITTED_GROWTH_BYTES)
+                .then(|| CheckpointUpload::new(context, newest, self.chunk_shard_count));
+            let flush = Box::new(Flush { requested_at, growth_bytes, due_at, upload });
+            return self.flush.insert(flush).send_request(context, newest);
+        };
+        if (due_at + DEADLINE_TOLERANCE < flush.due_at && flush.is_queued())
+            || (growth_bytes < flush.growth_bytes && flush.upload.is_none())
+        {
+            (flush.due_at, flush.growth_bytes) = (due_at.min(flush.due_at), growth_bytes);
+            context.cancel(|purpose| matches!(purpose, Purpose::Checkpoint(_)));
+            flush.send_request(context, newest);
         }
     }
 

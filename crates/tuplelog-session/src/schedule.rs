@@ -335,6 +335,13 @@ impl CheckpointSchedule {
         self.is_flush_due_for_space(now, self.usage, pressure)
     }
 
+    /// Returns whether a flush that may be waiting for space would free much more with a new checkpoint.
+    pub fn is_due_for_admission(&self, pressure: Pressure) -> bool {
+        let unsaved_bytes = (self.usage - self.started_usage).retained_bytes;
+        pressure >= Pressure::High
+            && unsaved_bytes >= PRESSURE_RETAINED_BYTES.max(self.checkpoint_bytes / 2)
+    }
+
     /// Returns whether a server is short of space, and the flush of a checkpoint that covers `usage`
     /// would free more than it writes. It frees the previous checkpoint too, but that counts only
     /// once calls wait for space.

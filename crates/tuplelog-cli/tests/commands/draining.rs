@@ -118,15 +118,10 @@ fn producers_leave_room_for_a_checkpoint_of_a_quarter_of_the_quota() {
     producers.join(&cluster);
 }
 
+/// The producers leave room for one such checkpoint, but not for two.
 #[test]
-fn awaited_puts_leave_room_for_every_checkpoint_of_the_consumer() {
-    let mut pipeline = Pipeline {
-        quota_bytes: 1024 * MIB,
-        producer_count: 8,
-        consumer_checkpoint_bytes: 100 * MIB,
-        ..SMALL_PIPELINE
-    };
-    pipeline.run();
+fn first_checkpoint_of_a_consumer_leaves_room_for_the_second() {
+    Pipeline { producer_count: 8, consumer_checkpoint_bytes: 28 * MIB, ..SMALL_PIPELINE }.run();
 }
 
 #[test]
@@ -142,8 +137,8 @@ fn stages_that_put_more_than_they_take_drain_a_full_quota() {
 #[test]
 #[ignore = "writes tens of gigabytes"]
 fn consumer_with_large_checkpoints_drains_a_quota_of_one_gibibyte() {
-    let cases: [(&[usize], usize); 3] =
-        [(&[MIB], 4 * MIB), (&[MIB], 64 * MIB), (&[30_000], 16 * MIB)];
+    let cases: [(&[usize], usize); 4] =
+        [(&[MIB], 100 * MIB), (&[MIB], 4 * MIB), (&[MIB], 64 * MIB), (&[30_000], 16 * MIB)];
     for (payload_lengths, consumer_checkpoint_bytes) in cases {
         Pipeline {
             quota_bytes: 1024 * MIB,

@@ -41,7 +41,7 @@ fn rack_with_more_processes_than_the_others_have_free_slots_misses_the_deadline(
         assert_eq!(status["racks"][2]["meets_recovery_deadline"], meets_deadline, "{status}");
         cluster.finish_workers(process_count);
         job.expect_exit(0);
-        cluster.get_json("space delete test --yes");
+        cluster.get_json("space delete test");
     }
 }
 
@@ -50,8 +50,9 @@ fn program_that_starts_too_slowly_misses_the_deadline() {
     // This lease leaves 5 s of the deadline.
     let cluster = start_racks(1, 1, Duration::from_secs(52));
     let mut command = cluster.build_command("run --space test -n 1 -- sh -c");
-    let job =
-        Background::spawn(command.arg("sleep 6; exec \"$0\" \"$@\"").args(get_worker_arguments()));
+    let job = Background::spawn(
+        command.arg("sleep 6; exec \"$0\" \"$@\"").args(&get_worker_arguments()[1..]),
+    );
     assert_eq!(cluster.add_term(0, 1), 1);
 
     let status = wait_for_verdict(&cluster, false);

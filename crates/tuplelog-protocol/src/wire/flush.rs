@@ -27,7 +27,10 @@ pub struct FlushRequest {
     pub length: u64,
     /// The length of the chunks that are stored, or `None` until the flush is admitted.
     pub stored_bytes: Option<u64>,
-    /// The time in which the flush should end. The request is repeated if that moves forward.
+    /// By how much the checkpoint exceeds what its commit frees. The flush starts only if that leaves
+    /// room for the next one. It is 0 if the program cannot go on without the flush.
+    pub growth_bytes: u64,
+    /// The time in which the flush should end.
     pub deadline: Duration,
 }
 

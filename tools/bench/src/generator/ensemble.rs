@@ -21,7 +21,8 @@ const RESTORE_CRASH_DELAY: Duration = Duration::from_millis(100);
 
 /// Makes the first replacement of a lost worker crash while it restores.
 pub(super) fn schedule_restore_crash() -> Result<()> {
-    let assignment: AssignmentId = std::env::var(environment::ASSIGNMENT)?.parse().map_err(anyhow::Error::msg)?;
+    let assignment: AssignmentId =
+        std::env::var(environment::ASSIGNMENT)?.parse().map_err(anyhow::Error::msg)?;
     if assignment.epoch.0 == 2 {
         std::thread::spawn(|| {
             std::thread::sleep(RESTORE_CRASH_DELAY);
@@ -108,7 +109,8 @@ impl Worker {
             term += i64::from(recorded == Value::from(true));
         }
         let call = self.meter.start_call(self.process.is_replaying()).await;
-        let total = self.process.get_unrecorded().allreduce(term, Reduction::Sum, Some(members)).await?;
+        let total =
+            self.process.get_unrecorded().allreduce(term, Reduction::Sum, Some(members)).await?;
         self.crash_at_frontier_if_planned();
         self.meter.complete_call(call, Transfer::Received(1, 0));
         let expected = factor * (count * (count + 1) / 2);

@@ -40,6 +40,7 @@ pub(super) struct Capacity {
 struct WaitingFlush {
     origin: Origin,
     length: u64,
+    growth_bytes: u64,
     due_at: Uptime,
 }
 
@@ -82,7 +83,7 @@ pub(super) struct FlushAdmission {
 impl FlushAdmission {
     /// Queues a flush, or renews one that has started. A repeated request keeps its position.
     pub fn handle_request(&mut self, origin: Origin, request: FlushRequest, now: Uptime) {
-        let FlushRequest { process, length, stored_bytes, deadline, .. } = request;
+        let FlushRequest { process, length, stored_bytes, growth_bytes, deadline, .. } = request;
         let mut due_at = now + deadline.min(MAX_FLUSH_DEADLINE);
         if let Some(replaced) = self.remove_waiting(process) {
             due_at = due_at.min(replaced.due_at);
@@ -93,7 +94,10 @@ impl FlushAdmission {
         if stored_bytes.is_some() || self.admitted.contains_key(&process) {
             self.admit_flush(process, origin, length, stored_bytes.unwrap_or(0), now);
         } else {
-            self.waiting.insert(process, WaitingFlush { origin, length, due_at });
+            self.waiting.insert(
+                process,
+                WaitingFlush { origin, length, growth_bytes: growth_bytes.min(length), due_at },
+            );
             self.by_deadline.insert((due_at, process));
         }
     }
@@ -139,9 +143,10 @@ impl FlushAdmission {
         if self.replies.is_empty()
             && let Some(&(due_at, process)) = self.by_deadline.first()
             && self.in_flight_bytes < self.get_window_bytes(due_at <= now)
-            && let Some(WaitingFlush { origin, length, .. }) = self.remove_waiting(process)
+            && let Some(WaitingFlush { origin, length, growth_bytes, .. }) =
+                self.remove_waiting(process)
         {
-            if !self.has_room(length) {
+            if !self.has_room(length, growth_bytes) {
                 return Some((origin, Err(BusyCause::Full)));
             }
             self.recent_bytes += length;
@@ -154,7 +159,9 @@ impl FlushAdmission {
         WINDOW_BYTES * self.capacity.server_count.max(1) * (1 + u64::from(is_due))
     }
 
-    fn has_room(&self, length: u64) -> bool {
+    /// A flush that left less room than its length would be the last of its process: nothing that the
+    /// process takes afterwards could ever be freed.
+    fn has_room(&self, length: u64, growth_bytes: u64) -> bool {
         let room_bytes = self.capacity.room_bytes;
         if length <= SMALL_CHECKPOINT_BYTES {
             // No chunk shard refuses these, so those that free less than they store wait here.
@@ -162,7 +169,9 @@ impl FlushAdmission {
         }
         // Several checkpoints can have their chunks on the same servers.
         let usable_bytes = if self.reserved_bytes == 0 { room_bytes } else { room_bytes / 3 * 2 };
-        length <= CHUNK_BYTES as u64 || self.reserved_bytes + length <= usable_bytes
+        length <= CHUNK_BYTES as u64
+            || (self.reserved_bytes + length <= usable_bytes
+                && self.reserved_bytes + length + growth_bytes <= room_bytes)
     }
 
     fn admit_flush(

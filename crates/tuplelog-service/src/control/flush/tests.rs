@@ -8,20 +8,28 @@ const MIB: u64 = 1 << 20;
 struct Fixture {
     admission: FlushAdmission,
     now: Uptime,
+    growth_bytes: u64,
 }
 
 impl Fixture {
     fn new(server_count: u64, room_bytes: u64) -> Self {
         let mut admission = FlushAdmission::default();
         admission.set_capacity(Capacity { server_count, room_bytes });
-        Self { admission, now: Uptime::ZERO }
+        Self { admission, now: Uptime::ZERO, growth_bytes: 0 }
     }
 
     /// Each process has the connection with its number.
     fn send_request(&mut self, number: u64, length: u64, stored_bytes: Option<u64>, seconds: u64) {
         let (process, incarnation) = (ProcessId(number), Incarnation(1));
         let deadline = Duration::from_secs(seconds);
-        let request = FlushRequest { process, incarnation, length, stored_bytes, deadline };
+        let request = FlushRequest {
+            process,
+            incarnation,
+            length,
+            stored_bytes,
+            growth_bytes: self.growth_bytes,
+            deadline,
+        };
         let origin = Origin { connection: ConnectionId(number), request: RequestId::default() };
         self.admission.handle_request(origin, request, self.now);
     }
@@ -90,6 +98,15 @@ fn flush_starts_only_if_it_fits_beside_those_in_progress_however_slow_they_are()
     assert!(fixture.start_flush(3, 4 * MIB));
     fixture.admission.handle_commit(ProcessId(1), fixture.now);
     assert!(fixture.start_flush(4, 150 * MIB));
+}
+
+#[test]
+fn flush_starts_only_if_it_leaves_room_for_the_next_one() {
+    let mut fixture = Fixture::new(3, 150 * MIB);
+    fixture.growth_bytes = 51 * MIB;
+    assert!(!fixture.start_flush(0, 100 * MIB));
+    fixture.growth_bytes = 50 * MIB;
+    assert!(fixture.start_flush(0, 100 * MIB));
 }
 
 #[test]

@@ -15,8 +15,14 @@ fn request_admission(harness: &mut Harness) -> (FlushRequest, Origin) {
     let Opened { process, incarnation, .. } =
         harness.open_process(&format!("worker-{}", harness.request_count), None);
     let deadline = Duration::ZERO;
-    let request =
-        FlushRequest { process, incarnation, length: LENGTH, stored_bytes: None, deadline };
+    let request = FlushRequest {
+        process,
+        incarnation,
+        length: LENGTH,
+        stored_bytes: None,
+        growth_bytes: 0,
+        deadline,
+    };
     (request, harness.send(ControlRequest::AdmitFlush(request)))
 }
 
@@ -75,6 +81,7 @@ fn run_flush(harness: &mut Harness, rank: usize, chunk_count: u64) {
         incarnation: Incarnation(1),
         length: chunk_count * LENGTH,
         stored_bytes: None,
+        growth_bytes: 0,
         deadline: Duration::ZERO,
     };
     for index in 1..=chunk_count {
