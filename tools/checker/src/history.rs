@@ -48,6 +48,9 @@ pub enum Event {
     Standby,
     /// The standby has been promoted. This precedes the first `return` that depends on it.
     Promoted,
+    /// Another thread of the standby has seen its promotion commit. Unlike `promoted`, this does not
+    /// wait for the end of a call.
+    PromotionCommitted,
     /// The open returned.
     Open {
         /// The incarnation of the worker.
@@ -105,6 +108,8 @@ pub enum Call {
     Spawn(String),
     /// A collective. It counts as one call, and its own tuples are not recorded.
     Collective(Collective),
+    /// `is_suspend_requested`.
+    IsSuspendRequested,
     /// `finish`.
     Finish,
 }
@@ -174,6 +179,8 @@ pub enum Outcome {
     Tuples(Vec<Tuple>),
     /// What `record` returned.
     Value(i64),
+    /// What `is_suspend_requested` returned.
+    Flag(bool),
     /// The sum of the elements of each array that a collective returned.
     Sums(Vec<i64>),
 }

@@ -30,6 +30,8 @@ pub(crate) struct Incarnation {
     pub open_ns: u64,
     /// For a worker that started as a standby, when it knew of its promotion, or [`NEVER`].
     pub promotion_ns: Option<u64>,
+    /// When it saw that promotion commit, which may be much earlier if its call waits for a tuple.
+    pub promotion_commit_ns: Option<u64>,
     pub restored: Option<Checkpoint>,
     /// The times of the invocation and of the return of each of its calls.
     pub call_times: Vec<(u64, u64)>,
@@ -43,6 +45,11 @@ impl Incarnation {
     /// Returns the time by which the earlier incarnations were fenced.
     pub fn get_fence_time(&self) -> u64 {
         self.promotion_ns.unwrap_or(self.open_ns)
+    }
+
+    /// Returns when the worker got the right to make new calls, or [`NEVER`].
+    pub fn get_takeover_time(&self) -> u64 {
+        self.get_fence_time().min(self.promotion_commit_ns.unwrap_or(NEVER))
     }
 
     pub fn get_first_index(&self) -> u64 {
@@ -141,6 +148,9 @@ impl Process {
             (Event::Standby, false, _) => incarnation.promotion_ns = Some(NEVER),
             (Event::Promoted, true, _) if incarnation.promotion_ns == Some(NEVER) => {
                 incarnation.promotion_ns = Some(time_ns)
+            }
+            (Event::PromotionCommitted, true, _) if incarnation.promotion_ns.is_some() => {
+                incarnation.promotion_commit_ns = Some(time_ns)
             }
             (Event::Invoke(call), true, false) => {
                 incarnation.call_times.push((time_ns, NEVER));
@@ -257,6 +267,14 @@ impl Process {
             let Some(promotion_ns) = standby.promotion_ns else { continue };
             report.standby_count += 1;
             report.promotion_count += u64::from(promotion_ns != NEVER);
+            let takeover_ns = standby.get_takeover_time();
+            let mut invoke_times = standby.call_times.iter().map(|&(invoke_ns, _)| invoke_ns);
+            if takeover_ns != NEVER
+                && let Some(invoke_ns) = invoke_times.rfind(|invoke_ns| *invoke_ns < takeover_ns)
+            {
+                let seconds = (takeover_ns - invoke_ns) as f64 / 1e9;
+                report.promotion_seconds_max = report.promotion_seconds_max.max(seconds);
+            }
             let replayed_calls = standby.iterate_calls().take_while(|call| call.2 < promotion_ns);
             let Some((index, _, return_ns)) = replayed_calls.last() else { continue };
             let mut others = self.iterate_workers().filter(|other| !std::ptr::eq(*other, standby));

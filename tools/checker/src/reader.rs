@@ -110,6 +110,7 @@ impl Reader {
             }
             Event::Open { .. }
             | Event::Promoted
+            | Event::PromotionCommitted
             | Event::Return(_)
             | Event::CheckpointCommitted
             | Event::Fenced

@@ -78,8 +78,11 @@ pub struct Report {
     pub no_match_count: u64,
     /// The number of injected faults.
     pub fault_count: u64,
-    /// The longest time from a kill until the process had repeated its calls, outages excluded.
+    /// The longest time from a kill until the process had repeated its calls and, if it is a
+    /// standby, was promoted. Outages are excluded.
     pub recovery_seconds_max: f64,
+    /// The longest time from the last invocation of a standby to its promotion, outages included.
+    pub promotion_seconds_max: f64,
     /// The longest call that waits for no tuple, outages excluded.
     pub call_seconds_max: f64,
     /// The number of violations of each check that has any.

@@ -75,8 +75,8 @@ fn check_restarts(process: &Process, faults: &[HealedFault], report: &mut Report
     }
 }
 
-/// A process has recovered when a new worker invokes the last call of the killed one, which may
-/// then wait for a tuple. One that never does so fails [`Check::Completion`].
+/// A process has recovered when a new worker has taken it over and has invoked the last call of the
+/// killed one, which may then wait for a tuple. One that never does so fails [`Check::Completion`].
 fn check_recovery(process: &Process, kill_ns: u64, limit: &DelayLimit, report: &mut Report) {
     let (earlier, mut later): (Vec<&Incarnation>, Vec<&Incarnation>) =
         process.incarnations.iter().partition(|incarnation| incarnation.get_fence_time() < kill_ns);
@@ -86,7 +86,8 @@ fn check_recovery(process: &Process, kill_ns: u64, limit: &DelayLimit, report: &
     let last_index = end_index.unwrap_or(0).saturating_sub(1);
     let recovery_times = later.iter().filter_map(|incarnation| {
         let position = last_index.saturating_sub(incarnation.get_first_index());
-        incarnation.call_times.get(position as usize).map(|&(invoke_ns, _)| invoke_ns)
+        let &(invoke_ns, _) = incarnation.call_times.get(position as usize)?;
+        Some(invoke_ns.max(incarnation.get_takeover_time())).filter(|time_ns| *time_ns != NEVER)
     });
     let Some(recovery_ns) = recovery_times.min() else { return };
     let delay = limit.measure_delay(kill_ns, recovery_ns);

@@ -51,7 +51,12 @@ fn get_templates(call: &Call) -> &[Template] {
         | Call::TakeMany { template, .. }
         | Call::ReadAll { template, .. } => std::slice::from_ref(template),
         Call::TakeEach(templates) | Call::PutAndTakeEach(_, templates) => templates,
-        Call::Put(_) | Call::Record(_) | Call::Spawn(_) | Call::Collective(_) | Call::Finish => &[],
+        Call::Put(_)
+        | Call::Record(_)
+        | Call::Spawn(_)
+        | Call::Collective(_)
+        | Call::IsSuspendRequested
+        | Call::Finish => &[],
     }
 }
 
@@ -73,6 +78,7 @@ fn check_result(reference: CallReference, report: &mut Report) {
     let is_permitted = match (call, outcome) {
         (Call::Put(_) | Call::Spawn(_) | Call::Finish, Outcome::Done)
         | (Call::Record(_), Outcome::Value(_))
+        | (Call::IsSuspendRequested, Outcome::Flag(_))
         | (Call::Collective(_), Outcome::Sums(_)) => true,
         (Call::Take { wait, .. } | Call::Read { wait, .. }, Outcome::Tuples(_)) => {
             report.no_match_count += u64::from(tuples.is_empty());

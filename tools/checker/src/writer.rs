@@ -24,6 +24,11 @@ impl HistoryFile {
         Ok(Self { file, get_time_ns })
     }
 
+    /// Returns a second handle, with which another thread appends to the same file.
+    pub fn try_clone(&self) -> io::Result<Self> {
+        Ok(Self { file: self.file.try_clone()?, ..*self })
+    }
+
     /// Appends `event` with the current time.
     pub fn append_event(&mut self, event: Event) -> io::Result<()> {
         let mut line = serde_json::to_vec(&Entry { time_ns: (self.get_time_ns)(), event })?;

@@ -366,3 +366,20 @@ fn collective_returns_what_its_members_have_passed() {
         assert_eq!(check([10, 20], sums).is_empty(), is_independent, "{operation:?}");
     }
 }
+
+#[test]
+fn standby_has_recovered_only_once_it_is_promoted() {
+    let original = Worker::open("a").add_put([10, 20], 1);
+    let mut standby = Worker::reopen("a", 2, 30, None).add_put([40, 50], 1);
+    standby.0.insert(1, Entry { event: Event::Standby, ..standby.0[0] });
+    let take = Call::Take { template: match_tag(), wait: Wait::Forever };
+    let check = |commit_ms| {
+        let promoted = (standby.clone().add_event(60, Event::Invoke(take.clone())))
+            .add_event(commit_ms, Event::PromotionCommitted)
+            .add_event(5000, Event::Promoted)
+            .add_event(5000, Event::Return(Outcome::Tuples(vec![create_tuple(1)])));
+        find_failures(&[original.clone(), promoted.add_finish(), create_kill("a", 25)])
+    };
+    assert_eq!(check(1000), []);
+    assert_eq!(check(1100), [Check::BoundedDelay]);
+}

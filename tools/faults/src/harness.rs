@@ -6,16 +6,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use tuplelog_checker::history::Event;
+use tuplelog_checker::history::{Event, Fault};
 use tuplelog_checker::{CheckOptions, HistoryFile, check_history};
 use tuplelog_local::{LocalCluster, LocalOptions};
 use tuplelog_protocol::cluster::ClusterSettings;
 
 use crate::clock::get_time_ns;
 use crate::injector::Injector;
-use crate::job::{Job, Operator, WorkloadOptions, get_history_directory};
+use crate::job::{Job, Operator, WorkloadOptions, get_coupled_directory, get_history_directory};
 use crate::network::PrivateNetwork;
-use crate::schedule::{PersistentFault, RecoveryFault, Schedule};
+use crate::schedule::{PersistentFault, RecoveryFault, RecoveryRound, Schedule};
 use crate::zombies::check_zombies;
 
 /// Short enough for a long fault to make the cluster rebuild the replicas of a server.
@@ -119,30 +119,36 @@ fn run_rounds(
     output_directory: &Path,
 ) -> Result<()> {
     let history_directory = get_history_directory(output_directory);
-    let mut history = HistoryFile::create(&history_directory, "faults", get_time_ns)?;
+    let create_file = |directory| HistoryFile::create(directory, "faults", get_time_ns);
+    let coupled_directory = get_coupled_directory(&history_directory);
+    let mut histories = [create_file(&history_directory)?, create_file(&coupled_directory)?];
+    let mut record_fault = |fault: Fault| {
+        histories.iter_mut().try_for_each(|file| file.append_event(Event::Fault(fault.clone())))
+    };
     let mut schedule = Schedule::new(options.common.workload.seed);
     let start = Instant::now();
     while start.elapsed().as_secs() < options.common.workload.seconds {
         if options.persistent_faults.is_empty()
             && let Some(round) = schedule.draw_recovery_round(&options.recovery_faults)
         {
-            let record = injector.run_recovery_round(&round, &history_directory)?;
-            history.append_event(Event::Fault(record))?;
+            record_fault(injector.run_recovery_round(&round, &history_directory)?)?;
             job.check_running()?;
             continue;
         }
         if let Some(round) = schedule.draw_persistent_round(&options.persistent_faults) {
-            let record = injector.run_persistent_round(&round, &history_directory)?;
-            history.append_event(Event::Fault(record))?;
+            record_fault(injector.run_persistent_round(&round, &history_directory)?)?;
             job.check_running()?;
             continue;
         }
         let round = schedule.draw_round();
         std::thread::sleep(round.recovery_duration);
         job.check_running()?;
-        history.append_event(Event::Fault(injector.run_round(&round)?))?;
+        record_fault(injector.run_round(&round)?)?;
     }
-    Ok(())
+    // Even the shortest run has one.
+    let round =
+        RecoveryRound { fault: RecoveryFault::ChangeProgram, seed: options.common.workload.seed };
+    Ok(record_fault(injector.run_recovery_round(&round, &history_directory)?)?)
 }
 
 /// A server survives the panic of a replica, so only its log shows one.
@@ -181,7 +187,9 @@ impl CommonOptions {
         eprintln!("seed {}; the history and the logs are in {directory:?}", self.workload.seed);
         let run_result = run(&executable, &directory);
         // The history of a run that failed often shows why.
-        let check_result = check_and_report(&get_history_directory(&directory));
+        let history_directory = get_history_directory(&directory);
+        let check_result = check_and_report(&history_directory)
+            .and(check_and_report(&get_coupled_directory(&history_directory)));
         run_result.and(check_result).with_context(|| format!("the run in {directory:?} failed"))?;
         if !self.keep {
             fs::remove_dir_all(&directory)?;

@@ -8,8 +8,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
 
-use crate::workload;
+use crate::workload::{self, coupled};
 
+/// The space of the coupled job, and the prefix of the names of its processes.
+pub const COUPLED_NAME: &str = "coupled";
 /// The time that a cluster without faults gets to repair itself, or to finish the job.
 const TIMEOUT: Duration = Duration::from_secs(120);
 /// Longer than a worker is paused in an ordinary round, and shorter than the limit on a stall.
@@ -48,6 +50,14 @@ impl Operator {
         serde_json::from_slice(&output.stdout).with_context(|| {
             format!("{arguments:?} failed: {}", String::from_utf8_lossy(&output.stderr))
         })
+    }
+
+    /// Returns the state of the job in `space`.
+    pub fn get_job_state(&self, space: &str) -> Result<String> {
+        let report = self.run_command(&["job", "list"])?;
+        let mut jobs = report.as_array().into_iter().flatten();
+        let state = jobs.find(|job| job["space"] == space).and_then(|job| job["state"].as_str());
+        state.map(String::from).with_context(|| format!("no job has space {space:?}: {report}"))
     }
 
     /// Returns the first status that has been healthy and `is_expected` for `stable_duration`.
@@ -92,7 +102,7 @@ pub struct WorkloadOptions {
     pub standby: bool,
 }
 
-/// `tuplelog run` of the workload.
+/// `tuplelog run` of the random steps, and the coupled job beside it.
 pub struct Job {
     child: Child,
     history_directory: PathBuf,
@@ -108,17 +118,24 @@ impl Job {
         fs::create_dir(&history_directory)?;
         let log = File::create(output_directory.join("job.log"))?;
         let count = options.process_count + workload::SUPPORT_PROCESS_COUNT;
-        let child = (operator.build_command())
-            .args([
-                "run",
-                "-n",
-                &count.to_string(),
-                "--progress-timeout",
-                PROGRESS_TIMEOUT,
-                "--output-dir",
-            ])
-            .arg(output_directory.join("workers"))
-            .args(options.standby.then_some("--standby"))
+        let build_run_command = |count: u32| {
+            let mut command = operator.build_command();
+            command.args(["run", "-n", &count.to_string(), "--progress-timeout", PROGRESS_TIMEOUT]);
+            command.arg("--output-dir").arg(output_directory.join("workers"));
+            command.args(options.standby.then_some("--standby"));
+            command
+        };
+        let coupled_directory = get_coupled_directory(&history_directory);
+        fs::create_dir(&coupled_directory)?;
+        let status = build_run_command(coupled::COUPLED_PROCESS_COUNT)
+            .args(["--detach", "--space", COUPLED_NAME, "--name", COUPLED_NAME])
+            .args(["--retention-limit", coupled::RETENTION_LIMIT, "--"])
+            .args(workload::build_command(&coupled_directory, options.seed, options.step_rate)?)
+            .stdout(log.try_clone()?)
+            .status()
+            .with_context(|| format!("cannot start {:?}", operator.executable))?;
+        ensure!(status.success(), "cannot submit the coupled job ({status})");
+        let child = build_run_command(count)
             .arg("--")
             .args(workload::build_command(&history_directory, options.seed, options.step_rate)?)
             .stdout(log.try_clone()?)
@@ -138,13 +155,13 @@ impl Job {
     /// Stops the workload, and requires it to finish and to leave nothing in the cluster.
     pub fn finish(&mut self, operator: &Operator) -> Result<()> {
         File::create(workload::get_stop_path(&self.history_directory))?;
-        let deadline = Instant::now() + TIMEOUT;
-        while self.child.try_wait()?.is_none() {
-            if Instant::now() >= deadline {
-                let status = operator.run_command(&["status"])?;
-                bail!("the job has not finished after {TIMEOUT:?}: {status}");
-            }
-            std::thread::sleep(POLL_INTERVAL);
+        File::create(workload::get_stop_path(&get_coupled_directory(&self.history_directory)))?;
+        let result = wait_until("both jobs have finished", || {
+            Ok(self.child.try_wait()?.is_some()
+                && operator.get_job_state(COUPLED_NAME)? == "finished")
+        });
+        if let Err(error) = result {
+            bail!("{error}: {}", operator.run_command(&["status"])?);
         }
         let status = self.child.wait()?;
         ensure!(status.success(), "the job failed ({status}); see job.log");
@@ -161,4 +178,19 @@ impl Drop for Job {
 
 pub fn get_history_directory(output_directory: &Path) -> PathBuf {
     output_directory.join("history")
+}
+
+/// The coupled job has its own space, and so its own history.
+pub fn get_coupled_directory(history_directory: &Path) -> PathBuf {
+    history_directory.join(COUPLED_NAME)
+}
+
+/// Polls `condition`, which `description` states, for as long as a healthy cluster may need.
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition()? {
+        ensure!(Instant::now() < deadline, "waited {TIMEOUT:?} until {description}");
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
 }

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use tuplelog_checker::history;
@@ -12,18 +12,19 @@ use tuplelog_local::{Node, NodeRole, Signal};
 
 use crate::clock::get_time_ns;
 use crate::full_disk::FullDisk;
+use crate::impairments::Impairment;
 use crate::injector::{Injector, STABLE_DURATION};
 use crate::network::get_worker_address;
 use crate::schedule::{PersistentFault, PersistentRound};
 use crate::slow_consumer::run_slow_consumer;
 use crate::workload::get_failure_path;
 
-const STUTTER_PAUSE: Duration = Duration::from_millis(450);
-const STUTTER_RUN: Duration = Duration::from_millis(50);
+/// With fewer, two bad worker machines are most of them, and the cluster rightly moves nothing.
+const MIN_AGENT_COUNT_FOR_PAIR: usize = 5;
 
 impl Injector<'_> {
-    /// Injects the fault of `round` into a healthy cluster, heals it, and returns its record. None of
-    /// these faults is an outage, so every delay counts.
+    /// Injects the fault of `round` into a healthy cluster, heals it, and returns its record. Only
+    /// a pair of servers is an outage, so every other delay counts.
     pub fn run_persistent_round(
         &mut self,
         round: &PersistentRound,
@@ -52,6 +53,8 @@ impl Injector<'_> {
         let list_addresses =
             |nodes: &[Node]| nodes.iter().map(|node| node.ip).collect::<Vec<Ipv4Addr>>();
         let end = Instant::now() + round.duration;
+        let mut impairments = Vec::new();
+        let [first_impairment, second_impairment] = round.impairments;
         match round.fault {
             PersistentFault::CutMachineLink => {
                 record.suspected_machines.push(agent.ip.to_string());
@@ -64,19 +67,19 @@ impl Injector<'_> {
                 record.suspected_machines.push(agent.ip.to_string());
                 self.network.drop_packets_both_ways(get_worker_address(agent.ip), "")?;
             }
-            PersistentFault::DropLargePackets => {
-                self.network.drop_packets_both_ways(server.ip, "meta length > 1500")?
-            }
-            PersistentFault::LosePackets => {
-                self.network.drop_packets_both_ways(server.ip, "numgen random mod 100 < 3")?
-            }
-            PersistentFault::StutterServer => {
-                while Instant::now() < end {
-                    self.cluster.pause_node(&server.name)?;
-                    sleep(STUTTER_PAUSE);
-                    self.cluster.resume_node(&server.name)?;
-                    sleep(STUTTER_RUN);
-                }
+            PersistentFault::DropLargePackets => impairments.push((server, Impairment::SmallMtu)),
+            PersistentFault::LosePackets => impairments.push((server, Impairment::Loss(3))),
+            PersistentFault::StutterServer => impairments.push((server, Impairment::Stutter)),
+            PersistentFault::ImpairServer => impairments.push((server, first_impairment)),
+            PersistentFault::ImpairMachine => impairments.push((agent, first_impairment)),
+            PersistentFault::ImpairTwo => {
+                let first = if random.bool() { server } else { agent };
+                let may_add_agent = first == server || agents.len() >= MIN_AGENT_COUNT_FOR_PAIR;
+                let others = servers.iter().chain(agents.iter().filter(|_| may_add_agent));
+                let others: Vec<_> = others.filter(|node| *node != first).collect();
+                let second = random.choice(others).context("no second machine")?;
+                record.is_outage = [first, second].iter().all(|node| node.role == NodeRole::Server);
+                impairments.extend([(first, first_impairment), (second, second_impairment)]);
             }
             PersistentFault::FillServerDisk => {
                 self.cluster.kill_node(&server.name)?;
@@ -107,7 +110,12 @@ impl Injector<'_> {
             }
             PersistentFault::SlowConsumer => run_slow_consumer(self.operator, end)?,
         }
-        sleep(end.saturating_duration_since(Instant::now()));
+        for (node, impairment) in &impairments {
+            eprintln!("{} has {impairment:?}", node.name);
+            record.descriptions[0] += &format!(", {impairment:?} of {}", node.name);
+            record.suspected_machines.push(node.ip.to_string());
+        }
+        self.impair_nodes(&impairments, end)?;
         self.network.heal_links()?;
         eprintln!("{:.3} healed", get_time_ns() as f64 / 1e9);
         Ok(record)

@@ -32,6 +32,9 @@ impl Injector<'_> {
     ) -> Result<history::Fault> {
         self.check_nodes_running()?;
         self.operator.wait_for_status("healthy", STABLE_DURATION, |_| true)?;
+        if round.fault == RecoveryFault::ChangeProgram {
+            return self.run_program_change(round.seed, history_directory);
+        }
         let mut random = fastrand::Rng::with_seed(round.seed);
         let mut holders = self.list_nodes(NodeRole::Agent);
         random.shuffle(&mut holders);
@@ -66,6 +69,7 @@ impl Injector<'_> {
                 eprintln!("holders have {copy_count} corrupt copies");
             }
             RecoveryFault::CrashDuringPromotion => drop(File::create(&crash_path)?),
+            RecoveryFault::ChangeProgram => unreachable!("it has its own round"),
         }
 
         let kill_ns = get_time_ns();

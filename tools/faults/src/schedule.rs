@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 
+use crate::impairments::Impairment;
+
 /// A change to a cluster that is fully replicated and has no other fault. One can destroy the data
 /// of one server, which the promises allow.
 #[derive(Clone, Copy, Debug)]
@@ -73,6 +75,12 @@ pub enum PersistentFault {
     HangWorker,
     /// A producer beside the workload fills the quota of every server.
     SlowConsumer,
+    /// One server has loss, a small MTU, a throttled link, pauses or some cut links.
+    ImpairServer,
+    /// The same for a worker machine.
+    ImpairMachine,
+    /// The same for two machines of either kind.
+    ImpairTwo,
 }
 
 /// A fault that affects the recovery of the processes of one machine, which is then killed.
@@ -88,6 +96,8 @@ pub enum RecoveryFault {
     CorruptCopies,
     /// Standbys are killed during their promotion. This needs --standby.
     CrashDuringPromotion,
+    /// The coupled job is resumed with a changed program, and then with the original one.
+    ChangeProgram,
 }
 
 /// The number of other rounds before each round with a recovery fault.
@@ -152,6 +162,8 @@ pub struct Round {
 pub struct PersistentRound {
     pub fault: PersistentFault,
     pub duration: Duration,
+    /// For the faults that impair one or two machines.
+    pub impairments: [Impairment; 2],
     /// Chooses the targets.
     pub seed: u64,
 }
@@ -171,6 +183,7 @@ pub struct Schedule {
     /// Separate, so that a seed has the same ordinary rounds with any persistent ones.
     persistent_random: fastrand::Rng,
     persistent_faults: Vec<PersistentFault>,
+    impairments: Vec<Impairment>,
     round_count: u32,
     /// Separate for the same reason.
     recovery_random: fastrand::Rng,
@@ -188,6 +201,7 @@ impl Schedule {
             faults: Vec::new(),
             persistent_random: fastrand::Rng::with_seed(!seed),
             persistent_faults: Vec::new(),
+            impairments: Vec::new(),
             round_count: 0,
             recovery_random: fastrand::Rng::with_seed(seed).fork(),
             recovery_faults: Vec::new(),
@@ -224,6 +238,10 @@ impl Schedule {
         Some(PersistentRound {
             fault: draw_item(&mut self.persistent_faults, candidates, random),
             duration: Duration::from_secs(random.u64(65..75)),
+            impairments: [
+                draw_item(&mut self.impairments, &Impairment::ALL, random),
+                random.choice(Impairment::ALL).expect("there are impairments"),
+            ],
             seed: random.u64(..),
         })
     }

@@ -123,13 +123,14 @@ pub(crate) fn describe_call(call: &Call) -> history::Call {
         Call::Spawn { name, .. } => history::Call::Spawn(name.clone()),
         Call::Finish => history::Call::Finish,
         Call::BeginAttempt | Call::AbortAttempt(_) => unreachable!("no collective fails"),
-        Call::IsSuspendRequested => unreachable!("no simulated program stops cooperatively"),
+        Call::IsSuspendRequested => history::Call::IsSuspendRequested,
     }
 }
 
 pub(crate) fn describe_output(output: &CallOutput) -> Outcome {
     match output {
         CallOutput::Done => Outcome::Done,
+        CallOutput::Value(Value::Bool(flag)) => Outcome::Flag(*flag),
         CallOutput::Value(value) => Outcome::Value(get_integer(value)),
         CallOutput::Tuple(_) | CallOutput::Tuples(_) => {
             Outcome::Tuples(describe_tuples(list_tuples(output)))

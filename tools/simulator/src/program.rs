@@ -29,7 +29,7 @@ pub(crate) const SPACE_NAME: &str = "simulation";
 pub(crate) const GROUP_NAME: &str = "process";
 
 /// The whole state of a program, and so its checkpoint.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Program {
     /// The number of completed calls. A collective counts as one.
     pub call_count: usize,
@@ -45,6 +45,9 @@ pub(crate) struct Program {
     /// Whether this is the changed version, which puts other payloads.
     #[serde(skip)]
     pub is_changed: bool,
+    /// Whether the last call has reported a suspension.
+    #[serde(skip)]
+    pub must_suspend: bool,
 }
 
 pub(crate) fn format_process_name(index: usize) -> String {
@@ -118,6 +121,7 @@ impl Program {
             Step::ReadAll(template) => Call::ReadAll { template, max_count: None },
             Step::PutCounter => Call::Put(vec![tuple!["counter", self.next_counter]]),
             Step::Record => Call::Record(Value::Int(entropy)),
+            Step::PollSuspension => Call::IsSuspendRequested,
             Step::Spawn(index) => {
                 Call::Spawn { name: format_process_name(index), command: vec!["child".into()] }
             }
@@ -132,6 +136,11 @@ impl Program {
             }
             Step::Finish => Call::Finish,
         }
+    }
+
+    /// Returns whether a checkpoint of `other` would restore this state.
+    pub fn has_state_of(&self, other: &Self) -> bool {
+        codec::encode(self) == codec::encode(other)
     }
 
     /// Returns whether the program is between two calls of a collective, where it cannot checkpoint.
@@ -182,6 +191,7 @@ impl Program {
         let value = if let CallOutput::Value(value) = output { Some(value) } else { None };
         self.result_hash = xxh3_64_with_seed(&codec::encode(&(tuples, value)), self.result_hash);
         self.call_count += 1;
+        self.must_suspend = value == Some(&Value::Bool(true));
         if let [Tuple(fields)] = tuples
             && let [_, Value::Int(counter)] = fields[..]
         {

@@ -115,8 +115,7 @@ impl Replay {
         }
         let expected = process.states.get(self.program.call_count);
         ensure!(
-            self.program.is_in_collective()
-                || expected.is_none_or(|expected| *expected == self.program),
+            expected.is_none_or(|expected| self.program.has_state_of(expected)),
             "P2: a read-only replay of process {index} got another result than the process"
         );
         let call = self.program.create_call(

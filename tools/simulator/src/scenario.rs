@@ -55,6 +55,8 @@ pub(crate) struct Workload {
     pub limits: SpaceLimits,
     /// Whether the operator resumes with a changed program, and then reverts it.
     pub has_program_changes: bool,
+    /// Whether a program polls for a suspension between its rounds, and then stops by itself.
+    pub has_cooperative_stops: bool,
 }
 
 /// The parameters of one run.
@@ -129,11 +131,13 @@ impl Scenario {
             checkpoint_format: choose(random, CheckpointFormat::ALL),
             limits: SpaceLimits { retention_limit_bytes, ..default_limits },
             has_program_changes,
+            has_cooperative_stops: random.u8(..3) == 0,
         };
+        let suspension_count =
+            self.fault_kinds.len() / if has_program_changes { 4 } else { 16 } + 1;
+        self.fault_kinds.extend(vec![FaultKind::SuspendJob; suspension_count]);
         if has_program_changes {
-            // The change needs a suspension, and the job makes no progress until it is reverted.
-            let suspension_count = self.fault_kinds.len() / 4 + 1;
-            self.fault_kinds.extend(vec![FaultKind::SuspendJob; suspension_count]);
+            // The job makes no progress until the change is reverted.
             (self.abort, self.lasting_fault) = (None, None);
             self.fault_phase_duration = Duration::from_secs(60);
         }

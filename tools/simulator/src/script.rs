@@ -44,6 +44,8 @@ pub(crate) enum Step {
     /// Puts the counter, one higher than the last that this worker took.
     PutCounter,
     Record,
+    /// Asks whether the job is suspending. If so, the program saves a final checkpoint and exits.
+    PollSuspension,
     /// Spawns the process with this index.
     Spawn(usize),
     /// The program replaces the operand with one that depends on its state.
@@ -106,8 +108,12 @@ pub(crate) fn generate_scripts(scenario: &Scenario) -> Vec<Script> {
             ],
         );
         add_round(&mut generator, round);
+        if scenario.workload.has_cooperative_stops {
+            (0..worker_count).for_each(|worker| generator.add(worker, Step::PollSuspension));
+        }
         while scenario.workload.has_collectives && generator.random.bool() {
-            generator.add_collective(scenario.workload.limits.retention_limit_bytes);
+            let quota_bytes = scenario.quota_bytes_per_log.unwrap_or(u64::MAX);
+            generator.add_collective(scenario.workload.limits.retention_limit_bytes.min(quota_bytes));
         }
     }
     generator.add(0, take_one(template!["counter", generator.increment_count]));
@@ -237,14 +243,14 @@ impl Generator {
     }
 
     /// A program cannot checkpoint within a collective, so all that one retains must fit into the
-    /// half of the retention limit that the schedule leaves.
-    fn add_collective(&mut self, retention_limit_bytes: u64) {
+    /// half of `limit_bytes` that the schedule leaves.
+    fn add_collective(&mut self, limit_bytes: u64) {
         let random = &mut self.random;
         // The groups differ in size, and overlap.
         let size = random.u32(2..=self.worker_count as u32);
         let is_affordable = |element_count: &u32| {
             let message_bytes = u64::from(*element_count) * 8 + COLLECTIVE_MESSAGE_OVERHEAD_BYTES;
-            2 * u64::from(size + 1) * message_bytes <= retention_limit_bytes / 2
+            2 * u64::from(size + 1) * message_bytes <= limit_bytes / 2
         };
         let element_counts = [1, 1, 1, 100, 100, SHARED_ELEMENT_COUNT];
         let Some(element_count) = Some(choose(random, element_counts)).filter(is_affordable) else {

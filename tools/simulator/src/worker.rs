@@ -174,6 +174,7 @@ impl Job {
         );
         options.space_settings = build_space_settings(&environment.scenario);
         options.assignment = assignment.map(Assignment::get_id);
+        options.worker = assignment.map(|assignment| assignment.process);
         options.standby = assignment.filter(|own| own.is_standby).map(Assignment::get_id);
         let min_period = assignment.and(environment.scenario.peer_checkpoint_period);
         options.peer_checkpoints = min_period.map(|min_period| PeerCheckpointConfig {
@@ -316,21 +317,29 @@ impl Job {
         let Execution { process_index, session, program, .. } = execution;
         let Environment { random, scenario, .. } = environment;
         let process = &mut self.processes[*process_index];
-        if !program.is_in_collective()
-            && (session.is_checkpoint_due(now) || random.f64() < scenario.checkpoint_probability)
+        if program.must_suspend && session.needs_promotion() {
+            return session.start_promotion(now).map_err(describe_refusal);
+        }
+        if program.must_suspend
+            || !program.is_in_collective()
+                && (session.is_checkpoint_due(now)
+                    || random.f64() < scenario.checkpoint_probability)
         {
             let bytes = program.encode_checkpoint(random, scenario);
             let checkpoint = describe_checkpoint(program.call_count, &bytes);
             self.history.record_event(now, index, HistoryEvent::Checkpoint(checkpoint));
-            let started = session.start_checkpoint(now, bytes, Durability::Eventual);
-            if let Ok(Some(id)) = started {
-                ensure!(
-                    !program.is_changed,
-                    "R26: changed process {process_index} saved a checkpoint"
-                );
-                execution.checkpoint_call_counts.insert(id, program.call_count);
+            let durability =
+                if program.must_suspend { Durability::Final } else { Durability::Eventual };
+            let started = session.start_checkpoint(now, bytes, durability);
+            execution
+                .checkpoint_call_counts
+                .extend(started.ok().flatten().map(|id| (id, program.call_count)));
+            if !program.is_changed {
                 let original = &mut process.original;
                 original.checkpointed_count = original.checkpointed_count.max(program.call_count);
+            }
+            if program.must_suspend {
+                return Ok(());
             }
         }
         if !program.is_changed {
@@ -348,9 +357,7 @@ impl Job {
         }
         let is_overlapped = scenario.workload.has_overlapped_exchanges
             && matches!(program.get_step(&process.script), Step::PutAndTakeEach(..));
-        session
-            .start_call(now, call)
-            .map_err(|error| Violation(format!("a call was refused: {error}")))?;
+        session.start_call(now, call).map_err(describe_refusal)?;
         if is_overlapped {
             environment.increment_count("overlapped exchange");
             session.set_computing(now, true);
@@ -415,11 +422,16 @@ impl Job {
                     process.finish.record_open(incarnation)?;
                     self.supervision.record_phase(index, WorkerPhase::Open);
                     if execution.next_call_at.is_none()
+                        && !execution.program.must_suspend
                         && matches!(execution.program.get_step(&process.script), Step::Finish)
                     {
                         process.finish.record_call(incarnation);
                         self.supervision.record_phase(index, WorkerPhase::Finishing);
                     }
+                }
+                // The promotion that precedes a final checkpoint has completed.
+                SessionEvent::CallCompleted(_) if execution.program.must_suspend => {
+                    execution.next_call_at = Some(environment.now);
                 }
                 SessionEvent::CallCompleted(output) => {
                     let program = &mut execution.program;
@@ -471,6 +483,10 @@ impl Job {
                     }
                 }
                 SessionEvent::CheckpointCommitted(id) => {
+                    ensure!(
+                        !execution.program.is_changed,
+                        "R26: changed process {process_index} committed a checkpoint"
+                    );
                     let mut call_counts = execution.checkpoint_call_counts.range(..=id);
                     let (_, &call_count) = call_counts.next_back().expect("the open adds an entry");
                     process.committed_call_count = process.committed_call_count.max(call_count);
@@ -481,6 +497,9 @@ impl Job {
                             self.supervision.check_replacement(environment, index)?
                         }
                         Error::AlreadyFinished { .. } if self.is_aborted => {}
+                        Error::Suspended { .. } if execution.program.must_suspend => {
+                            environment.increment_count("cooperative stop")
+                        }
                         Error::Divergence { .. } if execution.program.is_changed => {
                             environment.increment_count("changed program diverged");
                             if self.installed_version == InstalledVersion::Changed {
@@ -512,4 +531,8 @@ impl Job {
         }
         Ok(())
     }
+}
+
+fn describe_refusal(error: Error) -> Violation {
+    Violation(format!("a call was refused: {error}"))
 }

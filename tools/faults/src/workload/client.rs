@@ -1,6 +1,7 @@
 //! A process handle that records its calls, and the state that its checkpoints hold.
 
 use std::ops::Range;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -9,9 +10,15 @@ use serde::{Deserialize, Serialize};
 use tuplelog::{ANY, FieldType, OpenOptions, Pattern, Process, Value};
 use tuplelog_checker::HistoryFile;
 use tuplelog_checker::history::{Call, Checkpoint, Event, Outcome, Template, Tuple, Wait};
+use tuplelog_protocol::job::environment;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::checkpoint_format::CheckpointFormat;
 use super::collectives::run_collective;
+
+const PROMOTION_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// The tuples with this tag are small enough for the retention limit of the coupled job.
+pub const HALO_TAG: &str = "halo";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct State {
@@ -22,6 +29,8 @@ pub struct State {
     pub token: Option<Tuple>,
     /// The number of tuples that this process has in the archive.
     pub archived_count: u32,
+    /// The rounds that a process of the coupled job has begun.
+    pub round: u64,
 }
 
 pub struct Client<'a> {
@@ -31,6 +40,8 @@ pub struct Client<'a> {
     is_standby: bool,
     is_crash_requested: bool,
     pub state: State,
+    /// A changed program has another one, and so puts other tuples.
+    pub version: i64,
 }
 
 pub fn create_template(tag: &str, key: Option<i64>) -> Template {
@@ -40,8 +51,8 @@ pub fn create_template(tag: &str, key: Option<i64>) -> Template {
 impl<'a> Client<'a> {
     pub fn open(history: &'a mut HistoryFile, options: &OpenOptions, seed: u64) -> Result<Self> {
         let process = options.open()?;
-        let restored = process.restored_checkpoint();
-        let state = match restored {
+        let restored = CheckpointFormat::from_rank(&process).restore_state(&process)?;
+        let state = match &restored {
             // Padding follows the state.
             Some(bytes) => State::deserialize(&mut serde_json::Deserializer::from_slice(bytes))?,
             None => {
@@ -49,13 +60,16 @@ impl<'a> Client<'a> {
                 State { random_seed, ..State::default() }
             }
         };
-        let checkpoint = restored.map(|bytes| describe_checkpoint(&state, bytes));
+        let checkpoint = restored.map(|bytes| describe_checkpoint(&state, &bytes));
         let is_standby = process.is_standby();
         if is_standby {
             history.append_event(Event::Standby)?;
         }
         history.append_event(Event::Open { incarnation: process.incarnation().0, checkpoint })?;
-        Ok(Self { process, history, is_standby, is_crash_requested: false, state })
+        if is_standby {
+            watch_promotion(history.try_clone()?)?;
+        }
+        Ok(Self { process, history, is_standby, is_crash_requested: false, state, version: 0 })
     }
 
     /// Makes a standby crash soon after it invokes the call that promotes it.
@@ -78,17 +92,36 @@ impl<'a> Client<'a> {
         random.i64(range)
     }
 
+    pub fn create_tuple(&mut self, tag: &str, key: i64) -> Tuple {
+        let id = self.draw_number(0..i64::MAX) ^ self.version;
+        Tuple { tag: tag.into(), key, id, digest: compute_digest(&generate_payload(tag, id)) }
+    }
+
+    /// Puts `tuple` and takes a match of `template`, and computes for `duration` meanwhile.
+    pub fn run_overlapped_exchange(
+        &mut self,
+        tuple: Tuple,
+        template: Template,
+        duration: Duration,
+    ) -> Result<()> {
+        let exchange = |process: &mut Process| {
+            process.start_exchange(vec![convert_tuple(&tuple)], &[convert_template(&template)])?;
+            if !process.is_replaying() {
+                std::thread::sleep(duration);
+            }
+            describe_tuples(&process.wait_exchange()?)
+        };
+        let call = Call::PutAndTakeEach(vec![tuple.clone()], vec![template.clone()]);
+        self.record_call(call, exchange).map(drop)
+    }
+
     /// Puts one tuple for each of `keys`, and returns them.
     pub fn put_tuples(
         &mut self,
         tag: &str,
         keys: impl IntoIterator<Item = i64>,
     ) -> Result<Vec<Tuple>> {
-        let create_tuple = |key| {
-            let id = self.draw_number(0..i64::MAX);
-            Tuple { tag: tag.into(), key, id, digest: compute_digest(&generate_payload(id as u64)) }
-        };
-        let tuples: Vec<Tuple> = keys.into_iter().map(create_tuple).collect();
+        let tuples: Vec<Tuple> = keys.into_iter().map(|key| self.create_tuple(tag, key)).collect();
         self.run_call(Call::Put(tuples.clone()))?;
         Ok(tuples)
     }
@@ -136,22 +169,31 @@ impl<'a> Client<'a> {
         if fastrand::u32(..60) != 0 && !self.process.is_checkpoint_due() {
             return Ok(());
         }
-        let mut bytes = serde_json::to_vec(&self.state)?;
-        bytes.extend(generate_bytes(
-            match fastrand::u32(..50) {
-                0 => 5 << 20,
-                1..10 => 100 << 10,
-                _ => 0,
-            },
-            self.state.random_seed,
-        ));
-        self.history.append_event(Event::Checkpoint(describe_checkpoint(&self.state, &bytes)))?;
-        if self.process.is_replaying() || fastrand::bool() {
-            return Ok(self.process.checkpoint(bytes)?);
+        let padding_length = match fastrand::u32(..50) {
+            0 => 5 << 20,
+            1..10 => 100 << 10,
+            _ => 0,
+        };
+        self.save_checkpoint(padding_length, fastrand::bool())
+    }
+
+    /// The padding slows the flush, so that the process often waits at its retention limit.
+    pub fn checkpoint_if_due(&mut self) -> Result<()> {
+        if self.process.is_checkpoint_due() {
+            self.save_checkpoint(300 << 10, false)
+        } else {
+            Ok(())
         }
-        self.process.checkpoint_and_wait(bytes)?;
+    }
+
+    pub fn save_checkpoint(&mut self, padding_length: usize, waits: bool) -> Result<()> {
+        let mut bytes = serde_json::to_vec(&self.state)?;
+        bytes.extend(generate_bytes(padding_length, self.state.random_seed));
+        self.history.append_event(Event::Checkpoint(describe_checkpoint(&self.state, &bytes)))?;
+        let waits = waits && !self.process.is_replaying();
+        CheckpointFormat::from_rank(&self.process).save_state(&mut self.process, bytes, waits)?;
         // A promotion may have found more calls to replay, and then nothing was saved.
-        if self.process.is_replaying() {
+        if !waits || self.process.is_replaying() {
             return Ok(());
         }
         self.record_completion(Event::CheckpointCommitted)
@@ -164,6 +206,19 @@ impl<'a> Client<'a> {
         }
         Ok(self.history.append_event(event)?)
     }
+}
+
+/// Records the promotion when the client removes the file of the standby. The call that causes the
+/// promotion may wait for a tuple long after that.
+fn watch_promotion(mut history: HistoryFile) -> Result<()> {
+    let path = std::env::var_os(environment::STANDBY_FILE).context(environment::STANDBY_FILE)?;
+    std::thread::spawn(move || {
+        while Path::new(&path).exists() {
+            std::thread::sleep(PROMOTION_POLL_INTERVAL);
+        }
+        history.append_event(Event::PromotionCommitted)
+    });
+    Ok(())
 }
 
 /// Kills this process after 0.1 to 51 ms, which spans the steps of a promotion at any load.
@@ -218,13 +273,23 @@ fn execute_call(process: &mut Process, call: &Call) -> Result<Outcome> {
         },
         Call::Finish => return Ok(process.finish().map(|()| Outcome::Done)?),
         Call::Collective(collective) => return run_collective(process, collective),
+        Call::IsSuspendRequested => unreachable!("no worker stops cooperatively"),
         Call::Spawn(_) => unreachable!("`spawn_process` has the command"),
     };
+    describe_tuples(&tuples)
+}
+
+fn describe_tuples(tuples: &[tuplelog::Tuple]) -> Result<Outcome> {
     tuples.iter().map(describe_tuple).collect::<Result<_>>().map(Outcome::Tuples)
 }
 
 fn convert_tuple(tuple: &Tuple) -> tuplelog::Tuple {
-    tuplelog::tuple![tuple.tag.as_str(), tuple.key, tuple.id, generate_payload(tuple.id as u64)]
+    tuplelog::tuple![
+        tuple.tag.as_str(),
+        tuple.key,
+        tuple.id,
+        generate_payload(&tuple.tag, tuple.id)
+    ]
 }
 
 fn convert_template(template: &Template) -> tuplelog::Template {
@@ -250,9 +315,11 @@ fn describe_checkpoint(state: &State, bytes: &[u8]) -> Checkpoint {
 }
 
 /// Most payloads are inline, 3% are one chunk, and one in 2,000 is two chunks.
-fn generate_payload(seed: u64) -> Vec<u8> {
+fn generate_payload(tag: &str, id: i64) -> Vec<u8> {
+    let seed = id as u64;
     let mut random = fastrand::Rng::with_seed(seed);
     let length = match random.u32(..2000) {
+        _ if tag == HALO_TAG => random.usize(..40 << 10),
         0 => 5 << 20,
         1..60 => random.usize(30 << 10..200 << 10),
         _ => random.usize(..2 << 10),

@@ -2,12 +2,15 @@
 //!
 //! Rank 0 is the auditor, the next [`RESPONDER_COUNT`] ranks answer requests, and the others run
 //! random steps until the stop file exists. No process can wait forever in a correct system; each
-//! step says why.
+//! step says why. A second job is [`coupled`].
 
+mod checkpoint_format;
 mod client;
 mod collectives;
+pub mod coupled;
 mod steps;
 
+use std::fs;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
@@ -19,6 +22,7 @@ use tuplelog_protocol::job::environment;
 
 use self::client::{Client, create_template};
 use crate::clock::get_time_ns;
+use crate::job::COUPLED_NAME;
 use crate::network::get_worker_address;
 
 const RESPONDER_COUNT: u32 = 2;
@@ -68,13 +72,21 @@ pub fn run_worker(options: &WorkerOptions) -> Result<()> {
         ensure!(!failure_path.exists(), "{failure_path:?} exists");
         open_options = open_options.source_ip(get_worker_address(address).into());
     }
-    let mut history = HistoryFile::create(&options.history_directory, &process, get_time_ns)?;
+    let change_path = coupled::get_change_path(&options.history_directory);
+    let (is_coupled, is_changed) = (process.starts_with(COUPLED_NAME), change_path.exists());
+    // The checker reads no subdirectory.
+    let directory = options.history_directory.join(if is_changed { "changed-program" } else { "" });
+    fs::create_dir_all(&directory)?;
+    let mut history = HistoryFile::create(&directory, &process, get_time_ns)?;
     history.append_event(Event::Start { process, machine })?;
     let result = Client::open(&mut history, &open_options, options.seed).and_then(|mut client| {
         if get_promotion_crash_path(&options.history_directory).exists() {
             client.request_promotion_crash();
         }
-        run_role(&mut client, options)?;
+        match is_coupled {
+            true => coupled::run_rounds(&mut client, options, is_changed)?,
+            false => run_role(&mut client, options)?,
+        }
         client.run_call(Call::Finish).map(drop)
     });
     if let Err(error) = &result {

@@ -1,0 +1,77 @@
+//! The faults of links and processors that servers and worker machines have in common.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tuplelog_local::{Node, NodeRole, Signal};
+
+use crate::injector::Injector;
+use crate::network::get_worker_address;
+
+const STUTTER_PAUSE: Duration = Duration::from_millis(450);
+const STUTTER_RUN: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Impairment {
+    /// The percentage of the packets from and to the machine that are lost.
+    Loss(u32),
+    /// Packets of more than 1,500 bytes are dropped.
+    SmallMtu,
+    /// Each direction carries 2 Mbit/s.
+    Throttle,
+    /// The programs are stopped for 450 ms of every 500.
+    Stutter,
+    /// The links to more than half of the servers drop everything.
+    CutLinks,
+}
+
+impl Impairment {
+    pub const ALL: [Self; 7] = {
+        use Impairment::*;
+        [Loss(3), Loss(25), Loss(60), SmallMtu, Throttle, Stutter, CutLinks]
+    };
+}
+
+impl Injector<'_> {
+    /// Applies each impairment to its node, and returns at `end`. The caller heals the links.
+    pub fn impair_nodes(&self, impairments: &[(&Node, Impairment)], end: Instant) -> Result<()> {
+        for &(node, impairment) in impairments {
+            let expression = match impairment {
+                Impairment::Loss(percentage) => format!("numgen random mod 100 < {percentage}"),
+                Impairment::SmallMtu => "meta length > 1500".into(),
+                // A packet on the loopback device has up to 64 KiB.
+                Impairment::Throttle => "limit rate over 250 kbytes/second burst 128 kbytes".into(),
+                Impairment::Stutter => continue,
+                Impairment::CutLinks => {
+                    let servers = self.list_nodes(NodeRole::Server);
+                    let others = servers.iter().map(|server| server.ip).filter(|ip| *ip != node.ip);
+                    let cut_addresses: Vec<_> = others.take(servers.len() / 2 + 1).collect();
+                    self.partition_nodes(&[node.ip], &cut_addresses)?;
+                    continue;
+                }
+            };
+            self.network.drop_packets_both_ways(node.ip, &expression)?;
+            if node.role == NodeRole::Agent {
+                self.network.drop_packets_both_ways(get_worker_address(node.ip), &expression)?;
+            }
+        }
+        let stuttering = impairments.iter().filter(|(_, own)| *own == Impairment::Stutter);
+        let nodes: Vec<_> = stuttering.map(|(node, _)| *node).collect();
+        while Instant::now() < end {
+            let mut workers = Vec::new();
+            for node in &nodes {
+                self.cluster.pause_node(&node.name)?;
+                if node.role == NodeRole::Agent {
+                    workers.extend(self.cluster.list_workers(&node.name)?);
+                }
+            }
+            workers.iter().for_each(|worker| worker.handle.send_signal(Signal::STOP));
+            sleep(STUTTER_PAUSE);
+            workers.iter().for_each(|worker| worker.handle.send_signal(Signal::CONT));
+            nodes.iter().try_for_each(|node| self.cluster.resume_node(&node.name))?;
+            sleep(STUTTER_RUN);
+        }
+        Ok(())
+    }
+}
