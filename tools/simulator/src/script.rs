@@ -113,7 +113,8 @@ pub(crate) fn generate_scripts(scenario: &Scenario) -> Vec<Script> {
         }
         while scenario.workload.has_collectives && generator.random.bool() {
             let quota_bytes = scenario.quota_bytes_per_log.unwrap_or(u64::MAX);
-            generator.add_collective(scenario.workload.limits.retention_limit_bytes.min(quota_bytes));
+            generator
+                .add_collective(scenario.workload.limits.retention_limit_bytes.min(quota_bytes));
         }
     }
     generator.add(0, take_one(template!["counter", generator.increment_count]));

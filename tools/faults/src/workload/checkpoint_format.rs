@@ -30,13 +30,17 @@ impl CheckpointFormat {
             Self::File => {
                 let path = std::env::temp_dir().join(format!("restart-{}", std::process::id()));
                 fs::write(&path, state)?;
-                return Ok(match waits {
-                    true => process.checkpoint_file_and_wait(path)?,
-                    false => process.checkpoint_file(path)?,
-                });
+                let result = if waits {
+                    process.checkpoint_file_and_wait(path)
+                } else {
+                    process.checkpoint_file(path)
+                };
+                return Ok(result?);
             }
         };
-        Ok(if waits { process.checkpoint_and_wait(data)? } else { process.checkpoint(data)? })
+        let result =
+            if waits { process.checkpoint_and_wait(data) } else { process.checkpoint(data) };
+        Ok(result?)
     }
 
     pub fn restore_state(self, process: &Process) -> Result<Option<Bytes>> {

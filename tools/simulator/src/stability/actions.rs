@@ -1,14 +1,17 @@
 //! What the cluster does by itself, as its status and its traffic show it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::ShardPlacement;
 use tuplelog_protocol::ids::{ShardKind, StoreId};
-use tuplelog_protocol::inspect::{ClusterStatus, ServerState};
+use tuplelog_protocol::inspect::ClusterStatus;
 
 use super::impairments::Host;
 use crate::world::World;
+
+/// A server may have been silent for this long when the operator sees that it is down.
+const MAX_DETECTION_TIME: Duration = Duration::from_secs(4);
 
 /// The bytes of the messages that the invariants are about.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -35,7 +38,8 @@ pub(super) struct ActionLog {
     pub last_action: (Instant, &'static str),
     /// Every host that has been blamed, with the first cause.
     pub blamed_hosts: BTreeMap<Host, String>,
-    /// The servers that the cluster has given up.
+    down_since: BTreeMap<usize, Instant>,
+    /// The servers that have been silent for the repair delay.
     pub lost_servers: BTreeSet<usize>,
     /// The fewest chunk replicas that each server has had.
     pub min_replica_counts: BTreeMap<usize, usize>,
@@ -48,6 +52,7 @@ impl ActionLog {
             snapshot: Snapshot::default(),
             last_action: start,
             blamed_hosts: BTreeMap::new(),
+            down_since: BTreeMap::new(),
             lost_servers: BTreeSet::new(),
             min_replica_counts: BTreeMap::new(),
         };
@@ -85,7 +90,14 @@ impl ActionLog {
         }
         for server in &status.servers {
             let index = environment.stores[&server.descriptor.store];
-            self.lost_servers.extend((server.state == ServerState::Lost).then_some(index));
+            if server.is_up {
+                self.down_since.remove(&index);
+                continue;
+            }
+            let down_since = *self.down_since.entry(index).or_insert(environment.now);
+            if environment.now - down_since + MAX_DETECTION_TIME >= status.settings.repair_delay {
+                self.lost_servers.insert(index);
+            }
         }
         for (index, server) in world.servers.iter().enumerate() {
             let replica_count = count_chunk_replicas(status, server.disk.store);
