@@ -203,6 +203,13 @@ impl Admin {
         jobs.max_by_key(|job| job.id).ok_or_else(|| AdminError::NoJob(space.into()))
     }
 
+    /// Gives the stopped `job` the launches and supervision settings of `spec`, unless it has changed since
+    /// it was read. Returns what it has afterwards.
+    pub async fn update_job(&self, job: &JobSummary, spec: JobSpec) -> Result<JobSpec> {
+        let request = ControlRequest::UpdateJob { job: job.id, revision: job.revision, spec };
+        Ok(request_variant!(self, request => JobSpec)?)
+    }
+
     /// Changes `job` on the control shard; see [`Self::propagate_job_stop`] for the other shards.
     /// If another operator has changed it since it was read, `change` follows that change.
     pub async fn change_job(&self, job: &JobSummary, change: JobChange) -> Result<JobSummary> {
@@ -215,6 +222,7 @@ impl Admin {
                 JobChange::Resume | JobChange::UnverifiedResume => {
                     current.state == JobState::Running
                 }
+                JobChange::ResumeAcceptingDivergence => current.revision == revision + 1,
                 JobChange::Cancel => current.state == JobState::Cancelled,
             };
             if is_in_effect || current.state == JobState::Finished || current.revision == revision {

@@ -16,7 +16,7 @@ use tuplelog_transport::config_value::{self, deserialize_path};
 use crate::space_options::{LimitOptions, SpaceOptions};
 
 /// Workers get these from `run`, so that they find the programs and libraries of its caller.
-const SEARCH_PATH_VARIABLES: [&str; 3] = ["PATH", "LD_LIBRARY_PATH", "PYTHONPATH"];
+pub const SEARCH_PATH_VARIABLES: [&str; 3] = ["PATH", "LD_LIBRARY_PATH", "PYTHONPATH"];
 
 /// A job file. Its paths are relative to its own directory.
 #[derive(Debug, Default, Deserialize)]
@@ -113,10 +113,7 @@ impl JobFile {
 impl Group {
     fn build_launch(&self, overrides: &[(String, String)]) -> anyhow::Result<Launch> {
         ensure!(!self.command.is_empty(), "command is empty; list the program and its arguments");
-        let search_paths = SEARCH_PATH_VARIABLES.into_iter();
-        let mut environment: BTreeMap<String, String> = search_paths
-            .filter_map(|name| Some((name.into(), std::env::var(name).ok()?)))
-            .collect();
+        let mut environment: BTreeMap<String, String> = list_search_paths().collect();
         environment.extend(self.environment.clone());
         environment.extend(overrides.iter().cloned());
         for name in environment.keys() {
@@ -128,6 +125,33 @@ impl Group {
             working_directory: Some(convert_path(&self.working_directory)?),
         })
     }
+}
+
+/// Iterates over the search paths that this process has.
+pub fn list_search_paths() -> impl Iterator<Item = (String, String)> {
+    let names = SEARCH_PATH_VARIABLES.into_iter();
+    names.filter_map(|name| Some((name.into(), std::env::var(name).ok()?)))
+}
+
+/// Returns the variables that the values of `--env` select, in order.
+pub fn resolve_variables(arguments: &[String]) -> anyhow::Result<Vec<(String, String)>> {
+    let copy_variable = |name: &str| -> anyhow::Result<_> {
+        Ok((name.into(), std::env::var(name).with_context(|| format!("--env {name:?}"))?))
+    };
+    let mut variables = Vec::new();
+    for argument in arguments {
+        if let Some((name, value)) = argument.split_once('=') {
+            variables.push((name.into(), value.into()));
+        } else if let Some(prefix) = argument.strip_suffix('*') {
+            let names = std::env::vars_os().filter_map(|(name, _)| name.into_string().ok());
+            for name in names.filter(|name| name.starts_with(prefix)) {
+                variables.push(copy_variable(&name)?);
+            }
+        } else {
+            variables.push(copy_variable(argument)?);
+        }
+    }
+    Ok(variables)
 }
 
 /// Returns `path` as an absolute path in UTF-8, which is how jobs hold paths.

@@ -7,6 +7,7 @@ mod job_comparison;
 mod job_file;
 mod job_monitor;
 mod job_reference;
+mod job_update;
 mod output_directory;
 mod payloads;
 mod replay;

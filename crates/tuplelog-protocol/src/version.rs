@@ -10,4 +10,4 @@ pub const CONTROL_FORMAT_VERSION: u8 = 3;
 pub const TUPLE_FORMAT_VERSION: u8 = 3;
 
 /// The format in which a chunk shard writes its commands and snapshots.
-pub const CHUNK_FORMAT_VERSION: u8 = 1;
+pub const CHUNK_FORMAT_VERSION: u8 = 2;

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use tuplelog_protocol::call::{
     Call, CallHeader, NewTuple, Operation, Revocation, Selector, TupleBody,
 };
-use tuplelog_protocol::chunk::{ChunkOwner, ChunkedValue, StoreChunk};
+use tuplelog_protocol::chunk::{ChunkOwner, ChunkedValue, DiscardChunks, StoreChunk};
 use tuplelog_protocol::ids::ShardKind;
 use tuplelog_protocol::limits::{
     CHUNK_BYTES, MAX_CALL_PART_COUNT, MAX_CHECKPOINT_BYTES, MAX_INLINE_BYTES, MAX_PAGE_LENGTH,
@@ -58,8 +58,8 @@ pub(crate) fn validate_store(request: &StoreChunk) -> Result<(), Refusal> {
     let StoreChunk { header, chunk, payload } = request;
     require_range("the length of a chunk", payload.0.len(), 1..=CHUNK_BYTES)?;
     let (is_own_chunk, max_length) = match chunk.owner {
-        ChunkOwner::Put { sequence, .. } => (sequence == header.sequence, MAX_ENCODED_TUPLE_BYTES),
         ChunkOwner::Checkpoint(id) => (id.incarnation == header.incarnation, MAX_CHECKPOINT_BYTES),
+        owner => (is_own_put(header, owner), MAX_ENCODED_TUPLE_BYTES),
     };
     if !is_own_chunk || chunk.process != header.process {
         return Err(Refusal::Invalid(format!("{chunk:?} does not belong to {header:?}")));
@@ -69,6 +69,17 @@ pub(crate) fn validate_store(request: &StoreChunk) -> Result<(), Refusal> {
         chunk.part.into(),
         0..=(max_length - 1) / CHUNK_BYTES as u64,
     )
+}
+
+pub(crate) fn validate_discard(
+    DiscardChunks { indexes, .. }: &DiscardChunks,
+) -> Result<(), Refusal> {
+    check_part_count(indexes.len())?;
+    require(indexes.is_sorted(), || "the indexes of a discard must be in ascending order".into())
+}
+
+fn is_own_put(header: &CallHeader, owner: ChunkOwner) -> bool {
+    owner.get_put().is_some_and(|put| put.belongs_to(header))
 }
 
 fn validate_put(header: &CallHeader, tuples: &[NewTuple]) -> Result<(), Refusal> {
@@ -85,9 +96,7 @@ fn validate_put(header: &CallHeader, tuples: &[NewTuple]) -> Result<(), Refusal>
 
 /// Freeing a tuple releases the chunks that it names, so they must be those of its own put.
 fn validate_chunked_tuple(header: &CallHeader, value: &ChunkedValue) -> Result<(), Refusal> {
-    let is_own_put =
-        matches!(value.owner, ChunkOwner::Put { sequence, .. } if sequence == header.sequence);
-    if !is_own_put || value.process != header.process {
+    if !is_own_put(header, value.owner) || value.process != header.process {
         return Err(Refusal::Invalid(format!("{value:?} does not belong to {header:?}")));
     }
     require_range("the length of a chunked tuple", value.length, 1..=MAX_ENCODED_TUPLE_BYTES)?;

@@ -118,6 +118,11 @@ impl Error {
 pub enum DivergenceCause {
     #[error("a call or its arguments differ")]
     DifferentCall,
+    #[error(
+        "only floats, bytes or arrays that it puts differ (`tuplelog job resume \
+         --accept-divergence` continues with the tuples that were first put)"
+    )]
+    DifferentContents,
     #[error("the log has no outcome for the last of these calls")]
     MissingDeterminant,
     #[error("the logged call timed out, but the call now has no timeout")]

@@ -202,14 +202,15 @@ impl Executor {
         expectation: Expectation,
     ) -> Result<(), Error> {
         let step = self.later_steps.pop_front().expect("the caller has seen the step");
-        let mut call = step.extend_chain(self.last_call, &mut self.hash_buffer);
+        let is_format_2 = self.log.is_format_2_call(self.last_call.sequence.next());
+        let mut call = step.extend_chain(self.last_call, is_format_2, &mut self.hash_buffer);
         if self.is_aborting {
             call.call_hash = self.attempt_hash;
         }
         let action = if self.has_completed_frontier() {
-            ReplayAction::Execute
+            ReplayAction::Execute(None)
         } else {
-            self.log.check_call(context, &mut self.fetcher, call, &step)?
+            self.log.check_call(context, &mut self.fetcher, &mut call, &step)?
         };
         let (live, unfetched_count) = match action {
             ReplayAction::Replay { match_count } if match_count < expectation.min_match_count => {
@@ -217,15 +218,16 @@ impl Executor {
                 return Err(self.log.report_divergence(context, call.sequence, cause));
             }
             ReplayAction::Replay { match_count } => (None, match_count),
-            ReplayAction::Execute if context.is_standby() => {
+            ReplayAction::Execute(_) if context.is_standby() => {
                 self.later_steps.push_front(step);
                 self.needs_promotion = true;
                 return Ok(());
             }
-            ReplayAction::Execute => {
+            ReplayAction::Execute(reached_shards) => {
                 self.check_writable(context)?;
                 let header = context.create_header(call);
-                (Some(LiveStep::start(context, &mut self.watches, &self.space, header, step)), 0)
+                let Self { watches, space, .. } = self;
+                (Some(LiveStep::start(context, watches, space, header, step, reached_shards)), 0)
             }
         };
         self.current = Some(CurrentStep { call, expectation, live, unfetched_count });

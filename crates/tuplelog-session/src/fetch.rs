@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_protocol::call::{Determinant, DeterminantPosition, Match, MatchBody};
-use tuplelog_protocol::chunk::{ChunkId, ChunkOwner, ChunkedValue};
+use tuplelog_protocol::chunk::{ChunkId, ChunkedValue};
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::ids::{Digest, ShardId, TupleId};
 use tuplelog_protocol::limits::{CHUNK_BYTES, MAX_PAGE_LENGTH};
@@ -125,11 +125,11 @@ impl Fetcher {
                         length: length as usize,
                     });
                 }
-                MatchBody::Chunked(value) => match value.owner {
-                    ChunkOwner::Put { digest, .. } => self.push_chunked(&value, digest),
-                    // No tuple has such an owner, so the verification will fail.
-                    ChunkOwner::Checkpoint(_) => self.push_chunked(&value, Digest([0; 16])),
-                },
+                MatchBody::Chunked(value) => {
+                    // No tuple has a checkpoint as its owner, so that verification would fail.
+                    let digest = value.owner.get_put().map_or(Digest([0; 16]), |put| put.digest);
+                    self.push_chunked(&value, digest);
+                }
             }
         }
         if offset < end {

@@ -27,6 +27,9 @@ pub(crate) struct GatheredLog {
     /// The last call on each shard, the control shard included (R15).
     pub rows: BTreeMap<ShardId, LastCall>,
     pub determinants: Vec<(ShardId, Determinant)>,
+    /// As in [`Opened`].
+    pub last_format_2_call: Option<Sequence>,
+    pub accepts_divergence: bool,
 }
 
 impl GatheredLog {
@@ -73,6 +76,8 @@ impl Gather {
                 restore_point,
                 rows: BTreeMap::from([(ShardId::CONTROL, opened.last_call)]),
                 determinants: Vec::new(),
+                last_format_2_call: opened.last_format_2_call,
+                accepts_divergence: opened.accepts_divergence,
             },
             trim_point,
             round: if context.is_read_only() { Round::ReadRows } else { Round::Fence },

@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 use tuplelog_protocol::call::{
     Batch, Call, CallHeader, Determinant, NewTuple, Operation, Selector, TupleBody,
 };
-use tuplelog_protocol::chunk::{ChunkOwner, ChunkedValue};
+use tuplelog_protocol::chunk::{ChunkedValue, DiscardChunks, PutOwner};
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::control::ControlRequest;
-use tuplelog_protocol::ids::{Digest, ShardId};
+use tuplelog_protocol::ids::{Digest, Incarnation, ShardId, ShardKind};
 use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::space::Space;
 
@@ -39,6 +39,8 @@ enum StepPhase {
 pub(crate) struct LiveStep {
     header: CallHeader,
     home_shard: ShardId,
+    /// For the frontier call, the shards whose rows are at that call.
+    reached_shards: Option<Vec<ShardId>>,
     phase: Option<Box<StepPhase>>,
     pending_part_count: usize,
     determinants: Routed<Determinant>,
@@ -51,10 +53,12 @@ impl LiveStep {
         space: &Space,
         header: CallHeader,
         step: Step,
+        reached_shards: Option<Vec<ShardId>>,
     ) -> Self {
         let mut live = Self {
             header,
             home_shard: space.get_home_shard(header.process),
+            reached_shards,
             phase: None,
             pending_part_count: 0,
             determinants: Routed::new(),
@@ -91,6 +95,9 @@ impl LiveStep {
     }
 
     /// Starts a put, whose parts also wait for `selectors`.
+    ///
+    /// The contents of a frontier put may differ from the logged ones. So it stores chunks only for the
+    /// tuples that their shards lack, and frees the earlier chunks of those (R25).
     fn start_put(
         &mut self,
         context: &mut Context,
@@ -99,13 +106,20 @@ impl LiveStep {
         selectors: Routed<Selector>,
     ) {
         let CallHeader { process, sequence, .. } = self.header;
+        let incarnation =
+            if self.reached_shards.is_some() { self.header.incarnation } else { Incarnation(0) };
+        let reached_shards = self.reached_shards.take().unwrap_or_default();
+        self.discard_earlier_chunks(context, &tuples, &reached_shards);
         let mut upload = Upload::default();
         let encode = |(index, (shard, planned)): (u32, (ShardId, PlannedTuple))| {
             let data = planned.tuple.encode();
             let body = if planned.is_chunked {
-                let owner = ChunkOwner::Put { sequence, index, digest: Digest::compute(&data) };
+                let digest = Digest::compute(&data);
+                let owner = PutOwner { sequence, incarnation, index, digest }.into();
                 let value = ChunkedValue { process, owner, length: data.len() as u64, shard_count };
-                upload.add_value(self.header, &value, &data);
+                if !reached_shards.contains(&shard) {
+                    upload.add_value(self.header, &value, &data);
+                }
                 TupleBody::Chunked(Box::new(value))
             } else {
                 TupleBody::Inline(Payload(data))
@@ -115,10 +129,30 @@ impl LiveStep {
         let tuples: Routed<_> = (0..).zip(tuples).map(encode).collect();
         let length = tuples.iter().map(|(_, tuple)| tuple.body.get_length()).sum();
         context.backpressure.start_put(length);
-        if upload.is_complete() {
+        if upload.is_complete() && self.pending_part_count == 0 {
             self.send_keyed_parts(context, tuples, selectors);
         } else {
             self.phase = Some(Box::new(StepPhase::Upload { upload, tuples, selectors }));
+        }
+    }
+
+    /// This precedes every part. Once a tuple shard has one, no later incarnation would do it.
+    fn discard_earlier_chunks(
+        &mut self,
+        context: &mut Context,
+        tuples: &[(ShardId, PlannedTuple)],
+        reached_shards: &[ShardId],
+    ) {
+        for &chunk_shard in reached_shards.iter().filter(|shard| shard.kind == ShardKind::Chunk) {
+            let missing =
+                (0..).zip(tuples).filter(|(_, (shard, _))| !reached_shards.contains(shard));
+            let indexes: Vec<u32> = missing.map(|(index, _)| index).collect();
+            if !indexes.is_empty() {
+                self.pending_part_count += 1;
+                let request =
+                    Request::DiscardChunks(DiscardChunks { header: self.header, indexes });
+                context.send(chunk_shard, request, Purpose::Step(StepRequest::Part));
+            }
         }
     }
 
@@ -221,7 +255,7 @@ impl LiveStep {
             None => return context.claim_space(&[]),
             Some(StepPhase::Upload { upload, tuples, selectors }) => {
                 upload.fill_window(context);
-                if !upload.is_complete() {
+                if !upload.is_complete() || self.pending_part_count > 0 {
                     return context.claim_space(tuples);
                 }
                 context.cancel_demand_queries();

@@ -28,8 +28,8 @@ struct LoggedOutcome {
 pub(crate) enum ReplayAction {
     /// Skip it. The next `match_count` payloads of the fetcher are its result.
     Replay { match_count: u64 },
-    /// Send it. If it is the frontier call, the shards drop the parts that they already have.
-    Execute,
+    /// Send it. For the frontier call, these are the shards that have a part, which they drop.
+    Execute(Option<Vec<ShardId>>),
 }
 
 /// The part of the log that the program has yet to repeat.
@@ -38,6 +38,9 @@ pub(crate) struct ReplayLog {
     frontier: Sequence,
     /// The last call whose hash was compared. A put is compared only by a later row or determinant.
     verified_sequence: Sequence,
+    /// The last call that has the single hash chain of control format 2.
+    last_format_2_call: Sequence,
+    accepts_divergence: bool,
     rows: VecDeque<(ShardId, LastCall)>,
     outcomes: VecDeque<LoggedOutcome>,
     /// These are not prefetched, because the frontier call may have others that are still to come.
@@ -48,7 +51,13 @@ impl ReplayLog {
     /// Orders the gathered log, and queues its payloads in `fetcher`.
     pub fn new(log: GatheredLog, fetcher: &mut Fetcher) -> Self {
         let frontier = log.get_frontier();
-        let GatheredLog { restore_point, rows, mut determinants } = log;
+        let GatheredLog {
+            restore_point,
+            rows,
+            mut determinants,
+            last_format_2_call,
+            accepts_divergence,
+        } = log;
         let mut rows = Vec::from_iter(rows);
         rows.retain(|(_, row)| row.sequence > restore_point.sequence);
         rows.sort_by_key(|(_, row)| row.sequence);
@@ -65,11 +74,29 @@ impl ReplayLog {
         let frontier_determinants = determinants.split_off(completed_count);
         fetcher.push_determinants(determinants);
         let verified_sequence = restore_point.sequence;
-        Self { frontier, verified_sequence, rows: rows.into(), outcomes, frontier_determinants }
+        Self {
+            frontier,
+            verified_sequence,
+            last_format_2_call: last_format_2_call.unwrap_or(frontier),
+            accepts_divergence,
+            rows: rows.into(),
+            outcomes,
+            frontier_determinants,
+        }
     }
 
     pub fn frontier(&self) -> Sequence {
         self.frontier
+    }
+
+    pub fn is_format_2_call(&self, sequence: Sequence) -> bool {
+        sequence <= self.last_format_2_call
+    }
+
+    fn matches_hash(&self, call: LastCall, logged_hash: CallHash) -> bool {
+        let may_differ = self.accepts_divergence && !self.is_format_2_call(call.sequence);
+        call.call_hash == logged_hash
+            || (may_differ && call.call_hash.has_same_structure(logged_hash))
     }
 
     /// Drops the calls between `start` and the abort of an attempt that began there, if the log has
@@ -79,18 +106,19 @@ impl ReplayLog {
     pub fn skip_aborted_calls(&mut self, start: LastCall) -> Option<(Sequence, u64)> {
         let index = (self.outcomes.iter())
             .take_while(|outcome| outcome.sequence.0 <= start.sequence.0 + MAX_ATTEMPT_CALL_COUNT)
-            .position(|outcome| outcome.call_hash == start.call_hash)?;
+            .position(|outcome| self.matches_hash(start, outcome.call_hash))?;
         let sequence = self.outcomes[index].sequence;
         self.rows.retain(|(_, row)| row.sequence >= sequence);
         Some((sequence, self.outcomes.drain(..index).map(|outcome| outcome.match_count).sum()))
     }
 
     /// Compares `call`, which is the identity of `step` and is not past the frontier, with the log.
+    /// It adopts the logged hash, which the shards expect of the frontier call (R25).
     pub fn check_call(
         &mut self,
         context: &Context,
         fetcher: &mut Fetcher,
-        call: LastCall,
+        call: &mut LastCall,
         step: &Step,
     ) -> Result<ReplayAction, Error> {
         let mut reached_shards = Vec::new();
@@ -133,20 +161,23 @@ impl ReplayLog {
             fetcher.push_determinants(determinants);
             return Ok(ReplayAction::Replay { match_count });
         }
-        Ok(ReplayAction::Execute)
+        Ok(ReplayAction::Execute(Some(reached_shards)))
     }
 
     fn compare_hash(
         &mut self,
         context: &Context,
-        call: LastCall,
+        call: &mut LastCall,
         logged_hash: CallHash,
     ) -> Result<(), Error> {
-        if logged_hash != call.call_hash {
-            let cause = DivergenceCause::DifferentCall;
+        if !self.matches_hash(*call, logged_hash) {
+            let cause = match call.call_hash.has_same_structure(logged_hash) {
+                true => DivergenceCause::DifferentContents,
+                false => DivergenceCause::DifferentCall,
+            };
             return Err(self.report_divergence(context, call.sequence, cause));
         }
-        self.verified_sequence = call.sequence;
+        (self.verified_sequence, call.call_hash) = (call.sequence, logged_hash);
         Ok(())
     }
 

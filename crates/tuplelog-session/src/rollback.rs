@@ -105,6 +105,8 @@ fn is_write(body: &ClientMessageBody) -> bool {
         ClientMessageBody::Shard(_, Request::Control(request)) => matches!(
             **request,
             ControlRequest::CommitCheckpoint { .. }
+                | ControlRequest::CommitDeferredCheckpoint { .. }
+                | ControlRequest::CommitFinalCheckpoint { .. }
                 | ControlRequest::Spawn { .. }
                 | ControlRequest::Finish { .. }
         ),
@@ -113,6 +115,7 @@ fn is_write(body: &ClientMessageBody) -> bool {
                 request,
                 Request::Call(_)
                     | Request::ClaimedPut(..)
+                    | Request::DiscardChunks(_)
                     | Request::StoreChunk(_)
                     | Request::FlushChunk(..)
             )

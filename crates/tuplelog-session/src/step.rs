@@ -5,12 +5,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tuplelog_protocol::call::{Access, LastCall, Selector};
+use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{CallHash, ShardId};
 use tuplelog_protocol::key::TupleKey;
 use tuplelog_protocol::space::Candidates;
 use tuplelog_protocol::tuple::Tuple;
 use tuplelog_protocol::value::Value;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The parts of a step, each with its shard. Most steps have one.
 pub(crate) type Routed<T> = SmallVec<[(ShardId, T); 1]>;
@@ -116,8 +117,35 @@ impl Step {
     /// Returns the identity of this step when it follows `previous`. `buffer` is scratch space.
     ///
     /// Logs hold these hashes, so a change to the hashed bytes makes every recovery diverge.
+    pub fn extend_chain(
+        &self,
+        previous: LastCall,
+        is_format_2: bool,
+        buffer: &mut Vec<u8>,
+    ) -> LastCall {
+        self.encode_arguments(buffer, append_tuple);
+        let call_hash = if is_format_2 {
+            CallHash(
+                xxh3_64_with_seed(buffer, u64::from_le_bytes(previous.call_hash.0)).to_le_bytes(),
+            )
+        } else {
+            let hash = xxh3_64(buffer);
+            let has_tuples = matches!(self, Self::Put(_) | Self::PutAndWait { .. });
+            if has_tuples {
+                self.encode_arguments(buffer, append_structure);
+            }
+            let structure_hash = if has_tuples { xxh3_64(buffer) } else { hash };
+            previous.call_hash.extend_chains([structure_hash as u32, (hash >> 32) as u32])
+        };
+        LastCall { sequence: previous.sequence.next(), call_hash }
+    }
+
     /// Timeouts and recorded values are left out, because they may differ between incarnations.
-    pub fn extend_chain(&self, previous: LastCall, buffer: &mut Vec<u8>) -> LastCall {
+    fn encode_arguments(
+        &self,
+        buffer: &mut Vec<u8>,
+        append_tuple: impl Fn(&mut Vec<u8>, &PlannedTuple),
+    ) {
         buffer.clear();
         match self {
             Self::Put(tuples) => {
@@ -146,8 +174,6 @@ impl Step {
                 }
             }
         }
-        let hash = xxh3_64_with_seed(buffer, u64::from_le_bytes(previous.call_hash.0));
-        LastCall { sequence: previous.sequence.next(), call_hash: CallHash(hash.to_le_bytes()) }
     }
 }
 
@@ -158,6 +184,21 @@ fn append_tuple(buffer: &mut Vec<u8>, planned: &PlannedTuple) {
     for field in &planned.tuple.0 {
         if let Value::Float(number) = field {
             buffer.extend(number.to_le_bytes());
+        }
+    }
+}
+
+/// Leaves out what an accepted divergence may change: the contents of floats, bytes and arrays (R25).
+fn append_structure(buffer: &mut Vec<u8>, planned: &PlannedTuple) {
+    buffer.push(planned.tuple.0.len() as u8);
+    for (field, key) in planned.tuple.0.iter().zip(planned.key.fields()) {
+        buffer.push(field.field_type() as u8);
+        match field {
+            Value::Float(_) | Value::Bytes(_) => {}
+            Value::Array(array) => {
+                codec::encode_into(&(array.element_type(), array.shape()), buffer)
+            }
+            Value::Int(_) | Value::Bool(_) | Value::Str(_) => buffer.extend(key.as_bytes()),
         }
     }
 }

@@ -8,6 +8,7 @@ use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tuplelog_protocol::codec::{self, DecodeError};
+use tuplelog_protocol::control_format::with_format;
 
 use crate::StateSnapshot;
 
@@ -63,4 +64,14 @@ pub(crate) fn decode_snapshot<T: DeserializeOwned>(
         ))),
         None => Err(DecodeError::new::<T>("the snapshot is empty")),
     }
+}
+
+/// Like [`decode_snapshot`], for any version up to `newest_version` of a type whose fields declare their
+/// formats.
+pub(crate) fn decode_any_format<T: DeserializeOwned>(
+    snapshot: &Bytes,
+    newest_version: u8,
+) -> Result<T, DecodeError> {
+    let version = snapshot.first().map_or(1, |&version| version.clamp(1, newest_version));
+    with_format(version, || decode_snapshot(snapshot, version))
 }

@@ -14,6 +14,7 @@ use tuplelog_transport::config_value::parse_duration;
 use crate::GlobalOptions;
 use crate::job_monitor::{JobMonitor, JobRow, wait_until_stopped};
 use crate::job_reference::JobReference;
+use crate::job_update::JobUpdate;
 use crate::report::report_pending_shards;
 
 #[derive(Debug, clap::Subcommand)]
@@ -43,7 +44,21 @@ pub enum Arguments {
         timeout: Duration,
     },
     /// Start the unfinished processes of a suspended or failed job
-    Resume(JobReference),
+    Resume {
+        #[command(flatten)]
+        reference: JobReference,
+        /// Let the replays differ in the floats, bytes and arrays that they put. The tuples that were
+        /// first put stand, so the results are those of neither execution alone
+        #[arg(long)]
+        accept_divergence: bool,
+    },
+    /// Change the command, the environment or the supervision of a suspended or failed job
+    Update {
+        #[command(flatten)]
+        reference: JobReference,
+        #[command(flatten)]
+        update: JobUpdate,
+    },
     /// Kill the workers of a job and finish its processes; its tuples stay
     Cancel(JobReference),
 }
@@ -79,8 +94,17 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             let job = reference.change_job(&admin, JobChange::Suspend { timeout }).await?;
             global.print_record(&JobRow::from(&wait_until_stopped(&admin, job.id).await?))?;
         }
-        Arguments::Resume(reference) => {
-            let job = reference.change_job(&admin, JobChange::Resume).await?;
+        Arguments::Resume { reference, accept_divergence } => {
+            let change = if accept_divergence {
+                JobChange::ResumeAcceptingDivergence
+            } else {
+                JobChange::Resume
+            };
+            global.print_record(&JobRow::from(&reference.change_job(&admin, change).await?))?;
+        }
+        Arguments::Update { reference, update } => {
+            let job = reference.find_job_to_change(&admin).await?;
+            update.apply_to_job(&admin, &job).await?;
             global.print_record(&JobRow::from(&job))?;
         }
         Arguments::Cancel(reference) => {

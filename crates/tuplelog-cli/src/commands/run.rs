@@ -18,8 +18,9 @@ use tuplelog_transport::config_value::parse_duration;
 
 use crate::GlobalOptions;
 use crate::job_comparison::{check_space, find_conflict, list_kept_job_settings};
-use crate::job_file::{Group, JobFile, convert_path};
+use crate::job_file::{Group, JobFile, convert_path, resolve_variables};
 use crate::job_monitor::{JobMonitor, JobRow, warn_if_slow};
+use crate::job_update::{adopt_search_paths, store_spec};
 use crate::output_directory::{
     format_current_time, generate_subdirectory, release_directory, reserve_directory,
 };
@@ -80,27 +81,6 @@ pub struct Arguments {
     suspend_timeout: Duration,
     #[command(flatten, next_help_heading = "Settings of a new space")]
     space_options: SpaceOptions,
-}
-
-/// Returns the variables that the values of `--env` select, in order.
-fn resolve_variables(arguments: &[String]) -> anyhow::Result<Vec<(String, String)>> {
-    let copy_variable = |name: &str| -> anyhow::Result<_> {
-        Ok((name.into(), std::env::var(name).with_context(|| format!("--env {name:?}"))?))
-    };
-    let mut variables = Vec::new();
-    for argument in arguments {
-        if let Some((name, value)) = argument.split_once('=') {
-            variables.push((name.into(), value.into()));
-        } else if let Some(prefix) = argument.strip_suffix('*') {
-            let names = std::env::vars_os().filter_map(|(name, _)| name.into_string().ok());
-            for name in names.filter(|name| name.starts_with(prefix)) {
-                variables.push(copy_variable(&name)?);
-            }
-        } else {
-            variables.push(copy_variable(argument)?);
-        }
-    }
-    Ok(variables)
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -244,17 +224,26 @@ async fn find_job_to_resume(
 ) -> anyhow::Result<Option<JobSummary>> {
     let mut result = Ok(None);
     for job in admin.list_jobs().await?.into_iter().filter(|job| job.space == spec.space) {
-        let (id, stored) = (job.id, admin.get_job_spec(job.id).await?);
+        let (id, mut stored) = (job.id, admin.get_job_spec(job.id).await?);
         let Some(conflict) = find_conflict(&stored, spec, named_variables) else {
+            let updated = adopt_search_paths(stored.clone(), spec);
+            if updated != stored && matches!(job.state, JobState::Suspended | JobState::Failed) {
+                store_spec(admin, &job, updated.clone()).await?;
+                print_notice!("tuplelog: job {id} now has the search paths of this command");
+                stored = updated;
+            }
             let kept_settings = list_kept_job_settings(&stored, spec);
             if !kept_settings.is_empty() {
-                print_notice!("tuplelog: job {id} keeps its original values of {kept_settings:?}");
+                print_notice!(
+                    "tuplelog: job {id} keeps its original values of {kept_settings:?}; see `tuplelog job update`"
+                );
             }
             return Ok(Some(job));
         };
         result = Err(anyhow!(
             "cannot resume: job {id} in space {:?} {conflict}; continue it unchanged with \
-             `tuplelog job resume {id}`, or choose another space",
+             `tuplelog job resume {id}`, change it with `tuplelog job update {id}`, or \
+             choose another space",
             job.space
         ));
     }

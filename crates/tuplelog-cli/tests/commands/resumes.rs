@@ -1,10 +1,12 @@
 //! Resumes stopped jobs, with the same program and with changed ones.
 
+use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tuplelog::{ANY, FieldType, template, tuple};
+use tuplelog::{ANY, Array, FieldType, Reduction, template, tuple};
+use tuplelog_local::Signal;
 
 use crate::support::{Background, TestCluster, wait_until};
 
@@ -159,4 +161,147 @@ fn worker_that_commits_a_newer_checkpoint_in_each_incarnation_finishes() {
     let fixture = Fixture::start();
     fixture.submit_job("", "run_crashing_worker");
     fixture.attach_job(0);
+}
+
+const RING_SIZE: u32 = 4;
+const RING_STEP_COUNT: i64 = 30;
+
+/// Passes halos around a ring, with noise that no `record` logs.
+/// Rank 0 waits for a tuple in step 20, and each rank has a checkpoint of step 10.
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_noisy_worker() {
+    let mut process = tuplelog::open().unwrap();
+    let rank = process.rank().unwrap();
+    let first_step = process.restored_checkpoint().map_or(0, |bytes| bytes[0].into());
+    for step in first_step..RING_STEP_COUNT {
+        let cells: Vec<f64> = (0..8000).map(|_| step as f64 + 1e-13 * fastrand::f64()).collect();
+        let halo = tuple![
+            "halo",
+            (rank + 1) % RING_SIZE,
+            step,
+            Array::from_elements(&[8000], &cells).unwrap()
+        ];
+        let received = process.put_and_take_each(vec![halo], &[template!["halo", rank, step, ANY]]);
+        let cells = received.unwrap()[0].get_array(3).unwrap().to_elements::<f64>().unwrap();
+        process.put(tuple!["received", rank, step, cells[0]]).unwrap();
+        if step == 9 {
+            process.checkpoint_and_wait(vec![10]).unwrap();
+        } else if (rank, step) == (0, 20) {
+            process.put(tuple!["waiting"]).unwrap();
+            process.take(&template!["continue"]).unwrap();
+        }
+    }
+    process.finish().unwrap();
+}
+
+#[test]
+fn noisy_ring_stops_at_its_first_recovery_and_finishes_once_that_is_accepted() {
+    let fixture = Fixture::start();
+    let cluster = &fixture.cluster;
+    fixture.submit_job(&format!("--count {RING_SIZE} --max-failures 2"), "run_noisy_worker");
+    fixture.take_tuple("waiting");
+    cluster.find_worker("worker-2").handle.send_signal(Signal::KILL);
+    assert!(fixture.attach_job(1).1.contains("worker-2"));
+    assert!(cluster.expect_exit("job logs test worker-2", 0).0.contains("DifferentContents"));
+    cluster.get_json("tuple put continue");
+
+    cluster.expect_exit("job resume test --accept-divergence", 0);
+
+    fixture.attach_job(0);
+    let mut reader = cluster.open_process("reader");
+    let reports = reader.read_all(&template!["received", ANY, ANY, ANY], None).unwrap();
+    let mut keys: Vec<_> =
+        reports.iter().map(|row| (row.get_int(1).unwrap(), row.get_int(2).unwrap())).collect();
+    keys.sort_unstable();
+    let expected =
+        (0..RING_SIZE.into()).flat_map(|rank| (0..RING_STEP_COUNT).map(move |step| (rank, step)));
+    assert_eq!(keys, Vec::from_iter(expected));
+    for row in &reports {
+        assert!((row.get_float(3).unwrap() - row.get_int(2).unwrap() as f64).abs() < 1e-12);
+    }
+    reader.finish().unwrap();
+    wait_until("only the reports remain", || {
+        let status = cluster.get_json("status");
+        (status["tuple_count"] == reports.len() && status["chunk_count"] == 0).then_some(())
+    });
+}
+
+/// Counts steps until its job is suspended. It saves a checkpoint whenever one is due.
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_cooperative_worker() {
+    let mut process = tuplelog::open().unwrap();
+    for step in 0i64.. {
+        let is_requested = i64::from(process.is_suspend_requested().unwrap());
+        if process.allreduce(is_requested, Reduction::Max, None).unwrap() == 1.into() {
+            process.suspend(step.to_string()).unwrap();
+            assert!(matches!(process.finish(), Err(tuplelog::Error::Suspended { .. })));
+            std::thread::sleep(std::time::Duration::from_millis(200));
+            return std::fs::write(format!("closed-{}", process.rank().unwrap()), "").unwrap();
+        }
+        if process.is_checkpoint_due() {
+            process.checkpoint("periodic").unwrap();
+        }
+        std::fs::write("running", "").unwrap();
+    }
+}
+
+/// Shares nothing with `run_cooperative_worker` but the format of its last checkpoint.
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_changed_worker() {
+    let mut process = tuplelog::open().unwrap();
+    let step: i64 =
+        str::from_utf8(process.restored_checkpoint().unwrap()).unwrap().parse().unwrap();
+    let version = std::env::var("MODEL_VERSION").unwrap();
+    process.put(tuple!["continued", process.rank().unwrap(), step, version]).unwrap();
+    process.finish().unwrap();
+}
+
+#[test]
+fn job_that_stopped_cooperatively_resumes_with_another_program() {
+    let fixture = Fixture::start();
+    let cluster = &fixture.cluster;
+    fixture.submit_job("--count 3 --max-failures 1", "run_cooperative_worker");
+    fixture.wait_for_file("running");
+    assert!(cluster.expect_exit("job update test --standby", 1).1.contains("job suspend"));
+
+    assert_eq!(cluster.get_json("job suspend test --timeout 1h")["state"], "suspended");
+    assert!((0..3).all(|rank| fixture.get_path(&format!("closed-{rank}")).exists()));
+    let mut update = cluster.build_command("job update test --env MODEL_VERSION=2 --standby");
+    Background::spawn(update.args(build_worker_arguments("run_changed_worker"))).expect_exit(0);
+    cluster.expect_exit("job resume test", 0);
+
+    fixture.attach_job(0);
+    let reports = [0, 1, 2].map(|rank| fixture.take_tuple(&format!("continued {rank} int str")));
+    assert!(
+        reports.iter().all(|report| report[2] == reports[0][2] && report[3] == "2"),
+        "{reports:?}"
+    );
+}
+
+#[test]
+fn job_resumes_with_the_programs_of_a_new_search_path() {
+    let fixture = Fixture::start();
+    let run_command = |environment: &str, arguments: &str, expected_code| {
+        let mut command = fixture.cluster.build_command(arguments);
+        command.env("PATH", fixture.get_path(environment)).current_dir(&fixture.directory);
+        Background::spawn(&mut command).expect_exit(expected_code)
+    };
+    for (environment, program) in [("old", "/bin/false"), ("new", "/bin/true")] {
+        std::fs::create_dir(fixture.get_path(environment)).unwrap();
+        symlink(program, fixture.get_path(environment).join("model")).unwrap();
+    }
+    for space in ["first", "second"] {
+        run_command("old", &format!("run --space {space} --max-failures 1 -- model"), 1);
+    }
+
+    run_command("new", "run --resume --space first --max-failures 1 -- model", 0);
+
+    assert!(run_command("new", "job update second", 1).1.contains("nothing to update"));
+    assert!(run_command("new", "job update second --group x --standby", 1).1.contains("worker"));
+    run_command("new", "job update second --env PATH --progress-timeout 1h", 0);
+    run_command("old", "job resume second", 0);
+    run_command("old", "job attach second", 0);
 }

@@ -5,14 +5,14 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::Payload;
-use crate::ids::{CallHash, CheckpointId, Digest, ProcessId, Sequence, ShardId};
+use crate::ids::{CallHash, CheckpointId, Digest, Incarnation, ProcessId, Sequence, ShardId};
 use crate::limits::CHUNK_BYTES;
 use crate::stored::call::{CallHeader, CheckpointMark, LastCall};
 
 /// What a chunk is a part of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ChunkOwner {
-    /// A tuple. A replay of its put produces the same owner.
+    /// A tuple, as the first execution of its put stored it.
     Put {
         /// The put.
         sequence: Sequence,
@@ -23,6 +23,64 @@ pub enum ChunkOwner {
     },
     /// A checkpoint.
     Checkpoint(CheckpointId),
+    /// A tuple, as a later incarnation stored it in its frontier call. Its contents may differ from
+    /// those of the first execution (R25). The narrow types keep this variant as small as `Put`.
+    RepeatedPut {
+        /// The put.
+        sequence: Sequence,
+        /// The index of the tuple in the call.
+        index: u16,
+        /// The digest of the whole encoded tuple.
+        digest: Digest,
+        /// The incarnation.
+        incarnation: u32,
+    },
+}
+
+/// The fields of either kind of [`ChunkOwner`] of a tuple.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PutOwner {
+    /// The put.
+    pub sequence: Sequence,
+    /// The incarnation that repeated the put, or 0 for its first execution.
+    pub incarnation: Incarnation,
+    /// The index of the tuple in the call.
+    pub index: u32,
+    /// The digest of the whole encoded tuple.
+    pub digest: Digest,
+}
+
+impl PutOwner {
+    /// Returns whether the call `header` may store the chunks, or put a tuple that has them.
+    pub fn belongs_to(&self, header: &CallHeader) -> bool {
+        self.sequence == header.sequence
+            && [Incarnation(0), header.incarnation].contains(&self.incarnation)
+    }
+}
+
+impl From<PutOwner> for ChunkOwner {
+    fn from(PutOwner { sequence, incarnation, index, digest }: PutOwner) -> Self {
+        if incarnation == Incarnation(0) {
+            return Self::Put { sequence, index, digest };
+        }
+        let index = index.try_into().expect("a call has at most MAX_CALL_PART_COUNT parts");
+        let incarnation = incarnation.0.try_into().expect("each incarnation costs a commit");
+        Self::RepeatedPut { sequence, index, digest, incarnation }
+    }
+}
+
+impl ChunkOwner {
+    /// Returns the put that stored the chunk, or `None` for a checkpoint.
+    pub fn get_put(self) -> Option<PutOwner> {
+        let (sequence, incarnation, index, digest) = match self {
+            Self::Put { sequence, index, digest } => (sequence, 0, index, digest),
+            Self::RepeatedPut { sequence, index, digest, incarnation } => {
+                (sequence, incarnation, index.into(), digest)
+            }
+            Self::Checkpoint(_) => return None,
+        };
+        Some(PutOwner { sequence, incarnation: Incarnation(incarnation.into()), index, digest })
+    }
 }
 
 /// Identifies a chunk.
@@ -69,6 +127,9 @@ fn hash_owner(process: ProcessId, owner: ChunkOwner) -> u64 {
         ChunkOwner::Put { sequence, index, digest } => {
             ([process.0, 0, sequence.0, u64::from(*index)], &digest.0)
         }
+        ChunkOwner::RepeatedPut { sequence, index, digest, .. } => {
+            ([process.0, 0, sequence.0, u64::from(*index)], &digest.0)
+        }
         ChunkOwner::Checkpoint(id) => ([process.0, 1, id.incarnation.0, id.counter], &[]),
     };
     let mut input = SmallVec::<[u8; 64]>::new();
@@ -93,6 +154,16 @@ pub struct StoreChunk {
     pub chunk: ChunkId,
     /// At most `CHUNK_BYTES` bytes.
     pub payload: Payload,
+}
+
+/// Frees the chunks that earlier incarnations stored for tuples of the frontier call that no tuple shard
+/// has (R25). The response is `Done`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiscardChunks {
+    /// The frontier call.
+    pub header: CallHeader,
+    /// The indexes of the tuples in the call, in ascending order.
+    pub indexes: Vec<u32>,
 }
 
 /// The record of a checkpoint on the control shard.

@@ -105,6 +105,8 @@ pub enum JobChange {
     Cancel,
     /// Starts the unfinished processes of a suspended or failed job.
     Resume,
+    /// Like `Resume`, but the next replays may differ in the floats, bytes and arrays that they put (R25).
+    ResumeAcceptingDivergence,
 }
 
 /// What an operator does to a server.

@@ -1,14 +1,12 @@
-//! Lets one struct describe every format of the control shard.
+//! Lets one struct describe every format of its state machine.
 //!
 //! Postcard stores no names, so a field is present or absent by position. [`AddedIn`] and [`RemovedIn`]
 //! declare which formats have a field, and [`with_format`] selects the format to encode or decode.
-//! Outside of it, as on the wire, that is [`CONTROL_FORMAT_VERSION`].
+//! Outside of it, as on the wire, that is the newest one.
 
 use std::marker::PhantomData;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-use crate::version::CONTROL_FORMAT_VERSION;
 
 scoped_tls::scoped_thread_local!(static SELECTED_FORMAT: u8);
 
@@ -18,11 +16,7 @@ pub fn with_format<T>(format: u8, action: impl FnOnce() -> T) -> T {
 }
 
 fn get_selected_format() -> u8 {
-    if SELECTED_FORMAT.is_set() {
-        SELECTED_FORMAT.with(|&format| format)
-    } else {
-        CONTROL_FORMAT_VERSION
-    }
+    if SELECTED_FORMAT.is_set() { SELECTED_FORMAT.with(|&format| format) } else { u8::MAX }
 }
 
 /// `#[serde(with = "AddedIn::<3>")]` marks a field that formats before 3 lack. Their data gets the

@@ -155,9 +155,30 @@ pub struct CheckpointId {
     pub counter: u64,
 }
 
-/// A hash chain over every call of a process so far. The default value precedes the first call.
+/// Two hash chains of 4 bytes over every call of a process so far. The first leaves out the contents of
+/// the floats, bytes and arrays that were put (R25). The default value precedes the first call.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CallHash(pub [u8; 8]);
+
+impl CallHash {
+    /// Returns the chains after a call whose hashes, without and with those contents, are `hashes`.
+    ///
+    /// Each step is a bijection, so a difference survives any number of equal calls.
+    #[must_use]
+    pub fn extend_chains(self, hashes: [u32; 2]) -> Self {
+        const ODD_MULTIPLIER: u32 = 0x9E37_79B1;
+        let previous = u64::from_le_bytes(self.0);
+        let [structure, contents] =
+            [(previous as u32, hashes[0]), ((previous >> 32) as u32, hashes[1])]
+                .map(|(chain, hash)| (chain.rotate_left(15) ^ hash).wrapping_mul(ODD_MULTIPLIER));
+        Self((u64::from(contents) << 32 | u64::from(structure)).to_le_bytes())
+    }
+
+    /// Returns whether the calls differ at most in those contents.
+    pub fn has_same_structure(self, other: Self) -> bool {
+        self.0[..4] == other.0[..4]
+    }
+}
 
 /// The XXH3-128 hash of a byte string.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -9,8 +9,8 @@ use crate::chunk::CheckpointManifest;
 use crate::cluster::{HeartbeatReply, LivenessReport, ServerHeartbeat};
 use crate::flush::FlushRequest;
 use crate::ids::{
-    AgentId, AssignmentEpoch, CheckpointId, FeedVersion, Incarnation, JobId, ProcessId, SpaceId,
-    StoreId,
+    AgentId, AssignmentEpoch, CheckpointId, FeedVersion, Incarnation, JobId, ProcessId, Sequence,
+    SpaceId, StoreId,
 };
 use crate::inspect::{ClusterStatus, JobSummary, ProcessFilter, ProcessSummary};
 use crate::job::{AgentDescriptor, Assignment, AssignmentId, AssignmentList, ExitReport, JobSpec};
@@ -79,6 +79,9 @@ pub enum ControlRequest {
     /// Changes a job, if its `JobSummary::revision` is still `revision`. The response is `Job`,
     /// changed or not.
     ChangeJob { job: JobId, revision: u64, change: JobChange },
+    /// Replaces the launches and the supervision settings of a stopped job by those of `spec`, if its
+    /// revision is still `revision`. The response is `JobSpec`, changed or not.
+    UpdateJob { job: JobId, revision: u64, spec: JobSpec },
     /// The response is `Jobs`.
     ListJobs,
     /// The response is `Strings`, for at most `MAX_PAGE_LENGTH` digests.
@@ -181,6 +184,11 @@ pub struct Opened {
     pub group_job: Option<JobId>,
     /// Whether the space is older than control format 3.
     pub is_format_2_space: bool,
+    /// Whether the replay may differ in the floats, bytes and arrays that it puts (R25).
+    pub accepts_divergence: bool,
+    /// The calls up to this one have the single hash chain of control format 2. `None` stands for the
+    /// frontier, until an incarnation has reported that.
+    pub last_format_2_call: Option<Sequence>,
 }
 
 /// A job from its submission or one resume until the next resume.

@@ -8,7 +8,7 @@ use crate::call::{
     AttemptResult, Call, Determinant, DeterminantPosition, Fence, Gathered, Match, Probe,
     ProbeResult, Revocation, Watch,
 };
-use crate::chunk::{ChunkId, ReleaseBatch, StoreChunk};
+use crate::chunk::{ChunkId, DiscardChunks, ReleaseBatch, StoreChunk};
 use crate::claim::{Claim, Demand, DemandQuery, PutPart};
 use crate::cluster::{LeaseHolder, Pressure, ShardRoute, WorkerActivity};
 use crate::codec::Payload;
@@ -141,6 +141,8 @@ pub enum Request {
     /// Chunk shards: stores a chunk of a flush that should end within this time. The leader holds it
     /// until its disk has time for it.
     FlushChunk(StoreChunk, Duration),
+    /// Chunk shards: frees the chunks of a put that is about to store others.
+    DiscardChunks(DiscardChunks),
     /// Any replica of a chunk shard: returns `Payloads` with one element.
     FetchChunk(ChunkId),
 
@@ -219,6 +221,7 @@ impl Request {
             | Self::FetchTuples(_)
             | Self::StoreChunk(_)
             | Self::FlushChunk(..)
+            | Self::DiscardChunks(_)
             | Self::FetchChunk(_)
             | Self::Fence(_)
             | Self::Revoke(_)
@@ -252,6 +255,7 @@ impl ControlRequest {
             | Self::Finish { .. }
             | Self::SubmitJob { .. }
             | Self::ChangeJob { .. }
+            | Self::UpdateJob { .. }
             | Self::ListJobs
             | Self::GetJobSpec { .. }
             | Self::ReportStrings(_)

@@ -12,7 +12,7 @@ use tuplelog_protocol::message::{Refusal, Request, Response};
 use tuplelog_state::chunk::{ChunkCommand, ChunkState, ChunkStatus};
 
 use crate::admission::require_pressure_below;
-use crate::validation::{refuse_wrong_shard, validate_store};
+use crate::validation::{refuse_wrong_shard, validate_discard, validate_store};
 use crate::{Backlog, Leader, Origin, Service};
 
 /// Serves the requests to a chunk shard.
@@ -39,6 +39,10 @@ impl ChunkService {
                     return Err(refuse_wrong_shard(ShardKind::Chunk));
                 };
                 return store_chunk(leader, origin, store, claim);
+            }
+            Request::DiscardChunks(request) => {
+                validate_discard(&request)?;
+                ChunkCommand::Discard(request)
             }
             Request::Fence(fence) => ChunkCommand::Fence(fence),
             Request::ApplyFeed(update) => ChunkCommand::ApplyFeed(update),
@@ -74,7 +78,7 @@ fn store_chunk(
     }
     let is_small = store.chunk.part == 0 && store.payload.0.len() as u64 <= SMALL_CHECKPOINT_BYTES;
     match store.chunk.owner {
-        ChunkOwner::Put { .. } => {
+        ChunkOwner::Put { .. } | ChunkOwner::RepeatedPut { .. } => {
             require_pressure_below(leader.pressure(), claim.get_pressure_limit())?
         }
         ChunkOwner::Checkpoint(_) if is_small => {}

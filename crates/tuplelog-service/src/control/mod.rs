@@ -279,6 +279,9 @@ impl ControlService {
             Request::ChangeJob { job, revision, change } => {
                 Command::ChangeJob { job, revision, change }
             }
+            Request::UpdateJob { job, revision, spec } => {
+                Command::UpdateJob { job, revision, spec }
+            }
             Request::CreateSpace { name, settings, version } => {
                 Command::CreateSpace { name, settings, version }
             }

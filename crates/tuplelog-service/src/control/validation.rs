@@ -76,7 +76,9 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
         ControlRequest::ResolveDigests(digests) => {
             require_range("the number of digests", digests.len(), 1..=MAX_PAGE_LENGTH)
         }
-        ControlRequest::SubmitJob { spec, .. } => validate_job(spec),
+        ControlRequest::SubmitJob { spec, .. } | ControlRequest::UpdateJob { spec, .. } => {
+            validate_job(spec)
+        }
         ControlRequest::CreateSpace { name, settings, .. } => validate_space(name, settings),
         ControlRequest::SetSpaceLimits { limits, .. } => validate_limits(limits),
         _ => Ok(()),

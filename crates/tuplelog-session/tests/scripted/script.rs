@@ -82,6 +82,8 @@ pub fn create_opened(incarnation: u64) -> Opened {
         job_revision: 0,
         run: None,
         is_held: false,
+        accepts_divergence: false,
+        last_format_2_call: Some(Default::default()),
         group_job: None,
         is_format_2_space: false,
         min_peer_checkpoint: CheckpointId { incarnation: Incarnation(1), counter: 0 },

@@ -3,17 +3,20 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tuplelog_collections::PagedMap;
-use tuplelog_protocol::call::Fence;
-use tuplelog_protocol::chunk::{ChunkId, ChunkOwner, StoreChunk};
+use tuplelog_protocol::call::{CallHeader, Fence};
+use tuplelog_protocol::chunk::{ChunkId, ChunkOwner, DiscardChunks, PutOwner, StoreChunk};
 use tuplelog_protocol::codec::DecodeError;
 use tuplelog_protocol::control::FeedUpdate;
-use tuplelog_protocol::ids::{CheckpointId, PayloadId, ProcessId, Sequence, SpaceId};
+use tuplelog_protocol::control_format::AddedIn;
+use tuplelog_protocol::ids::{
+    CheckpointId, Digest, Incarnation, PayloadId, ProcessId, Sequence, SpaceId,
+};
 use tuplelog_protocol::inspect::ShardStatistics;
 use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::version::CHUNK_FORMAT_VERSION;
 
-use crate::session::SessionTable;
-use crate::versioned::{VersionedSnapshot, decode_snapshot};
+use crate::session::{Session, SessionTable};
+use crate::versioned::{VersionedSnapshot, decode_any_format};
 use crate::{PayloadChange, StateMachine, StateSnapshot};
 
 /// The most chunks that one command visits in search of those of deleted spaces.
@@ -34,6 +37,8 @@ pub enum ChunkCommand {
     Release(Vec<ChunkId>),
     /// Frees a bounded number of the chunks of deleted spaces.
     CollectGarbage,
+    /// Frees the chunks of tuples that a frontier call stores again.
+    Discard(DiscardChunks),
 }
 
 /// Whether a chunk that the shard accepts has to be written.
@@ -51,6 +56,15 @@ pub struct ChunkSession {
     /// The last put that has had a chunk released. Every chunk of a call commits before any of its
     /// tuples exists, so every chunk of this call and of the earlier ones has been stored.
     closed_sequence: Sequence,
+    /// The execution of that put. A later incarnation may still store the chunks of its other tuples.
+    #[serde(with = "AddedIn::<2>")]
+    closed_incarnation: Incarnation,
+}
+
+impl ChunkSession {
+    fn is_closed(&self, put: PutOwner) -> bool {
+        (put.sequence, put.incarnation) <= (self.closed_sequence, self.closed_incarnation)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -101,11 +115,14 @@ impl ChunkState {
     pub fn check_store(&self, request: &StoreChunk) -> Result<ChunkStatus, Refusal> {
         let StoreChunk { header, chunk, .. } = request;
         match chunk.owner {
-            ChunkOwner::Put { sequence, .. } => {
+            ChunkOwner::Put { .. } | ChunkOwner::RepeatedPut { .. } => {
                 self.sessions.check_call(header)?;
                 // R7: no tuple refers to the chunk any more, so nothing would release it again.
                 let session = self.sessions.get(header.process);
-                if session.is_some_and(|session| sequence <= session.data.closed_sequence) {
+                if session
+                    .zip(chunk.owner.get_put())
+                    .is_some_and(|(session, put)| session.data.is_closed(put))
+                {
                     return Ok(ChunkStatus::AlreadyStored);
                 }
             }
@@ -139,7 +156,7 @@ impl ChunkState {
         let length = payload.0.len() as u64;
         let row = &mut self.sessions.get_or_create(header.process).row;
         match chunk.owner {
-            ChunkOwner::Put { .. } => row.record_call(header),
+            ChunkOwner::Put { .. } | ChunkOwner::RepeatedPut { .. } => row.record_call(header),
             ChunkOwner::Checkpoint(_) => {
                 row.incarnation = header.incarnation;
                 self.checkpoint_bytes += length;
@@ -193,12 +210,40 @@ impl ChunkState {
 
     fn apply_release(&mut self, chunks: &[ChunkId], payload_changes: &mut Vec<PayloadChange>) {
         for &chunk in chunks {
-            let ChunkOwner::Put { sequence, .. } = chunk.owner else { continue };
-            if let Some(session) = self.sessions.get_mut(chunk.process) {
-                session.data.closed_sequence = session.data.closed_sequence.max(sequence);
+            let Some(put) = chunk.owner.get_put() else { continue };
+            if let Some(Session { data, .. }) = self.sessions.get_mut(chunk.process)
+                && !data.is_closed(put)
+            {
+                (data.closed_sequence, data.closed_incarnation) = (put.sequence, put.incarnation);
             }
             self.free_chunk(chunk, payload_changes);
         }
+    }
+
+    /// The earlier incarnations are fenced, so no tuple will ever refer to these chunks.
+    fn apply_discard(
+        &mut self,
+        DiscardChunks { header, indexes }: &DiscardChunks,
+        payload_changes: &mut Vec<PayloadChange>,
+    ) -> Result<(), Refusal> {
+        self.sessions.check_call(header)?;
+        let CallHeader { process, sequence, .. } = *header;
+        // The chunks of the first execution and those of the repetitions are two ranges of ids.
+        for incarnation in [Incarnation(0), Incarnation(1)] {
+            let owner =
+                PutOwner { sequence, incarnation, index: 0, digest: Digest([0; 16]) }.into();
+            let chunks: Vec<ChunkId> = (self.chunks.iter_from(ChunkId { process, owner, part: 0 }))
+                .map_while(|&(chunk, _)| Some((chunk, chunk.owner.get_put()?)))
+                .take_while(|(chunk, put)| (chunk.process, put.sequence) == (process, sequence))
+                .filter(|(_, put)| {
+                    put.incarnation < header.incarnation
+                        && indexes.binary_search(&put.index).is_ok()
+                })
+                .map(|(chunk, _)| chunk)
+                .collect();
+            chunks.into_iter().for_each(|chunk| self.free_chunk(chunk, payload_changes));
+        }
+        Ok(())
     }
 
     fn free_checkpoints(
@@ -250,6 +295,7 @@ impl StateMachine for ChunkState {
             ChunkCommand::Fence(fence) => self.apply_fence(fence, payload_changes)?,
             ChunkCommand::ApplyFeed(update) => self.apply_feed(update, payload_changes),
             ChunkCommand::Release(chunks) => self.apply_release(chunks, payload_changes),
+            ChunkCommand::Discard(request) => self.apply_discard(request, payload_changes)?,
             ChunkCommand::CollectGarbage => self.sweep_deleted_spaces(payload_changes),
         }
         Ok(command)
@@ -260,7 +306,7 @@ impl StateMachine for ChunkState {
     }
 
     fn restore_snapshot(snapshot: &Bytes) -> Result<Self, DecodeError> {
-        decode_snapshot(snapshot, CHUNK_FORMAT_VERSION)
+        decode_any_format(snapshot, CHUNK_FORMAT_VERSION)
     }
 
     fn assert_invariants(&self) {

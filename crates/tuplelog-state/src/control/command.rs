@@ -129,6 +129,11 @@ pub enum ControlCommand {
     },
     /// Lets a resumed job continue without the processes that get no slot (R26).
     EndVerification(JobRun),
+    UpdateJob {
+        job: JobId,
+        revision: u64,
+        spec: JobSpec,
+    },
 }
 
 /// What the leader decided for a process that has failed.

@@ -233,7 +233,9 @@ impl ControlState {
         if record.revision != revision {
             return Ok(());
         }
-        let is_resume = matches!(change, JobChange::Resume | JobChange::UnverifiedResume);
+        let accepts_divergence = change == JobChange::ResumeAcceptingDivergence;
+        let is_resume =
+            accepts_divergence || matches!(change, JobChange::Resume | JobChange::UnverifiedResume);
         match (change, record.state) {
             (_, state @ (Finished | Cancelled)) if is_resume => {
                 let state = if state == Finished { "has finished" } else { "was cancelled" };
@@ -254,12 +256,48 @@ impl ControlState {
             }
             (JobChange::Suspend { timeout }, Running) => self.begin_suspension(job, timeout),
             (JobChange::Cancel, Running | Suspending | Suspended | Failed) => self.cancel_job(job),
+            (_, Running) if accepts_divergence => {}
             _ => return Ok(()),
+        }
+        if accepts_divergence {
+            self.accept_divergence(job);
         }
         if let Some(record) = self.tables.jobs.get_mut(job) {
             record.revision += 1;
         }
         Ok(())
+    }
+
+    /// A running job is refused, because a recovery would then mix two programs without R26.
+    pub(super) fn update_job(
+        &mut self,
+        id: JobId,
+        revision: u64,
+        spec: JobSpec,
+    ) -> Result<(), Refusal> {
+        if self.tables.jobs.get(id)?.revision != revision {
+            return Ok(());
+        }
+        let job = self.tables.jobs.get_mut(id).expect("the job was found");
+        let get_size = |group: &ProcessGroup| (group.name.clone(), group.count);
+        let cause = match job.state {
+            JobState::Running | JobState::Suspending => {
+                format!("it is running; stop it with `tuplelog job suspend {id}`")
+            }
+            JobState::Finished | JobState::Cancelled => "it has ended".into(),
+            _ if !job.groups.iter().map(get_size).eq(spec.groups.iter().map(get_size)) => {
+                "the names and sizes of its groups are fixed".into()
+            }
+            JobState::Suspended | JobState::Failed => {
+                job.groups = spec.groups.into();
+                job.max_failure_count = spec.max_failure_count;
+                job.progress_timeout = spec.progress_timeout;
+                job.uses_standbys = spec.uses_standbys;
+                job.revision += 1;
+                return Ok(());
+            }
+        };
+        Err(Refusal::Invalid(format!("cannot update job {id}: {cause}")))
     }
 
     fn set_job_state(&mut self, job: JobId, state: JobState) {

@@ -50,7 +50,7 @@ pub use self::formats::OldCommand;
 use self::jobs::Jobs;
 pub use self::processes::Process;
 use self::spaces::Spaces;
-use crate::versioned::VersionedSnapshot;
+use crate::versioned::{VersionedSnapshot, decode_any_format};
 use crate::{PayloadChange, StateMachine, StateSnapshot};
 
 /// The state of the control shard.
@@ -121,6 +121,10 @@ impl ControlState {
             Command::ChangeJob { job, revision, change } => {
                 self.change_job(job, revision, change)?;
                 ControlResponse::Job(self.summarize_job(job)?)
+            }
+            Command::UpdateJob { job, revision, spec } => {
+                self.update_job(job, revision, spec)?;
+                ControlResponse::JobSpec(self.get_job_spec(job)?)
             }
             Command::CreateSpace { name, version, .. }
                 if self.tables.spaces.may_have_deleted(&name, version) =>
@@ -230,7 +234,7 @@ impl StateMachine for ControlState {
     }
 
     fn restore_snapshot(snapshot: &Bytes) -> Result<Self, DecodeError> {
-        let tables = formats::decode_tables(snapshot)?;
+        let tables: Tables = decode_any_format(snapshot, CONTROL_FORMAT_VERSION)?;
         let unfinished = tables.processes.iter().map(|(id, row)| (*id, row.space, &row.name));
         let finished = tables.finished.iter().map(|row| (row.id, row.space, &row.name));
         let mut process_ids = BTreeMap::<_, BTreeMap<_, _>>::new();

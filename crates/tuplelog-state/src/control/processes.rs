@@ -40,6 +40,12 @@ pub struct Process {
     _lineage: RemovedIn<3, Vec<(u64, Option<Sequence>)>>,
     #[serde(with = "AddedIn::<3>")]
     pub(super) lineage: Lineage,
+    /// The incarnation at which an operator accepted a divergence, until that log is trimmed (R25).
+    #[serde(with = "AddedIn::<3>")]
+    accepted_incarnation: Option<Incarnation>,
+    /// See [`Opened::last_format_2_call`].
+    #[serde(with = "AddedIn::<3>")]
+    last_format_2_call: Option<Sequence>,
     pub(super) last_call: LastCall,
     pub(super) replay: Option<RecoveryProgress>,
     pub(super) job: Option<JobId>,
@@ -158,6 +164,8 @@ impl ControlState {
             stopped_incarnation: Incarnation(0),
             _lineage: RemovedIn::default(),
             lineage: Lineage::default(),
+            accepted_incarnation: None,
+            last_format_2_call: None,
             last_call: LastCall::default(),
             replay: None,
             job: None,
@@ -245,6 +253,9 @@ impl ControlState {
         let process = self.get_unfinished(id)?;
         process.lineage.add_incarnation(token);
         let is_restart = process.open_token.replace(token).is_some();
+        if !is_restart {
+            process.last_format_2_call = Some(Sequence(0));
+        }
         process.incarnation = process.incarnation.next();
         process.replay = None;
         process.state = if is_restart { ProcessState::Recovering } else { ProcessState::Running };
@@ -285,8 +296,19 @@ impl ControlState {
             run: owner.map(|(job, record)| JobRun { job, resume_count: record.resume_count }),
             is_held: owner.is_some_and(|(_, job)| job.is_active() && !job.unverified.is_empty()),
             group_job: process.group_job,
+            accepts_divergence: process.accepted_incarnation.is_some(),
+            last_format_2_call: process.last_format_2_call,
             is_format_2_space: !space.is_of_format_3,
         })
+    }
+
+    /// Applies to the processes of `job`, and to those that its workers have opened.
+    pub(super) fn accept_divergence(&mut self, job: JobId) {
+        for process in self.tables.processes.values_mut() {
+            if process.job.or(process.group_job) == Some(job) {
+                process.accepted_incarnation = Some(process.incarnation);
+            }
+        }
     }
 
     pub(super) fn report_recovery(
@@ -306,6 +328,7 @@ impl ControlState {
             }
             RecoveryProgress::Replaying { frontier, restore_point, .. } => {
                 process.lineage.record_frontier(frontier, restore_point);
+                process.last_format_2_call.get_or_insert(frontier);
                 // A report that arrives after the exit says nothing about that exit.
                 if process.replay.replace(progress).is_none() && process.is_open() {
                     process.failures.record_frontier(frontier);
@@ -365,6 +388,11 @@ impl ControlState {
             }
         }
         process.checkpoint = Some(manifest);
+        // A restored checkpoint, or one of the replay, leaves calls of earlier incarnations in the log.
+        if !matches!(process.replay, Some(RecoveryProgress::Replaying { frontier, .. }) if frontier > mark.sequence)
+        {
+            process.accepted_incarnation.take_if(|accepted| *accepted < mark.id.incarnation);
+        }
         process.failures.record_progress(mark.sequence);
         if is_progress {
             process.failures.reset_weight();

@@ -147,6 +147,8 @@ fn answer_open(open: Open) -> ControlResponse {
         job_revision: 0,
         run: None,
         is_held: false,
+        accepts_divergence: false,
+        last_format_2_call: Some(Default::default()),
         group_job: None,
         is_format_2_space: false,
         uses_standbys: false,

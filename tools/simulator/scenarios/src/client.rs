@@ -138,10 +138,20 @@ impl Cluster {
         data: &str,
         durability: Durability,
     ) -> Option<CheckpointId> {
+        self.try_checkpoint(client, data, durability).expect("the session accepts a checkpoint")
+    }
+
+    /// Like [`Self::start_checkpoint_with`], for a checkpoint that the session may refuse.
+    pub fn try_checkpoint(
+        &mut self,
+        client: Client,
+        data: &str,
+        durability: Durability,
+    ) -> Result<Option<CheckpointId>, Error> {
         let (now, data) = (self.now, Bytes::from(data.to_owned()));
         let result = self.get_session(client).start_checkpoint(now, data, durability);
         self.run_until_idle();
-        result.expect("the session accepts a checkpoint")
+        result
     }
 
     /// Runs the promotion that precedes a waiting checkpoint of a standby.

@@ -9,15 +9,13 @@
 
 mod format1;
 
-use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tuplelog_protocol::codec::{self, DecodeError};
+use tuplelog_protocol::codec;
 use tuplelog_protocol::control_format::with_format;
 use tuplelog_protocol::version::CONTROL_FORMAT_VERSION;
 
 use self::format1::Format1Command;
 use super::{ControlCommand, ControlState, Tables};
-use crate::versioned::decode_snapshot;
 
 /// The variant index of [`Format1Command::Format3`].
 const CURRENT_FORMAT_TAG: u32 = 18;
@@ -63,12 +61,6 @@ impl<'de> Deserialize<'de> for ControlCommand {
             command => Self::Old(OldCommand(Box::new(command))),
         })
     }
-}
-
-/// Decodes a snapshot of any format up to the current one.
-pub(super) fn decode_tables(snapshot: &Bytes) -> Result<Tables, DecodeError> {
-    let format = snapshot.first().map_or(1, |&format| format.clamp(1, CONTROL_FORMAT_VERSION));
-    with_format(format, || decode_snapshot(snapshot, format))
 }
 
 impl ControlState {

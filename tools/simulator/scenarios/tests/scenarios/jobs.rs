@@ -3,24 +3,16 @@
 use std::time::Duration;
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, JobChange};
-use tuplelog_protocol::ids::{AgentId, ShardId};
+use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::{
     AgentDescriptor, Assignment, ExitCause, ExitReport, JobSpec, Launch, ProcessGroup,
 };
-use tuplelog_protocol::message::Response;
 use tuplelog_scenarios::{Client, Cluster, SPACE_NAME};
 use tuplelog_session::Event;
 
 /// The agent of [`start_workers`].
 pub const AGENT: AgentId = AgentId(1);
-
-pub fn call_control(cluster: &mut Cluster, request: ControlRequest) -> ControlResponse {
-    match cluster.send_request(ShardId::CONTROL, request.into()) {
-        Ok(Response::Control(response)) => *response,
-        result => panic!("expected a control response, got {result:?}"),
-    }
-}
 
 /// Registers an agent with one slot and one spare slot, or renews its lease.
 pub fn list_assignments(cluster: &mut Cluster, id: AgentId) -> Vec<Assignment> {
@@ -30,7 +22,9 @@ pub fn list_assignments(cluster: &mut Cluster, id: AgentId) -> Vec<Assignment> {
 pub fn poll_agent(cluster: &mut Cluster, id: AgentId, slot_count: u32) -> Vec<Assignment> {
     let (name, rack) = (format!("agent-{id}"), format!("rack-{id}"));
     let agent = AgentDescriptor { id, name, rack, slot_count, spare_slot_count: 1 };
-    match call_control(cluster, ControlRequest::PollAssignments { agent, known_version: None }) {
+    match cluster
+        .send_control_request(ControlRequest::PollAssignments { agent, known_version: None })
+    {
         ControlResponse::Assignments(list) => list.assignments,
         response => panic!("expected assignments, got {response:?}"),
     }
@@ -51,11 +45,11 @@ pub fn build_job_spec(count: u32) -> JobSpec {
 }
 
 pub fn submit_job(cluster: &mut Cluster, spec: JobSpec) {
-    call_control(cluster, ControlRequest::SubmitJob { token: 1, spec });
+    cluster.send_control_request(ControlRequest::SubmitJob { token: 1, spec });
 }
 
 pub fn get_job(cluster: &mut Cluster) -> JobSummary {
-    match call_control(cluster, ControlRequest::ListJobs) {
+    match cluster.send_control_request(ControlRequest::ListJobs) {
         ControlResponse::Jobs(mut jobs) => jobs.remove(0),
         response => panic!("expected jobs, got {response:?}"),
     }
@@ -63,7 +57,7 @@ pub fn get_job(cluster: &mut Cluster) -> JobSummary {
 
 pub fn change_job(cluster: &mut Cluster, change: JobChange) {
     let JobSummary { id: job, revision, .. } = get_job(cluster);
-    call_control(cluster, ControlRequest::ChangeJob { job, revision, change });
+    cluster.send_control_request(ControlRequest::ChangeJob { job, revision, change });
 }
 
 /// Suspends the job without waiting for checkpoints, and kills `workers`.
@@ -90,8 +84,10 @@ pub fn start_workers<const N: usize>(cluster: &mut Cluster) -> [Client; N] {
 pub fn report_exit(cluster: &mut Cluster, assignment: &Assignment, code: i32) {
     let Assignment { process, epoch, .. } = *assignment;
     let (cause, output_tail) = (ExitCause::Code(code), String::new());
-    call_control(
-        cluster,
-        ControlRequest::ReportExit(ExitReport { process, epoch, cause, output_tail }),
-    );
+    cluster.send_control_request(ControlRequest::ReportExit(ExitReport {
+        process,
+        epoch,
+        cause,
+        output_tail,
+    }));
 }

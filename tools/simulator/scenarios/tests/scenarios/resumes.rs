@@ -1,4 +1,4 @@
-//! Resumed jobs, whose program may have changed (R26).
+//! Stopped and resumed jobs, whose program may have changed.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use tuplelog_protocol::control::JobChange;
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::job::{JobSpec, JobState};
 use tuplelog_scenarios::{Client, Cluster};
-use tuplelog_session::{Call, CallOutput, Durability, Error};
+use tuplelog_session::{Call, CallOutput, Durability, Error, Event};
 
 use crate::jobs::*;
 use crate::support::*;
@@ -119,4 +119,67 @@ fn checkpoint_with_new_contents_is_progress_even_without_a_call() {
         }
         assert_eq!(get_job(&mut cluster).state, expected_state);
     }
+}
+
+fn suspend_worker(cluster: &mut Cluster, worker: Client, data: &str) {
+    let id = cluster.start_checkpoint_with(worker, data, Durability::Final).unwrap();
+    assert_eq!(cluster.poll_event(worker), Some(Event::CheckpointCommitted(id)));
+    assert!(matches!(cluster.poll_event(worker), Some(Event::Failed(Error::Suspended { .. }))));
+}
+
+#[test]
+fn suspension_waits_for_suspend_and_the_exit_of_a_cooperative_worker() {
+    let mut cluster = Cluster::default();
+    submit_job(&mut cluster, build_job_spec(2));
+    let workers = start_workers::<2>(&mut cluster);
+    let assignments = poll_agent(&mut cluster, AGENT, 2);
+    change_job(&mut cluster, JobChange::Suspend { timeout: Duration::from_secs(60) });
+    for worker in workers {
+        cluster.run_call(worker, Call::IsSuspendRequested).unwrap();
+        cluster.commit_checkpoint(worker, "periodic");
+    }
+
+    for (worker, assignment) in workers.into_iter().zip(&assignments) {
+        suspend_worker(&mut cluster, worker, "final");
+        assert_eq!(get_job(&mut cluster).state, JobState::Suspending);
+        report_exit(&mut cluster, assignment, 0);
+        let remaining = poll_agent(&mut cluster, AGENT, 2);
+        assert!(remaining.iter().all(|other| other.process != assignment.process));
+    }
+
+    assert_eq!(get_job(&mut cluster).state, JobState::Suspended);
+    change_job(&mut cluster, JobChange::Resume);
+    let [first, _] = start_workers(&mut cluster);
+    assert_eq!(cluster.get_session(first).recovery_statistics().checkpoint_bytes, 5);
+    cluster.put_tuple(first, &make_item(1));
+}
+
+#[test]
+fn worker_that_suspends_is_started_again_if_its_job_runs_or_is_resumed_in_time() {
+    let mut cluster = Cluster::default();
+    submit_job(&mut cluster, build_job_spec(2));
+    for is_suspending in [false, true, false] {
+        let [first, _] = start_workers(&mut cluster);
+        let assignment = poll_agent(&mut cluster, AGENT, 2).remove(0);
+        if is_suspending {
+            change_job(&mut cluster, JobChange::Suspend { timeout: Duration::from_secs(60) });
+        }
+        suspend_worker(&mut cluster, first, "final");
+
+        report_exit(&mut cluster, &assignment, 1);
+        change_job(&mut cluster, JobChange::Resume);
+
+        assert!(poll_agent(&mut cluster, AGENT, 2)[0].epoch > assignment.epoch);
+    }
+}
+
+#[test]
+fn r09_suspend_before_the_frontier_is_a_divergence() {
+    let mut cluster = resume_job();
+    let [_, second] = start_workers(&mut cluster);
+
+    let result = cluster.try_checkpoint(second, "early", Durability::Final);
+
+    assert!(matches!(result, Err(Error::Divergence { .. })), "{result:?}");
+    assert_eq!(count_chunks(&mut cluster), 0);
 }

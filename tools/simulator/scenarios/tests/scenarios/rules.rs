@@ -159,10 +159,12 @@ fn r07_replayed_put_does_not_store_released_chunks_again() {
     assert_eq!(count_chunks(&mut cluster), 0);
     cluster.crash_client(producer);
 
+    let stores = cluster.list_sent_requests(producer, is_chunk_store);
+    cluster.deliver_messages(&stores);
     let producer = cluster.open_process("producer");
     cluster.put_tuple(producer, &make_large_tuple(1));
 
-    assert_eq!(cluster.list_sent_requests(producer, is_chunk_store).len(), 2);
+    assert_eq!(stores.len(), 2);
     assert_eq!(cluster.count_payloads(), 0);
     assert_eq!(count_tuples(&mut cluster), 0);
 }

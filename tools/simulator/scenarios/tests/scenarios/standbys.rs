@@ -19,7 +19,9 @@ const STANDBY_AGENT: AgentId = AgentId(2);
 
 fn get_summary(cluster: &mut Cluster) -> ProcessSummary {
     let filter = ProcessFilter::Space(SPACE_NAME.into());
-    match call_control(cluster, ControlRequest::ListProcesses { filter, after: ProcessId(0) }) {
+    match cluster
+        .send_control_request(ControlRequest::ListProcesses { filter, after: ProcessId(0) })
+    {
         ControlResponse::Processes(mut processes) => processes.remove(0),
         response => panic!("expected processes, got {response:?}"),
     }
@@ -270,7 +272,7 @@ fn r24_exit_of_a_standby_changes_nothing() {
             list_assignments(&mut cluster, STANDBY_AGENT)[0].get_id();
 
         let report = ExitReport { process, epoch, cause, output_tail: String::new() };
-        call_control(&mut cluster, ControlRequest::ReportExit(report));
+        cluster.send_control_request(ControlRequest::ReportExit(report));
         cluster.deliver_messages(&late_promotion);
 
         assert_eq!(get_summary(&mut cluster), expected);

@@ -1,0 +1,133 @@
+//! Changes how the workers of a stopped job are started and supervised.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::ensure;
+use tuplelog_admin::Admin;
+use tuplelog_protocol::inspect::JobSummary;
+use tuplelog_protocol::job::{JobSpec, Launch};
+use tuplelog_transport::config_value::parse_duration;
+
+use crate::job_file::{SEARCH_PATH_VARIABLES, convert_path, list_search_paths, resolve_variables};
+
+#[derive(Debug, Default, PartialEq, clap::Args)]
+pub struct JobUpdate {
+    /// The new program and its arguments. As with `run`, the workers then get PATH, LD_LIBRARY_PATH and
+    /// PYTHONPATH from here
+    #[arg(last = true)]
+    command: Vec<String>,
+    /// Change the command, variables and directory of only this group; needed for a command if the job
+    /// has several
+    #[arg(long, value_name = "NAME")]
+    group: Option<String>,
+    /// Set a variable of the workers, as `run` does; repeatable
+    #[arg(long = "env", value_name = "NAME[=VALUE]")]
+    environment: Vec<String>,
+    /// Remove a variable that the job sets; repeatable
+    #[arg(long = "unset-env", value_name = "NAME")]
+    removed_variables: Vec<String>,
+    /// The working directory of the workers
+    #[arg(long, value_name = "DIR")]
+    working_dir: Option<PathBuf>,
+    /// Fail the job when a process fails this often without progress
+    #[arg(long, value_name = "COUNT")]
+    max_failures: Option<NonZeroU32>,
+    /// Restart a worker that makes no call for this long
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    progress_timeout: Option<Duration>,
+    /// Remove the progress timeout
+    #[arg(long, conflicts_with = "progress_timeout")]
+    no_progress_timeout: bool,
+    /// Start standbys, as `run --standby` does
+    #[arg(long)]
+    standby: bool,
+    /// Start no standbys
+    #[arg(long, conflicts_with = "standby")]
+    no_standby: bool,
+}
+
+impl JobUpdate {
+    pub async fn apply_to_job(&self, admin: &Admin, job: &JobSummary) -> anyhow::Result<()> {
+        ensure!(
+            *self != Self { group: self.group.clone(), ..Self::default() },
+            "nothing to update; pass an option, or a command after `--`"
+        );
+        let mut spec = admin.get_job_spec(job.id).await?;
+        self.change_spec(&mut spec)?;
+        store_spec(admin, job, spec).await
+    }
+
+    fn change_spec(&self, spec: &mut JobSpec) -> anyhow::Result<()> {
+        let names: Vec<_> = spec.groups.iter().map(|group| group.name.clone()).collect();
+        ensure!(
+            !names.is_empty(),
+            "the job has only spawned processes, whose commands are logged calls"
+        );
+        match &self.group {
+            Some(name) => {
+                ensure!(names.contains(name), "the job has the groups {names:?}, not {name:?}")
+            }
+            None => ensure!(
+                self.command.is_empty() || names.len() == 1,
+                "the job has the groups {names:?}; pass --group to choose the one that runs the command"
+            ),
+        }
+        for group in &mut spec.groups {
+            if self.group.as_ref().is_none_or(|name| *name == group.name) {
+                self.change_launch(&mut group.launch)?;
+            }
+        }
+        spec.max_failure_count = self.max_failures.map_or(spec.max_failure_count, NonZeroU32::get);
+        spec.progress_timeout =
+            self.progress_timeout.or(spec.progress_timeout).filter(|_| !self.no_progress_timeout);
+        spec.uses_standbys = (spec.uses_standbys || self.standby) && !self.no_standby;
+        Ok(())
+    }
+
+    fn change_launch(&self, launch: &mut Launch) -> anyhow::Result<()> {
+        if !self.command.is_empty() {
+            launch.command = self.command.clone();
+            replace_search_paths(launch, list_search_paths());
+        }
+        if let Some(path) = &self.working_dir {
+            launch.working_directory = Some(convert_path(path)?);
+        }
+        let mut environment = BTreeMap::from_iter(launch.environment.drain(..));
+        environment.retain(|name, _| !self.removed_variables.contains(name));
+        environment.extend(resolve_variables(&self.environment)?);
+        launch.environment = environment.into_iter().collect();
+        Ok(())
+    }
+}
+
+/// Gives `launch` the search paths in `variables`, and no others.
+fn replace_search_paths(launch: &mut Launch, variables: impl Iterator<Item = (String, String)>) {
+    let is_search_path = |(name, _): &(String, String)| SEARCH_PATH_VARIABLES.contains(&&**name);
+    launch.environment.retain(|variable| !is_search_path(variable));
+    launch.environment.extend(variables.filter(is_search_path));
+    launch.environment.sort();
+}
+
+/// Returns `stored` with the search paths of `requested`, so that a job that is resumed from another
+/// virtual environment or module set runs the programs of that.
+pub fn adopt_search_paths(mut stored: JobSpec, requested: &JobSpec) -> JobSpec {
+    for group in &mut stored.groups {
+        if let Some(other) = requested.groups.iter().find(|other| other.name == group.name) {
+            replace_search_paths(&mut group.launch, other.launch.environment.iter().cloned());
+        }
+    }
+    stored
+}
+
+pub async fn store_spec(admin: &Admin, job: &JobSummary, spec: JobSpec) -> anyhow::Result<()> {
+    let stored = admin.update_job(job, spec.clone()).await?;
+    ensure!(
+        stored == JobSpec { space_settings: stored.space_settings.clone(), ..spec },
+        "job {} was changed by someone else meanwhile, and was not updated; try again",
+        job.id
+    );
+    Ok(())
+}
