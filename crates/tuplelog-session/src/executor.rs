@@ -29,6 +29,9 @@ use crate::watches::Watches;
 struct CurrentStep {
     call: LastCall,
     expectation: Expectation,
+    /// A frontier call that is checked, with the shards that have it. Its timeout may have changed, so
+    /// it is sent only once the job is verified (R26).
+    held: Option<Box<(Step, Option<Vec<ShardId>>)>>,
     /// Present until the shards have logged the outcome.
     live: Option<LiveStep>,
     /// The payloads of the fetcher that belong to this step and have not been consumed.
@@ -131,7 +134,8 @@ impl Executor {
         };
         let call = LastCall { sequence: Sequence(sequence.0 - 1), ..self.last_call };
         let expectation = Expectation::default();
-        self.current = Some(CurrentStep { call, expectation, live: None, unfetched_count });
+        self.current =
+            Some(CurrentStep { call, expectation, held: None, live: None, unfetched_count });
         self.later_steps.push_back(Step::Record(Bytes::new()));
         (self.is_aborting, self.output_shape) = (true, OutputShape::Value);
     }
@@ -212,25 +216,30 @@ impl Executor {
         } else {
             self.log.check_call(context, &mut self.fetcher, &mut call, &step)?
         };
-        let (live, unfetched_count) = match action {
+        let mut current =
+            CurrentStep { call, expectation, held: None, live: None, unfetched_count: 0 };
+        match action {
             ReplayAction::Replay { match_count } if match_count < expectation.min_match_count => {
                 let cause = DivergenceCause::TimeoutRemoved;
                 return Err(self.log.report_divergence(context, call.sequence, cause));
             }
-            ReplayAction::Replay { match_count } => (None, match_count),
+            ReplayAction::Replay { match_count } => current.unfetched_count = match_count,
             ReplayAction::Execute(_) if context.is_standby() => {
                 self.later_steps.push_front(step);
                 self.needs_promotion = true;
                 return Ok(());
             }
+            ReplayAction::Execute(reached_shards) if context.is_held => {
+                current.held = Some(Box::new((step, reached_shards)));
+            }
             ReplayAction::Execute(reached_shards) => {
                 self.check_writable(context)?;
-                let header = context.create_header(call);
                 let Self { watches, space, .. } = self;
-                (Some(LiveStep::start(context, watches, space, header, step, reached_shards)), 0)
+                current.live =
+                    Some(LiveStep::start(context, watches, space, call, step, reached_shards));
             }
-        };
-        self.current = Some(CurrentStep { call, expectation, live, unfetched_count });
+        }
+        self.current = Some(current);
         Ok(())
     }
 
@@ -241,6 +250,15 @@ impl Executor {
         checkpointer: &mut Checkpointer,
     ) -> Result<bool, Error> {
         let Some(current) = &mut self.current else { return Ok(true) };
+        if let Some(held) = current.held.take_if(|_| !context.is_held) {
+            let ((step, reached_shards), watches) = (*held, &mut self.watches);
+            let live =
+                LiveStep::start(context, watches, &self.space, current.call, step, reached_shards);
+            current.live = Some(live);
+        }
+        if current.held.is_some() {
+            return Ok(false);
+        }
         if let Some(live) = &mut current.live {
             let Some(mut determinants) = live.poll(context, &mut self.watches) else {
                 return Ok(false);

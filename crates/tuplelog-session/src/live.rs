@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::{
-    Batch, Call, CallHeader, Determinant, NewTuple, Operation, Selector, TupleBody,
+    Batch, Call, CallHeader, Determinant, LastCall, NewTuple, Operation, Selector, TupleBody,
 };
 use tuplelog_protocol::chunk::{ChunkedValue, DiscardChunks, PutOwner};
 use tuplelog_protocol::codec::Payload;
@@ -51,10 +51,11 @@ impl LiveStep {
         context: &mut Context,
         watches: &mut Watches,
         space: &Space,
-        header: CallHeader,
+        call: LastCall,
         step: Step,
         reached_shards: Option<Vec<ShardId>>,
     ) -> Self {
+        let header = context.create_header(call);
         let mut live = Self {
             header,
             home_shard: space.get_home_shard(header.process),

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tuplelog_protocol::call::{Operation, TupleBody};
+use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::ids::{CallHash, Sequence};
 use tuplelog_protocol::limits::{MAX_CALL_PART_COUNT, MAX_INLINE_BYTES, MAX_RECORD_BYTES};
 use tuplelog_protocol::message::{Request, Response};
@@ -13,7 +14,8 @@ use tuplelog_protocol::{template, tuple};
 use tuplelog_session::{Call, CallOutput, Error};
 
 use crate::script::{
-    HOME_SHARD, Script, TUPLE_SHARD_COUNT, create_determinant, create_take, inline,
+    HOME_SHARD, Script, TUPLE_SHARD_COUNT, create_determinant, create_opened, create_options,
+    create_take, inline,
 };
 
 /// Acknowledges every part of a put, and returns the tuple count and the largest part of each call.
@@ -225,12 +227,21 @@ fn call_hash_tells_apart_calls_with_different_effects() {
 
 #[test]
 fn call_hash_is_stable_across_versions() {
-    let put = compute_first_hash(Call::Put(vec![tuple!["cell", 1, 0.5, vec![7; 100]]]));
-    let take = compute_first_hash(create_take(template!["cell", 1, FieldType::Float, ANY], None));
-    assert_eq!(
-        [put, take].map(|hash| u64::from_le_bytes(hash.0)),
-        [10623104703725916211, 8646347512394821030]
-    );
+    let put = Call::Put(vec![tuple!["cell", 1, 0.5, vec![7; 100]]]);
+    let take = create_take(template!["cell", 1, FieldType::Float, ANY], None);
+    for (last_format_2_call, expected) in [
+        (1, [10623104703725916211, 8646347512394821030]),
+        (0, [15442772895470901170, 6558009892622108102]),
+    ] {
+        let hashes = [&put, &take].map(|call| {
+            let last_format_2_call = Some(Sequence(last_format_2_call));
+            let opened = Opened { last_format_2_call, ..create_opened(1) };
+            let mut script = Script::open_with(create_options(), opened);
+            script.start_call(call.clone());
+            u64::from_le_bytes(script.take_request().get_call().header.call_hash.0)
+        });
+        assert_eq!(hashes, expected);
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use tuplelog_protocol::control::JobRun;
 use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId};
 use tuplelog_protocol::message::{BusyCause, Refusal};
 
-use super::ControlState;
+use super::{Agent, ControlState, SlotKind};
 
 impl ControlState {
     /// Awaits each process of `job` that may have a log, and that agents start.
@@ -29,21 +29,30 @@ impl ControlState {
         }
     }
 
-    /// Stops awaiting the processes of `run`, if none of them has a slot.
+    /// Stops awaiting the processes of `run`, if there is no slot for any of them. One that has crashed
+    /// since the resume has probably diverged, so the job then fails instead.
     pub(super) fn end_verification(&mut self, run: JobRun) {
-        if self.is_verification_short_of_slots(run)
-            && let Some(job) = self.tables.jobs.get_mut(run.job)
-        {
-            job.unverified.clear();
+        if !self.is_verification_short_of_slots(run) {
+            return;
+        }
+        let job = self.tables.jobs.get_mut(run.job).expect("an active job exists");
+        let has_crashed = |id: &&ProcessId| self.tables.processes[id].failures.has_reached(1);
+        match job.unverified.iter().find(has_crashed) {
+            Some(&id) => self.fail_job(id),
+            None => job.unverified.clear(),
         }
     }
 
-    /// Returns whether `run` is active, and awaits only processes that wait for a slot.
+    /// Returns whether `run` is active, and awaits only processes for which no agent has a slot.
     pub fn is_verification_short_of_slots(&self, run: JobRun) -> bool {
+        let has_free_slot = |agent: &Agent| {
+            agent.get_slot_kind(agent.count_used_slots()) == Some(SlotKind::Ordinary)
+        };
         self.tables.jobs.get(run.job).is_ok_and(|job| {
             job.resume_count == run.resume_count
                 && job.is_active()
                 && job.unverified.iter().all(|id| self.tables.processes[id].agent.is_none())
+                && !self.agents().values().any(has_free_slot)
         })
     }
 

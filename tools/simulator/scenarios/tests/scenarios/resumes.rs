@@ -183,3 +183,23 @@ fn r09_suspend_before_the_frontier_is_a_divergence() {
     assert!(matches!(result, Err(Error::Divergence { .. })), "{result:?}");
     assert_eq!(count_chunks(&mut cluster), 0);
 }
+
+#[test]
+fn r26_frontier_take_that_now_has_a_timeout_logs_no_outcome_during_the_wait() {
+    let mut cluster = Cluster::default();
+    submit_job(&mut cluster, build_job_spec(2));
+    let workers = start_workers::<2>(&mut cluster);
+    cluster.start_call(workers[0], make_take(item_template()));
+    stop_job(&mut cluster, &workers);
+    change_job(&mut cluster, JobChange::Resume);
+    poll_agent(&mut cluster, AGENT, 2);
+    let assignments = poll_agent(&mut cluster, AGENT, 2);
+    let first = open_worker(&mut cluster, &assignments[0]);
+
+    cluster.start_call(first, make_try_take(item_template()));
+
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.determinant_count), 0);
+    assert_eq!(get_job(&mut cluster).unverified_names, ["worker-1"]);
+    open_worker(&mut cluster, &assignments[1]);
+    assert_eq!(cluster.poll_output(first), Some(NO_MATCH));
+}
