@@ -5,12 +5,13 @@
 //! shims. A shim is the parent process of one worker, and outlives the agent.
 //! [`checkpoint_store`] is a second state machine, for the peer checkpoints of the machine.
 //!
-//! This crate depends on `tuplelog-protocol`, `tuplelog-router` and `tuplelog-transport`.
+//! This crate depends on `tuplelog-bulk`, `tuplelog-protocol`, `tuplelog-router` and `tuplelog-transport`.
 
 pub mod checkpoint_store;
 pub mod core;
 mod directory;
 mod error;
+mod free_memory;
 pub mod output;
 pub mod process;
 mod procfs;

@@ -2,23 +2,9 @@
 
 use bytes::Bytes;
 use tuplelog_protocol::ids::Digest;
-use xxhash_rust::xxh3::Xxh3Default;
+pub(crate) use tuplelog_protocol::ids::DigestBuilder;
 
 use crate::error::Error;
-
-/// Computes a [`Digest`] one chunk at a time, so that no input takes long to handle.
-#[derive(Default)]
-pub(crate) struct DigestBuilder(Box<Xxh3Default>);
-
-impl DigestBuilder {
-    pub fn update(&mut self, chunk: &[u8]) {
-        self.0.update(chunk);
-    }
-
-    pub fn finish(&self) -> Digest {
-        Digest(self.0.digest128().to_le_bytes())
-    }
-}
 
 /// The first chunks of a value.
 pub(crate) struct Assembly {

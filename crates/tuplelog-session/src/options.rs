@@ -36,7 +36,9 @@ pub struct SessionOptions {
     pub standby: Option<AssignmentId>,
     /// The assigned process of the worker, also if this session opens another one.
     pub worker: Option<ProcessId>,
-    /// Present if the driver can reach an agent, which keeps peer checkpoints.
+    /// Whether the driver can reach an agent, which relays a `finish`.
+    pub has_agent: bool,
+    /// Present if that agent also keeps peer checkpoints.
     pub peer_checkpoints: Option<PeerCheckpointConfig>,
     /// How long the worker has run before this open, which each recovery repeats.
     pub time_since_launch: Duration,
@@ -67,6 +69,7 @@ impl SessionOptions {
             assignment: None,
             standby: None,
             worker: None,
+            has_agent: false,
             peer_checkpoints: None,
             time_since_launch: Duration::ZERO,
             location: WorkerLocation::default(),

@@ -150,7 +150,7 @@ impl Process {
         context.send_control(ControlRequest::Finish { process, incarnation }, Purpose::Finish);
         self.stage = Stage::Finishing;
         self.relay_finish_at =
-            context.options.peer_checkpoints.map(|_| context.now + FINISH_RELAY_INTERVAL);
+            context.options.has_agent.then(|| context.now + FINISH_RELAY_INTERVAL);
         Ok(())
     }
 

@@ -126,7 +126,7 @@ impl Session {
     }
 
     /// Returns the next request to the agent. There are none without
-    /// [`SessionOptions::peer_checkpoints`].
+    /// [`SessionOptions::has_agent`].
     pub fn poll_agent_request(&mut self) -> Option<AgentRequest> {
         self.context.agent_requests.pop_front()
     }

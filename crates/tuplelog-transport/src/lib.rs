@@ -5,7 +5,7 @@
 //! - A [`Dialer`] finds a store and opens a [`Connection`] to it; a [`Listener`] accepts one.
 //! - A [`Driver`] runs a sans-IO client on such connections, and a [`ClusterClient`] is the
 //!   simplest such client.
-//! - A [`LocalSocket`] passes [`SealedMemory`] between a worker and its agent.
+//! - A [`LocalSocket`] passes the [`SharedBytes`] of a [`BufferPool`] between a worker and its agent.
 //! - A [`DatagramServer`] receives the small calls that a driver sends by UDP.
 //!
 //! This crate depends on `tuplelog-protocol`, `tuplelog-datagram` and `tuplelog-router`, and needs a
@@ -19,6 +19,7 @@ mod cluster_client;
 mod cluster_file;
 pub mod config_value;
 mod connection;
+mod cpu_time;
 mod credential_files;
 mod credentials;
 mod datagram;
@@ -32,7 +33,6 @@ mod listener;
 mod local_socket;
 mod publication;
 mod rendezvous;
-mod sealed_memory;
 mod shared_memory;
 mod socket;
 mod tls;
@@ -42,6 +42,7 @@ pub use backoff::Backoff;
 pub use cluster_client::{ClusterClient, RequestError};
 pub use cluster_file::{ClusterFile, ClusterPaths, create_cluster_files};
 pub use connection::Connection;
+pub use cpu_time::{measure_cpu_time, read_thread_cpu_time};
 pub use credential_files::renew_credentials;
 pub use datagram::{DatagramRequest, DatagramServer, ServiceTimes};
 pub use dialer::Dialer;
@@ -51,6 +52,5 @@ pub use handshake::{NodeId, Purpose};
 pub use listener::{Accepted, Incoming, Listener};
 pub use local_socket::{LocalListener, LocalSocket};
 pub use publication::Publication;
-pub use sealed_memory::{MemoryWriter, SealedMemory};
 pub use shared_memory::{BufferPool, SharedBuffer, SharedBytes};
 pub use trusted_directory::create_trusted_directory;

@@ -1,10 +1,10 @@
-//! The Unix socket between a worker and its agent. A message may carry a [`SealedMemory`].
+//! The Unix socket between a worker and its agent. A message may carry the descriptor of a buffer.
 //!
 //! The permissions of the directory of the socket decide who may connect.
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::Path;
 
 use bytes::Bytes;
@@ -20,7 +20,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tuplelog_protocol::codec;
 
-use crate::sealed_memory::SealedMemory;
+use crate::shared_memory::SharedBytes;
 
 const MAX_MESSAGE_BYTES: usize = 512;
 
@@ -77,7 +77,7 @@ impl LocalSocket {
     pub async fn send(
         &self,
         message: &impl Serialize,
-        memory: Option<&SealedMemory>,
+        memory: Option<&SharedBytes>,
     ) -> io::Result<()> {
         let (encoded, descriptor) = (codec::encode(message), memory.map(AsFd::as_fd));
         let send = |socket: &Socket| {
@@ -90,7 +90,7 @@ impl LocalSocket {
     }
 
     /// Waits for a message. Fails once the peer has closed the connection. Cancel-safe.
-    pub async fn receive<T: DeserializeOwned>(&self) -> io::Result<(T, Option<SealedMemory>)> {
+    pub async fn receive<T: DeserializeOwned>(&self) -> io::Result<(T, Option<OwnedFd>)> {
         let receive = |socket: &Socket| {
             let mut buffer = [0; MAX_MESSAGE_BYTES];
             let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
@@ -105,7 +105,7 @@ impl LocalSocket {
                 _ => None,
             });
             let message = codec::decode(&Bytes::copy_from_slice(&buffer[..length]));
-            Ok((message.map_err(io::Error::other)?, descriptor.map(TryInto::try_into).transpose()?))
+            Ok((message.map_err(io::Error::other)?, descriptor))
         };
         self.0.async_io(Interest::READABLE, receive).await
     }

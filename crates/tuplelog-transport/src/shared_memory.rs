@@ -15,7 +15,7 @@ use rustix::fs::{
     FallocateFlags, MemfdFlags, SealFlags, fallocate, fcntl_add_seals, fcntl_get_seals,
     memfd_create,
 };
-use rustix::io::retry_on_intr;
+use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{Resource, getrlimit};
 
 /// The most that one `fallocate` adds. A signal undoes the whole call, so it must be short.
@@ -60,7 +60,7 @@ impl SharedBuffer {
         let new_capacity = round_capacity(length);
         // Growing past that limit would kill the process with SIGXFSZ.
         if getrlimit(Resource::Fsize).current.is_some_and(|limit| new_capacity as u64 > limit) {
-            return Err(io::ErrorKind::FileTooLarge.into());
+            return Err(Errno::FBIG.into());
         }
         if new_capacity > mapping.len() {
             // SAFETY: `&mut self` excludes every reference into the mapping, so it may move.

@@ -1,21 +1,30 @@
 //! Carries the requests of a session to the agent of its machine, in a task of its own.
 //!
-//! A checkpoint is hashed, copied into shared memory and freed on blocking threads, so none of that
-//! delays the program.
+//! A large checkpoint is hashed on a blocking thread, so that it does not delay the program. If the
+//! program passed memory of its own, that thread also copies it into a shared buffer, and frees it.
 
 use std::io;
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::task::{Context, Poll};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::{JoinHandle, spawn_blocking};
-use tuplelog_protocol::peer::{AgentMessage, CheckpointCopy, CopyHeader, WorkerMessage};
+use tuplelog_protocol::peer::{
+    AgentMessage, CheckpointCopy, CheckpointLabel, CopyHeader, WorkerMessage,
+};
 use tuplelog_session::{AgentEvent, AgentRequest, Session};
-use tuplelog_transport::{Driver, LocalSocket, SealedMemory};
+use tuplelog_transport::{Driver, LocalSocket, SharedBytes, read_thread_cpu_time};
 
-/// An event, and the buffer of the program that it replaces.
+use crate::checkpoint_buffer::CheckpointPool;
+
+/// Hashing or copying this much takes about as long as starting a thread. All workers of a machine
+/// checkpoint at once, so each thread that is avoided also saves a process id.
+const MAX_INLINE_BYTES: usize = 2 << 20;
+
+/// An event, and the memory of the program that it replaces.
 type Delivery = (AgentEvent, Option<Bytes>);
 
 pub(crate) struct AgentLink {
@@ -26,12 +35,13 @@ pub(crate) struct AgentLink {
 
 impl AgentLink {
     /// Must be called within a tokio runtime. It connects at the first request.
-    pub fn start(socket_path: PathBuf) -> Self {
+    pub fn start(socket_path: PathBuf, pool: CheckpointPool) -> Self {
         let (requests, mut request_receiver) = unbounded_channel();
         let (sender, events) = unbounded_channel();
         let task = tokio::spawn(async move {
             while let Some(first) = request_receiver.recv().await {
-                let result = run_connection(&socket_path, first, &mut request_receiver, &sender);
+                let result =
+                    run_connection(&socket_path, &pool, first, &mut request_receiver, &sender);
                 if let Err(cause) = result.await {
                     tracing::debug!(%cause, "the connection to the agent failed");
                 }
@@ -47,7 +57,7 @@ impl AgentLink {
             self.events.poll_recv(&mut Context::from_waker(driver.waker()))
         {
             driver.endpoint_mut().handle_agent_event(Instant::now(), event);
-            if let Some(replaced) = replaced {
+            if let Some(replaced) = replaced.filter(|data| data.len() > MAX_INLINE_BYTES) {
                 spawn_blocking(|| drop(replaced));
             }
         }
@@ -68,68 +78,121 @@ impl Drop for AgentLink {
 
 async fn run_connection(
     socket_path: &Path,
+    pool: &CheckpointPool,
     first_request: AgentRequest,
     requests: &mut UnboundedReceiver<AgentRequest>,
     events: &UnboundedSender<Delivery>,
 ) -> io::Result<()> {
-    let socket_path = socket_path.to_owned();
-    let socket = spawn_blocking(move || LocalSocket::connect(&socket_path)).await??;
-    let mut pending_save = send_request(&socket, first_request, events).await?;
+    let socket = LocalSocket::connect(socket_path)?;
+    let mut connection =
+        AgentConnection { socket, pool, events, pending_save: None, save_cpu_time: Duration::ZERO };
+    connection.send_request(first_request).await?;
     loop {
-        let (message, memory) = tokio::select! {
-            received = socket.receive() => received?,
-            Some(request) = requests.recv() => {
-                pending_save = send_request(&socket, request, events).await?;
-                continue;
-            }
-        };
-        let _ = events.send(match message {
-            AgentMessage::Saved => {
-                let delivery = pending_save.take().ok_or(io::ErrorKind::InvalidData)?;
-                let AgentEvent::Saved(copy) = &delivery.0 else { unreachable!() };
-                let id = copy.header.label.id;
-                let _ = events.send(delivery);
-                (AgentEvent::Released(id), None)
-            }
-            AgentMessage::Refused => {
-                (AgentEvent::Refused, pending_save.take().and_then(|(_, replaced)| replaced))
-            }
-            AgentMessage::Finished => (AgentEvent::Finished, None),
-            AgentMessage::Held(id) => (AgentEvent::Held { id, cpu_time: Default::default() }, None),
-            AgentMessage::Restored(header) => {
-                let data = memory.as_ref().map(SealedMemory::map).transpose()?;
-                let copy = header.zip(data).map(|(header, data)| CheckpointCopy { header, data });
-                (AgentEvent::Restored(copy), None)
-            }
-        });
+        tokio::select! {
+            received = connection.socket.receive() => connection.handle_message(received?).await?,
+            Some(request) = requests.recv() => connection.send_request(request).await?,
+        }
     }
 }
 
-/// Returns what to deliver if the agent replies with `Saved`.
-async fn send_request(
-    socket: &LocalSocket,
-    request: AgentRequest,
-    events: &UnboundedSender<Delivery>,
-) -> io::Result<Option<Delivery>> {
-    let (label, original) = match request {
-        AgentRequest::Save { label, data, .. } => (label, data),
-        AgentRequest::Discard(..) => return Ok(None),
-        AgentRequest::Finish(process, incarnation) => {
-            let message = WorkerMessage::Finish(process, incarnation);
-            return socket.send(&message, None).await.map(|()| None);
+struct AgentConnection<'a> {
+    socket: LocalSocket,
+    pool: &'a CheckpointPool,
+    events: &'a UnboundedSender<Delivery>,
+    /// The checkpoint that the agent has yet to answer, and the memory that it was copied from.
+    pending_save: Option<(CheckpointCopy, Option<Bytes>)>,
+    /// What it took to hash and copy the last checkpoint.
+    save_cpu_time: Duration,
+}
+
+impl AgentConnection<'_> {
+    async fn send_request(&mut self, request: AgentRequest) -> io::Result<()> {
+        let message = match request {
+            AgentRequest::Save { label, data, deadline } => {
+                return self.send_checkpoint(label, data, deadline).await;
+            }
+            AgentRequest::Restore(query) => WorkerMessage::Restore(query),
+            AgentRequest::Discard(process, id) => WorkerMessage::Discard(process, id),
+            AgentRequest::Finish(process, incarnation) => {
+                WorkerMessage::Finish(process, incarnation)
+            }
+        };
+        self.socket.send(&message, None).await
+    }
+
+    async fn send_checkpoint(
+        &mut self,
+        label: CheckpointLabel,
+        original: Bytes,
+        deadline: Duration,
+    ) -> io::Result<()> {
+        let (pool, data) = (self.pool.clone(), original.clone());
+        let share_data = move || {
+            let start_time = read_thread_cpu_time();
+            let (shared, header) = (pool.share_bytes(&data)?, CopyHeader::compute(label, &data));
+            Ok((shared, header, read_thread_cpu_time() - start_time))
+        };
+        match process_bytes(original.len(), share_data).await {
+            Ok((shared, header, cpu_time)) => {
+                self.socket.send(&WorkerMessage::Save { header, deadline }, Some(&shared)).await?;
+                let copy = CheckpointCopy { header, data: Bytes::from(shared) };
+                let replaced = (original.as_ptr() != copy.data.as_ptr()).then_some(original);
+                (self.pending_save, self.save_cpu_time) = (Some((copy, replaced)), cpu_time);
+                Ok(())
+            }
+            Err(cause) => {
+                let _ = self.events.send((AgentEvent::Refused, None));
+                let errno = cause.raw_os_error().unwrap_or(libc::ENOMEM);
+                self.socket.send(&WorkerMessage::SharingFailed(errno), None).await
+            }
         }
-        AgentRequest::Restore(query) => {
-            return socket.send(&WorkerMessage::Restore(query), None).await.map(|()| None);
-        }
-    };
-    let data = original.clone();
-    let share = move || {
-        io::Result::Ok((SealedMemory::copy_from(&data)?, CopyHeader::compute(label, &data)))
-    };
-    let Ok((memory, header)) = spawn_blocking(share).await? else {
-        let _ = events.send((AgentEvent::Refused, None));
-        return Ok(None);
-    };
-    socket.send(&WorkerMessage::Save(header), Some(&memory)).await?;
-    Ok(Some((AgentEvent::Saved(CheckpointCopy { header, data: memory.map()? }), Some(original))))
+    }
+
+    async fn handle_message(
+        &mut self,
+        (message, descriptor): (AgentMessage, Option<OwnedFd>),
+    ) -> io::Result<()> {
+        let mut replaced = None;
+        let event = match message {
+            AgentMessage::Saved | AgentMessage::Refused => {
+                let copy;
+                (copy, replaced) = self.pending_save.take().ok_or(io::ErrorKind::InvalidData)?;
+                if message == AgentMessage::Saved {
+                    AgentEvent::Saved(copy)
+                } else {
+                    AgentEvent::Refused
+                }
+            }
+            AgentMessage::Held { id, cpu_time } => {
+                AgentEvent::Held { id, cpu_time: cpu_time + self.save_cpu_time }
+            }
+            AgentMessage::Released(id) => AgentEvent::Released(id),
+            AgentMessage::CopyLost(id) => AgentEvent::CopyLost(id),
+            AgentMessage::Finished => AgentEvent::Finished,
+            AgentMessage::Restored(None) => AgentEvent::Restored(None),
+            AgentMessage::Restored(Some(header)) => {
+                let (descriptor, length) =
+                    (descriptor.ok_or(io::ErrorKind::InvalidData)?, header.length as usize);
+                // An earlier incarnation may still write the buffer, so only a copy can be verified (R28).
+                let copy_data = move || {
+                    Ok(Bytes::copy_from_slice(
+                        SharedBytes::map_descriptor(descriptor, length, None)?.as_ref(),
+                    ))
+                };
+                let data = process_bytes(length, copy_data).await?;
+                self.socket.send(&WorkerMessage::Copied, None).await?;
+                AgentEvent::Restored(Some(CheckpointCopy { header, data }))
+            }
+        };
+        let _ = self.events.send((event, replaced));
+        Ok(())
+    }
+}
+
+/// Runs `work`, which reads `length` bytes, on a blocking thread if that takes long.
+async fn process_bytes<T: Send + 'static>(
+    length: usize,
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    if length <= MAX_INLINE_BYTES { work() } else { spawn_blocking(work).await? }
 }

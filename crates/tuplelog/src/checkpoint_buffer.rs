@@ -46,7 +46,6 @@ impl CheckpointPool {
     }
 
     /// Returns `data` in memory that an agent can map. It is copied unless it is there already.
-    #[allow(dead_code, reason = "the link to the agent is about to use it")]
     pub fn share_bytes(&self, data: &[u8]) -> io::Result<SharedBytes> {
         let mut pools = [self.clone(), Self::get_default()].into_iter();
         if let Some(bytes) = pools.find_map(|pool| pool.lock_buffers().find_bytes(data)) {

@@ -34,6 +34,7 @@
 //!
 //! This crate has no protocol logic. It runs `tuplelog-session` on `tuplelog-transport`.
 
+mod agent_directory;
 mod agent_link;
 mod async_process;
 mod background_thread;

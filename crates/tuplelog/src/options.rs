@@ -14,6 +14,7 @@ use tuplelog_protocol::space::SpaceSettings;
 use tuplelog_session::{OpenMode, PeerCheckpointConfig, SessionOptions};
 use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer};
 
+use crate::agent_directory::{check_agent_directory, is_promoted};
 use crate::fork::ProcessLocal;
 use crate::{AsyncProcess, Error, Process, Result};
 
@@ -155,6 +156,18 @@ impl OpenOptions {
         Ok(Dialer::new(cluster, self.source_ip.or(default_source_ip)))
     }
 
+    /// Returns whether the handle connects to the cluster of the agent that started this program.
+    fn is_cluster_of_agent(&self, variables: &Variables<'_>) -> bool {
+        let Some(path) = &self.cluster else { return true };
+        let read_id = |path: &Path| {
+            let _guard = crate::defer_fork();
+            ClusterFile::load(path).ok().map(|file| file.cluster_id().to_owned())
+        };
+        let agent_path = variables(environment::CLUSTER).map(PathBuf::from);
+        agent_path
+            .is_some_and(|agent_path| *path == agent_path || read_id(path) == read_id(&agent_path))
+    }
+
     fn resolve_session(
         &self,
         variables: &Variables<'_>,
@@ -168,7 +181,7 @@ impl OpenOptions {
         let own_variables = |variable: &str| variables(variable).filter(|_| is_own_process);
         // No process of a standby may be changed before the promotion, whatever its name.
         let is_standby =
-            variables(environment::STANDBY_FILE).is_some_and(|path| !is_removed(path.as_ref()));
+            variables(environment::STANDBY_FILE).is_some_and(|path| !is_promoted(path.as_ref()));
         let standby_variables = |variable: &str| variables(variable).filter(|_| is_standby);
         let rank = parse_variable(&own_variables, environment::RANK)?;
         let size = parse_variable(&own_variables, environment::SIZE)?;
@@ -176,10 +189,13 @@ impl OpenOptions {
         let seed = getrandom::u64().map_err(|cause| Error::Configuration(cause.to_string()))?;
         let default_mode =
             variables(environment::READ_ONLY_REPLAY).map(|_| OpenMode::ReadOnlyReplay);
-        let agent_socket = own_variables(environment::AGENT_SOCKET).map(PathBuf::from);
         let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default();
         let peer_config = PeerCheckpointConfig::new(unix_time);
         let launch_time = parse_variable(&own_variables, environment::LAUNCH_TIME)?;
+        let agent_socket = (variables(environment::AGENT_SOCKET).map(PathBuf::from))
+            .filter(|path| self.is_cluster_of_agent(variables) && check_agent_directory(path));
+        let has_peer_checkpoints = agent_socket.is_some()
+            && parse_variable(variables, environment::PEER_CHECKPOINTS)?.unwrap_or(true);
         let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let worker_assignment = parse_variable::<AssignmentId>(variables, environment::ASSIGNMENT)?;
         let options = SessionOptions {
@@ -189,7 +205,8 @@ impl OpenOptions {
             worker: worker_assignment.map(|assignment| assignment.process),
             standby: parse_variable(&standby_variables, environment::ASSIGNMENT)?,
             mode: self.mode.or(default_mode).unwrap_or_default(),
-            peer_checkpoints: agent_socket.is_some().then_some(peer_config),
+            has_agent: agent_socket.is_some(),
+            peer_checkpoints: has_peer_checkpoints.then_some(peer_config),
             deadline: self.deadline,
             time_since_launch: unix_time
                 .saturating_sub(launch_time.map_or(unix_time, Duration::from_millis)),
@@ -209,11 +226,6 @@ type Variables<'a> = dyn Fn(&str) -> Option<String> + 'a;
 
 fn read_environment(variable: &str) -> Option<String> {
     env::var(variable).ok()
-}
-
-/// A file whose directory is not visible, as in a container, does not count as removed.
-fn is_removed(path: &Path) -> bool {
-    matches!(path.try_exists(), Ok(false)) && path.parent().is_some_and(Path::exists)
 }
 
 fn parse_variable<T: FromStr<Err: Display>>(

@@ -17,6 +17,7 @@ use tuplelog_protocol::job::environment;
 use tuplelog_session::{CallOutput, Event, Session};
 use tuplelog_transport::{ConnectError, Dialer, Driver};
 
+use crate::agent_directory::report_promotion;
 use crate::agent_link::AgentLink;
 use crate::checkpoint_buffer::{CheckpointBuffer, CheckpointPool};
 use crate::replay_result::append_replay_result;
@@ -80,10 +81,7 @@ impl State {
                 Event::Opened { restored_checkpoint } => {
                     self.progress.opened = Some(restored_checkpoint);
                 }
-                Event::Promoted => {
-                    // Another handle of this worker may have removed it already.
-                    let _ = std::env::var_os(environment::STANDBY_FILE).map(std::fs::remove_file);
-                }
+                Event::Promoted => report_promotion(),
                 Event::CallCompleted(output) => self.progress.output = Some(output),
                 Event::CheckpointCommitted(id) => self.progress.committed_checkpoint = id,
                 Event::Failed(error) => {
@@ -103,15 +101,18 @@ fn lock_state(state: &Mutex<State>) -> MutexGuard<'_, State> {
 }
 
 /// A program without a `tracing` subscriber must not hang in silence.
-fn report_warning(warning: &str) {
+pub(crate) fn report_warning(warning: &str) {
     if tracing::dispatcher::get_default(|dispatch| dispatch.is::<NoSubscriber>()) {
-        // The lock of `io::stderr` may belong to a thread that a fork has left behind.
-        let stderr = io::stderr().as_fd().try_clone_to_owned().map(File::from);
-        let _ =
-            stderr.and_then(|mut file| file.write_all(format!("tuplelog: {warning}\n").as_bytes()));
+        print_warning(warning);
     } else {
         tracing::warn!("{warning}");
     }
+}
+
+pub(crate) fn print_warning(warning: &str) {
+    // The lock of `io::stderr` may belong to a thread that a fork has left behind.
+    let stderr = io::stderr().as_fd().try_clone_to_owned().map(File::from);
+    let _ = stderr.and_then(|mut file| file.write_all(format!("tuplelog: {warning}\n").as_bytes()));
 }
 
 pub(crate) struct SessionDriver {
@@ -126,7 +127,7 @@ impl SessionDriver {
         let pool = CheckpointPool::default();
         let state = Arc::new(Mutex::new(State {
             driver: Driver::new(dialer, session),
-            agent_link: agent_socket.map(AgentLink::start),
+            agent_link: agent_socket.map(|path| AgentLink::start(path, pool.clone())),
             progress: Progress::default(),
             is_caller_polling: false,
             background_waker: None,

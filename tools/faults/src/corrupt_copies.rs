@@ -1,68 +1,41 @@
-//! Corrupts peer checkpoints.
+//! Corrupts peer checkpoints in the memory of their holders.
 //!
-//! A copy is sealed memory, which nothing can change. So this takes each copy from its agent, as a
-//! worker does, and saves it again with the same header and one inverted byte. The agent then sends
-//! that to a holder.
+//! A holder verifies what it receives, so only a fault of its own memory leaves it a corrupt copy.
 
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::Result;
-use tokio::time::timeout;
-use tuplelog_admin::Admin;
-use tuplelog_local::{Node, Worker};
-use tuplelog_protocol::ids::CheckpointId;
-use tuplelog_protocol::peer::{AgentMessage, CopyQuery, WorkerMessage};
-use tuplelog_transport::{LocalSocket, SealedMemory};
+use tuplelog_local::Node;
 
-/// The socket for workers, in the data directory of an agent.
-const SOCKET_PATH: &str = "fifos/checkpoints";
-/// A process may have no holder.
-const COPY_TIMEOUT: Duration = Duration::from_secs(1);
+const BUFFER_NAME: &str = "memfd:tuplelog-checkpoint";
 
-/// Corrupts the newest checkpoint of each of `workers`, which are stopped and belong to `agent`.
-/// Returns the number of corrupt copies that holders have stored.
-pub fn corrupt_copies(
-    cluster_file: &Path,
-    agent: &Node,
-    workers: &[Worker],
-    random: &mut fastrand::Rng,
-) -> Result<usize> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let admin = Admin::connect(cluster_file)?;
-        let mut held_count = 0;
-        for worker in workers {
-            let opened = admin.describe_process(&worker.space, &worker.name).await;
-            // A spawned process may have finished.
-            let Ok(opened) = opened else { continue };
-            let query = CopyQuery {
-                space: opened.space.id,
-                process: opened.process,
-                min_id: opened.min_peer_checkpoint,
-                end_id: CheckpointId { incarnation: opened.incarnation.next(), counter: 0 },
-            };
-            let socket = LocalSocket::connect(&agent.data_dir.join(SOCKET_PATH))?;
-            let is_held = timeout(COPY_TIMEOUT, corrupt_copy(&socket, query, random)).await;
-            held_count += usize::from(is_held.unwrap_or(Ok(false))?);
-        }
-        Ok(held_count)
-    })
+/// Inverts a byte of each copy that `holder` keeps for another machine, and returns their number.
+pub fn corrupt_copies(holder: &Node) -> Result<usize> {
+    // The buffers of its own workers are mapped read-only.
+    let mappings = fs::read_to_string(format!("/proc/{}/maps", holder.pid))?;
+    let inodes: BTreeSet<u64> = (mappings.lines())
+        .filter(|line| line.contains(BUFFER_NAME) && line.contains(" rw-s "))
+        .filter_map(|line| line.split_whitespace().nth(4)?.parse().ok())
+        .collect();
+    let descriptors = fs::read_dir(format!("/proc/{}/fd", holder.pid))?.flatten();
+    // The holder may close a descriptor at any time.
+    Ok(descriptors.filter(|entry| corrupt_buffer(&entry.path(), &inodes).unwrap_or(false)).count())
 }
 
-/// Returns true once a holder has the corrupt copy, or false if there is no copy to corrupt.
-async fn corrupt_copy(
-    socket: &LocalSocket,
-    query: CopyQuery,
-    random: &mut fastrand::Rng,
-) -> Result<bool> {
-    socket.send(&WorkerMessage::Restore(query), None).await?;
-    let (AgentMessage::Restored(Some(header)), Some(memory)) = socket.receive().await? else {
+/// Returns false, and changes nothing, unless `descriptor_path` names one of `inodes`.
+fn corrupt_buffer(descriptor_path: &Path, inodes: &BTreeSet<u64>) -> io::Result<bool> {
+    if !descriptor_path.read_link()?.to_string_lossy().contains(BUFFER_NAME) {
         return Ok(false);
-    };
-    let mut data = memory.map()?.to_vec();
-    let offset = random.usize(..data.len());
-    data[offset] = !data[offset];
-    socket.send(&WorkerMessage::Save(header), Some(&SealedMemory::copy_from(&data)?)).await?;
-    Ok(matches!(socket.receive().await?, (AgentMessage::Saved, _))
-        && matches!(socket.receive().await?, (AgentMessage::Held(_), _)))
+    }
+    let file = File::options().read(true).write(true).open(descriptor_path)?;
+    if !inodes.contains(&file.metadata()?.ino()) {
+        return Ok(false);
+    }
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, 0)?;
+    file.write_all_at(&[!byte[0]], 0).map(|()| true)
 }

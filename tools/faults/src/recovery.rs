@@ -17,6 +17,7 @@ use crate::workload::get_promotion_crash_path;
 
 /// Long enough for several checkpoints of each process.
 const CHECKPOINT_DURATION: Duration = Duration::from_secs(8);
+const TRANSFER_DURATION: Duration = Duration::from_millis(200);
 /// Longer than the lease, so that the processes recover on other machines.
 const OUTAGE_DURATION: Duration = Duration::from_secs(15);
 /// Room for a few of the smallest checkpoints of the workload, and for no other.
@@ -64,8 +65,9 @@ impl Injector<'_> {
             RecoveryFault::CorruptCopies => {
                 let workers = self.cluster.list_workers(&agent.name)?;
                 workers.iter().for_each(|worker| worker.handle.send_signal(Signal::STOP));
-                let copy_count =
-                    corrupt_copies(&self.operator.cluster_file, &agent, &workers, &mut random)?;
+                // A transfer that is in progress would replace a corrupt copy.
+                sleep(TRANSFER_DURATION);
+                let copy_count: usize = holders.iter().map(corrupt_copies).sum::<Result<_>>()?;
                 eprintln!("holders have {copy_count} corrupt copies");
             }
             RecoveryFault::CrashDuringPromotion => drop(File::create(&crash_path)?),

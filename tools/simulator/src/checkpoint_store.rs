@@ -4,15 +4,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tuplelog_agent::checkpoint_store::{CheckpointStore, StoreAction, StoreConfig, WorkerId};
+use tuplelog_agent::checkpoint_store::{
+    CheckpointStore, MemorySample, StoreAction, StoreConfig, StorePurpose, WorkerId,
+};
+use tuplelog_agent::core::{Agent, ControlResult};
 use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::peer::{AgentMessage, CheckpointCopy, CopyHeader, Holder};
 use tuplelog_session::{AgentEvent, AgentRequest};
 
-use crate::environment::{Address, Environment, Event, Node};
+use crate::environment::{Environment, Event, Node};
 use crate::scenario::choose;
 
 /// The delay on the socket between a worker and its agent, which loses and reorders nothing.
@@ -20,6 +23,7 @@ pub(crate) const LOCAL_LATENCY: Duration = Duration::from_millis(1);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) enum StoreEvent {
+    Timeout,
     WorkerRequest {
         execution: usize,
         request: AgentRequest,
@@ -51,37 +55,30 @@ impl StoreEvent {
 pub(crate) struct StoreHost {
     store: CheckpointStore<Bytes>,
     identity: Holder,
-    address: Address,
-    known_store_count: usize,
+    node: Node,
+    /// The timer that has been scheduled for the store.
+    timeout: Option<Instant>,
     connected_executions: BTreeSet<usize>,
     exchanges: BTreeMap<u64, StoreAction<Bytes>>,
 }
 
 impl StoreHost {
-    /// The port of its address is `machine_index`, and the IP address tells its runs apart.
-    pub fn start(
-        environment: &mut Environment,
-        machine_index: usize,
-        boot_count: u32,
-        agent: AgentId,
-    ) -> Self {
-        let socket_address = SocketAddr::from((boot_count.to_be_bytes(), machine_index as u16));
-        let identity = Holder { agent, address: socket_address };
+    /// The port of its address is `machine_index`. Like one with `--checkpoint-port`, a restarted
+    /// agent has the same address.
+    pub fn start(environment: &mut Environment, machine_index: usize, agent: AgentId) -> Self {
+        let identity = Holder { agent, address: SocketAddr::from(([0; 4], machine_index as u16)) };
         let quota_bytes = choose(&mut environment.random, [0, 1 << 10, u64::MAX, u64::MAX]);
-        let (config, seed) = (StoreConfig::new(quota_bytes), environment.random.u64(..));
         Self {
-            store: CheckpointStore::new(environment.now, config, identity, seed),
+            store: CheckpointStore::new(environment.now, StoreConfig::new(quota_bytes), identity),
             identity,
-            // Its connections must differ from those of the agent on the same node.
-            address: Address { node: Node::Agent(machine_index), boot_count: !boot_count },
-            known_store_count: 0,
+            node: Node::Agent(machine_index),
+            timeout: None,
             connected_executions: BTreeSet::new(),
             exchanges: BTreeMap::new(),
         }
     }
 
     pub fn stop(self, environment: &mut Environment) {
-        environment.close_connections(self.address);
         for execution in self.connected_executions {
             send_to_worker(environment, execution, AgentEvent::Disconnected);
         }
@@ -91,28 +88,43 @@ impl StoreHost {
         !self.store.list_headers().is_empty()
     }
 
-    /// Returns `event` unless it is for the store.
-    pub fn handle_event(&mut self, environment: &mut Environment, event: Event) -> Event {
-        let mut unhandled = Event::Timer;
-        match event {
-            Event::Store(event) => self.handle_store_event(environment, *event),
-            Event::Endpoint { boot_count, event } if boot_count == self.address.boot_count => {
-                event.deliver(environment.now, &mut self.store);
-            }
-            event => unhandled = event,
-        }
-        environment.discover_stores(&mut self.store, &mut self.known_store_count);
-        environment.advance_endpoint(&mut self.store);
-        while let Some(action) = self.store.poll_action() {
-            self.execute_action(environment, action);
-        }
-        environment.flush_endpoint(self.address, &mut self.store);
-        unhandled
+    pub fn handle_worker_exit(&mut self, now: Instant, execution: usize) {
+        self.store.handle_disconnect(now, WorkerId(execution as u64));
     }
 
-    fn handle_store_event(&mut self, environment: &mut Environment, event: StoreEvent) {
+    pub fn handle_control_result(
+        &mut self,
+        now: Instant,
+        purpose: StorePurpose,
+        result: ControlResult,
+    ) {
+        self.store.handle_control_result(now, purpose, result);
+    }
+
+    /// Executes the actions of the store, whose control requests go through `agent`.
+    pub fn execute_actions(&mut self, environment: &mut Environment, agent: &mut Agent) {
+        self.store.handle_timeout(environment.now);
+        while let Some(action) = self.store.poll_action() {
+            self.execute_action(environment, agent, action);
+        }
+        if let Some(time) = self.store.poll_timeout()
+            && self.timeout.replace(time) != Some(time)
+        {
+            environment.schedule(time, self.node, Event::Store(Box::new(StoreEvent::Timeout)));
+        }
+    }
+
+    pub fn handle_event(&mut self, environment: &mut Environment, event: StoreEvent) {
         let now = environment.now;
         match event {
+            // Sometimes the workers use all memory, and the store evicts its copies (R29).
+            StoreEvent::Timeout => {
+                let is_full =
+                    environment.draw_fault(environment.scenario.copy_damage_probability / 10.0);
+                let available_bytes = if is_full { 0 } else { u64::MAX };
+                let sample = MemorySample { total_bytes: 0, available_bytes, cache_bytes: 0 };
+                self.store.handle_memory_sample(now, sample);
+            }
             StoreEvent::WorkerRequest { execution, request } => {
                 self.connected_executions.insert(execution);
                 let worker = WorkerId(execution as u64);
@@ -121,19 +133,20 @@ impl StoreHost {
                     AgentRequest::Finish(process, incarnation) => {
                         self.store.relay_finish(now, worker, process, incarnation);
                     }
-                    AgentRequest::Discard(..) => {}
-                    AgentRequest::Save { label, data, .. } => {
-                        let copy =
-                            CheckpointCopy { header: CopyHeader::compute(label, &data), data };
-                        self.store.save_copy(now, worker, damage_copy(environment, copy.clone()));
-                        send_to_worker(environment, execution, AgentEvent::Saved(copy));
-                        send_to_worker(environment, execution, AgentEvent::Released(label.id));
+                    AgentRequest::Discard(process, id) => self.store.discard_copy(process, id),
+                    AgentRequest::Save { label, data, deadline } => {
+                        let header = CopyHeader::compute(label, &data);
+                        // The copy of the agent holds no reference to the buffer of the worker.
+                        let copy = CheckpointCopy { header, data: Bytes::copy_from_slice(&data) };
+                        self.store.save_copy(now, worker, damage_copy(environment, copy), deadline);
+                        let event = AgentEvent::Saved(CheckpointCopy { header, data });
+                        send_to_worker(environment, execution, event);
                     }
                 }
             }
             StoreEvent::HolderRequest { from, exchange, action } => {
                 let copy = self.answer_request(environment, action);
-                environment.transmit(self.address.node, from, || {
+                environment.transmit(self.node, from, || {
                     Event::Store(Box::new(StoreEvent::HolderResponse {
                         exchange,
                         copy: copy.clone(),
@@ -142,8 +155,9 @@ impl StoreHost {
             }
             StoreEvent::HolderResponse { exchange, copy } => match self.exchanges.remove(&exchange)
             {
-                Some(StoreAction::Push { holder, copy: sent }) => {
-                    self.store.handle_push_result(now, holder, sent.header.label, copy.is_some());
+                Some(StoreAction::Push { copy: sent, .. }) => {
+                    let result = copy.map(|_| Duration::ZERO).ok_or_else(|| "failed".into());
+                    self.store.handle_push_result(now, sent.header.label, result);
                 }
                 Some(StoreAction::Find { search, holder, .. }) => {
                     self.store.handle_find_result(
@@ -168,14 +182,14 @@ impl StoreHost {
         action: StoreAction<Bytes>,
     ) -> Option<CheckpointCopy> {
         match action {
-            StoreAction::Push { holder, copy } if holder == self.identity => {
-                if !self.store.begin_reception(&copy.header) {
+            StoreAction::Push { holder, copy, .. } if holder == self.identity => {
+                if !self.store.begin_reception(environment.now, &copy.header) {
                     environment.increment_count("holder full");
                     return None;
                 }
                 environment.increment_count("peer checkpoint held");
-                self.store
-                    .end_reception(copy.header, Some(damage_copy(environment, copy.clone()).data));
+                let data = damage_copy(environment, copy.clone()).data;
+                self.store.end_reception(environment.now, copy.header, Some(data));
                 Some(copy)
             }
             StoreAction::Find { holder, query, .. } | StoreAction::Fetch { holder, query, .. }
@@ -187,8 +201,16 @@ impl StoreHost {
         }
     }
 
-    fn execute_action(&mut self, environment: &mut Environment, action: StoreAction<Bytes>) {
+    fn execute_action(
+        &mut self,
+        environment: &mut Environment,
+        agent: &mut Agent,
+        action: StoreAction<Bytes>,
+    ) {
         match action {
+            StoreAction::Control { purpose, request } => {
+                agent.set_store_request(environment.now, purpose, request);
+            }
             StoreAction::Reply { worker, message, data } => {
                 let event = match message {
                     AgentMessage::Saved | AgentMessage::Refused => return,
@@ -196,7 +218,12 @@ impl StoreHost {
                         environment.increment_count("finish relayed by an agent");
                         AgentEvent::Finished
                     }
-                    AgentMessage::Held(id) => AgentEvent::Held { id, cpu_time: Duration::ZERO },
+                    AgentMessage::Held { id, cpu_time } => AgentEvent::Held { id, cpu_time },
+                    AgentMessage::Released(id) => AgentEvent::Released(id),
+                    AgentMessage::CopyLost(id) => {
+                        environment.increment_count("lost peer checkpoint noticed");
+                        AgentEvent::CopyLost(id)
+                    }
                     AgentMessage::Restored(header) => {
                         header.inspect(|_| environment.increment_count("peer checkpoint found"));
                         AgentEvent::Restored(
@@ -209,7 +236,7 @@ impl StoreHost {
             StoreAction::Push { holder, .. }
             | StoreAction::Find { holder, .. }
             | StoreAction::Fetch { holder, .. } => {
-                let (from, exchange) = (self.address.node, environment.random.u64(..));
+                let (from, exchange) = (self.node, environment.random.u64(..));
                 environment.transmit(from, Node::Agent(holder.address.port().into()), || {
                     Event::Store(Box::new(StoreEvent::HolderRequest {
                         from,

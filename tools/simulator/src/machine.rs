@@ -126,17 +126,17 @@ impl Machine {
         event: Event,
     ) -> Result<(), Violation> {
         let now = environment.now;
-        let event = match &mut self.store {
-            Some(store) => store.handle_event(environment, event),
-            None => event,
-        };
         match (event, &mut self.agent) {
-            (Event::Store(event), _) => refuse_connection(environment, &event),
+            (Event::Store(event), _) => match &mut self.store {
+                Some(store) => store.handle_event(environment, *event),
+                None => refuse_connection(environment, &event),
+            },
             (Event::WorkerExit { execution, cause }, _) => {
                 let mut records = self.records.values_mut();
                 if let Some(record) = records.find(|record| record.execution == Some(execution)) {
                     record.exit = Some(cause);
                 }
+                self.store.iter_mut().for_each(|store| store.handle_worker_exit(now, execution));
             }
             (Event::WorkerIsolated, Some(agent)) => agent.handle_isolated_worker(now),
             (Event::Endpoint { boot_count, event }, Some(agent))
@@ -153,7 +153,7 @@ impl Machine {
             environment.discover_stores(agent, &mut self.known_store_count);
             environment.advance_endpoint(agent);
         }
-        while let Some(action) = self.poll_action(now) {
+        while let Some(action) = self.poll_action(environment) {
             tracing::debug!(?action, "agent action");
             self.execute_action(environment, job, action)?;
         }
@@ -179,14 +179,14 @@ impl Machine {
         let (config, seed) = (scenario.agent.clone(), environment.random.u64(..));
         self.agent = Some(Agent::new(environment.now, config, descriptor, workers, seed));
         self.boot_count += 1;
-        self.store =
-            Some(StoreHost::start(environment, self.index, self.boot_count, self.agent_id));
+        self.store = Some(StoreHost::start(environment, self.index, self.agent_id));
         self.known_store_count = 0;
     }
 
     /// Tells the agent of new exits, and returns its next action.
-    fn poll_action(&mut self, now: Instant) -> Option<Action> {
-        let agent = self.agent.as_mut()?;
+    fn poll_action(&mut self, environment: &mut Environment) -> Option<Action> {
+        let (now, agent) = (environment.now, self.agent.as_mut()?);
+        self.store.as_mut()?.execute_actions(environment, agent);
         for record in self.records.values_mut().filter(|record| !record.is_exit_delivered) {
             if let Some(cause) = &record.exit {
                 record.is_exit_delivered = true;
@@ -218,6 +218,11 @@ impl Machine {
                 }
             }
             Action::RemoveRecord(process) => self.remove_record(process)?,
+            Action::StoreResult(purpose, result) => {
+                let store = self.store.as_mut().expect("an agent has a store");
+                store.handle_control_result(environment.now, purpose, *result);
+            }
+            Action::ReleaseOutput(_) => {}
             Action::Exit(result) => {
                 ensure!(result.is_ok(), "agent {} failed: {result:?}", self.index);
                 self.kill_agent(environment, self.start_at);

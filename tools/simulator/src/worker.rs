@@ -177,6 +177,7 @@ impl Job {
         options.worker = assignment.map(|assignment| assignment.process);
         options.standby = assignment.filter(|own| own.is_standby).map(Assignment::get_id);
         let min_period = assignment.and(environment.scenario.peer_checkpoint_period);
+        options.has_agent = assignment.is_some();
         options.peer_checkpoints = min_period.map(|min_period| PeerCheckpointConfig {
             min_period,
             ..PeerCheckpointConfig::new(Duration::ZERO)

@@ -46,8 +46,8 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         name: "unverified-peer-checkpoint",
         substitutions: &[Substitution {
             path: "crates/tuplelog-session/src/restore.rs",
-            original: "if CopyHeader::compute(",
-            replacement: "if false && CopyHeader::compute(",
+            original: "is_intact = CopyHeader::compute(",
+            replacement: "is_intact = true || CopyHeader::compute(",
         }],
     },
     // Shards serve an incarnation that has been replaced.

@@ -59,6 +59,9 @@ pub async fn get_status(admin: &Admin) -> Result<StatusReport, RequestError> {
         servers,
         removed_servers: removed_servers.map(|server| server.name.clone()).collect(),
         agents: cluster.as_ref().map(describe_agents).unwrap_or_default(),
+        peer_checkpoint_warnings: (cluster.iter())
+            .flat_map(|cluster| cluster.peer_checkpoint_warnings.clone())
+            .collect(),
         shards,
         idle_time: cluster.as_ref().map(|cluster| cluster.idle_time).unwrap_or_default(),
         time,

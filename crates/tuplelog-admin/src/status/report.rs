@@ -41,6 +41,8 @@ pub struct StatusReport {
     pub removed_servers: Vec<String>,
     /// Every agent. Empty if the control shard did not answer.
     pub agents: Vec<AgentRow>,
+    /// For each agent whose checkpoints lack peer copies, why.
+    pub peer_checkpoint_warnings: Vec<String>,
     /// Every shard.
     pub shards: Vec<ShardRow>,
     /// For how long every server is known to have been idle.

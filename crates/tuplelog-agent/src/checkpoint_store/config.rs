@@ -5,14 +5,29 @@ use std::time::Duration;
 /// The limits and timeouts of a [`CheckpointStore`](super::CheckpointStore).
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
-    /// The most bytes of the copies from other agents, those that are arriving included. The copy of
-    /// a local worker does not count, because it is the memory of that worker.
-    pub quota_bytes: u64,
+    /// The most bytes of copies, however much memory is free. The copy of a running worker does not
+    /// count, because it is the memory of that worker.
+    pub max_quota_bytes: u64,
+    /// The fraction of the memory of the machine or cgroup that copies leave free (R29).
+    pub reserve_fraction: f64,
+    /// The quota follows the least free memory of one to two times this long.
+    pub memory_period: Duration,
+    /// The spare buffers that are kept, as a fraction of the copies.
+    pub spare_fraction: f64,
+    /// How long the copy of a worker that has ended is kept for its successor, whatever the quota.
+    pub restart_timeout: Duration,
+    /// A copy of this age gives way to an arriving one. Its process has probably been abandoned, and
+    /// otherwise sends it again.
+    pub stale_copy_age: Duration,
     /// The time between reports to the control leader.
     pub report_interval: Duration,
+    /// A copy is lost if its holder has not reported it this long after the transfer.
+    pub confirmation_timeout: Duration,
+    /// How long reports name a problem after it last occurred.
+    pub problem_duration: Duration,
     /// How long the `finish` of a worker is retried after the worker has last asked for that.
     pub finish_relay_timeout: Duration,
-    /// The most concurrent transfers to holders. They share one rate, so each further one delays
+    /// The most concurrent transfers to holders. They share one link, so each further one delays
     /// all the others.
     pub max_push_count: usize,
     /// The most of those that go to one holder, so that one that hangs does not stop the others.
@@ -27,16 +42,30 @@ pub struct StoreConfig {
 
 impl StoreConfig {
     /// Returns the default tuning.
-    pub fn new(quota_bytes: u64) -> Self {
+    pub fn new(max_quota_bytes: u64) -> Self {
         Self {
-            quota_bytes,
-            finish_relay_timeout: Duration::from_secs(3),
+            max_quota_bytes,
+            reserve_fraction: 0.1,
+            memory_period: Duration::from_secs(30),
+            spare_fraction: 0.2,
+            restart_timeout: Duration::from_secs(60),
+            stale_copy_age: Duration::from_secs(600),
             report_interval: Duration::from_secs(1),
+            confirmation_timeout: Duration::from_secs(3),
+            problem_duration: Duration::from_secs(60),
+            finish_relay_timeout: Duration::from_secs(3),
             max_push_count: 2,
             max_push_count_per_holder: 1,
             failed_holder_delay: Duration::from_secs(5),
             search_timeout: Duration::from_secs(4),
             improvement_timeout: Duration::from_secs(1),
         }
+    }
+
+    pub(super) fn assert_valid(&self) {
+        let fractions = [self.reserve_fraction, self.spare_fraction];
+        assert!(fractions.iter().all(|fraction| (0.0..=1.0).contains(fraction)), "{self:?}");
+        assert!(self.report_interval < self.confirmation_timeout, "{self:?}");
+        assert!((1..=self.max_push_count).contains(&self.max_push_count_per_holder), "{self:?}");
     }
 }

@@ -1,13 +1,10 @@
-//! What the parts of a checkpoint store share: the time, the router, the copies and the actions.
+//! What the parts of a checkpoint store share: the time, the copies and the actions.
 
 use std::collections::VecDeque;
 use std::time::Instant;
 
 use tuplelog_protocol::control::ControlRequest;
-use tuplelog_protocol::ids::ShardId;
-use tuplelog_protocol::message::RequestId;
 use tuplelog_protocol::peer::{AgentMessage, CheckpointCopy, CopyQuery, Holder};
-use tuplelog_router::Router;
 
 use super::StoreConfig;
 use super::copies::CopyTable;
@@ -20,6 +17,15 @@ pub struct WorkerId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SearchId(pub(super) u64);
 
+/// What a control request of the store is for. Each has at most one request in flight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs, reason = "the variants are named after their requests")]
+pub enum StorePurpose {
+    Report,
+    Locate(SearchId),
+    Finish(WorkerId),
+}
+
 /// What the runtime must do. It reports exactly one result for each exchange with a holder, and a
 /// failure if the holder makes no progress for some time.
 #[derive(Clone, Debug, PartialEq)]
@@ -27,11 +33,13 @@ pub struct SearchId(pub(super) u64);
 pub enum StoreAction<D> {
     /// Send `message` and `data` to `worker`, if it is still connected.
     Reply { worker: WorkerId, message: AgentMessage, data: Option<D> },
-    /// Send `copy` to `holder`, within the byte rate of this machine.
-    Push { holder: Holder, copy: CheckpointCopy<D> },
+    /// Pass both to [`Agent::set_store_request`](crate::core::Agent::set_store_request).
+    Control { purpose: StorePurpose, request: Option<ControlRequest> },
+    /// Send `copy` to `holder`, by `deadline` if the link allows it.
+    Push { holder: Holder, copy: CheckpointCopy<D>, deadline: Instant },
     /// Ask `holder` for the header of its match of `query`.
     Find { search: SearchId, holder: Holder, query: CopyQuery },
-    /// Download that match.
+    /// Download that match, and verify it.
     Fetch { search: SearchId, holder: Holder, query: CopyQuery },
 }
 
@@ -39,22 +47,25 @@ pub(super) struct Context<D> {
     pub now: Instant,
     pub config: StoreConfig,
     pub identity: Holder,
-    pub router: Router,
     pub copies: CopyTable<D>,
     pub actions: VecDeque<StoreAction<D>>,
 }
 
 impl<D> Context<D> {
-    pub fn new(now: Instant, config: StoreConfig, identity: Holder, seed: u64) -> Self {
-        let (router, copies) = (Router::new(0, seed), CopyTable::new(config.quota_bytes));
-        Self { now, config, identity, router, copies, actions: VecDeque::new() }
+    pub fn new(now: Instant, config: StoreConfig, identity: Holder) -> Self {
+        let copies = CopyTable::new(config.max_quota_bytes);
+        Self { now, config, identity, copies, actions: VecDeque::new() }
     }
 
-    pub fn send_control(&mut self, request: ControlRequest) -> RequestId {
-        self.router.send(self.now, ShardId::CONTROL, request.into())
+    pub fn send_control(&mut self, purpose: StorePurpose, request: ControlRequest) {
+        self.actions.push_back(StoreAction::Control { purpose, request: Some(request) });
     }
 
-    pub fn reply(&mut self, worker: WorkerId, message: AgentMessage, data: Option<D>) {
-        self.actions.push_back(StoreAction::Reply { worker, message, data });
+    pub fn cancel_control(&mut self, purpose: StorePurpose) {
+        self.actions.push_back(StoreAction::Control { purpose, request: None });
+    }
+
+    pub fn notify_worker(&mut self, worker: WorkerId, message: AgentMessage) {
+        self.actions.push_back(StoreAction::Reply { worker, message, data: None });
     }
 }

@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use tuplelog_protocol::control::ControlRequest;
-use tuplelog_protocol::message::RequestId;
 use tuplelog_protocol::peer::AgentMessage;
 
-use super::context::{Context, WorkerId};
+use super::context::{Context, StorePurpose, WorkerId};
 
-/// The request in flight for each worker, and its deadline.
+/// The deadline of the request in flight for each worker.
 #[derive(Default)]
-pub(super) struct FinishRelay(BTreeMap<WorkerId, (RequestId, Instant)>);
+pub(super) struct FinishRelay(BTreeMap<WorkerId, Instant>);
 
 impl FinishRelay {
     /// Sends `request`, or extends its deadline if it is in flight.
@@ -21,26 +20,25 @@ impl FinishRelay {
         worker: WorkerId,
         request: ControlRequest,
     ) {
-        let deadline = context.now + context.config.finish_relay_timeout;
-        self.0.entry(worker).or_insert_with(|| (context.send_control(request), deadline)).1 =
-            deadline;
-    }
-
-    /// Answers the worker of the request `id`, if there is one. A refusal needs no answer, because the
-    /// agent kills a worker that has been replaced.
-    pub fn handle_success<D>(&mut self, context: &mut Context<D>, id: RequestId) {
-        for (worker, _) in self.0.extract_if(.., |_, (request, _)| *request == id) {
-            context.reply(worker, AgentMessage::Finished, None);
+        if self.0.insert(worker, context.now + context.config.finish_relay_timeout).is_none() {
+            context.send_control(StorePurpose::Finish(worker), request);
         }
     }
 
+    /// A refusal needs no answer, because the agent kills a worker that has been replaced.
+    pub fn handle_success<D>(&mut self, context: &mut Context<D>, worker: WorkerId) {
+        self.0.remove(&worker);
+        context.notify_worker(worker, AgentMessage::Finished);
+    }
+
     pub fn cancel_expired_requests<D>(&mut self, context: &mut Context<D>) {
-        for (_, (id, _)) in self.0.extract_if(.., |_, (_, deadline)| *deadline <= context.now) {
-            context.router.cancel(id);
+        let now = context.now;
+        for (worker, _) in self.0.extract_if(.., |_, deadline| *deadline <= now) {
+            context.cancel_control(StorePurpose::Finish(worker));
         }
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.0.values().map(|(_, deadline)| *deadline).min()
+        self.0.values().copied().min()
     }
 }

@@ -2,78 +2,102 @@
 //!
 //! The store keeps the newest checkpoint of each local worker and sends it to a holder; it is itself
 //! a holder for other agents; and it finds the newest copy when a worker recovers. `D` is a cheaply
-//! cloned handle to the data, which the store never reads. The store has its own connection to the
-//! control leader, and nothing in the supervision of workers waits for it. That connection also
-//! carries the `finish` of a worker that has lost its own.
+//! cloned handle to the data, which the store never reads. Its control requests use the router of the
+//! [`Agent`](crate::core::Agent), and nothing in the supervision of workers waits for it. It also
+//! relays the `finish` of a worker that has lost its own connection.
 
 mod config;
 mod context;
 mod copies;
 mod finishes;
-mod pacer;
+mod quota;
 mod replication;
 mod search;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::ids::{Incarnation, ProcessId, ShardId, StoreId, Term};
-use tuplelog_protocol::message::{Channel, RequestId, Response, ServerMessage};
+use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId};
 use tuplelog_protocol::peer::{
     AgentMessage, CheckpointCopy, CheckpointLabel, CopyHeader, CopyQuery, CopyReport, Holder,
     HolderPlan,
 };
-use tuplelog_router::{Completion, Endpoint, Transmit};
 
 pub use self::config::StoreConfig;
 use self::context::Context;
-pub use self::context::{SearchId, StoreAction, WorkerId};
+pub use self::context::{SearchId, StoreAction, StorePurpose, WorkerId};
+use self::copies::{Entry, Origin};
 use self::finishes::FinishRelay;
-pub use self::pacer::{Pacer, PacerConfig};
+pub use self::quota::MemorySample;
+use self::quota::QuotaEstimator;
 use self::replication::Replicator;
 use self::search::Search;
+use crate::core::ControlResult;
 
 /// The peer checkpoints of one machine.
 pub struct CheckpointStore<D> {
     context: Context<D>,
-    replicator: Replicator,
+    replicator: Replicator<D>,
+    quota: QuotaEstimator,
     searches: BTreeMap<SearchId, Search>,
     last_search: SearchId,
     finishes: FinishRelay,
-    pending_report: Option<RequestId>,
+    /// When the report that is in flight was sent.
+    pending_report: Option<Instant>,
     report_at: Instant,
-    /// The term of the control leader that got the last report. A new one knows of no copy.
-    reported_term: Option<Term>,
+    /// The last problem, and until when it is reported unless it is permanent.
+    problem: Option<(String, Option<Instant>)>,
 }
 
 impl<D: Clone> CheckpointStore<D> {
     /// Creates the empty store of the agent `identity`.
-    pub fn new(now: Instant, config: StoreConfig, identity: Holder, seed: u64) -> Self {
+    pub fn new(now: Instant, config: StoreConfig, identity: Holder) -> Self {
+        config.assert_valid();
         Self {
-            context: Context::new(now, config, identity, seed),
-            replicator: Replicator::default(),
+            context: Context::new(now, config, identity),
+            replicator: Replicator::new(),
+            quota: QuotaEstimator::new(now),
             searches: BTreeMap::new(),
             last_search: SearchId(0),
             finishes: FinishRelay::default(),
             pending_report: None,
             report_at: now,
-            reported_term: None,
+            problem: None,
         }
     }
 
-    /// Takes a checkpoint of a local worker. A [`StoreAction::Reply`] follows.
-    pub fn save_copy(&mut self, now: Instant, worker: WorkerId, copy: CheckpointCopy<D>) {
-        let process = copy.header.label.process;
-        if self.context.copies.insert_copy(copy, Some(worker)) {
-            self.context.reply(worker, AgentMessage::Saved, None);
-            self.replicator.enqueue_process(process);
+    /// Takes a checkpoint of a local worker, which a holder should have within `deadline`. A
+    /// [`StoreAction::Reply`] follows.
+    pub fn save_copy(
+        &mut self,
+        now: Instant,
+        worker: WorkerId,
+        copy: CheckpointCopy<D>,
+        deadline: Duration,
+    ) {
+        let context = &mut self.context;
+        let entry = Entry { copy: copy.clone(), origin: Origin::Worker(worker), stored_at: now };
+        if context.copies.insert_entry(entry) {
+            context.notify_worker(worker, AgentMessage::Saved);
+            self.replicator.enqueue_copy(context, worker, copy, now + deadline);
         } else {
-            self.context.reply(worker, AgentMessage::Refused, None);
+            context.notify_worker(worker, AgentMessage::Refused);
         }
         self.advance_state(now);
+    }
+
+    /// Drops the copy `id` of `process`, which does not match its digest.
+    pub fn discard_copy(&mut self, process: ProcessId, id: CheckpointId) {
+        self.context.copies.remove_copy(process, id);
+    }
+
+    /// Learns that the connection of `worker` has ended.
+    pub fn handle_disconnect(&mut self, now: Instant, worker: WorkerId) {
+        let ended = Origin::EndedWorker(now + self.context.config.restart_timeout);
+        self.context.copies.replace_origins(|origin| origin == Origin::Worker(worker), ended);
     }
 
     /// Starts to look for the newest match of `query`. A [`StoreAction::Reply`] follows.
@@ -99,17 +123,52 @@ impl<D: Clone> CheckpointStore<D> {
         self.finishes.relay_request(&mut self.context, worker, request);
     }
 
-    /// Reserves memory for a copy from another agent, if the quota allows it. If this returns true,
-    /// [`Self::end_reception`] must follow.
-    pub fn begin_reception(&mut self, header: &CopyHeader) -> bool {
-        self.context.copies.reserve_room(header)
+    /// Makes `status` show `problem` for [`StoreConfig::problem_duration`].
+    pub fn record_problem(&mut self, now: Instant, problem: String) {
+        if !matches!(self.problem, Some((_, None))) {
+            self.problem = Some((problem, Some(now + self.context.config.problem_duration)));
+        }
     }
 
-    /// Ends a reception, with its `data` unless it failed.
-    pub fn end_reception(&mut self, header: CopyHeader, data: Option<D>) {
-        self.context.copies.release_bytes(header.length);
+    /// Makes the store take no copies from others, because of `problem`. It still sends its own.
+    pub fn stop_holding(&mut self, problem: String) {
+        self.context.config.max_quota_bytes = 0;
+        self.problem = Some((problem, None));
+    }
+
+    /// Sets the quota from `sample`, and drops the copies that exceed it (R29).
+    pub fn handle_memory_sample(&mut self, now: Instant, sample: MemorySample) {
+        let Context { config, copies, .. } = &mut self.context;
+        let is_local = |entry: &Entry<D>| matches!(entry.origin, Origin::Worker(_));
+        let local_bytes = copies.iterate_lengths(is_local).sum();
+        copies.quota_bytes = self.quota.update_quota(now, config, sample, local_bytes);
+        let has_expired = |origin| matches!(origin, Origin::EndedWorker(time) if time <= now);
+        copies.replace_origins(has_expired, Origin::Peer);
+        copies.evict_copies(copies.quota_bytes, |_| true);
+    }
+
+    /// Returns how many bytes of spare buffers to keep for the next receptions.
+    pub fn get_spare_bytes(&self) -> u64 {
+        let Context { config, copies, .. } = &self.context;
+        let iterate_lengths = || copies.iterate_lengths(|entry| entry.origin == Origin::Peer);
+        let share = (iterate_lengths().sum::<u64>() as f64 * config.spare_fraction) as u64;
+        // A buffer is somewhat longer than its contents, but never twice as long.
+        let one_buffer = iterate_lengths().max().map_or(0, |length| (2 * length).saturating_sub(1));
+        share.max(one_buffer).min(copies.quota_bytes.saturating_sub(copies.sum_charged_bytes()))
+    }
+
+    /// Reserves memory for a copy from another agent, if the quota allows it. If this returns true,
+    /// [`Self::end_reception`] must follow.
+    pub fn begin_reception(&mut self, now: Instant, header: &CopyHeader) -> bool {
+        self.context.copies.reserve_room(now, self.context.config.stale_copy_age, header)
+    }
+
+    /// Ends a reception, with its `data` if that matches the digest (R28).
+    pub fn end_reception(&mut self, now: Instant, header: CopyHeader, data: Option<D>) {
+        self.context.copies.release_room(header.length);
         if let Some(data) = data {
-            self.context.copies.insert_copy(CheckpointCopy { header, data }, None);
+            let copy = CheckpointCopy { header, data };
+            self.context.copies.insert_entry(Entry { copy, origin: Origin::Peer, stored_at: now });
         }
     }
 
@@ -118,9 +177,9 @@ impl<D: Clone> CheckpointStore<D> {
         self.context.copies.find_entry(query).map(|entry| entry.copy.clone())
     }
 
-    /// Returns the total length of the checkpoints of local workers.
-    pub fn sum_local_bytes(&self) -> u64 {
-        self.context.copies.sum_local_bytes()
+    /// Returns the data of the copy of `process` in this store.
+    pub fn get_data(&self, process: ProcessId) -> Option<D> {
+        self.context.copies.get_entry(process).map(|entry| entry.copy.data.clone())
     }
 
     /// Lists the copies in this store.
@@ -128,16 +187,16 @@ impl<D: Clone> CheckpointStore<D> {
         self.context.copies.list_headers()
     }
 
-    /// Ends a [`StoreAction::Push`].
+    /// Ends a [`StoreAction::Push`], with the processor time that it took on both machines, or with
+    /// the cause of its failure.
     pub fn handle_push_result(
         &mut self,
         now: Instant,
-        holder: Holder,
         label: CheckpointLabel,
-        is_stored: bool,
+        result: Result<Duration, String>,
     ) {
         self.context.now = now;
-        self.replicator.handle_result(&mut self.context, holder, label, is_stored);
+        self.replicator.handle_result(&mut self.context, label, result);
         self.advance_state(now);
     }
 
@@ -167,6 +226,46 @@ impl<D: Clone> CheckpointStore<D> {
         self.advance_state(now);
     }
 
+    /// Ends a [`StoreAction::Control`]. The response to a cancelled request may still arrive.
+    pub fn handle_control_result(
+        &mut self,
+        now: Instant,
+        purpose: StorePurpose,
+        result: ControlResult,
+    ) {
+        self.context.now = now;
+        let reported_at = self.pending_report.take_if(|_| purpose == StorePurpose::Report);
+        match (purpose, result, reported_at) {
+            (_, Ok(Some(ControlResponse::HolderPlan(plan))), Some(reported_at)) => {
+                self.apply_plan(reported_at, plan);
+            }
+            (StorePurpose::Locate(id), Ok(Some(ControlResponse::Holders(holders))), _) => {
+                if let Some(search) = self.searches.get_mut(&id) {
+                    search.handle_holders(&mut self.context, holders);
+                }
+            }
+            (StorePurpose::Finish(worker), Ok(_), _) => {
+                self.finishes.handle_success(&mut self.context, worker);
+            }
+            _ => {}
+        }
+        self.advance_state(now);
+    }
+
+    /// Does what is due at [`Self::poll_timeout`].
+    pub fn handle_timeout(&mut self, now: Instant) {
+        self.advance_state(now);
+    }
+
+    /// Returns when to call [`Self::handle_timeout`].
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        (self.searches.values().filter_map(|search| search.poll_timeout(&self.context)))
+            .chain(self.pending_report.is_none().then_some(self.report_at))
+            .chain(self.replicator.poll_timeout())
+            .chain(self.finishes.poll_timeout())
+            .min()
+    }
+
     /// Returns the next action.
     pub fn poll_action(&mut self) -> Option<StoreAction<D>> {
         self.context.actions.pop_front()
@@ -175,86 +274,37 @@ impl<D: Clone> CheckpointStore<D> {
     /// Runs after every input.
     fn advance_state(&mut self, now: Instant) {
         self.context.now = now;
-        while let Some(Completion { id, result }) = self.context.router.poll_completion() {
-            self.pending_report.take_if(|report| *report == id);
-            if matches!(result, Ok(Response::Done)) {
-                self.finishes.handle_success(&mut self.context, id);
-            }
-            let Ok(Response::Control(response)) = result else { continue };
-            match *response {
-                ControlResponse::HolderPlan(plan) => self.apply_plan(plan),
-                ControlResponse::Holders(holders) => {
-                    let mut searches = self.searches.values_mut();
-                    if let Some(search) = searches.find(|search| search.is_awaiting(id)) {
-                        search.handle_holders(&mut self.context, holders);
-                    }
-                }
-                _ => {}
-            }
-        }
         self.finishes.cancel_expired_requests(&mut self.context);
         self.searches.retain(|_, search| search.advance(&mut self.context));
         self.replicator.start_pushes(&mut self.context);
-        let term = self.context.router.get_route(ShardId::CONTROL).map(|route| route.term);
-        if self.pending_report.is_none() && (self.report_at <= now || term > self.reported_term) {
-            self.reported_term = self.reported_term.max(term);
-            self.context.router.query_replicas(ShardId::CONTROL);
+        if self.pending_report.is_none() && self.report_at <= now {
             self.send_report();
         }
     }
 
-    fn apply_plan(&mut self, plan: HolderPlan) {
+    fn apply_plan(&mut self, reported_at: Instant, plan: HolderPlan) {
         for (process, id) in plan.obsolete_copies {
             self.context.copies.remove_copy(process, id);
         }
-        self.replicator.set_holders(plan.holders);
+        let processes = plan.processes.into_iter().collect();
+        self.replicator.apply_plan(&mut self.context, reported_at, processes);
     }
 
     fn send_report(&mut self) {
         let context = &mut self.context;
+        self.problem.take_if(|(_, expires_at)| expires_at.is_some_and(|time| time <= context.now));
         let report = CopyReport {
             sender: context.identity,
-            free_bytes: context.copies.get_free_bytes(),
+            quota_bytes: context.copies.quota_bytes,
             copies: context.copies.list_headers(),
+            local_processes: context.copies.list_local_processes(),
             holders: self.replicator.list_holders(),
             failed_holders: self.replicator.list_failed_holders(),
+            problem: self.problem.as_ref().map(|(problem, _)| problem.clone()),
+            push_failure: self.replicator.last_failure.clone(),
         };
-        self.pending_report = Some(context.send_control(ControlRequest::ReportCopies(report)));
+        context.send_control(StorePurpose::Report, ControlRequest::ReportCopies(report));
+        self.pending_report = Some(context.now);
         self.report_at = context.now + context.config.report_interval;
-    }
-}
-
-impl<D: Clone> Endpoint for CheckpointStore<D> {
-    fn handle_servers(&mut self, now: Instant, servers: Vec<StoreId>) {
-        self.context.router.handle_servers(now, servers);
-        self.advance_state(now);
-    }
-
-    fn handle_message(&mut self, now: Instant, from: StoreId, message: ServerMessage) {
-        self.context.router.handle_message(now, from, message);
-        self.advance_state(now);
-    }
-
-    fn handle_disconnect(&mut self, now: Instant, store: StoreId, channel: Channel) {
-        self.context.router.handle_disconnect(now, store, channel);
-        self.advance_state(now);
-    }
-
-    fn handle_timeout(&mut self, now: Instant) {
-        self.context.router.handle_timeout(now);
-        self.advance_state(now);
-    }
-
-    fn poll_timeout(&self) -> Option<Instant> {
-        (self.searches.values().filter_map(|search| search.poll_timeout(&self.context)))
-            .chain(self.pending_report.is_none().then_some(self.report_at))
-            .chain(self.replicator.poll_timeout())
-            .chain(self.finishes.poll_timeout())
-            .chain(self.context.router.poll_timeout())
-            .min()
-    }
-
-    fn poll_transmit(&mut self) -> Option<Transmit> {
-        self.context.router.poll_transmit()
     }
 }

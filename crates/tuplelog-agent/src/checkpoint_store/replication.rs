@@ -1,47 +1,101 @@
-//! Sends the checkpoints of local workers to their holders, in turn.
+//! Sends the checkpoints of local workers to their holders, in the order of their deadlines.
 //!
 //! Consecutive checkpoints go to different holders, so the loss of one holder costs one period. A
 //! transfer is never abandoned for a newer checkpoint; the newest follows it.
+//!
+//! A worker lends its buffer from `Save` to `Released`, and no transfer reads it at any other time
+//! (R27). So a copy that a holder has lost is sent again only after the worker has saved it again.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::time::Instant;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
-use tuplelog_protocol::ids::{AgentId, ProcessId};
-use tuplelog_protocol::peer::{AgentMessage, CheckpointLabel, Holder};
+use tuplelog_protocol::ids::{AgentId, CheckpointId, ProcessId};
+use tuplelog_protocol::peer::{
+    AgentMessage, CheckpointCopy, CheckpointLabel, Holder, ProcessHolders,
+};
 
-use super::StoreAction;
 use super::context::Context;
+use super::{StoreAction, WorkerId};
 
-#[derive(Default)]
-pub(super) struct Replicator {
-    /// The holders of each assigned process.
-    holders: BTreeMap<ProcessId, Vec<Holder>>,
-    /// The holder that last stored a copy of each.
-    last_holders: BTreeMap<ProcessId, Holder>,
-    /// The processes whose newest copy has yet to be sent, oldest first.
-    queue: VecDeque<ProcessId>,
-    pushes: BTreeMap<ProcessId, Holder>,
-    /// When each holder that failed may be tried again.
-    failed_holders: BTreeMap<AgentId, Instant>,
+/// A checkpoint that its worker does not overwrite until it is released.
+struct Loan<D> {
+    worker: WorkerId,
+    copy: CheckpointCopy<D>,
+    deadline: Instant,
 }
 
-impl Replicator {
-    pub fn enqueue_process(&mut self, process: ProcessId) {
-        if !self.queue.contains(&process) {
-            self.queue.push_back(process);
-        }
+impl<D> Loan<D> {
+    fn release(self, context: &mut Context<D>) {
+        context.notify_worker(self.worker, AgentMessage::Released(self.copy.header.label.id));
+    }
+}
+
+/// The last transfer of a process that succeeded.
+struct HeldCopy {
+    worker: WorkerId,
+    id: CheckpointId,
+    holder: AgentId,
+    stored_at: Instant,
+}
+
+pub(super) struct Replicator<D> {
+    holders: BTreeMap<ProcessId, Vec<Holder>>,
+    waiting: BTreeMap<ProcessId, Loan<D>>,
+    pushes: BTreeMap<ProcessId, (Holder, Loan<D>)>,
+    held_copies: BTreeMap<ProcessId, HeldCopy>,
+    /// When each holder that failed may be tried again.
+    failed_holders: BTreeMap<AgentId, Instant>,
+    /// Why the last push failed, if it did.
+    pub last_failure: Option<String>,
+}
+
+impl<D: Clone> Replicator<D> {
+    pub fn new() -> Self {
+        let (holders, waiting, pushes, held_copies, failed_holders) = Default::default();
+        Self { holders, waiting, pushes, held_copies, failed_holders, last_failure: None }
     }
 
-    /// Adopts a plan. A copy is sent again if its holder has left the plan or has a new address,
-    /// because the process may be blocked and save no other.
-    pub fn set_holders(&mut self, holders: Vec<(ProcessId, Vec<Holder>)>) {
-        self.holders = holders.into_iter().collect();
-        let lost = self.last_holders.extract_if(.., |process, holder| {
-            self.holders.get(process).is_none_or(|holders| !holders.contains(holder))
-        });
-        for (process, _) in lost.collect::<Vec<_>>() {
-            self.enqueue_process(process);
+    /// Queues `copy`. It takes over the deadline of a waiting one that it replaces.
+    pub fn enqueue_copy(
+        &mut self,
+        context: &mut Context<D>,
+        worker: WorkerId,
+        copy: CheckpointCopy<D>,
+        mut deadline: Instant,
+    ) {
+        let process = copy.header.label.process;
+        if let Some(replaced) = self.waiting.remove(&process) {
+            deadline = deadline.min(replaced.deadline);
+            replaced.release(context);
         }
+        self.waiting.insert(process, Loan { worker, copy, deadline });
+    }
+
+    /// Adopts the answer to a report that was sent at `reported_at`. A copy that no holder reports has
+    /// been lost to a restart or to an eviction; its process may be blocked, and save no other.
+    pub fn apply_plan(
+        &mut self,
+        context: &mut Context<D>,
+        reported_at: Instant,
+        processes: BTreeMap<ProcessId, ProcessHolders>,
+    ) {
+        let timeout = context.config.confirmation_timeout;
+        let unconfirmed = self.held_copies.extract_if(.., |process, held| {
+            held.stored_at + timeout <= reported_at
+                && !self.waiting.contains_key(process)
+                && !self.pushes.contains_key(process)
+                && processes.get(process).and_then(|plan| plan.held_id) < Some(held.id)
+        });
+        for (process, HeldCopy { worker, id, .. }) in unconfirmed {
+            if context.copies.contains_copy(process, id) {
+                context.notify_worker(worker, AgentMessage::CopyLost(id));
+            }
+        }
+        let obsolete = self.waiting.extract_if(.., |process, loan| {
+            !context.copies.contains_copy(*process, loan.copy.header.label.id)
+        });
+        obsolete.collect::<Vec<_>>().into_iter().for_each(|(_, loan)| loan.release(context));
+        self.holders = processes.into_iter().map(|(id, plan)| (id, plan.holders)).collect();
     }
 
     pub fn list_holders(&self) -> Vec<(ProcessId, Vec<AgentId>)> {
@@ -57,53 +111,56 @@ impl Replicator {
         self.failed_holders.values().copied().min()
     }
 
-    pub fn handle_result<D>(
+    pub fn handle_result(
         &mut self,
         context: &mut Context<D>,
-        holder: Holder,
         CheckpointLabel { process, id, .. }: CheckpointLabel,
-        is_stored: bool,
+        result: Result<Duration, String>,
     ) {
-        assert_eq!(self.pushes.remove(&process), Some(holder), "a push has one result");
-        if !is_stored {
-            self.failed_holders
-                .insert(holder.agent, context.now + context.config.failed_holder_delay);
-            return self.enqueue_process(process);
+        let (holder, loan) = self.pushes.remove(&process).expect("a push has one result");
+        assert_eq!(loan.copy.header.label.id, id, "a process has one push at a time");
+        self.last_failure = result.clone().err();
+        if let Ok(cpu_time) = result {
+            let (worker, holder, stored_at) = (loan.worker, holder.agent, context.now);
+            self.held_copies.insert(process, HeldCopy { worker, id, holder, stored_at });
+            context.notify_worker(worker, AgentMessage::Held { id, cpu_time });
+            return loan.release(context);
         }
-        self.last_holders.insert(process, holder);
-        if let Some(entry) = context.copies.get_entry(process)
-            && entry.get_id().incarnation == id.incarnation
-            && let Some(worker) = entry.worker
-        {
-            context.reply(worker, AgentMessage::Held(id), None);
+        self.failed_holders.insert(holder.agent, context.now + context.config.failed_holder_delay);
+        if let Some(newer) = self.waiting.get_mut(&process) {
+            newer.deadline = newer.deadline.min(loan.deadline);
+            loan.release(context);
+        } else {
+            self.waiting.insert(process, loan);
         }
     }
 
-    pub fn start_pushes<D: Clone>(&mut self, context: &mut Context<D>) {
+    pub fn start_pushes(&mut self, context: &mut Context<D>) {
         self.failed_holders.retain(|_, retry_at| context.now < *retry_at);
-        let mut index = 0;
         while self.pushes.len() < context.config.max_push_count
-            && let Some(&process) = self.queue.get(index)
+            && let Some((deadline, process, holder)) = (self.waiting.iter())
+                .filter_map(|(&process, loan)| {
+                    Some((loan.deadline, process, self.choose_holder(context, process)?))
+                })
+                .min()
         {
-            let entry = context.copies.get_entry(process).filter(|entry| entry.worker.is_some());
-            if let Some(entry) = entry {
-                let Some(holder) = self.choose_holder(context, process) else {
-                    index += 1;
-                    continue;
-                };
-                self.pushes.insert(process, holder);
-                context.actions.push_back(StoreAction::Push { holder, copy: entry.copy.clone() });
-            }
-            self.queue.remove(index);
+            let loan = self.waiting.remove(&process).expect("the process has just been found");
+            context.actions.push_back(StoreAction::Push {
+                holder,
+                copy: loan.copy.clone(),
+                deadline,
+            });
+            self.pushes.insert(process, (holder, loan));
         }
     }
 
     /// Returns the holder whose turn it is, if a transfer to it can start now.
-    fn choose_holder<D>(&self, context: &Context<D>, process: ProcessId) -> Option<Holder> {
+    fn choose_holder(&self, context: &Context<D>, process: ProcessId) -> Option<Holder> {
+        let last_holder = self.held_copies.get(&process).map(|held| held.holder);
         let holder = (self.holders.get(&process)?.iter())
             .filter(|holder| !self.failed_holders.contains_key(&holder.agent))
-            .min_by_key(|holder| self.last_holders.get(&process) == Some(holder))?;
-        let push_count = self.pushes.values().filter(|other| *other == holder).count();
+            .min_by_key(|holder| last_holder == Some(holder.agent))?;
+        let push_count = self.pushes.values().filter(|(other, _)| other == holder).count();
         let is_busy = push_count >= context.config.max_push_count_per_holder;
         (!is_busy && !self.pushes.contains_key(&process)).then_some(*holder)
     }

@@ -5,15 +5,15 @@ use std::time::Instant;
 
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::CheckpointId;
-use tuplelog_protocol::message::RequestId;
 use tuplelog_protocol::peer::{AgentMessage, CheckpointCopy, CopyHeader, CopyQuery, Holder};
 
 use super::context::Context;
-use super::{SearchId, StoreAction, WorkerId};
+use super::copies::Origin;
+use super::{SearchId, StoreAction, StorePurpose, WorkerId};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    Locating(RequestId),
+    Locating,
     Finding { pending_count: usize },
     Fetching,
     Ended,
@@ -39,13 +39,14 @@ impl Search {
         // If the last incarnation ran here, no holder can have a newer copy.
         let has_newest = context.copies.find_entry(&query).is_some_and(|entry| {
             let incarnation = entry.get_id().incarnation.next();
-            entry.worker.is_some() && query.end_id == CheckpointId { incarnation, counter: 0 }
+            entry.origin != Origin::Peer && query.end_id == CheckpointId { incarnation, counter: 0 }
         });
         let phase = if has_newest {
             Phase::Finding { pending_count: 0 }
         } else {
             let request = ControlRequest::LocateCopies { process: query.process };
-            Phase::Locating(context.send_control(request))
+            context.send_control(StorePurpose::Locate(id), request);
+            Phase::Locating
         };
         Self {
             id,
@@ -57,11 +58,10 @@ impl Search {
         }
     }
 
-    pub fn is_awaiting(&self, request: RequestId) -> bool {
-        self.phase == Phase::Locating(request)
-    }
-
     pub fn handle_holders<D>(&mut self, context: &mut Context<D>, mut holders: Vec<Holder>) {
+        if self.phase != Phase::Locating {
+            return;
+        }
         holders.retain(|holder| holder.agent != context.identity.agent);
         self.phase = Phase::Finding { pending_count: holders.len() };
         self.phase_started_at = context.now;
@@ -89,7 +89,7 @@ impl Search {
             !self.candidates.is_empty() || context.copies.find_entry(&self.query).is_some();
         let timeout = match self.phase {
             Phase::Finding { .. } if has_copy => context.config.improvement_timeout,
-            Phase::Locating(_) | Phase::Finding { .. } => context.config.search_timeout,
+            Phase::Locating | Phase::Finding { .. } => context.config.search_timeout,
             Phase::Fetching | Phase::Ended => return None,
         };
         Some(self.phase_started_at + timeout)
@@ -99,8 +99,8 @@ impl Search {
     pub fn advance<D: Clone>(&mut self, context: &mut Context<D>) -> bool {
         let has_timed_out = self.poll_timeout(context).is_some_and(|time| time <= context.now);
         if has_timed_out || self.phase == (Phase::Finding { pending_count: 0 }) {
-            if let Phase::Locating(request) = self.phase {
-                context.router.cancel(request);
+            if self.phase == Phase::Locating {
+                context.cancel_control(StorePurpose::Locate(self.id));
             }
             let local = context.copies.find_entry(&self.query).map(|entry| entry.copy.clone());
             let local_id = local.as_ref().map(|copy| copy.header.label.id);
@@ -118,7 +118,8 @@ impl Search {
 
     fn end_search<D>(&mut self, context: &mut Context<D>, copy: Option<CheckpointCopy<D>>) {
         let (header, data) = copy.map(|copy| (copy.header, copy.data)).unzip();
-        context.reply(self.worker, AgentMessage::Restored(header), data);
+        let (worker, message) = (self.worker, AgentMessage::Restored(header));
+        context.actions.push_back(StoreAction::Reply { worker, message, data });
         self.phase = Phase::Ended;
     }
 }

@@ -1,8 +1,8 @@
 //! The quota, the choice among holders, and the search for a copy.
 
-use std::time::Duration;
-
 use tuplelog_protocol::ids::{AgentId, CheckpointId, ProcessId, SpaceId};
+
+use tuplelog_protocol::peer::ProcessHolders;
 
 use super::*;
 
@@ -38,33 +38,53 @@ fn build_query() -> CopyQuery {
 }
 
 fn create_store() -> Store {
-    let mut store = Store::new(Instant::now(), StoreConfig::new(200), build_holder(0), 0);
+    let mut store = Store::new(Instant::now(), StoreConfig::new(200), build_holder(0));
     set_holders(&mut store, [1, 2]);
     store
 }
 
 fn set_holders(store: &mut Store, holders: [u64; 2]) {
-    let holders = vec![(ProcessId(1), holders.map(build_holder).into())];
-    store.apply_plan(HolderPlan { holders, obsolete_copies: Vec::new() });
+    apply_plan(store, ProcessHolders { holders: holders.map(build_holder).into(), held_id: None });
+}
+
+fn apply_plan(store: &mut Store, holders: ProcessHolders) {
+    let plan = HolderPlan { processes: vec![(ProcessId(1), holders)], obsolete_copies: Vec::new() };
+    store.apply_plan(store.context.now, plan);
     store.advance_state(store.context.now);
 }
 
 fn save_checkpoint(store: &mut Store, counter: u64) {
-    store.save_copy(store.context.now, WORKER, build_copy(1, counter, 0));
+    store.save_copy(store.context.now, WORKER, build_copy(1, counter, 0), Duration::ZERO);
 }
 
 fn receive_copy(store: &mut Store, process: u64, counter: u64) -> bool {
-    let header = build_copy(process, counter, 0).header;
-    store.begin_reception(&header).then(|| store.end_reception(header, Some(0))).is_some()
+    let (now, header) = (store.context.now, build_copy(process, counter, 0).header);
+    store.begin_reception(now, &header).then(|| store.end_reception(now, header, Some(0))).is_some()
 }
 
 /// Ends the only push, and returns its holder and the counter of its checkpoint.
 fn end_push(store: &mut Store, is_stored: bool) -> (u64, u64) {
     let mut actions = Vec::from(std::mem::take(&mut store.context.actions));
-    actions.retain(|action| !matches!(action, StoreAction::Reply { .. }));
-    let [StoreAction::Push { holder, copy }] = &actions[..] else { panic!("{actions:?}") };
-    store.handle_push_result(store.context.now, *holder, copy.header.label, is_stored);
+    actions.retain(|action| matches!(action, StoreAction::Push { .. }));
+    let [StoreAction::Push { holder, copy, .. }] = &actions[..] else { panic!("{actions:?}") };
+    let result = if is_stored { Ok(Duration::ZERO) } else { Err("failed".into()) };
+    store.handle_push_result(store.context.now, copy.header.label, result);
     (holder.agent.0, copy.header.label.id.counter)
+}
+
+/// Removes the messages to the worker from the actions.
+fn take_messages(store: &mut Store) -> Vec<AgentMessage> {
+    let mut messages = Vec::new();
+    store.context.actions.retain(|action| {
+        let StoreAction::Reply { message, .. } = action else { return true };
+        messages.push(*message);
+        false
+    });
+    messages
+}
+
+fn list_processes(store: &Store) -> Vec<u64> {
+    store.list_headers().iter().map(|header| header.label.process.0).collect()
 }
 
 /// Starts a search, for which the leader names the holders 1, 2 and 3.
@@ -108,12 +128,74 @@ fn failed_holder_is_skipped_and_reported() {
 }
 
 #[test]
-fn copy_is_sent_again_when_its_holder_is_replaced() {
+fn r27_buffer_is_released_only_when_no_transfer_reads_it() {
+    use AgentMessage::{Held, Released, Saved};
+    let mut store = create_store();
+    (1..=3).for_each(|counter| save_checkpoint(&mut store, counter));
+    assert_eq!(take_messages(&mut store), [Saved, Saved, Saved, Released(build_id(2))]);
+    assert_eq!(end_push(&mut store, false), (1, 1));
+    assert_eq!(take_messages(&mut store), [Released(build_id(1))]);
+    assert_eq!(end_push(&mut store, true), (2, 3));
+    let (id, cpu_time) = (build_id(3), Duration::ZERO);
+    assert_eq!(take_messages(&mut store), [Held { id, cpu_time }, Released(id)]);
+}
+
+#[test]
+fn worker_is_asked_again_for_a_copy_that_no_holder_reports() {
     let mut store = create_store();
     save_checkpoint(&mut store, 1);
     assert_eq!(end_push(&mut store, true), (1, 1));
-    set_holders(&mut store, [2, 3]);
-    assert_eq!(end_push(&mut store, true), (2, 1));
+    take_messages(&mut store);
+    set_holders(&mut store, [1, 2]);
+    store.handle_timeout(store.context.now + store.context.config.confirmation_timeout);
+    apply_plan(&mut store, ProcessHolders { holders: Vec::new(), held_id: Some(build_id(1)) });
+    assert_eq!(take_messages(&mut store), []);
+
+    set_holders(&mut store, [1, 2]);
+
+    assert_eq!(take_messages(&mut store), [AgentMessage::CopyLost(build_id(1))]);
+    save_checkpoint(&mut store, 1);
+    assert_eq!(end_push(&mut store, true), (1, 1));
+}
+
+#[test]
+fn r29_oldest_copies_are_dropped_when_workers_need_the_memory() {
+    let mut store = Store::new(Instant::now(), StoreConfig::new(u64::MAX), build_holder(0));
+    let sample_memory = |store: &mut Store, seconds, available_bytes, cache_bytes| {
+        store.handle_timeout(store.context.now + Duration::from_secs(seconds));
+        let sample = MemorySample { total_bytes: 1000, available_bytes, cache_bytes };
+        store.handle_memory_sample(store.context.now, sample);
+    };
+    save_checkpoint(&mut store, 1);
+    for process in [4, 2, 3] {
+        sample_memory(&mut store, 1, 500, 0);
+        assert!(receive_copy(&mut store, process, 1));
+    }
+    assert!(!receive_copy(&mut store, 5, 1), "a tenth and a second buffer of the worker stay free");
+
+    sample_memory(&mut store, 1, 150, 300);
+
+    assert_eq!((list_processes(&store), store.get_spare_bytes()), (vec![1, 2, 3], 50));
+    sample_memory(&mut store, 30, 800, 200);
+    assert!(!receive_copy(&mut store, 5, 1), "the use of the workers may rise again");
+    sample_memory(&mut store, 30, 800, 200);
+    assert!(receive_copy(&mut store, 5, 1));
+
+    store.handle_disconnect(store.context.now, WORKER);
+    sample_memory(&mut store, 1, 0, 0);
+    assert_eq!(list_processes(&store), [1], "the successor of the worker needs its copy");
+    sample_memory(&mut store, 60, 0, 0);
+    assert_eq!(list_processes(&store), [0; 0]);
+}
+
+#[test]
+fn copy_of_an_abandoned_process_gives_way() {
+    let mut store = create_store();
+    assert!(receive_copy(&mut store, 2, 1));
+    store.handle_timeout(store.context.now + store.context.config.stale_copy_age);
+    assert!(receive_copy(&mut store, 3, 1) && receive_copy(&mut store, 4, 1));
+    assert!(!receive_copy(&mut store, 5, 1));
+    assert_eq!(list_processes(&store), [3, 4]);
 }
 
 #[test]
@@ -122,12 +204,12 @@ fn quota_covers_held_and_arriving_copies_until_they_are_obsolete() {
     save_checkpoint(&mut store, 1);
     assert!(receive_copy(&mut store, 2, 1) && receive_copy(&mut store, 2, 2));
     let arriving = build_copy(3, 1, 0).header;
-    assert!(store.begin_reception(&arriving) && !receive_copy(&mut store, 4, 1));
-    store.end_reception(arriving, None);
+    assert!(store.begin_reception(store.context.now, &arriving) && !receive_copy(&mut store, 4, 1));
+    store.end_reception(store.context.now, arriving, None);
     assert!(receive_copy(&mut store, 4, 1) && !receive_copy(&mut store, 5, 1));
 
     let obsolete_copies = [2, 4].map(|process| (ProcessId(process), build_id(1))).into();
-    store.apply_plan(HolderPlan { holders: Vec::new(), obsolete_copies });
+    store.apply_plan(store.context.now, HolderPlan { processes: Vec::new(), obsolete_copies });
 
     assert_eq!(store.list_headers(), [build_copy(1, 1, 0).header, build_copy(2, 2, 0).header]);
     assert!(receive_copy(&mut store, 5, 1));

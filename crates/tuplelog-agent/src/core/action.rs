@@ -4,6 +4,9 @@ use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause};
 use tuplelog_protocol::message::Refusal;
 
+use super::ControlResult;
+use crate::checkpoint_store::StorePurpose;
+
 /// What the runtime must do, in order.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
@@ -13,8 +16,13 @@ pub enum Action {
     Spawn(Assignment),
     /// Signal a worker and its descendants.
     Signal(AssignmentId, StopSignal),
+    /// Remove the standby file of this process, whose standby has been promoted.
+    ReleaseOutput(ProcessId),
     /// Delete the record of a process that is no longer assigned, and whose exit was reported.
     RemoveRecord(ProcessId),
+    /// Pass both to
+    /// [`handle_control_result`](crate::checkpoint_store::CheckpointStore::handle_control_result).
+    StoreResult(StorePurpose, Box<ControlResult>),
     /// End the agent: it has shut down, or the cluster refused to register it.
     Exit(Result<(), Refusal>),
 }

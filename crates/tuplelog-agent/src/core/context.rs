@@ -9,6 +9,7 @@ use tuplelog_protocol::message::{Refusal, RequestId, Response};
 use tuplelog_router::{Completion, Router};
 
 use super::{Action, AgentConfig};
+use crate::checkpoint_store::StorePurpose;
 
 /// Which part of the agent awaits a response.
 #[derive(Clone, Copy, Debug)]
@@ -16,10 +17,11 @@ pub(super) enum Purpose {
     Poll,
     Withdrawal,
     ExitReport(ProcessId),
+    Store(StorePurpose),
 }
 
 /// The response to a control request, or `None` if it has no contents.
-pub(super) type ControlResult = Result<Option<ControlResponse>, Refusal>;
+pub type ControlResult = Result<Option<ControlResponse>, Refusal>;
 
 pub(super) struct Context {
     pub now: Instant,

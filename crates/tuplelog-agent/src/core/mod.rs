@@ -14,16 +14,19 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use tuplelog_protocol::ids::{ProcessId, StoreId};
+use tuplelog_protocol::control::ControlRequest;
+use tuplelog_protocol::ids::{ProcessId, ShardId, StoreId};
 use tuplelog_protocol::job::{AgentDescriptor, AssignmentId, AssignmentList};
-use tuplelog_protocol::message::{Channel, ServerMessage};
+use tuplelog_protocol::message::{Channel, RequestId, ServerMessage};
 use tuplelog_router::{Endpoint, Transmit};
 
 pub use self::action::{Action, StopSignal, WorkerExit};
 pub use self::config::AgentConfig;
+pub use self::context::ControlResult;
 use self::context::{Context, Purpose};
 use self::registration::{ListUpdate, Registration};
 use self::supervisor::{Supervisor, Target};
+use crate::checkpoint_store::StorePurpose;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -42,6 +45,8 @@ pub struct Agent {
     context: Context,
     registration: Registration,
     supervisors: BTreeMap<ProcessId, Supervisor>,
+    /// The requests in flight for the checkpoint store.
+    store_requests: BTreeMap<StorePurpose, RequestId>,
     phase: Phase,
     /// The records of the previous agent, until the first list has been compared with them.
     recorded_workers: Vec<AssignmentId>,
@@ -64,6 +69,7 @@ impl Agent {
             registration: Registration::new(now, descriptor),
             supervisors: recorded_workers.iter().copied().map(adopt).collect(),
             recorded_workers,
+            store_requests: BTreeMap::new(),
             phase: Phase::Running,
         }
     }
@@ -90,6 +96,26 @@ impl Agent {
     pub fn handle_isolated_worker(&mut self, now: Instant) {
         self.advance_state(now);
         self.registration.report_isolated_worker(&mut self.context);
+    }
+
+    /// Cancels the request of the checkpoint store for `purpose`, and sends `request` if there is one.
+    /// [`Action::StoreResult`] follows.
+    pub fn set_store_request(
+        &mut self,
+        now: Instant,
+        purpose: StorePurpose,
+        request: Option<ControlRequest>,
+    ) {
+        self.context.now = now;
+        if let Some(id) = self.store_requests.remove(&purpose) {
+            self.context.cancel_request(id);
+        }
+        if let Some(request) = request {
+            // A recovery needs the new leader before a timeout would find it.
+            self.context.router.query_replicas(ShardId::CONTROL);
+            let id = self.context.send_control(request, Purpose::Store(purpose));
+            self.store_requests.insert(purpose, id);
+        }
     }
 
     /// Starts to stop the workers. [`Action::Exit`] follows when they have ended.
@@ -148,6 +174,10 @@ impl Agent {
                         *deadline = context.now;
                     }
                 }
+                Purpose::Store(purpose) => {
+                    self.store_requests.remove(&purpose);
+                    context.actions.push_back(Action::StoreResult(purpose, Box::new(result)));
+                }
                 Purpose::ExitReport(process) => {
                     let supervisor = self.supervisors.get_mut(&process);
                     let supervisor = supervisor.expect("a supervisor outlives its report");
@@ -191,6 +221,13 @@ impl Agent {
     }
 
     fn apply_list(&mut self, list: AssignmentList) {
+        for promoted in list.assignments.iter().filter(|assignment| !assignment.is_standby) {
+            let target = self.supervisors.get(&promoted.process).map(|own| &own.target);
+            if matches!(target, Some(Target::Assigned(old)) if old.is_standby && old.epoch == promoted.epoch)
+            {
+                self.context.actions.push_back(Action::ReleaseOutput(promoted.process));
+            }
+        }
         self.supervisors.values_mut().for_each(|supervisor| supervisor.target = Target::Unassigned);
         for assignment in list.assignments {
             let process = assignment.process;

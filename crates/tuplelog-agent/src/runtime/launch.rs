@@ -20,8 +20,7 @@ pub struct Launcher {
     pub directory: Arc<DataDirectory>,
     pub client_file: PathBuf,
     pub source_ip: Option<IpAddr>,
-    /// `None` if the agent keeps no peer checkpoints.
-    pub socket_path: Option<PathBuf>,
+    pub has_peer_checkpoints: bool,
 }
 
 impl Launcher {
@@ -58,20 +57,14 @@ impl Launcher {
                 environment::ISOLATION_FILE,
                 self.directory.get_isolation_path().to_string_lossy().into_owned(),
             ),
+            (environment::AGENT_SOCKET, self.directory.get_socket_path().to_string_lossy().into()),
+            (environment::PEER_CHECKPOINTS, self.has_peer_checkpoints.to_string()),
             (environment::ASSIGNMENT, assignment.get_id().to_string()),
         ];
         let source_ip = self.source_ip.map(|ip| (environment::SOURCE_IP, ip.to_string()));
-        let socket_path = (self.socket_path.as_ref())
-            .map(|path| (environment::AGENT_SOCKET, path.to_string_lossy().into_owned()));
         (defaults.into_iter())
             .chain(assignment.launch.environment.iter().cloned())
-            .chain(
-                identity
-                    .into_iter()
-                    .chain(source_ip)
-                    .chain(socket_path)
-                    .map(|(name, value)| (name.into(), value)),
-            )
+            .chain(identity.into_iter().chain(source_ip).map(|(name, value)| (name.into(), value)))
             .collect()
     }
 }

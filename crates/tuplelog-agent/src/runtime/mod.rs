@@ -32,25 +32,23 @@ const ISOLATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Runs an agent until SIGTERM or SIGINT, which also stop its workers. If the agent is killed
 /// instead, its workers continue, and the next agent with the same data directory adopts them.
-/// `memory_bytes` is the memory of the machine or the cgroup.
-pub fn run_agent(
-    cluster_file: &Path,
-    options: &AgentOptions,
-    memory_bytes: u64,
-) -> Result<(), AgentError> {
+pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), AgentError> {
     let cluster_file = ClusterFile::load_for_role(cluster_file, Role::Agent)?;
     let directory = Arc::new(DataDirectory::lock(&options.data_dir)?);
     let descriptor = options.build_descriptor(directory.load_agent_id()?)?;
     let records = list_workers(&options.data_dir)?;
     let client_file = cluster_file.get_client_file_path();
     let dialer = Dialer::new(cluster_file, options.source_ip);
-    let start_store = |options| {
-        StoreRuntime::start(dialer.clone(), descriptor.id, directory.get_socket_path(), options)
+    let store_options = options.build_store_options(&descriptor);
+    let socket_path = directory.get_socket_path();
+    let mut store =
+        StoreRuntime::start(dialer.clone(), descriptor.id, &socket_path, store_options)?;
+    let launcher = Launcher {
+        directory,
+        client_file,
+        source_ip: options.source_ip,
+        has_peer_checkpoints: options.has_peer_checkpoints(),
     };
-    let store =
-        options.build_store_options(&descriptor, memory_bytes).map(start_store).transpose()?;
-    let socket_path = store.as_ref().map(|_| directory.get_socket_path());
-    let launcher = Launcher { directory, client_file, source_ip: options.source_ip, socket_path };
     let executor = tokio::runtime::Builder::new_current_thread().enable_all().build();
     executor.map_err(AgentError::Runtime)?.block_on(async {
         info!(?descriptor, "the agent has started");
@@ -60,6 +58,7 @@ pub fn run_agent(
         let mut runtime = Runtime {
             driver: Driver::new(dialer, agent),
             launcher,
+            store: &mut store,
             signal_senders: HashMap::new(),
             workers: JoinSet::new(),
         };
@@ -70,15 +69,17 @@ pub fn run_agent(
     })
 }
 
-struct Runtime {
+struct Runtime<'a> {
     driver: Driver<Agent>,
     launcher: Launcher,
+    /// Its threads must be stopped outside of async code.
+    store: &'a mut StoreRuntime,
     /// One entry per task in `workers`.
     signal_senders: HashMap<ProcessId, mpsc::UnboundedSender<StopSignal>>,
     workers: JoinSet<(AssignmentId, WorkerExit)>,
 }
 
-impl Runtime {
+impl Runtime<'_> {
     async fn run_event_loop(mut self) -> Result<(), AgentError> {
         let mut terminate = signal(SignalKind::terminate()).map_err(AgentError::Runtime)?;
         let mut interrupt = signal(SignalKind::interrupt()).map_err(AgentError::Runtime)?;
@@ -99,6 +100,9 @@ impl Runtime {
                 }
                 Some(()) = isolations.recv() => {
                     self.driver.endpoint_mut().handle_isolated_worker(Instant::now());
+                }
+                Some((purpose, request)) = self.store.requests.recv() => {
+                    self.driver.endpoint_mut().set_store_request(Instant::now(), purpose, request);
                 }
                 action = poll_fn(|context| poll_action(&mut self.driver, context)) => {
                     let action = action.map_err(AgentError::Registration)?;
@@ -132,7 +136,13 @@ impl Runtime {
                     let _ = sender.send(signal);
                 }
             }
+            Action::ReleaseOutput(process) => {
+                let _ = std::fs::remove_file(self.launcher.directory.get_standby_path(process));
+            }
             Action::RemoveRecord(process) => self.launcher.directory.remove_record(process),
+            Action::StoreResult(purpose, result) => {
+                drop(self.store.results.send((purpose, *result)))
+            }
             Action::Exit(result) => {
                 return Some(result.map_err(|refusal| AgentError::Registration(refusal.into())));
             }

@@ -14,11 +14,8 @@ use crate::checkpoint_store::StoreConfig;
 use crate::error::AgentError;
 
 const MIN_CHECKPOINT_RATE: ByteSize = ByteSize::mb(1);
-/// With 8 slots this is half of a 10 Gbit/s link. Machines with more cores have faster links.
-const CHECKPOINT_RATE_PER_SLOT: ByteSize = ByteSize::mb(75);
-const MIN_RATE_SLOT_COUNT: u32 = 8;
-/// About what the thread of one transfer can send while it receives as much.
-const RATE_PER_PUSH: ByteSize = ByteSize::mb(300);
+/// A machine has one transfer and one thread for this many slots.
+const SLOTS_PER_PUSH: u32 = 4;
 
 /// The options of `tuplelog agent`.
 #[derive(Clone, Debug, clap::Args)]
@@ -43,11 +40,11 @@ pub struct AgentOptions {
     #[arg(long, value_name = "IP")]
     pub source_ip: Option<IpAddr>,
     /// The most memory for the checkpoints of other machines; 0 turns peer checkpoints off on this
-    /// one [default: a third of the memory of the machine or the cgroup]
+    /// one [default: what the workers leave free]
     #[arg(long, value_name = "SIZE")]
     pub checkpoint_memory: Option<ByteSize>,
-    /// The most checkpoint bytes that this machine sends to others in a second [default: 75MB for
-    /// each slot, and at least 600MB]
+    /// The most checkpoint bytes that this machine sends to others in a second [default: what the
+    /// link carries without delaying calls]
     #[arg(long, value_name = "SIZE", value_parser = parse_rate)]
     pub checkpoint_rate: Option<ByteSize>,
     /// The TCP port that other agents connect to [default: any free port]
@@ -61,25 +58,21 @@ fn parse_rate(text: &str) -> Result<ByteSize, String> {
 }
 
 impl AgentOptions {
-    /// Returns `None` if peer checkpoints are turned off.
-    pub(super) fn build_store_options(
-        &self,
-        agent: &AgentDescriptor,
-        memory_bytes: u64,
-    ) -> Option<StoreOptions> {
-        let quota_bytes = self.checkpoint_memory.map_or(memory_bytes / 3, |size| size.0);
-        let default_rate = CHECKPOINT_RATE_PER_SLOT * agent.slot_count.max(MIN_RATE_SLOT_COUNT);
-        let bytes_per_second = self.checkpoint_rate.unwrap_or(default_rate).0;
-        let max_push_count = (bytes_per_second / RATE_PER_PUSH.0).clamp(2, 8) as usize;
-        (quota_bytes > 0).then(|| StoreOptions {
+    pub(super) fn has_peer_checkpoints(&self) -> bool {
+        self.checkpoint_memory != Some(ByteSize(0))
+    }
+
+    pub(super) fn build_store_options(&self, agent: &AgentDescriptor) -> StoreOptions {
+        let max_push_count = (agent.slot_count / SLOTS_PER_PUSH).clamp(2, 8) as usize;
+        StoreOptions {
             config: StoreConfig {
                 max_push_count,
                 max_push_count_per_holder: max_push_count / 2,
-                ..StoreConfig::new(quota_bytes)
+                ..StoreConfig::new(self.checkpoint_memory.map_or(u64::MAX, |size| size.0))
             },
-            bytes_per_second,
+            max_bytes_per_second: self.checkpoint_rate.map(|rate| rate.0),
             port: self.checkpoint_port.unwrap_or(0),
-        })
+        }
     }
 
     pub(super) fn build_descriptor(&self, id: AgentId) -> Result<AgentDescriptor, AgentError> {

@@ -7,11 +7,7 @@ pub use tuplelog_agent::AgentOptions as Arguments;
 use crate::GlobalOptions;
 
 pub fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<ExitCode> {
-    tuplelog_agent::run_agent(
-        &global.get_cluster_path()?,
-        &arguments,
-        tuplelog_server::get_memory_bytes(),
-    )?;
+    tuplelog_agent::run_agent(&global.get_cluster_path()?, &arguments)?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -233,6 +233,7 @@ fn list_warnings(
         .chain(slow_recoveries)
         .chain(describe_missed_deadline(&status.racks))
         .chain(quarantined.take(MAX_ROW_COUNT))
+        .chain(status.peer_checkpoint_warnings.iter().take(MAX_ROW_COUNT).cloned())
         .chain(nearly_full)
         .collect()
 }

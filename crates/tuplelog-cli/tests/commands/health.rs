@@ -311,8 +311,19 @@ fn wait_for_file(name: &str) {
 
 #[test]
 fn worker_that_is_cut_off_finishes_through_its_agent_and_writes_its_result() {
+    finish_cut_off_worker(&[]);
+}
+
+#[test]
+fn worker_that_is_cut_off_finishes_through_an_agent_without_peer_checkpoints() {
+    finish_cut_off_worker(&["--checkpoint-memory", "0"]);
+}
+
+fn finish_cut_off_worker(agent_arguments: &[&str]) {
     run_in_private_network(|network| {
-        let cluster = TestCluster::start(1);
+        let mut cluster = TestCluster::start(1);
+        cluster.0.kill_node("agent-0").unwrap();
+        cluster.0.spawn_node_with_arguments("agent-0", agent_arguments).unwrap();
         let mut command = cluster.build_command("run --space test -n 1 --");
         command.arg(std::env::current_exe().unwrap());
         let run = Background::spawn(command.args([

@@ -1,16 +1,24 @@
 //! Recovery from the checkpoints that agents keep, and without them.
 
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::time::Duration;
 
+use rustix::fs::{SealFlags, fcntl_get_seals};
 use tempfile::TempDir;
-use tuplelog::{FieldType, template, tuple};
+use tuplelog::{FieldType, OpenOptions, template, tuple};
 use tuplelog_local::{LocalOptions, Signal};
 use tuplelog_protocol::cluster::ClusterSettings;
 
+use crate::network::run_in_private_network;
 use crate::support::{Background, TestCluster, wait_until};
 
 /// Makes a checkpoint longer than the window of a transfer.
 const REPETITION_COUNT: usize = 400_000;
+/// Names a second process, which the worker then uses instead of its own.
+const CHILD_VARIABLE: &str = "CHILD_PROCESS";
 const DIRECTORY_VARIABLE: &str = "RESTORED_DIRECTORY";
 /// While this file exists, a new worker does not open its process.
 const OPEN_BARRIER_FILE: &str = "barrier";
@@ -27,6 +35,8 @@ fn run_worker() {
     }
     let mut process = tuplelog::open().unwrap();
     let rank = process.rank().unwrap();
+    let child = std::env::var(CHILD_VARIABLE).map(|name| OpenOptions::new().name(name).open());
+    let _parent = child.map(|child| std::mem::replace(&mut process, child.unwrap()));
     let mut sum = process.restored_checkpoint().map_or(0, |bytes| {
         assert!(bytes == bytes[..8].repeat(REPETITION_COUNT));
         i64::from_le_bytes(bytes[..8].try_into().unwrap())
@@ -49,10 +59,17 @@ struct Fixture {
     job: Background,
     cluster: TestCluster,
     restored_directory: TempDir,
+    /// The process that saves the checkpoints of rank 0.
+    process_name: &'static str,
 }
 
 impl Fixture {
     fn start(job_options: &str) -> Self {
+        Self::start_with_wrapper(job_options, &[])
+    }
+
+    /// The command of the worker follows `wrapper`.
+    fn start_with_wrapper(job_options: &str, wrapper: &[&str]) -> Self {
         let restored_directory = TempDir::new().unwrap();
         let path = restored_directory.path().to_str().unwrap();
         let cluster = TestCluster::start_with(LocalOptions {
@@ -67,17 +84,27 @@ impl Fixture {
         let arguments =
             format!("run --space test --name worker --replay-budget 1h {job_options} --");
         let mut command = cluster.build_command(&arguments);
-        command.arg(std::env::current_exe().unwrap());
+        command.args(wrapper).arg(std::env::current_exe().unwrap());
         let job = Background::spawn(command.args([
             "--exact",
             "peer_checkpoints::run_worker",
             "--ignored",
         ]));
-        Self { job, cluster, restored_directory }
+        Self { job, cluster, restored_directory, process_name: "worker-0" }
     }
 
     fn describe_process(&self) -> serde_json::Value {
-        self.cluster.get_json("process inspect worker-0")
+        self.cluster.get_json(&format!("process inspect {}", self.process_name))
+    }
+
+    fn wait_for_warning(&self, text: &str) {
+        wait_until(text, || {
+            self.cluster.get_json("status")["warnings"].to_string().contains(text).then_some(())
+        });
+    }
+
+    fn count_all_copies(&self) -> usize {
+        list_agents().map(|name| count_copies(&self.cluster, &name)).sum()
     }
 
     /// Adds 1 to the sum of `worker-0`, and waits until a holder has the checkpoint after that.
@@ -108,12 +135,16 @@ fn list_agents() -> impl Iterator<Item = String> {
     (0..6).map(|index| format!("agent-{index}"))
 }
 
+/// Lists the descriptors of the checkpoint buffers of the process `pid`.
+fn list_buffers(pid: u32) -> Vec<PathBuf> {
+    let entries = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
+    let is_buffer = |target: PathBuf| target.to_string_lossy().contains("tuplelog-checkpoint");
+    entries.map(|entry| entry.path()).filter(|path| path.read_link().is_ok_and(is_buffer)).collect()
+}
+
 /// Counts the checkpoints that the agent `name` has in memory.
 fn count_copies(cluster: &TestCluster, name: &str) -> usize {
-    let descriptors =
-        std::fs::read_dir(format!("/proc/{}/fd", cluster.0.get_node(name).unwrap().pid));
-    let targets = descriptors.unwrap().filter_map(|entry| entry.ok()?.path().read_link().ok());
-    targets.filter(|target| target.to_string_lossy().contains("tuplelog-checkpoint")).count()
+    list_buffers(cluster.0.get_node(name).unwrap().pid).len()
 }
 
 #[test]
@@ -141,7 +172,7 @@ fn process_of_lost_rack_resumes_on_its_holder_from_the_newest_checkpoint() {
     let cluster = &fixture.cluster;
     let get_rack = |name: &str| cluster.0.get_node(name).unwrap().rack.clone();
     let agents: Vec<_> = list_agents().filter(|name| count_copies(cluster, name) > 0).collect();
-    let racks: std::collections::BTreeSet<_> = agents.iter().map(|name| get_rack(name)).collect();
+    let racks: BTreeSet<_> = agents.iter().map(|name| get_rack(name)).collect();
     assert_eq!(racks.len(), 3, "consecutive checkpoints go to different racks: {agents:?}");
 
     cluster.0.kill_rack(&get_rack(fixture.describe_process()["agent"].as_str().unwrap())).unwrap();
@@ -226,4 +257,109 @@ fn worker_that_crashes_during_its_restore_leaves_the_peer_checkpoint_usable() {
     assert!(!directory.join("0-2").exists());
     assert_eq!(fixture.wait_for_restored_sum(3), 2);
     fixture.finish_job(3);
+}
+
+#[test]
+fn r27_worker_reuses_one_buffer_that_linux_4_18_can_map() {
+    let fixture = Fixture::start("");
+    let inodes = BTreeSet::from_iter((1..=4).map(|sum| {
+        fixture.increment_sum(sum);
+        let buffers = list_buffers(fixture.cluster.find_worker("worker-0").handle.pid());
+        let agent = fixture.describe_process()["agent"].as_str().unwrap().to_owned();
+        let shared = list_buffers(fixture.cluster.0.get_node(&agent).unwrap().pid);
+        let file = File::open(&shared[0]).unwrap();
+        // Before Linux 6.7, a shared mapping of a file with this seal fails.
+        assert!(!fcntl_get_seals(&file).unwrap().contains(SealFlags::WRITE));
+        assert_eq!((buffers.len(), shared.len()), (1, 1));
+        file.metadata().unwrap().ino()
+    }));
+    assert_eq!(inodes.len(), 1);
+}
+
+#[test]
+fn r28_crash_during_the_copy_into_the_buffer_restores_the_same_checkpoint_from_a_holder() {
+    let fixture = Fixture::start("");
+    (1..=2).for_each(|sum| fixture.increment_sum(sum));
+    let worker = fixture.cluster.find_worker("worker-0").handle;
+
+    let mut buffer = File::options().write(true).open(&list_buffers(worker.pid())[0]).unwrap();
+    std::io::Write::write_all(&mut buffer, &[3; 1000]).unwrap();
+    worker.send_signal(Signal::KILL);
+
+    assert_eq!(fixture.wait_for_restored_sum(2), 2);
+    fixture.finish_job(3);
+}
+
+#[test]
+fn r29_agents_drop_their_copies_when_free_memory_is_low_and_status_says_so() {
+    run_in_private_network(|network| {
+        let path = std::env::temp_dir().join("meminfo");
+        let set_available = |kib: u32| {
+            let mut file = File::options().write(true).create(true).truncate(false).open(&path);
+            let text = format!("MemTotal: 800000 kB\nMemAvailable: {kib:06} kB\n");
+            std::io::Write::write_all(file.as_mut().unwrap(), text.as_bytes()).unwrap();
+        };
+        set_available(400_000);
+        network.run_tool("mount", &format!("--bind {} /proc/meminfo", path.display()));
+        let fixture = Fixture::start("");
+        (1..=2).for_each(|sum| fixture.increment_sum(sum));
+        assert_eq!(fixture.count_all_copies(), 3);
+
+        set_available(70_000);
+
+        wait_until("only the worker has a copy", || {
+            (fixture.count_all_copies() == 1).then_some(())
+        });
+        fixture.wait_for_warning("no agent in another rack has room");
+        fixture.finish_job(3);
+    });
+}
+
+#[test]
+fn status_names_what_keeps_a_worker_from_sharing_its_checkpoints() {
+    let limited = Fixture::start_with_wrapper("", &["prlimit", "--fsize=1000000"]);
+    let script = "mount -t tmpfs none ${TUPLELOG_AGENT_SOCKET%/*/*} && exec \"$@\"";
+    let wrapper = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh"];
+    let contained = Fixture::start_with_wrapper("", &wrapper);
+    for (fixture, warning) in [(limited, "ulimit -f"), (contained, "bind the --data-dir")] {
+        assert_eq!(fixture.cluster.add_term(0, 1), 1);
+        fixture.wait_for_warning(warning);
+        fixture.finish_job(2);
+    }
+}
+
+#[test]
+fn holders_that_restart_on_the_same_port_get_the_copy_of_a_blocked_worker_again() {
+    run_in_private_network(|_| {
+        let mut fixture = Fixture::start("");
+        assert_eq!(fixture.cluster.add_term(0, 1), 1);
+        let agent = fixture.describe_process()["agent"].as_str().unwrap().to_owned();
+        for _ in 0..2 {
+            for name in list_agents().filter(|name| *name != agent) {
+                fixture.cluster.0.kill_node(&name).unwrap();
+                let arguments = ["--checkpoint-port", "7000"];
+                fixture.cluster.0.spawn_node_with_arguments(&name, &arguments).unwrap();
+            }
+            wait_until("a holder has a copy", || (fixture.count_all_copies() >= 2).then_some(()));
+            // Until then, the plan may still change because of the restarts.
+            std::thread::sleep(Duration::from_secs(6));
+        }
+        fixture.finish_job(2);
+    });
+}
+
+#[test]
+fn second_process_of_a_worker_resumes_from_a_holder() {
+    let fixture = Fixture::start_with_wrapper("", &["env", &format!("{CHILD_VARIABLE}=child")]);
+    let agent = wait_until("the worker is assigned", || {
+        let has_worker = |name: &String| !fixture.cluster.0.list_workers(name).unwrap().is_empty();
+        list_agents().find(has_worker)
+    });
+    let fixture = Fixture { process_name: "child", ..fixture };
+    (1..=2).for_each(|sum| fixture.increment_sum(sum));
+    assert!(fixture.describe_process()["checkpoint_sequence"].is_null());
+
+    fixture.cluster.0.kill_machine(&agent).unwrap();
+
+    assert_eq!(fixture.wait_for_restored_sum(2), 2);
 }

@@ -190,3 +190,19 @@ impl Digest {
         Self(xxh3::xxh3_128(bytes).to_le_bytes())
     }
 }
+
+/// Computes a [`Digest`] one part at a time, so that no input takes long to handle.
+#[derive(Default)]
+pub struct DigestBuilder(Box<xxh3::Xxh3Default>);
+
+impl DigestBuilder {
+    /// Hashes the next `part`.
+    pub fn update(&mut self, part: &[u8]) {
+        self.0.update(part);
+    }
+
+    /// Returns the digest of the parts so far.
+    pub fn finish(&self) -> Digest {
+        Digest(self.0.digest128().to_le_bytes())
+    }
+}

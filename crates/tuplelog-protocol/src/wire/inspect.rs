@@ -37,6 +37,8 @@ pub struct ClusterStatus {
     pub idle_time: Duration,
     /// Every agent.
     pub agents: Vec<AgentSummary>,
+    /// For each agent whose checkpoints lack peer copies, why.
+    pub peer_checkpoint_warnings: Vec<String>,
     /// Every shard.
     pub shards: Vec<ShardSummary>,
     /// The flushes of checkpoints.

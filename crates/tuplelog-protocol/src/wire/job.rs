@@ -29,6 +29,8 @@ pub mod environment {
     pub const STANDBY_FILE: &str = "TUPLELOG_STANDBY_FILE";
     /// The path of the socket on which the agent takes and restores peer checkpoints.
     pub const AGENT_SOCKET: &str = "TUPLELOG_AGENT_SOCKET";
+    /// `false` if that agent only relays a `finish`, and every checkpoint goes to the servers.
+    pub const PEER_CHECKPOINTS: &str = "TUPLELOG_PEER_CHECKPOINTS";
     /// The local IP address to connect from.
     pub const SOURCE_IP: &str = "TUPLELOG_SOURCE_IP";
     /// A file that a worker creates to tell its agent that it reaches no server.
@@ -39,6 +41,10 @@ pub mod environment {
     /// the other error that ended it.
     pub const REPLAY_RESULT_FILE: &str = "TUPLELOG_REPLAY_RESULT_FILE";
 }
+
+/// Starts the warning of a promoted standby that cannot remove its [`environment::STANDBY_FILE`]. Its
+/// shim takes these words in the output as the same signal.
+pub const PROMOTION_WARNING: &str = "this standby was promoted, but cannot remove";
 
 /// What a handle writes to [`environment::REPLAY_RESULT_FILE`] at the end of its log.
 pub const REPLAY_COMPLETE_LINE: &str = "complete";

@@ -4,6 +4,7 @@
 //! rack. The control leader chooses the holders. None of this is logged, and any of it may be lost.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -100,11 +101,19 @@ impl CopyQuery {
 
 /// From a worker to its agent. A worker has one `Save` or `Restore` outstanding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum WorkerMessage {
-    /// Keep the attached data, and send it to a holder. The reply is `Saved` or `Refused`.
-    Save(CopyHeader),
+    /// Keep the attached data, and send it to a holder within `deadline`. The reply is `Saved` or
+    /// `Refused`. After `Released`, the worker may overwrite the data (R27).
+    Save { header: CopyHeader, deadline: Duration },
+    /// The worker cannot create shared memory, because of this `errno`.
+    SharingFailed(i32),
     /// Find the newest match, on any agent. The reply is `Restored`.
     Restore(CopyQuery),
+    /// The worker has copied the data of `Restored`, so its buffer may be reused (R28).
+    Copied,
+    /// That copy did not match its digest.
+    Discard(ProcessId, CheckpointId),
     /// Relay a `finish` that the control shard has not answered. The worker repeats this until the
     /// reply `Finished` arrives.
     Finish(ProcessId, Incarnation),
@@ -112,17 +121,22 @@ pub enum WorkerMessage {
 
 /// From an agent to one of its workers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are described with their variants")]
 pub enum AgentMessage {
     /// The agent has the checkpoint.
     Saved,
-    /// The checkpoint does not fit the quota of the agent.
+    /// The agent has a newer checkpoint, or cannot map this one.
     Refused,
     /// The match, whose data is attached, if there is one.
     Restored(Option<CopyHeader>),
     /// The relayed `finish` has committed.
     Finished,
-    /// Not a reply: a holder has this checkpoint.
-    Held(CheckpointId),
+    /// Not a reply: a holder has the checkpoint `id`. The transfer took `cpu_time` on both agents.
+    Held { id: CheckpointId, cpu_time: Duration },
+    /// Not a reply: no transfer reads this checkpoint any more, unless it is saved again.
+    Released(CheckpointId),
+    /// Not a reply: the holder of this checkpoint no longer has it.
+    CopyLost(CheckpointId),
 }
 
 /// From an agent to a holder. Each has one [`HolderResponse`], in order.
@@ -132,6 +146,8 @@ pub enum HolderRequest {
     Store(CopyHeader),
     /// The next bytes of that copy. The response is `Done`.
     Write(Payload),
+    /// Verifies that copy, and replaces the previous one. The response is `Stored` or `Corrupt`.
+    Commit,
     /// The response is `Found`. Later `Read`s refer to that copy, even if it is replaced.
     Find(CopyQuery),
     /// The response is `Data`, with the next bytes of that copy.
@@ -144,6 +160,8 @@ pub enum HolderRequest {
 pub enum HolderResponse {
     Done,
     Full,
+    Stored { cpu_time: Duration },
+    Corrupt,
     Found(Option<CopyHeader>),
     Data(Payload),
 }
@@ -162,21 +180,37 @@ pub struct Holder {
 pub struct CopyReport {
     /// The sender.
     pub sender: Holder,
-    /// The unused part of its quota.
-    pub free_bytes: u64,
+    /// The memory that it has for the copies of other machines, used or not.
+    pub quota_bytes: u64,
     /// Its copies, those of its own workers included.
     pub copies: Vec<CopyHeader>,
+    /// The processes of the copies that its own workers have saved. A worker may have opened others
+    /// than the one that is assigned to it.
+    pub local_processes: Vec<ProcessId>,
     /// The holders of its processes in the last [`HolderPlan`].
     pub holders: Vec<(ProcessId, Vec<AgentId>)>,
     /// The holders that recently were full or did not answer.
     pub failed_holders: Vec<AgentId>,
+    /// What has recently kept it from taking checkpoints.
+    pub problem: Option<String>,
+    /// Why its last transfer to a holder failed, if it did.
+    pub push_failure: Option<String>,
+}
+
+/// The holders of one process.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessHolders {
+    /// The agents that its checkpoints alternate between, at most two.
+    pub holders: Vec<Holder>,
+    /// The newest checkpoint that another running agent has reported.
+    pub held_id: Option<CheckpointId>,
 }
 
 /// The answer to a [`CopyReport`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HolderPlan {
-    /// The processes that are assigned to the agent, each with up to two holders.
-    pub holders: Vec<(ProcessId, Vec<Holder>)>,
-    /// The reported copies that no recovery can use any more.
+    /// The processes of the agent.
+    pub processes: Vec<(ProcessId, ProcessHolders)>,
+    /// The reported copies that no recovery needs any more.
     pub obsolete_copies: Vec<(ProcessId, CheckpointId)>,
 }

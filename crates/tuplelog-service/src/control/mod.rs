@@ -522,6 +522,7 @@ impl ControlService {
             idle_time: self.servers.health.get_idle_time(now),
             removed_servers: cluster.removed_servers().cloned().collect(),
             agents: self.leases.summarize_agents(state, now),
+            peer_checkpoint_warnings: self.holders.list_warnings(state, now),
             shards: self.servers.summarize_shards(cluster, now),
             flushes: self.flush_monitor.build_status(state, &self.flushes, &self.holders, now),
             feed_version: state.feed_version(),

@@ -20,6 +20,7 @@ const STEP_TIME: Duration = Duration::from_millis(10);
 
 fn create_peer_options(unix_time: Duration) -> SessionOptions {
     SessionOptions {
+        has_agent: true,
         peer_checkpoints: Some(PeerCheckpointConfig::new(unix_time)),
         ..create_options()
     }

@@ -39,6 +39,7 @@ impl Cluster {
         if let Some(count) = self.min_idle_takers_per_shard {
             options.min_idle_takers_per_shard = count;
         }
+        options.has_agent = self.peer_copies.is_some();
         options.peer_checkpoints =
             self.peer_copies.as_ref().map(|_| PeerCheckpointConfig::new(Default::default()));
         configure(&mut options);

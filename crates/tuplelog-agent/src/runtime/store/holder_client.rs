@@ -1,17 +1,23 @@
-//! Sends copies to holders, at a limited rate, and downloads copies from them.
+//! Sends copies to holders and downloads copies from them, as the link allows.
 
-use std::time::Instant;
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::{sleep_until, timeout};
+use tokio::time::timeout;
 use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::peer::{
     CheckpointCopy, CopyHeader, CopyQuery, Holder, HolderRequest, HolderResponse,
 };
-use tuplelog_transport::{Connection, Dialer, MemoryWriter, SealedMemory};
+use tuplelog_transport::{Connection, Dialer, SharedBytes};
 
+use super::cache::BufferCache;
+use super::link::Link;
 use super::{PIECE_BYTES, PROGRESS_TIMEOUT, TransferError, WINDOW_PIECE_COUNT};
-use crate::checkpoint_store::{Pacer, PacerConfig};
 
 /// The most connections that are kept open between transfers.
 const MAX_IDLE_CONNECTION_COUNT: usize = 64;
@@ -20,42 +26,36 @@ pub(super) struct HolderClient {
     dialer: Dialer,
     /// Least recently used first.
     idle_connections: Mutex<Vec<(Holder, Connection)>>,
-    pacer: Mutex<Pacer>,
+    link: Arc<Link>,
 }
 
 impl HolderClient {
-    pub fn new(dialer: Dialer, bytes_per_second: u64) -> Self {
-        let pacer = Mutex::new(Pacer::new(Instant::now(), PacerConfig::new(bytes_per_second)));
-        Self { dialer, idle_connections: Mutex::default(), pacer }
+    pub fn new(dialer: Dialer, link: Arc<Link>) -> Self {
+        Self { dialer, idle_connections: Mutex::default(), link }
     }
 
+    /// Returns the processor time that the holder spent.
     pub async fn push_copy(
         &self,
         holder: Holder,
-        copy: &CheckpointCopy<SealedMemory>,
-        round_bytes: u64,
-    ) -> Result<(), TransferError> {
-        let data = copy.data.map()?;
+        copy: CheckpointCopy<SharedBytes>,
+        deadline: Instant,
+    ) -> Result<Duration, TransferError> {
         let (mut connection, response) =
             self.start_exchange(holder, HolderRequest::Store(copy.header)).await?;
         expect_done(response)?;
-        let pieces = data.chunks(PIECE_BYTES);
-        let piece_count = pieces.len();
-        for (index, piece) in pieces.enumerate() {
-            if index >= WINDOW_PIECE_COUNT {
-                expect_done(receive_response(&mut connection).await?)?;
-            }
-            self.wait_for_rate(piece.len()).await;
-            let queue_delay = connection.measure_queue_delay()?;
-            self.pacer.lock().adjust_rate(Instant::now(), queue_delay, round_bytes);
-            connection.queue(&HolderRequest::Write(Payload(data.slice_ref(piece))))?;
-            timeout(PROGRESS_TIMEOUT, connection.flush()).await??;
-        }
-        for _ in 0..piece_count.min(WINDOW_PIECE_COUNT) {
-            expect_done(receive_response(&mut connection).await?)?;
-        }
+        let data = Bytes::from(copy.data);
+        let requests = (data.chunks(PIECE_BYTES))
+            .map(|piece| (HolderRequest::Write(Payload(data.slice_ref(piece))), piece.len()));
+        self.exchange_pieces(&mut connection, deadline, requests, expect_done).await?;
+        connection.queue(&HolderRequest::Commit)?;
+        let cpu_time = match receive_response(&mut connection).await? {
+            HolderResponse::Stored { cpu_time } => cpu_time,
+            HolderResponse::Corrupt => return Err(TransferError::Corrupt),
+            _ => return Err(TransferError::UnexpectedMessage),
+        };
         self.keep_connection(holder, connection);
-        Ok(())
+        Ok(cpu_time)
     }
 
     pub async fn find_copy(
@@ -68,30 +68,61 @@ impl HolderClient {
         Ok(header)
     }
 
-    /// A recovery waits for this, so it is not paced.
+    /// A recovery waits for this, so it is due at once.
     pub async fn fetch_copy(
         &self,
         holder: Holder,
         query: CopyQuery,
-    ) -> Result<Option<CheckpointCopy<SealedMemory>>, TransferError> {
+        cache: &BufferCache,
+    ) -> Result<Option<CheckpointCopy<SharedBytes>>, TransferError> {
         let (mut connection, Some(header)) = self.send_find(holder, query).await? else {
             return Ok(None);
         };
-        let mut writer = MemoryWriter::new(header.length)?;
-        let piece_count = (header.length as usize).div_ceil(PIECE_BYTES);
-        let mut requested_count = 0;
-        for index in 0..piece_count {
-            while requested_count < piece_count.min(index + WINDOW_PIECE_COUNT) {
-                connection.queue(&HolderRequest::Read)?;
-                requested_count += 1;
-            }
-            let HolderResponse::Data(piece) = receive_response(&mut connection).await? else {
-                return Err(TransferError::UnexpectedMessage);
-            };
-            writer.append(&piece.0)?;
-        }
+        let mut writer = cache.start_copy(header)?;
+        let length = header.length as usize;
+        let requests = ((0..length).step_by(PIECE_BYTES))
+            .map(|offset| (HolderRequest::Read, PIECE_BYTES.min(length - offset)));
+        let append_piece = |response| match response {
+            HolderResponse::Data(Payload(piece)) => writer.append_piece(&piece),
+            _ => Err(TransferError::UnexpectedMessage),
+        };
+        self.exchange_pieces(&mut connection, Instant::now(), requests, append_piece).await?;
         self.keep_connection(holder, connection);
-        Ok(Some(CheckpointCopy { header, data: writer.seal()? }))
+        let data = writer.verify_copy().ok_or(TransferError::Corrupt)?;
+        Ok(Some(CheckpointCopy { header, data }))
+    }
+
+    /// Sends each of `requests` with a permit for its length, which lasts until its response.
+    async fn exchange_pieces(
+        &self,
+        connection: &mut Connection,
+        deadline: Instant,
+        requests: impl ExactSizeIterator<Item = (HolderRequest, usize)>,
+        mut handle_response: impl FnMut(HolderResponse) -> Result<(), TransferError>,
+    ) -> Result<(), TransferError> {
+        let mut unsent_count = requests.len();
+        let mut granted_requests =
+            pin!(stream::iter(requests).then(|(request, length)| async move {
+                (request, self.link.acquire_permit(deadline, length).await)
+            }));
+        let mut permits = VecDeque::new();
+        while unsent_count > 0 || !permits.is_empty() {
+            let may_send = unsent_count > 0 && permits.len() < WINDOW_PIECE_COUNT;
+            tokio::select! {
+                biased;
+                Some((request, permit)) = granted_requests.next(), if may_send => {
+                    connection.queue(&request)?;
+                    permits.push_back(permit);
+                    unsent_count -= 1;
+                }
+                response = receive_response(connection), if !permits.is_empty() => {
+                    handle_response(response?)?;
+                    self.link.record_delay(connection.measure_queue_delay()?);
+                    permits.pop_front();
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn send_find(
@@ -137,14 +168,6 @@ impl HolderClient {
             connections.remove(0);
         }
         connections.push((holder, connection));
-    }
-
-    async fn wait_for_rate(&self, length: usize) {
-        let now = Instant::now();
-        let send_at = self.pacer.lock().reserve_bytes(now, length);
-        if send_at > now {
-            sleep_until(send_at.into()).await;
-        }
     }
 }
 

@@ -2,26 +2,34 @@
 //!
 //! It has threads of its own, so that encrypting and copying never delay a lease renewal.
 
+mod cache;
 mod holder_client;
 mod holder_server;
+mod link;
 mod workers;
 
-use std::future::poll_fn;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::Path;
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::sleep_until;
 use tracing::{debug, info, warn};
+use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::peer::Holder;
-use tuplelog_transport::{Dialer, Driver, Listener, LocalListener, SealedMemory};
+use tuplelog_transport::{Dialer, Listener, LocalListener, SharedBytes, measure_cpu_time};
 
+use self::cache::BufferCache;
 use self::holder_client::HolderClient;
+use self::link::Link;
 use self::workers::Workers;
-use crate::checkpoint_store::{CheckpointStore, StoreAction, StoreConfig};
+use crate::checkpoint_store::{CheckpointStore, StoreAction, StoreConfig, StorePurpose};
+use crate::core::ControlResult;
 use crate::error::AgentError;
 
 /// The data of one `Write` or `Read`.
@@ -31,15 +39,21 @@ const WINDOW_PIECE_COUNT: usize = 16;
 /// A transfer fails after this long without a message.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The fields of a [`StoreAction::Control`].
+type StoreRequest = (StorePurpose, Option<ControlRequest>);
+
 /// The arguments of [`StoreRuntime::start`].
 pub struct StoreOptions {
     pub config: StoreConfig,
-    pub bytes_per_second: u64,
+    pub max_bytes_per_second: Option<u64>,
     pub port: u16,
 }
 
 /// The threads of the store. Dropping it stops them, and frees the copies.
 pub struct StoreRuntime {
+    /// The control requests that the agent must send, and their results.
+    pub requests: UnboundedReceiver<StoreRequest>,
+    pub results: UnboundedSender<(StorePurpose, ControlResult)>,
     _executor: tokio::runtime::Runtime,
 }
 
@@ -48,7 +62,7 @@ impl StoreRuntime {
     pub fn start(
         dialer: Dialer,
         agent: AgentId,
-        socket_path: PathBuf,
+        socket_path: &Path,
         options: StoreOptions,
     ) -> Result<Self, AgentError> {
         let executor = tokio::runtime::Builder::new_multi_thread()
@@ -57,100 +71,151 @@ impl StoreRuntime {
             .enable_all()
             .build()
             .map_err(AgentError::Runtime)?;
-        let worker_listener = executor.block_on(async { LocalListener::bind(&socket_path) });
-        let worker_listener = worker_listener.map_err(AgentError::for_path(&socket_path))?;
+        let worker_listener = executor.block_on(async { LocalListener::bind(socket_path) });
+        let worker_listener = worker_listener.map_err(AgentError::for_path(socket_path))?;
+        let (request_sender, requests) = unbounded_channel();
+        let (results, result_receiver) = unbounded_channel();
         executor.spawn(async move {
-            let address = SocketAddr::new(dialer.find_local_ip().await, options.port);
-            match Listener::bind(&dialer, agent, address) {
-                Ok(listener) => run_store(dialer, agent, listener, worker_listener, options).await,
-                Err(cause) => warn!(
-                    %address, %cause,
-                    "cannot listen for peer checkpoints, so all go to the servers; check \
-                     --source-ip and --checkpoint-port"
-                ),
-            }
+            let tasks = StoreTasks::start(dialer, agent, worker_listener, options).await;
+            tasks.execute_actions(request_sender, result_receiver).await;
         });
-        Ok(Self { _executor: executor })
+        Ok(Self { requests, results, _executor: executor })
     }
 }
 
 /// The store, as its tasks share it.
 #[derive(Clone)]
-struct SharedStore(Arc<Mutex<Driver<CheckpointStore<SealedMemory>>>>);
+struct SharedStore(Arc<(Mutex<CheckpointStore<SharedBytes>>, Notify)>);
 
 impl SharedStore {
-    /// Calls `update`, and has the driver send what that has queued.
-    fn update<T>(
-        &self,
-        update: impl FnOnce(&mut CheckpointStore<SealedMemory>, Instant) -> T,
-    ) -> T {
-        let mut driver = self.0.lock();
-        driver.waker().wake_by_ref();
-        update(driver.endpoint_mut(), Instant::now())
+    /// Calls `update`, and has the actions executed that it has queued.
+    fn update<T>(&self, update: impl FnOnce(&mut CheckpointStore<SharedBytes>, Instant) -> T) -> T {
+        let (store, changes) = &*self.0;
+        let output = update(&mut store.lock(), Instant::now());
+        changes.notify_one();
+        output
     }
 
-    async fn wait_for_action(&self) -> StoreAction<SealedMemory> {
-        poll_fn(|context| {
-            let mut driver = self.0.lock();
-            // The driver of the agent gets the same errors, and reports them.
-            let _ = driver.poll(context);
-            driver.endpoint_mut().poll_action().map_or(Poll::Pending, Poll::Ready)
-        })
-        .await
+    fn report_problem(&self, problem: String) {
+        warn!("{problem}");
+        self.update(|store, now| store.record_problem(now, problem));
     }
 }
 
-async fn run_store(
-    dialer: Dialer,
-    agent: AgentId,
-    listener: Listener,
-    worker_listener: LocalListener,
-    options: StoreOptions,
-) {
-    let (address, quota_bytes) = (listener.local_address(), options.config.quota_bytes);
-    info!(%address, quota_bytes, "listening for peer checkpoints");
-    let identity = Holder { agent, address };
-    let store = CheckpointStore::new(Instant::now(), options.config, identity, fastrand::u64(..));
-    let store = SharedStore(Arc::new(Mutex::new(Driver::new(dialer.clone(), store))));
-    let client = Arc::new(HolderClient::new(dialer, options.bytes_per_second));
-    let workers = Workers::default();
-    tokio::spawn(workers.clone().accept_workers(worker_listener, store.clone()));
-    tokio::spawn(holder_server::accept_agents(listener, store.clone()));
-    loop {
-        match store.wait_for_action().await {
-            StoreAction::Reply { worker, message, data } => workers.send(worker, message, data),
-            action => drop(tokio::spawn(contact_holder(action, client.clone(), store.clone()))),
-        }
-    }
-}
-
-async fn contact_holder(
-    action: StoreAction<SealedMemory>,
-    client: Arc<HolderClient>,
+#[derive(Clone)]
+struct StoreTasks {
     store: SharedStore,
-) {
-    match action {
-        StoreAction::Reply { .. } => unreachable!("a reply goes to a worker"),
-        StoreAction::Push { holder, copy } => {
-            let round_bytes = store.update(|store, _| store.sum_local_bytes());
-            let result = client.push_copy(holder, &copy, round_bytes).await;
-            let label = copy.header.label;
-            match &result {
-                Ok(()) => debug!(address = %holder.address, ?label, "a holder stored a checkpoint"),
-                Err(cause) => warn!(address = %holder.address, %cause, "cannot send a checkpoint"),
+    cache: Arc<BufferCache>,
+    client: Arc<HolderClient>,
+    workers: Workers,
+}
+
+impl StoreTasks {
+    async fn start(
+        dialer: Dialer,
+        agent: AgentId,
+        worker_listener: LocalListener,
+        StoreOptions { config, max_bytes_per_second, port }: StoreOptions,
+    ) -> Self {
+        let address = SocketAddr::new(dialer.find_local_ip().await, port);
+        let is_turned_off = config.max_quota_bytes == 0;
+        let listener = (!is_turned_off).then(|| Listener::bind(&dialer, agent, address));
+        let listener = listener.transpose();
+        let address = listener.iter().flatten().next().map_or(address, Listener::local_address);
+        let mut store = CheckpointStore::new(Instant::now(), config, Holder { agent, address });
+        let listener = listener.unwrap_or_else(|cause| {
+            let problem = format!(
+                "cannot listen on {address}: {cause}; check --source-ip and --checkpoint-port"
+            );
+            warn!("{problem}");
+            store.stop_holding(problem);
+            None
+        });
+        if is_turned_off {
+            store.stop_holding("--checkpoint-memory 0 has turned them off".into());
+        }
+        let tasks = Self {
+            store: SharedStore(Arc::new((Mutex::new(store), Notify::new()))),
+            cache: Arc::new(BufferCache::new()),
+            client: Arc::new(HolderClient::new(dialer, Link::start(max_bytes_per_second))),
+            workers: Workers::default(),
+        };
+        let Self { store, cache, workers, .. } = tasks.clone();
+        cache.check_memory(&store);
+        if let Some(listener) = listener {
+            info!(%address, "listening for peer checkpoints");
+            tokio::spawn(holder_server::accept_agents(listener, store.clone(), cache.clone()));
+        }
+        tokio::spawn(workers.accept_workers(worker_listener, store.clone()));
+        tokio::spawn(cache.watch_memory(store));
+        tasks
+    }
+
+    async fn execute_actions(
+        self,
+        requests: UnboundedSender<StoreRequest>,
+        mut results: UnboundedReceiver<(StorePurpose, ControlResult)>,
+    ) {
+        let (store, changes) = &*self.store.0;
+        loop {
+            let timeout = {
+                let mut store = store.lock();
+                store.handle_timeout(Instant::now());
+                while let Some(action) = store.poll_action() {
+                    match action {
+                        StoreAction::Reply { worker, message, data } => {
+                            self.workers.send(worker, message, data);
+                        }
+                        StoreAction::Control { purpose, request } => {
+                            let _ = requests.send((purpose, request));
+                        }
+                        action => drop(tokio::spawn(self.clone().contact_holder(action))),
+                    }
+                }
+                store.poll_timeout()
+            };
+            tokio::select! {
+                Some((purpose, result)) = results.recv() => {
+                    store.lock().handle_control_result(Instant::now(), purpose, result);
+                }
+                () = changes.notified() => {}
+                Some(()) = OptionFuture::from(timeout.map(|time| sleep_until(time.into()))) => {}
             }
-            store.update(|store, now| store.handle_push_result(now, holder, label, result.is_ok()));
         }
-        StoreAction::Find { search, holder, query } => {
-            let header = client.find_copy(holder, query).await.ok().flatten();
-            store.update(|store, now| store.handle_find_result(now, search, holder, header));
-        }
-        StoreAction::Fetch { search, holder, query } => {
-            let copy = client.fetch_copy(holder, query).await.unwrap_or_else(|cause| {
-                warn!(address = %holder.address, %cause, "cannot download a checkpoint");
-                None
-            });
-            store.update(|store, now| store.handle_fetch_result(now, search, copy));
+    }
+
+    async fn contact_holder(self, action: StoreAction<SharedBytes>) {
+        let Self { store, cache, client, .. } = self;
+        match action {
+            StoreAction::Reply { .. } | StoreAction::Control { .. } => {
+                unreachable!("this action involves no holder")
+            }
+            StoreAction::Push { holder, copy, deadline } => {
+                let (address, label) = (holder.address, copy.header.label);
+                let (result, own_time) =
+                    measure_cpu_time(client.push_copy(holder, copy, deadline)).await;
+                match &result {
+                    Ok(holder_time) => {
+                        debug!(%address, ?label, ?own_time, ?holder_time, "a holder stored a checkpoint")
+                    }
+                    Err(cause) => warn!(%address, %cause, "cannot send a checkpoint"),
+                }
+                let result = result.map(|holder_time| own_time + holder_time);
+                let result = result
+                    .map_err(|cause| format!("cannot send a checkpoint to {address}: {cause}"));
+                store.update(|store, now| store.handle_push_result(now, label, result));
+            }
+            StoreAction::Find { search, holder, query } => {
+                let header = client.find_copy(holder, query).await.ok().flatten();
+                store.update(|store, now| store.handle_find_result(now, search, holder, header));
+            }
+            StoreAction::Fetch { search, holder, query } => {
+                let copy = client.fetch_copy(holder, query, &cache).await.unwrap_or_else(|cause| {
+                    warn!(address = %holder.address, %cause, "cannot download a checkpoint");
+                    None
+                });
+                store.update(|store, now| store.handle_fetch_result(now, search, copy));
+            }
         }
     }
 }
@@ -164,12 +229,14 @@ enum TransferError {
     Connection(#[from] tuplelog_transport::ConnectionError),
     #[error(transparent)]
     Decode(#[from] tuplelog_protocol::codec::DecodeError),
-    #[error("cannot allocate or map shared memory: {0}")]
+    #[error("cannot allocate shared memory: {0}")]
     Memory(#[from] std::io::Error),
     #[error("the other agent was silent for {PROGRESS_TIMEOUT:?}")]
     Timeout(#[from] tokio::time::error::Elapsed),
-    #[error("the holder has reached its --checkpoint-memory")]
+    #[error("the holder has no free memory, or has reached its --checkpoint-memory")]
     Full,
+    #[error("the copy does not match its digest")]
+    Corrupt,
     #[error("the other agent sent an unexpected message")]
     UnexpectedMessage,
 }

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tuplelog_protocol::peer::{AgentMessage, CheckpointCopy, WorkerMessage};
-use tuplelog_transport::{LocalListener, LocalSocket, SealedMemory};
+use tuplelog_transport::{LocalListener, LocalSocket, SharedBytes};
 
 use super::SharedStore;
 use crate::checkpoint_store::WorkerId;
@@ -16,13 +17,13 @@ use crate::checkpoint_store::WorkerId;
 /// The pause after a failed accept, which mostly means that no descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-type Reply = (AgentMessage, Option<SealedMemory>);
+type Reply = (AgentMessage, Option<SharedBytes>);
 
 #[derive(Clone, Default)]
 pub(super) struct Workers(Arc<Mutex<BTreeMap<WorkerId, UnboundedSender<Reply>>>>);
 
 impl Workers {
-    pub fn send(&self, worker: WorkerId, message: AgentMessage, data: Option<SealedMemory>) {
+    pub fn send(&self, worker: WorkerId, message: AgentMessage, data: Option<SharedBytes>) {
         if let Some(sender) = self.0.lock().get(&worker) {
             let _ = sender.send((message, data));
         }
@@ -33,7 +34,9 @@ impl Workers {
             let socket = match listener.accept().await {
                 Ok(socket) => socket,
                 Err(cause) => {
-                    tracing::warn!(%cause, "cannot accept a worker; check `ulimit -n`");
+                    store.report_problem(format!(
+                        "cannot accept a worker: {cause}; check `ulimit -n`"
+                    ));
                     tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                     continue;
                 }
@@ -42,8 +45,9 @@ impl Workers {
             self.0.lock().insert(worker, sender);
             let (workers, store) = (self.clone(), store.clone());
             tokio::spawn(async move {
-                let _ = serve_worker(worker, socket, replies, store).await;
+                let _ = serve_worker(worker, socket, replies, &store).await;
                 workers.0.lock().remove(&worker);
+                store.update(|store, now| store.handle_disconnect(now, worker));
             });
         }
     }
@@ -53,23 +57,56 @@ async fn serve_worker(
     worker: WorkerId,
     socket: LocalSocket,
     mut replies: UnboundedReceiver<Reply>,
-    store: SharedStore,
+    store: &SharedStore,
 ) -> io::Result<()> {
+    // The buffer that the worker is copying, which must not be reused meanwhile (R28).
+    let mut _restored = None;
     loop {
-        tokio::select! {
-            Some((message, data)) = replies.recv() => socket.send(&message, data.as_ref()).await?,
-            received = socket.receive() => match received? {
-                (WorkerMessage::Save(header), data) => {
-                    let copy = CheckpointCopy { header, data: data.ok_or(io::ErrorKind::InvalidData)? };
-                    store.update(|store, now| store.save_copy(now, worker, copy));
+        let (message, descriptor) = tokio::select! {
+            received = socket.receive() => received?,
+            Some((message, data)) = replies.recv() => {
+                socket.send(&message, data.as_ref()).await?;
+                _restored = data.or(_restored);
+                continue;
+            }
+        };
+        match message {
+            WorkerMessage::Save { header, deadline } => {
+                let previous = store.update(|store, _| store.get_data(header.label.process));
+                // The kernel drops a descriptor for which the receiver has no room.
+                let data = descriptor.ok_or(Errno::MFILE.into()).and_then(|descriptor| {
+                    SharedBytes::map_descriptor(
+                        descriptor,
+                        header.length as usize,
+                        previous.as_ref(),
+                    )
+                });
+                match data {
+                    Ok(data) => store.update(|store, now| {
+                        store.save_copy(now, worker, CheckpointCopy { header, data }, deadline);
+                    }),
+                    Err(cause) => {
+                        store.report_problem(format!(
+                            "cannot map the checkpoint of a worker: {cause}"
+                        ));
+                        socket.send(&AgentMessage::Refused, None).await?;
+                    }
                 }
-                (WorkerMessage::Finish(process, incarnation), _) => {
-                    store.update(|store, now| store.relay_finish(now, worker, process, incarnation));
-                }
-                (WorkerMessage::Restore(query), _) => {
-                    store.update(|store, now| store.start_search(now, worker, query));
-                }
-            },
+            }
+            WorkerMessage::SharingFailed(errno) => store.report_problem(format!(
+                "a worker cannot create shared memory: {}; check its `ulimit -f` and `ulimit -n`",
+                io::Error::from_raw_os_error(errno)
+            )),
+            WorkerMessage::Restore(query) => {
+                store.update(|store, now| store.start_search(now, worker, query));
+            }
+            WorkerMessage::Copied => _restored = None,
+            WorkerMessage::Discard(process, id) => {
+                store.update(|store, _| store.discard_copy(process, id));
+            }
+            WorkerMessage::Finish(process, incarnation) => {
+                store.update(|store, now| store.relay_finish(now, worker, process, incarnation));
+            }
         }
     }
 }

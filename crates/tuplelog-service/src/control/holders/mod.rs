@@ -3,6 +3,7 @@
 //! This is advice and is not logged. A new leader learns all of it from one report of each agent.
 
 mod placement;
+mod warnings;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,9 +12,12 @@ use std::time::Duration;
 use tuplelog_protocol::ids::{AgentId, JobId, ProcessId};
 use tuplelog_protocol::inspect::ProcessSummary;
 use tuplelog_protocol::message::{BusyCause, Refusal};
-use tuplelog_protocol::peer::{CheckpointLabel, CopyHeader, CopyReport, Holder, HolderPlan};
+use tuplelog_protocol::peer::{
+    CheckpointLabel, CopyHeader, CopyReport, Holder, HolderPlan, ProcessHolders,
+};
 use tuplelog_state::control::ControlState;
 
+use self::placement::{Load, Plan};
 use super::clock::Uptime;
 
 /// The tuning of [`Holders`].
@@ -24,6 +28,8 @@ struct HolderConfig {
     report_timeout: Duration,
     /// The number of agents that are compared to choose one holder.
     candidate_count: usize,
+    /// `status` shows a problem that has lasted this long. Reports of different agents are not simultaneous.
+    warning_delay: Duration,
 }
 
 impl Default for HolderConfig {
@@ -32,6 +38,7 @@ impl Default for HolderConfig {
             warm_up_time: Duration::from_secs(2),
             report_timeout: Duration::from_secs(4),
             candidate_count: 32,
+            warning_delay: Duration::from_secs(3),
         }
     }
 }
@@ -41,10 +48,12 @@ struct AgentEntry {
     holder: Holder,
     rack: String,
     reported_at: Uptime,
-    free_bytes: u64,
+    quota_bytes: u64,
     copied_processes: Vec<ProcessId>,
-    /// The holders of each process that is assigned to this agent.
-    planned_holders: BTreeMap<ProcessId, Vec<AgentId>>,
+    /// The processes that are assigned to this agent, or that its workers have opened.
+    plans: BTreeMap<ProcessId, Plan>,
+    /// Why checkpoints of this machine lack peer copies, and since when some have.
+    problem: Option<(String, Uptime)>,
 }
 
 #[derive(Default)]
@@ -52,8 +61,7 @@ pub(super) struct Holders {
     config: HolderConfig,
     agents: BTreeMap<AgentId, AgentEntry>,
     copies: BTreeMap<(ProcessId, AgentId), CopyHeader>,
-    /// For each holder, the number of processes of each rack that it is planned for.
-    loads: BTreeMap<AgentId, BTreeMap<String, u32>>,
+    loads: BTreeMap<AgentId, Load>,
     /// The candidates for the next choice follow this agent.
     last_candidate: AgentId,
 }
@@ -68,22 +76,26 @@ impl Holders {
     ) -> Result<HolderPlan, Refusal> {
         let id = report.sender.agent;
         let agent = state.agents().get(&id).ok_or(Refusal::Busy(BusyCause::Initializing))?;
+        let problem_since = self.agents.get(&id).and_then(|entry| Some(entry.problem.as_ref()?.1));
         if !self.remove_agent(id) {
             let forgotten = self.agents.keys().filter(|id| !state.agents().contains_key(id));
             for id in forgotten.copied().collect::<Vec<_>>() {
                 self.remove_agent(id);
             }
         }
-        let (copies, obsolete_copies): (Vec<_>, Vec<_>) =
-            report.copies.into_iter().partition(|header| is_usable(state, header));
+        let (copies, obsolete_copies): (Vec<CopyHeader>, Vec<_>) = (report.copies.iter())
+            .partition(|header| {
+                is_usable(state, header) && !self.is_surplus(state, id, header, now)
+            });
         self.copies.extend(copies.iter().map(|header| ((header.label.process, id), *header)));
         let entry = AgentEntry {
             holder: report.sender,
             rack: agent.descriptor.rack.clone(),
             reported_at: now,
-            free_bytes: report.free_bytes,
+            quota_bytes: report.quota_bytes,
             copied_processes: copies.iter().map(|header| header.label.process).collect(),
-            planned_holders: BTreeMap::new(),
+            plans: BTreeMap::new(),
+            problem: None,
         };
         self.agents.insert(id, entry);
         // Otherwise a new leader would replace every holder that has yet to report to it.
@@ -91,21 +103,66 @@ impl Holders {
         if now < self.config.warm_up_time && named_holders.any(|id| !self.agents.contains_key(id)) {
             return Err(Refusal::Busy(BusyCause::Initializing));
         }
-        let mut current_holders: BTreeMap<_, _> = report.holders.into_iter().collect();
-        let failed_holders: BTreeSet<_> = report.failed_holders.into_iter().collect();
-        for process in agent.processes() {
+        let mut current_holders: BTreeMap<_, _> = report.holders.iter().cloned().collect();
+        let failed_holders = BTreeSet::from_iter(report.failed_holders.iter().copied());
+        let is_unassigned = |id: &ProcessId| {
+            state.get_process(*id).is_some_and(|row| row.agent().is_none() && !row.is_finished())
+        };
+        let opened_processes = report.local_processes.iter().copied().filter(is_unassigned);
+        for process in BTreeSet::from_iter(agent.processes().chain(opened_processes)) {
             let current = current_holders.remove(&process).unwrap_or_default();
             self.plan_holders(state, (process, id), current, &failed_holders, now);
         }
-        let planned_holders = self.agents[&id].planned_holders.iter();
+        let problem = self.find_problem(state, agent, &report, now);
+        self.agents.get_mut(&id).expect("it has just been inserted").problem =
+            problem.map(|problem| (problem, problem_since.unwrap_or(now)));
+        let processes = self.agents[&id].plans.iter().map(|(&process, plan)| {
+            let held_id = self.find_held_copy(process, Some(id), now).map(|copy| copy.label.id);
+            (process, ProcessHolders { holders: self.add_addresses(&plan.holders), held_id })
+        });
         Ok(HolderPlan {
-            holders: planned_holders
-                .map(|(id, agents)| (*id, self.add_addresses(agents)))
-                .collect(),
+            processes: processes.collect(),
             obsolete_copies: (obsolete_copies.iter())
                 .map(|header| (header.label.process, header.label.id))
                 .collect(),
         })
+    }
+
+    /// Returns whether `agent` is no longer a holder of the process of `header`, and one that is has a
+    /// copy at least as new. The memory may be planned for another process.
+    fn is_surplus(
+        &self,
+        state: &ControlState,
+        agent: AgentId,
+        header: &CopyHeader,
+        now: Uptime,
+    ) -> bool {
+        let CheckpointLabel { process, id, .. } = header.label;
+        let has_copy = |holder: &AgentId| {
+            self.get_running_agent(*holder, now).is_some()
+                && self.copies.get(&(process, *holder)).is_some_and(|copy| copy.label.id >= id)
+        };
+        // The entry of `agent` itself has been removed, so its own processes have no holders here.
+        let holders = self.get_planned_holders(state, process);
+        !holders.contains(&agent) && holders.iter().any(has_copy)
+    }
+
+    fn get_planned_holders(&self, state: &ControlState, process: ProcessId) -> &[AgentId] {
+        let owner = state.get_process(process).and_then(|row| self.agents.get(&row.agent()?));
+        owner.and_then(|owner| owner.plans.get(&process)).map_or(&[], |plan| &plan.holders)
+    }
+
+    /// Returns the newest copy of `process` on a running agent other than `owner`.
+    fn find_held_copy(
+        &self,
+        process: ProcessId,
+        owner: Option<AgentId>,
+        now: Uptime,
+    ) -> Option<CopyHeader> {
+        let copies = self.iterate_copies(process).filter(|(agent, _)| {
+            Some(*agent) != owner && self.get_running_agent(*agent, now).is_some()
+        });
+        copies.map(|(_, header)| *header).max_by_key(|header| header.label.id)
     }
 
     /// Lists the running agents that may have a copy of `process`: first those that reported one,
@@ -119,10 +176,8 @@ impl Holders {
         let mut copies: Vec<_> = self.iterate_copies(process).collect();
         copies.sort_by_key(|(_, header)| Reverse(header.label.id));
         let mut holders: Vec<_> = copies.into_iter().map(|(agent, _)| agent).collect();
-        let owner = state.get_process(process).and_then(|row| self.agents.get(&row.agent()?));
-        let planned = owner.and_then(|owner| owner.planned_holders.get(&process));
         let has_no_copy = |agent: &&AgentId| !self.copies.contains_key(&(process, **agent));
-        holders.extend(planned.into_iter().flatten().filter(has_no_copy));
+        holders.extend(self.get_planned_holders(state, process).iter().filter(has_no_copy));
         holders.retain(|agent| self.get_running_agent(*agent, now).is_some());
         holders
     }
@@ -170,11 +225,11 @@ impl Holders {
     /// Sets `held_checkpoint` in each of `processes`.
     pub fn add_held_checkpoints(&self, processes: &mut [ProcessSummary], now: Uptime) {
         for process in processes {
-            let copies = self.iterate_copies(process.id).filter(|(agent, _)| {
-                Some(*agent) != process.agent && self.get_running_agent(*agent, now).is_some()
-            });
-            process.held_checkpoint =
-                copies.map(|(_, header)| *header).max_by_key(|header| header.label.id);
+            // A process that a worker has opened besides its own is assigned to no agent.
+            let mut agents = self.iterate_copies(process.id).map(|(agent, _)| agent);
+            let is_owner = |agent: &AgentId| self.agents[agent].plans.contains_key(&process.id);
+            let owner = process.agent.or_else(|| agents.find(is_owner));
+            process.held_checkpoint = self.find_held_copy(process.id, owner, now);
         }
     }
 
@@ -207,9 +262,7 @@ impl Holders {
         for process in entry.copied_processes {
             self.copies.remove(&(process, agent));
         }
-        for holder in entry.planned_holders.into_values().flatten() {
-            self.remove_load(holder, &entry.rack);
-        }
+        entry.plans.into_values().for_each(|plan| self.remove_plan(plan, &entry.rack));
         true
     }
 }

@@ -2,8 +2,11 @@
 //!
 //! A displaced process is started on one of its holders if that has a free slot. So the best holder
 //! is the one with the most slots left after taking over all that it holds from the same rack.
+//!
+//! A second holder saves one period after a double failure, and a first one bounds every replay. So
+//! second copies get only the memory that first copies leave (R29).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use tuplelog_protocol::ids::{AgentId, ProcessId};
@@ -14,6 +17,21 @@ use crate::control::clock::Uptime;
 
 /// Checkpoints alternate between this many holders.
 const HOLDER_COUNT: usize = 2;
+
+/// The holders of one process, and the length of its checkpoints when they were chosen.
+pub(super) struct Plan {
+    pub holders: Vec<AgentId>,
+    length: u64,
+}
+
+/// What is planned for one holder.
+#[derive(Default)]
+pub(super) struct Load {
+    /// The number of processes of each rack.
+    process_counts: BTreeMap<String, u32>,
+    /// The bytes for which it is the first holder, and the second.
+    bytes: [u64; HOLDER_COUNT],
+}
 
 impl Holders {
     /// Keeps those of `current` that are still suitable, and adds others.
@@ -26,22 +44,27 @@ impl Holders {
         now: Uptime,
     ) {
         let rack = self.agents[&owner].rack.clone();
-        let length = self.copies.get(&(process, owner)).map_or(0, |header| header.length);
+        let length = self.get_newest_length(process).unwrap_or(0);
         // In a single rack, a copy on another machine is the best there is.
         let has_other_rack =
             state.agents().values().any(|agent| !agent.is_lost && agent.descriptor.rack != rack);
-        let is_suitable = |entry: &AgentEntry, chosen: &[AgentId]| {
+        let is_suitable = |entry: &AgentEntry, chosen: &[AgentId], slack_bytes: u64| {
             let is_separate_from = |other: &AgentId| {
                 *other != entry.holder.agent
                     && (!has_other_rack || self.agents[other].rack != entry.rack)
             };
+            let [first_bytes, second_bytes] = self.get_planned_bytes(entry.holder.agent);
+            let other_bytes = if chosen.is_empty() { 0 } else { second_bytes + slack_bytes };
             self.is_running(entry, now)
+                && first_bytes + other_bytes + length.max(1) <= entry.quota_bytes
                 && !failed_holders.contains(&entry.holder.agent)
                 && chosen.iter().chain([&owner]).all(is_separate_from)
         };
+        // A second copy leaves room for one that is arriving, and a new one twice that, so that a
+        // quota which varies slightly moves no copies.
         let mut chosen = Vec::new();
         for agent in current.into_iter().take(HOLDER_COUNT) {
-            if self.agents.get(&agent).is_some_and(|entry| is_suitable(entry, &chosen)) {
+            if self.agents.get(&agent).is_some_and(|entry| is_suitable(entry, &chosen, length)) {
                 chosen.push(agent);
             }
         }
@@ -49,7 +72,7 @@ impl Holders {
         while chosen.len() < HOLDER_COUNT {
             let candidates = (self.agents.range((Excluded(last_candidate), Unbounded)))
                 .chain(self.agents.range(..=last_candidate))
-                .filter(|(_, entry)| entry.free_bytes >= length && is_suitable(entry, &chosen))
+                .filter(|(_, entry)| is_suitable(entry, &chosen, 2 * length))
                 .take(self.config.candidate_count)
                 .map(|(agent, _)| *agent)
                 .inspect(|agent| last_candidate = *agent);
@@ -59,11 +82,17 @@ impl Holders {
             }
         }
         self.last_candidate = last_candidate;
-        for holder in &chosen {
-            *self.loads.entry(*holder).or_default().entry(rack.clone()).or_default() += 1;
+        for (index, holder) in chosen.iter().enumerate() {
+            let load = self.loads.entry(*holder).or_default();
+            *load.process_counts.entry(rack.clone()).or_default() += 1;
+            load.bytes[index] += length;
         }
         let entry = self.agents.get_mut(&owner).expect("the owner has just reported");
-        entry.planned_holders.insert(process, chosen);
+        entry.plans.insert(process, Plan { holders: chosen, length });
+    }
+
+    fn get_planned_bytes(&self, holder: AgentId) -> [u64; HOLDER_COUNT] {
+        self.loads.get(&holder).map(|load| load.bytes).unwrap_or_default()
     }
 
     /// Returns the slots that `agent` would lack after the loss of `rack`, and its total load.
@@ -72,17 +101,22 @@ impl Holders {
             i64::from(agent.descriptor.slot_count) + i64::from(agent.descriptor.spare_slot_count)
                 - agent.processes().len() as i64
         });
-        let loads = self.loads.get(&agent);
-        let rack_load = loads.and_then(|loads| loads.get(rack)).copied().unwrap_or(0);
-        let total_load = loads.map_or(0, |loads| loads.values().sum());
+        let counts = self.loads.get(&agent).map(|load| &load.process_counts);
+        let rack_load = counts.and_then(|counts| counts.get(rack)).copied().unwrap_or(0);
+        let total_load = counts.map_or(0, |counts| counts.values().sum());
         (i64::from(rack_load) - free_slot_count, total_load)
     }
 
-    pub(super) fn remove_load(&mut self, holder: AgentId, rack: &str) {
-        let loads = self.loads.get_mut(&holder).expect("a planned holder has a load");
-        *loads.get_mut(rack).expect("a planned holder has a load") -= 1;
-        if loads.values().all(|load| *load == 0) {
-            self.loads.remove(&holder);
+    /// Forgets the `plan` of a process in `rack`.
+    pub(super) fn remove_plan(&mut self, plan: Plan, rack: &str) {
+        for (index, holder) in plan.holders.iter().enumerate() {
+            let load = self.loads.get_mut(holder).expect("a planned holder has a load");
+            *load.process_counts.get_mut(rack).expect("a planned holder has a load") -= 1;
+            load.bytes[index] -= plan.length;
+            if load.process_counts.values().all(|count| *count == 0) {
+                assert_eq!(load.bytes, [0; HOLDER_COUNT], "each byte belongs to a process");
+                self.loads.remove(holder);
+            }
         }
     }
 }

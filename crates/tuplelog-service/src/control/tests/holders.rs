@@ -13,8 +13,19 @@ const AGENT_COUNT: u64 = 100;
 
 fn build_report(agent: u64) -> CopyReport {
     let sender = Holder { agent: AgentId(agent), address: ([127, 0, 0, 1], 1).into() };
-    let (copies, holders, failed_holders) = Default::default();
-    CopyReport { sender, free_bytes: 1 << 30, copies, holders, failed_holders }
+    let (copies, local_processes, holders, failed_holders, problem, push_failure) =
+        Default::default();
+    let quota_bytes = 1 << 30;
+    CopyReport {
+        sender,
+        quota_bytes,
+        copies,
+        local_processes,
+        holders,
+        failed_holders,
+        problem,
+        push_failure,
+    }
 }
 
 fn build_header(process: ProcessId, counter: u64) -> CopyHeader {
@@ -72,9 +83,11 @@ impl Harness {
                 let index = holders.iter().position(|holder| holder.0 == agent);
                 report.copies.extend(index.map(|index| build_header(process, 2 - index as u64)));
             }
-            for (process, holders) in self.send_report(report).unwrap_or_default().holders {
-                new_plans
-                    .insert(process, (agent, holders.iter().map(|holder| holder.agent).collect()));
+            for (process, plan) in self.send_report(report).unwrap_or_default().processes {
+                new_plans.insert(
+                    process,
+                    (agent, plan.holders.iter().map(|holder| holder.agent).collect()),
+                );
             }
         }
         new_plans
@@ -123,7 +136,7 @@ fn holder_that_fails_or_stops_reporting_is_replaced() {
         failed_holders: vec![holders[0]],
         ..build_report(*owner)
     };
-    let planned = harness.send_report(report).unwrap().holders.remove(0).1;
+    let planned = harness.send_report(report).unwrap().processes.remove(0).1.holders;
     assert!(planned[0].agent == holders[1] && !holders.contains(&planned[1].agent));
 
     let mut plans = plans.clone();
@@ -156,4 +169,54 @@ fn r19_copy_from_before_the_job_stopped_is_obsolete() {
     );
     let opened = harness.leader.state.describe_process(SPACE, "worker-0").unwrap();
     assert!(opened.min_peer_checkpoint > header.label.id);
+}
+
+/// Returns the holders of the processes of three agents with room for `copy_count` copies each.
+fn plan_with_quota(harness: &mut Harness, mut plans: Plans, copy_count: u64) -> Plans {
+    const LENGTH: u64 = 1000;
+    for agent in (0..3).cycle().take(12) {
+        let mut report = CopyReport { quota_bytes: copy_count * LENGTH, ..build_report(agent) };
+        for (&process, (_, holders)) in plans.iter().filter(|(_, (owner, _))| *owner == agent) {
+            report.holders.push((process, holders.clone()));
+            report.copies.push(CopyHeader { length: LENGTH, ..build_header(process, 1) });
+        }
+        for (process, plan) in harness.send_report(report).unwrap_or_default().processes {
+            plans
+                .insert(process, (agent, plan.holders.iter().map(|holder| holder.agent).collect()));
+        }
+        harness.run_for_seconds(0.5);
+    }
+    plans
+}
+
+#[test]
+fn r29_second_holders_give_way_until_every_process_has_one() {
+    let mut harness = Harness::start(3);
+    (0..3).for_each(|agent| harness.start_agent(agent));
+    harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(24) });
+    for assignment in Vec::from_iter((0..3).flat_map(|agent| harness.list_assignments(agent))) {
+        harness.open_process(&assignment.name, Some(assignment.epoch));
+    }
+    let mut plans = Plans::new();
+    // The third quota is too small for any, and the last shows that second holders return.
+    for (copy_count, holder_count) in [(18, 2), (9, 1), (0, 0), (18, 2)] {
+        plans = plan_with_quota(&mut harness, plans, copy_count);
+        let counts = BTreeSet::from_iter(plans.values().map(|(_, holders)| holders.len()));
+        assert_eq!((plans.len(), counts), (24, [holder_count].into()), "room for {copy_count}");
+        let now = harness.service.clock.now();
+        let warnings = harness.service.holders.list_warnings(&harness.leader.state, now);
+        assert_eq!(warnings.len(), if copy_count == 0 { 3 } else { 0 }, "{warnings:?}");
+    }
+}
+
+#[test]
+fn copy_on_a_former_holder_is_obsolete_once_a_holder_has_one_as_new() {
+    let (mut harness, plans) = Harness::start_full_job();
+    let (&process, (owner, holders)) = plans.first_key_value().unwrap();
+    let former = (0..).find(|agent| agent != owner && !holders.contains(&AgentId(*agent))).unwrap();
+    let header = build_header(process, 2);
+    let report = CopyReport { copies: vec![header], ..build_report(former) };
+    assert_eq!(harness.send_report(report.clone()).unwrap().obsolete_copies, []);
+    harness.exchange_plans(&plans, [holders[0].0].into_iter());
+    assert_eq!(harness.send_report(report).unwrap().obsolete_copies, [(process, header.label.id)]);
 }

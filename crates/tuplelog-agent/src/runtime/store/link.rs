@@ -1,0 +1,156 @@
+//! Shares the link of this machine between its transfers and the calls of its workers.
+//!
+//! TCP would fill the queue of the slowest link, and every call would wait in it. So each piece of a
+//! transfer needs a grant, and the window of grants follows the queueing delay that TCP measures.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::timeout_at;
+use tuplelog_bulk::{BulkScheduler, ControllerConfig, Grant, LatencyController, SchedulerConfig};
+
+/// The window shrinks while packets queue for longer than this.
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(2);
+/// It fills a link of 10 Gbit/s whose other end answers within 3 ms.
+const MAX_WINDOW_BYTES: u64 = 4 << 20;
+/// The unused `--checkpoint-rate` of this much time may be spent at once, which makes up for late
+/// timers.
+const BURST_TIME: Duration = Duration::from_millis(3);
+
+struct State {
+    controller: LatencyController,
+    scheduler: BulkScheduler<(u64, oneshot::Sender<Grant>)>,
+    /// The earliest time of the next grant under `--checkpoint-rate`.
+    next_grant_at: Instant,
+}
+
+pub(super) struct Link {
+    state: Mutex<State>,
+    max_bytes_per_second: Option<u64>,
+    /// Notified when a piece waits for a time, and not for a completion.
+    timer: Notify,
+}
+
+/// A piece that is in flight. Dropping it frees its part of the window.
+pub(super) struct Permit<'a> {
+    link: &'a Link,
+    /// Holds the grant until it has been received.
+    receiver: oneshot::Receiver<Grant>,
+    grant: Option<Grant>,
+}
+
+impl Link {
+    /// Must be called within a tokio runtime.
+    pub fn start(max_bytes_per_second: Option<u64>) -> Arc<Self> {
+        let now = Instant::now();
+        let state = Mutex::new(State {
+            controller: LatencyController::new(ControllerConfig::new(TARGET_QUEUE_DELAY), now),
+            scheduler: BulkScheduler::new(SchedulerConfig::new(MAX_WINDOW_BYTES)),
+            next_grant_at: now,
+        });
+        let link = Arc::new(Self { state, max_bytes_per_second, timer: Notify::new() });
+        tokio::spawn(link.clone().run_timer());
+        link
+    }
+
+    /// Waits until a piece of `length` bytes, of a transfer that should end by `deadline`, may be sent.
+    pub async fn acquire_permit(&self, deadline: Instant, length: usize) -> Permit<'_> {
+        let (sender, receiver) = oneshot::channel();
+        let length = length as u64;
+        let mut permit = Permit { link: self, receiver, grant: None };
+        self.update_state(|state, _| {
+            state.scheduler.push_piece(deadline, length, (length, sender))
+        });
+        permit.grant = Some((&mut permit.receiver).await.expect("every waiting piece is granted"));
+        permit
+    }
+
+    /// Learns by how much the round-trip time of a transfer exceeds the lowest of its connection.
+    pub fn record_delay(&self, queue_delay: Duration) {
+        let mut state = self.state.lock();
+        state.controller.record_latency(Instant::now(), queue_delay);
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut State, Instant)) {
+        let mut state = self.state.lock();
+        update(&mut state, Instant::now());
+        if self.grant_pieces(&mut state).is_some() {
+            self.timer.notify_one();
+        }
+    }
+
+    /// Returns when to call this again, if a piece waits for a time.
+    fn grant_pieces(&self, state: &mut State) -> Option<Instant> {
+        let now = Instant::now();
+        let share = state.controller.get_share(now);
+        while state.next_grant_at <= now
+            && let Some(((length, sender), grant)) = state.scheduler.poll_grant(now, share)
+        {
+            if let Err(grant) = sender.send(grant) {
+                state.scheduler.complete_grant(now, grant);
+            } else if let Some(rate) = self.max_bytes_per_second {
+                state.next_grant_at = state.next_grant_at.max(now - BURST_TIME)
+                    + Duration::from_secs_f64(length as f64 / rate as f64);
+            }
+        }
+        state.scheduler.poll_timeout(now, share).map(|time| time.max(state.next_grant_at))
+    }
+
+    async fn run_timer(self: Arc<Self>) {
+        loop {
+            let timeout = self.grant_pieces(&mut self.state.lock());
+            match timeout {
+                Some(time) => drop(timeout_at(time.into(), self.timer.notified()).await),
+                None => self.timer.notified().await,
+            }
+        }
+    }
+}
+
+impl Drop for Permit<'_> {
+    fn drop(&mut self) {
+        self.receiver.close();
+        if let Some(grant) = self.grant.take().or_else(|| self.receiver.try_recv().ok()) {
+            self.link.update_state(|state, now| state.scheduler.complete_grant(now, grant));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    const WINDOW_BYTES: usize = MAX_WINDOW_BYTES as usize;
+
+    #[tokio::test]
+    async fn freed_window_goes_to_the_earliest_deadline_even_after_a_cancellation() {
+        let (link, now) = (Link::start(None), Instant::now());
+        let acquire =
+            |seconds| link.acquire_permit(now + Duration::from_secs(seconds), WINDOW_BYTES);
+        let first = acquire(9).await;
+        let (mut late, mut early, mut cancelled) =
+            (pin!(acquire(30)), pin!(acquire(20)), Box::pin(acquire(10)));
+        for future in [late.as_mut(), early.as_mut(), cancelled.as_mut()] {
+            assert!(future.now_or_never().is_none());
+        }
+        drop((first, cancelled));
+        assert!(late.as_mut().now_or_never().is_none());
+        drop(early.await);
+        late.await;
+    }
+
+    #[tokio::test]
+    async fn checkpoint_rate_delays_the_next_piece() {
+        let (link, started_at) = (Link::start(Some(1_000_000)), Instant::now());
+        for _ in 0..3 {
+            link.acquire_permit(started_at, 50_000).await;
+        }
+        assert!(started_at.elapsed() >= Duration::from_millis(100) - BURST_TIME);
+    }
+}

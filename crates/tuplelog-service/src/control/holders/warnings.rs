@@ -1,0 +1,67 @@
+//! Says for `status` why the checkpoints of a machine have no peer copies.
+
+use tuplelog_protocol::ids::ProcessId;
+use tuplelog_protocol::peer::CopyReport;
+use tuplelog_state::control::{Agent, ControlState};
+
+use super::Holders;
+use crate::control::clock::Uptime;
+
+impl Holders {
+    /// Returns one line for each running agent that has had a problem for some time.
+    pub fn list_warnings(&self, state: &ControlState, now: Uptime) -> Vec<String> {
+        let warnings = state.agents().iter().filter_map(|(id, agent)| {
+            let (problem, since) = self.get_running_agent(*id, now)?.problem.as_ref()?;
+            let name = &agent.descriptor.name;
+            (now - *since >= self.config.warning_delay)
+                .then(|| format!("peer checkpoints on {name}: {problem}"))
+        });
+        warnings.collect()
+    }
+
+    /// Returns the problem of `agent`, whose `report` has been recorded and planned for.
+    pub(super) fn find_problem(
+        &self,
+        state: &ControlState,
+        agent: &Agent,
+        report: &CopyReport,
+        now: Uptime,
+    ) -> Option<String> {
+        if report.problem.is_some() {
+            return report.problem.clone();
+        }
+        let id = agent.descriptor.id;
+        let has_other_agent =
+            state.agents().iter().any(|(other, row)| *other != id && !row.is_lost);
+        for (&process, plan) in self.agents[&id].plans.iter().filter(|_| has_other_agent) {
+            let Some(header) = self.copies.get(&(process, id)) else { continue };
+            if self.find_held_copy(process, Some(id), now).is_some() {
+                continue;
+            }
+            if report.push_failure.is_some() {
+                return report.push_failure.clone();
+            }
+            if plan.holders.is_empty() {
+                return Some(format!(
+                    "no agent in another rack has room for a copy of {} bytes, so recoveries use \
+                     the servers; leave more memory free, or raise --checkpoint-memory",
+                    header.length
+                ));
+            }
+        }
+        let bypasses_agent = |id: ProcessId| {
+            state.get_process(id).is_some_and(|process| {
+                let durable_id = process.get_min_peer_checkpoint();
+                process.is_open()
+                    && !process.is_finished()
+                    && (durable_id.incarnation == process.incarnation() && durable_id.counter > 0)
+                    && !report.local_processes.contains(&id)
+            })
+        };
+        agent.processes().any(bypasses_agent).then(|| {
+            "a worker saves checkpoints but does not reach the agent; in a container, bind the \
+             --data-dir of the agent at the same path, writable"
+                .to_owned()
+        })
+    }
+}

@@ -1,0 +1,49 @@
+//! The files in the directory of the agent, which a worker in a container may not see or change.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{env, fs};
+
+use rustix::fs::Access;
+use tuplelog_protocol::job::{PROMOTION_WARNING, environment};
+
+use crate::session_driver::{print_warning, report_warning};
+
+const BIND_ADVICE: &str =
+    "in a container, bind the --data-dir of the agent at the same path, writable";
+
+/// Whether a handle of this program has promoted it.
+static IS_PROMOTED: AtomicBool = AtomicBool::new(false);
+static HAS_WARNED: AtomicBool = AtomicBool::new(false);
+
+/// Returns whether the directory of `socket_path` is visible, and warns once if it is not writable.
+pub(crate) fn check_agent_directory(socket_path: &Path) -> bool {
+    let directory = socket_path.parent().unwrap_or(socket_path);
+    let Err(cause) = rustix::fs::access(directory, Access::WRITE_OK) else { return true };
+    let is_visible = socket_path.exists();
+    if !HAS_WARNED.swap(true, Ordering::Relaxed) {
+        let effect = if is_visible { "" } else { ", so this worker has no peer checkpoints" };
+        report_warning(&format!("cannot write to {directory:?}{effect}: {cause}; {BIND_ADVICE}"));
+    }
+    is_visible
+}
+
+/// Returns whether the standby with the file `standby_path` has been promoted. A file whose directory
+/// is not visible does not count as removed.
+pub(crate) fn is_promoted(standby_path: &Path) -> bool {
+    IS_PROMOTED.load(Ordering::Relaxed)
+        || (matches!(standby_path.try_exists(), Ok(false))
+            && standby_path.parent().is_some_and(Path::exists))
+}
+
+/// Tells the shim and the other handles of this worker that it has been promoted.
+pub(crate) fn report_promotion() {
+    let Some(path) = env::var_os(environment::STANDBY_FILE) else { return };
+    // Another handle or program of this worker may have removed the file already.
+    if let Err(cause) = fs::remove_file(&path)
+        && !is_promoted(path.as_ref())
+    {
+        print_warning(&format!("{PROMOTION_WARNING} {path:?}: {cause}; {BIND_ADVICE}"));
+    }
+    IS_PROMOTED.store(true, Ordering::Relaxed);
+}
