@@ -11,7 +11,6 @@ use bytes::Bytes;
 use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::sync::OwnedSemaphorePermit;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::message::Role;
 
@@ -47,8 +46,6 @@ pub struct Connection {
     ciphertext: Vec<u8>,
     /// The bytes of `ciphertext` that the socket has accepted.
     ciphertext_offset: usize,
-    /// The share of an accepted connection in the descriptors of its listener.
-    pub(crate) descriptor_permits: Option<Box<[OwnedSemaphorePermit; 2]>>,
 }
 
 impl fmt::Debug for Connection {
@@ -68,7 +65,6 @@ impl Connection {
             queue: FrameQueue::default(),
             ciphertext: Vec::new(),
             ciphertext_offset: 0,
-            descriptor_permits: None,
         }
     }
 

@@ -1,63 +1,69 @@
-//! Divides the file descriptors of a process, so that no number of clients can take those that its
-//! files, its peers and the handshakes need.
+//! Keeps the sockets of a listening process from taking the descriptors that its files need.
+//!
+//! POSIX gives out the lowest free number. So a socket is kept only if its number leaves enough above
+//! it, and the highest numbers stay free for files, whatever else the process has opened.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::sync::OnceLock;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use rustix::process::{Resource, getrlimit};
 use tuplelog_protocol::message::Role;
 
-/// The descriptors that are kept for files, event loops and outgoing connections. The last grow with
-/// the cluster, so a high limit keeps a sixteenth instead.
-const MIN_OWN_COUNT: usize = 256;
-/// The most descriptors that clients leave to servers, agents and handshakes.
-const MAX_MARGIN_COUNT: usize = 256;
+/// More than the disk jobs, the logs and the scrapes of metrics have open at a time.
+const FILE_COUNT: usize = 96;
+/// What clients leave to the other sockets. These grow with the cluster, so a high limit leaves a
+/// sixteenth instead.
+const MIN_MARGIN_COUNT: usize = 256;
 
-#[derive(Debug)]
-pub(crate) struct DescriptorBudget {
-    pub limit: usize,
-    /// One permit for each accepted socket, authenticated or not.
-    sockets: Arc<Semaphore>,
-    /// One permit for each authenticated connection.
-    connections: Arc<Semaphore>,
-    margin_count: usize,
-    refusal_count: AtomicU64,
+/// Set by the first listener. A process without one has no files of ours to protect.
+static LIMIT: OnceLock<usize> = OnceLock::new();
+
+/// What a socket is for. Each leaves some descriptors to those before it.
+#[derive(Clone, Copy)]
+pub(crate) enum SocketUse {
+    Outgoing,
+    /// It can run when no connection is admitted, to tell the cause of the refusal.
+    Handshake,
+    Connection(Role),
 }
 
-impl DescriptorBudget {
-    pub fn new(limit: usize) -> Self {
-        let own_count = (limit / 16).max(MIN_OWN_COUNT.min(limit / 2));
-        let socket_count = (limit - own_count).min(Semaphore::MAX_PERMITS);
-        Self {
-            limit,
-            sockets: Arc::new(Semaphore::new(socket_count)),
-            connections: Arc::new(Semaphore::new(socket_count)),
-            margin_count: MAX_MARGIN_COUNT.min(limit / 16),
-            refusal_count: AtomicU64::new(0),
-        }
-    }
+/// A socket would leave too few descriptors.
+#[derive(Debug, thiserror::Error)]
+#[error("the process is near its limit of {descriptor_limit} open files; raise `ulimit -n`")]
+pub(crate) struct DescriptorShortage {
+    pub descriptor_limit: usize,
+}
 
-    pub async fn reserve_socket(&self) -> OwnedSemaphorePermit {
-        self.sockets.clone().acquire_owned().await.expect("the semaphore is never closed")
+impl From<DescriptorShortage> for io::Error {
+    fn from(shortage: DescriptorShortage) -> Self {
+        Self::other(shortage)
     }
+}
 
-    /// Returns `None` if a peer with `role` must be refused. Each role leaves some descriptors, so
-    /// that a handshake can always run, if only to tell the cause of a refusal.
-    pub fn reserve_connection(&self, role: Role) -> Option<OwnedSemaphorePermit> {
-        let kept_count = match role {
-            Role::Client => self.margin_count,
-            Role::Agent => self.margin_count / 2,
-            Role::Server => self.margin_count / 8,
-        };
-        let permit = self.connections.clone().try_acquire_owned().ok();
-        if permit.is_some() && self.connections.available_permits() >= kept_count {
-            return permit;
-        }
-        let refusal_count = self.refusal_count.fetch_add(1, Ordering::Relaxed) + 1;
-        if refusal_count.is_power_of_two() {
-            let limit = self.limit;
-            tracing::warn!(refusal_count, limit, "refusing connections; raise `ulimit -n`");
-        }
-        None
+/// Makes [`check_descriptor`] apply to this process.
+pub(crate) fn reserve_descriptors() {
+    LIMIT
+        .get_or_init(|| getrlimit(Resource::Nofile).current.map_or(usize::MAX, |own| own as usize));
+}
+
+/// Fails if `socket` must be closed instead of serving `socket_use`.
+pub(crate) fn check_descriptor(
+    socket: &impl AsRawFd,
+    socket_use: SocketUse,
+) -> Result<(), DescriptorShortage> {
+    let Some(&limit) = LIMIT.get() else { return Ok(()) };
+    let margin_count = (limit / 16).max(MIN_MARGIN_COUNT.min(limit / 4));
+    let margin_quarter_count = match socket_use {
+        SocketUse::Outgoing => 0,
+        SocketUse::Handshake => 1,
+        SocketUse::Connection(Role::Server) => 2,
+        SocketUse::Connection(Role::Agent) => 3,
+        SocketUse::Connection(Role::Client) => 4,
+    };
+    let kept_count = FILE_COUNT.min(limit / 4) + margin_count / 4 * margin_quarter_count;
+    match (socket.as_raw_fd() as usize) < limit - kept_count {
+        true => Ok(()),
+        false => Err(DescriptorShortage { descriptor_limit: limit }),
     }
 }

@@ -2,17 +2,18 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use rustix::process::{Resource, getrlimit};
 use rustls::server::UnbufferedServerConnection;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tuplelog_protocol::message::{Channel, Role};
 
 use crate::connection::Connection;
-use crate::descriptors::DescriptorBudget;
+use crate::descriptors::{DescriptorShortage, SocketUse, check_descriptor, reserve_descriptors};
 use crate::dialer::{Dialer, describe_forbidden};
 use crate::error::{ConnectError, ConnectionError};
 use crate::handshake::{self, Hello, HelloReply, NodeId, Purpose};
@@ -22,8 +23,31 @@ use crate::tls::Tls;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the memory and descriptors of unauthenticated peers. Others wait in the backlog.
 const MAX_HANDSHAKE_COUNT: usize = 2048;
-/// The pause after a failed accept, which mostly means that no descriptor is free.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The pause while no descriptor is free, or after a failed accept.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// The connections that a listener has refused for lack of descriptors.
+#[derive(Debug, Default)]
+pub struct Refusals {
+    count: AtomicU64,
+    /// The limit that a refusal has named since the last [`Self::take_descriptor_limit`], or 0.
+    descriptor_limit: AtomicUsize,
+}
+
+impl Refusals {
+    /// Returns the limit of open files if it has caused a refusal since the last call.
+    pub fn take_descriptor_limit(&self) -> Option<usize> {
+        Some(self.descriptor_limit.swap(0, Ordering::Relaxed)).filter(|limit| *limit > 0)
+    }
+
+    fn record_refusal(&self, shortage: &DescriptorShortage) {
+        self.descriptor_limit.store(shortage.descriptor_limit, Ordering::Relaxed);
+        let refusal_count = self.count.fetch_add(1, Ordering::Relaxed) + 1;
+        if refusal_count.is_power_of_two() {
+            tracing::warn!(refusal_count, "refusing connections: {shortage}");
+        }
+    }
+}
 
 /// The listening socket of a server or an agent.
 #[derive(Debug)]
@@ -33,7 +57,7 @@ pub struct Listener {
     dialer: Dialer,
     node: NodeId,
     handshake_permits: Arc<Semaphore>,
-    descriptors: Arc<DescriptorBudget>,
+    refusals: Arc<Refusals>,
 }
 
 impl Listener {
@@ -41,10 +65,9 @@ impl Listener {
     /// `dialer` and shares its address book. Must be called within a tokio runtime.
     pub fn bind(dialer: &Dialer, node: impl Into<NodeId>, address: SocketAddr) -> io::Result<Self> {
         let socket = socket::listen(address)?;
-        let descriptor_limit =
-            getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+        reserve_descriptors();
         Ok(Self {
-            descriptors: Arc::new(DescriptorBudget::new(descriptor_limit)),
+            refusals: Arc::default(),
             local_address: socket.local_addr()?,
             socket,
             dialer: dialer.clone(),
@@ -58,33 +81,36 @@ impl Listener {
         self.local_address
     }
 
+    /// Returns the record of the refusals.
+    pub fn get_refusals(&self) -> Arc<Refusals> {
+        Arc::clone(&self.refusals)
+    }
+
     /// Waits for a TCP connection. Errors are logged and retried. Cancel-safe.
     pub async fn accept(&self) -> Incoming {
         let permit = self.handshake_permits.clone().acquire_owned().await;
         let _permit = permit.expect("the semaphore is never closed");
-        let socket_permit = self.descriptors.reserve_socket().await;
         loop {
-            let result = self.socket.accept().await;
-            match result.and_then(|(socket, address)| Ok((socket.into_std()?, address))) {
-                Ok((socket, peer_address)) => {
-                    let (dialer, node) = (self.dialer.clone(), self.node);
-                    let descriptors = Arc::clone(&self.descriptors);
-                    return Incoming {
-                        socket,
-                        peer_address,
-                        dialer,
-                        node,
-                        descriptors,
-                        socket_permit,
-                        _permit,
-                    };
-                }
-                Err(cause) => {
-                    tracing::warn!(%cause, "cannot accept a connection; check `ulimit -n`");
-                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            if self.has_free_descriptor() {
+                let result = self.socket.accept().await;
+                match result.and_then(|(socket, address)| Ok((socket.into_std()?, address))) {
+                    Ok((socket, peer_address)) => {
+                        let (dialer, node) = (self.dialer.clone(), self.node);
+                        let refusals = self.get_refusals();
+                        return Incoming { socket, peer_address, dialer, node, refusals, _permit };
+                    }
+                    Err(cause) => tracing::warn!(%cause, "cannot accept a connection"),
                 }
             }
+            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
         }
+    }
+
+    /// A duplicate gets the number that the next connection would. If that is too high, handshakes
+    /// hold the descriptors and will end soon, and the backlog keeps the waiting peers.
+    fn has_free_descriptor(&self) -> bool {
+        let duplicate = self.socket.as_fd().try_clone_to_owned();
+        duplicate.is_ok_and(|own| check_descriptor(&own, SocketUse::Handshake).is_ok())
     }
 }
 
@@ -96,8 +122,7 @@ pub struct Incoming {
     peer_address: SocketAddr,
     dialer: Dialer,
     node: NodeId,
-    descriptors: Arc<DescriptorBudget>,
-    socket_permit: OwnedSemaphorePermit,
+    refusals: Arc<Refusals>,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -124,13 +149,8 @@ impl Incoming {
         let tls = UnbufferedServerConnection::new(config).map_err(ConnectionError::from)?;
         let mut connection = Connection::new(TcpStream::from_std(self.socket)?, Tls::Server(tls));
         // Boxed so that the task that serves the connection does not keep room for the handshake.
-        let answer = Box::pin(answer_hello(
-            &mut connection,
-            &self.dialer,
-            self.node,
-            &self.descriptors,
-            self.socket_permit,
-        ));
+        let answer =
+            Box::pin(answer_hello(&mut connection, &self.dialer, self.node, &self.refusals));
         let peer = tokio::time::timeout(HANDSHAKE_TIMEOUT, answer).await??;
         match peer {
             Some((_, Purpose::Requests(Channel::Bulk))) => {
@@ -149,8 +169,7 @@ async fn answer_hello(
     connection: &mut Connection,
     dialer: &Dialer,
     own_node: NodeId,
-    descriptors: &DescriptorBudget,
-    socket_permit: OwnedSemaphorePermit,
+    refusals: &Refusals,
 ) -> Result<Option<(Role, Purpose)>, ConnectError> {
     let (mut reply, mut result) = match handshake::receive_message::<Hello>(connection).await {
         Ok(hello) => {
@@ -162,14 +181,13 @@ async fn answer_hello(
         Err(error @ ConnectError::WireVersion { .. }) => (HelloReply::OtherWireVersion, Err(error)),
         Err(error) => return Err(error),
     };
-    if let Ok(Some((role, _))) = result {
-        if let Some(permit) = descriptors.reserve_connection(role) {
-            connection.descriptor_permits = Some(Box::new([socket_permit, permit]));
-        } else {
-            let descriptor_limit = descriptors.limit;
-            reply = HelloReply::TooManyConnections { descriptor_limit };
-            result = Err(ConnectError::TooManyConnections { descriptor_limit });
-        }
+    if let Ok(Some((role, _))) = result
+        && let Err(shortage) = check_descriptor(connection.socket(), SocketUse::Connection(role))
+    {
+        refusals.record_refusal(&shortage);
+        let DescriptorShortage { descriptor_limit } = shortage;
+        reply = HelloReply::TooManyConnections { descriptor_limit };
+        result = Err(ConnectError::TooManyConnections { descriptor_limit });
     }
     handshake::queue_message(connection, &reply)?;
     connection.flush().await?;

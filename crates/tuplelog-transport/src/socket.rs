@@ -10,6 +10,8 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
+use crate::descriptors::{SocketUse, check_descriptor};
+
 /// The kernel lowers this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
 /// How long the side that reconnects lets sent data stay unacknowledged. It bounds the
@@ -96,6 +98,7 @@ async fn connect_once(
     user_timeout: Duration,
 ) -> io::Result<TcpStream> {
     let socket = create_socket(address, DIALER_KEEPALIVE_TIME, user_timeout)?;
+    check_descriptor(&socket, SocketUse::Outgoing)?;
     if let Some(source) = source {
         #[cfg(target_os = "linux")]
         defer_port_choice(&socket)?;

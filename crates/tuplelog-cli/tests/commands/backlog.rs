@@ -188,7 +188,7 @@ impl Producers {
 
 /// Starts a cluster whose servers first run the shell commands `prelude`. The returned directory
 /// holds the script that does so.
-pub fn start_wrapped_cluster(prelude: &str) -> (TestCluster, tempfile::TempDir) {
+pub fn start_wrapped_cluster(prelude: &str, thread_count: u32) -> (TestCluster, tempfile::TempDir) {
     let directory = tempfile::tempdir().unwrap();
     let wrapper = directory.path().join("tuplelog");
     let script = format!(
@@ -198,7 +198,7 @@ pub fn start_wrapped_cluster(prelude: &str) -> (TestCluster, tempfile::TempDir) 
     let mut command = std::process::Command::new("sh");
     command.args(["-c", "printf %s \"$0\" > \"$1\" && chmod +x \"$1\"", &script]).arg(&wrapper);
     assert!(command.status().unwrap().success());
-    let server_arguments = vec!["--threads".into(), "2".into()];
+    let server_arguments = vec!["--threads".into(), thread_count.to_string()];
     let options = LocalOptions { server_arguments, ..LocalOptions::default() };
     (TestCluster(LocalCluster::start_temporary(&wrapper, &options).unwrap()), directory)
 }

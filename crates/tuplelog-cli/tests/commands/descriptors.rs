@@ -8,9 +8,19 @@ use crate::backlog::*;
 
 #[test]
 fn connections_past_the_descriptor_limit_are_refused_with_the_cause() {
+    exceed_descriptor_limit(256, 2, 260);
+}
+
+#[test]
+fn connections_leave_descriptors_to_the_logs_of_a_server_with_many_threads() {
+    exceed_descriptor_limit(768, 32, 500);
+}
+
+fn exceed_descriptor_limit(limit: usize, thread_count: u32, client_count: usize) {
     const ITEM_COUNT: i64 = 100;
     const PAYLOAD_BYTES: usize = 30_000;
-    let (cluster, _wrapper) = start_wrapped_cluster("ulimit -n 256; exec 2> /dev/full");
+    let (cluster, _wrapper) =
+        start_wrapped_cluster(&format!("ulimit -n {limit}; exec 2> /dev/full"), thread_count);
     let mut producer = open_process(&cluster, "producer");
     let mut put_items = |ids: std::ops::Range<i64>| {
         producer.put_many(ids.map(|id| create_item(id, PAYLOAD_BYTES)).collect()).unwrap()
@@ -22,15 +32,16 @@ fn connections_past_the_descriptor_limit_are_refused_with_the_cause() {
         options.name(format!("client-{rank}")).deadline(Duration::from_secs(10)).open()
     };
     let clients: Vec<_> = std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..260).map(|rank| scope.spawn(move || open_client(rank))).collect();
+        let threads: Vec<_> =
+            (0..client_count).map(|rank| scope.spawn(move || open_client(rank))).collect();
         threads.into_iter().map(|thread| thread.join().unwrap()).collect()
     });
 
     let errors: Vec<_> = clients.iter().filter_map(|client| client.as_ref().err()).collect();
-    assert!((1..230).contains(&errors.len()), "{} clients failed", errors.len());
+    assert!((1..client_count - 30).contains(&errors.len()), "{} clients failed", errors.len());
     for error in errors {
         assert!(matches!(error, Error::Unavailable { .. }), "{error}");
-        assert!(error.to_string().contains("limit of 256 open files"), "{error}");
+        assert!(error.to_string().contains(&format!("limit of {limit} open files")), "{error}");
     }
     // These puts need new segments.
     put_items(ITEM_COUNT..4 * ITEM_COUNT);

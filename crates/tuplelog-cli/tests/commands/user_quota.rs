@@ -15,7 +15,7 @@ fn fill_user_quota_and_drain(payload_bytes: usize, restarts_servers: bool) {
     compiler.arg(&library).arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/user_quota.c"));
     expect_exit(compiler.output().unwrap(), 0);
     let (mut cluster, _wrapper) =
-        start_wrapped_cluster(&format!("export LD_PRELOAD='{}'", library.display()));
+        start_wrapped_cluster(&format!("export LD_PRELOAD='{}'", library.display()), 2);
 
     let item_count = (USER_QUOTA_BYTES * 5 / 4 / payload_bytes) as i64;
     let producers = Producers::start(&cluster, item_count, payload_bytes);
