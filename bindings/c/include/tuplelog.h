@@ -94,7 +94,7 @@ typedef enum {
   TUPLELOG_ORDER_COLUMN_MAJOR = 1,
 } tuplelog_order;
 
-// How `tuplelog_allreduce` combines values.
+// How `tuplelog_allreduce` and `tuplelog_reduce` combine values.
 typedef enum {
   TUPLELOG_OPERATION_SUM = 0,
   TUPLELOG_OPERATION_PRODUCT = 1,
@@ -103,6 +103,16 @@ typedef enum {
   TUPLELOG_OPERATION_AND = 4,
   TUPLELOG_OPERATION_OR = 5,
 } tuplelog_operation;
+
+// What a checkpoint knows of the lower bounds of an array.
+typedef enum {
+  // It was stored without bounds.
+  TUPLELOG_BOUNDS_NONE = 0,
+  // It has lower bounds.
+  TUPLELOG_BOUNDS_KNOWN = 1,
+  // It had lower bounds that could not be stored.
+  TUPLELOG_BOUNDS_UNKNOWN = 2,
+} tuplelog_bounds;
 
 // One incarnation of a logical process.
 typedef struct tuplelog_process tuplelog_process;
@@ -295,6 +305,20 @@ tuplelog_status tuplelog_add_variable(tuplelog_process *process,
                                       const char *name,
                                       tuplelog_field value);
 
+// Like `tuplelog_add_variable`, for an array with one lower bound per dimension, as in Fortran. Null
+// `lower_bounds` are unknown.
+tuplelog_status tuplelog_add_bounded_array(tuplelog_process *process,
+                                           const char *name,
+                                           tuplelog_field array,
+                                           const int64_t *lower_bounds);
+
+// Returns a `tuplelog_bounds` for the array `name`, which `tuplelog_restore_variable` has restored.
+// If it has `rank` known lower bounds, they are copied to `lower_bounds`.
+uint32_t tuplelog_restore_bounds(const tuplelog_process *process,
+                                 const char *name,
+                                 int64_t *lower_bounds,
+                                 size_t rank);
+
 // Like `tuplelog_checkpoint`, with the variables that were added since the last call of this.
 tuplelog_status tuplelog_checkpoint_variables(tuplelog_process *process, bool wait);
 
@@ -309,8 +333,13 @@ tuplelog_status tuplelog_restore_variable(tuplelog_process *process,
 // Like `tuplelog_checkpoint`, with the contents of the file `path`, which the program has closed.
 tuplelog_status tuplelog_checkpoint_file(tuplelog_process *process, const char *path, bool wait);
 
+// Sets `path` to a path for a restart file that no other handle uses. It and its directory are valid
+// until `tuplelog_close`. Calls must not depend on it.
+tuplelog_status tuplelog_restart_path(tuplelog_process *process,
+                                      const char **path);
+
 // Replaces the file `path` with the restored checkpoint, and sets `is_restored` to whether there is
-// one.
+// one. Fails while another handle uses `path`.
 tuplelog_status tuplelog_restore_file(tuplelog_process *process,
                                       const char *path,
                                       bool *is_restored);
@@ -334,6 +363,35 @@ tuplelog_status tuplelog_allreduce(tuplelog_process *process,
                                    uint32_t operation,
                                    const tuplelog_group *group,
                                    tuplelog_matches *matches);
+
+// Like `tuplelog_allreduce`, but `matches` is empty at members other than rank `root`.
+tuplelog_status tuplelog_reduce(tuplelog_process *process,
+                                tuplelog_field value,
+                                uint32_t operation,
+                                int64_t root,
+                                const tuplelog_group *group,
+                                tuplelog_matches *matches);
+
+// `matches` gets two tuples of one field: the least value of all members, and the lowest rank that
+// has it. For arrays both are arrays, the second of `TUPLELOG_ELEMENT_INT64`.
+tuplelog_status tuplelog_minloc(tuplelog_process *process,
+                                tuplelog_field value,
+                                const tuplelog_group *group,
+                                tuplelog_matches *matches);
+
+// Like `tuplelog_minloc`, for the greatest value.
+tuplelog_status tuplelog_maxloc(tuplelog_process *process,
+                                tuplelog_field value,
+                                const tuplelog_group *group,
+                                tuplelog_matches *matches);
+
+// Sends `values[rank]` to each rank. `matches` gets one tuple for each rank, whose only field is what
+// that rank has sent to the caller.
+tuplelog_status tuplelog_alltoall(tuplelog_process *process,
+                                  const tuplelog_field *values,
+                                  size_t value_count,
+                                  const tuplelog_group *group,
+                                  tuplelog_matches *matches);
 
 // At rank `root`, `matches` gets one tuple for each rank, whose only field is the `value` of that
 // rank. At other members it is empty.
@@ -419,6 +477,24 @@ int64_t tuplelog_size(const tuplelog_process *process);
 
 // Returns the message of the last error on this thread, or "". It is valid until the next error.
 const char *tuplelog_last_error(void);
+
+// Makes `message` the last error, and returns `TUPLELOG_STATUS_INVALID_ARGUMENT`. It is for a binding
+// that checks arguments of its own.
+tuplelog_status tuplelog_reject_argument(const char *message);
+
+// Sets `is_requested` to whether the job is being suspended. The answer is logged, so calls may
+// depend on it.
+tuplelog_status tuplelog_is_suspend_requested(tuplelog_process *process, bool *is_requested);
+
+// Commits a checkpoint as `tuplelog_checkpoint` does, and calls `exit(0)` without finishing the
+// process. It returns only after an error.
+tuplelog_status tuplelog_suspend(tuplelog_process *process, const void *data, size_t length);
+
+// Like `tuplelog_suspend`, with the variables of `tuplelog_add_variable`.
+tuplelog_status tuplelog_suspend_variables(tuplelog_process *process);
+
+// Like `tuplelog_suspend`, with the contents of the file `path`, which the program has closed.
+tuplelog_status tuplelog_suspend_file(tuplelog_process *process, const char *path);
 
 #ifdef __cplusplus
 }  // extern "C"

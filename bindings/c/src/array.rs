@@ -77,24 +77,6 @@ impl Layout<'_> {
         let extents = self.shape.iter().map(|&extent| extent as usize);
         extents.fold(self.element_type.size(), usize::saturating_mul)
     }
-
-    /// Copies `source`, which has this layout, to `destination` in the other order.
-    fn transpose(&self, source: &[u8], destination: &mut [MaybeUninit<u8>]) {
-        let element_bytes = self.element_type.size();
-        // From the dimension that varies slowest in the source, and so fastest in the destination.
-        let mut extents: Vec<usize> = self.shape.iter().map(|&extent| extent as usize).collect();
-        if self.order == Order::ColumnMajor {
-            extents.reverse();
-        }
-        for (mut remainder, element) in destination.chunks_exact_mut(element_bytes).enumerate() {
-            let mut source_index = 0;
-            for extent in &extents {
-                source_index = source_index * extent + remainder % extent;
-                remainder /= extent;
-            }
-            element.write_copy_of_slice(&source[source_index * element_bytes..][..element_bytes]);
-        }
-    }
 }
 
 /// Returns an array field that borrows `data` and the `rank` extents of `shape`. `element_type` is a
@@ -152,7 +134,11 @@ pub unsafe extern "C" fn tuplelog_copy_array(
         if stored.order == expected.order || rank < 2 {
             <[MaybeUninit<u8>]>::write_copy_of_slice(destination, data);
         } else {
-            stored.transpose(data, destination);
+            let Layout { element_type, order, shape } = stored;
+            let elements = tuplelog::iterate_in_other_order(data, element_type, order, shape);
+            for (slot, element) in destination.chunks_exact_mut(element_type.size()).zip(elements) {
+                slot.write_copy_of_slice(element);
+            }
         }
         Ok(())
     })

@@ -1,15 +1,18 @@
 //! Checkpoints of named variables and of files.
 
-use std::ffi::{OsStr, c_char};
-use std::mem::{self, MaybeUninit};
+use std::ffi::{CString, OsStr, c_char};
+use std::mem::MaybeUninit;
 use std::os::unix::ffi::OsStrExt;
 
 use tuplelog::limits::MAX_CHECKPOINT_BYTES;
-use tuplelog::{Array, Bytes, Element, Result, Tuple, Value};
+use tuplelog::{
+    Array, ArrayLayout, ArrayView, Bytes, CheckpointBuilder, Element, Result, Tuple, Value,
+};
 
+use crate::array::Layout;
 use crate::field::{Field, tuplelog_wildcard};
 use crate::matches::Matches;
-use crate::pointer::{borrow_bytes, borrow_text, require_pointer};
+use crate::pointer::{borrow_bytes, borrow_slice, borrow_text, require_pointer};
 use crate::process::{Handle, run_call, run_with_handle};
 use crate::status::{Status, reject_argument};
 use crate::stdio::flush_stdout;
@@ -28,8 +31,87 @@ pub unsafe extern "C" fn tuplelog_add_variable(
             let value = value.convert_value(MAX_CHECKPOINT_BYTES as usize, Bytes::from_static)?;
             (borrow_text(name, "name")?, value)
         };
-        handle.next_checkpoint.add_value(name, value)
+        handle.prepare_builder().add_value(name, value)
     })
+}
+
+/// What a checkpoint knows of the lower bounds of an array.
+#[repr(C)]
+pub enum BoundsCode {
+    /// It was stored without bounds.
+    None = 0,
+    /// It has lower bounds.
+    Known = 1,
+    /// It had lower bounds that could not be stored.
+    Unknown = 2,
+}
+
+/// Like `tuplelog_add_variable`, for an array with one lower bound per dimension, as in Fortran. Null
+/// `lower_bounds` are unknown.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_add_bounded_array(
+    process: Option<&mut Handle>,
+    name: *const c_char,
+    array: Field,
+    lower_bounds: *const i64,
+) -> Status {
+    run_with_handle(process, |handle| {
+        // SAFETY: the contract is the same.
+        let (name, data, Layout { element_type, order, shape }) = unsafe {
+            let data = array.borrow_data(MAX_CHECKPOINT_BYTES as usize)?;
+            (borrow_text(name, "name")?, data, array.borrow_layout()?)
+        };
+        let view = if lower_bounds.is_null() {
+            ArrayView::UnknownBounds
+        } else {
+            // SAFETY: the contract is the same.
+            let bounds = unsafe { borrow_slice(lower_bounds, shape.len(), usize::MAX, "bounds") }?;
+            ArrayView::LowerBounds(bounds.into())
+        };
+        let layout = ArrayLayout { element_type, order, shape: shape.into(), view: Some(view) };
+        handle.prepare_builder().add_array_bytes(name, layout, data)
+    })
+}
+
+/// Returns a `tuplelog_bounds` for the array `name`, which `tuplelog_restore_variable` has restored.
+/// If it has `rank` known lower bounds, they are copied to `lower_bounds`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_restore_bounds(
+    process: Option<&Handle>,
+    name: *const c_char,
+    lower_bounds: *mut i64,
+    rank: usize,
+) -> u32 {
+    // SAFETY: the contract is the same.
+    let name = unsafe { borrow_text(name, "name") }.ok();
+    let code = match process.and_then(|handle| handle.variables.as_ref()?.get_view(name?)) {
+        Some(ArrayView::LowerBounds(bounds)) if bounds.len() == rank && !lower_bounds.is_null() => {
+            // SAFETY: it is not null, so by the contract it has room for `rank` bounds.
+            unsafe { lower_bounds.copy_from_nonoverlapping(bounds.as_ptr(), rank) };
+            BoundsCode::Known
+        }
+        Some(ArrayView::UnknownBounds) => BoundsCode::Unknown,
+        _ => BoundsCode::None,
+    };
+    code as u32
+}
+
+impl Handle {
+    /// The first variable of a checkpoint takes over the memory of the previous one.
+    fn prepare_builder(&mut self) -> &mut CheckpointBuilder {
+        self.next_checkpoint.get_or_insert_with(|| self.process.create_checkpoint_builder())
+    }
+
+    pub(crate) fn take_variables(&mut self) -> Result<CheckpointBuilder> {
+        flush_stdout();
+        // The child of a fork must not touch the builder, and gets `Forked` here.
+        self.process.check_fork()?;
+        self.next_checkpoint.take_if(|builder| !builder.is_empty()).ok_or_else(|| {
+            reject_argument(
+                "the checkpoint has no variable; call tuplelog_add_variable before each one",
+            )
+        })
+    }
 }
 
 /// Like `tuplelog_checkpoint`, with the variables that were added since the last call of this.
@@ -38,14 +120,8 @@ pub extern "C" fn tuplelog_checkpoint_variables(
     process: Option<&mut Handle>,
     wait: bool,
 ) -> Status {
-    run_with_handle(process, |Handle { process, next_checkpoint, .. }| {
-        if next_checkpoint.is_empty() {
-            let message =
-                "the checkpoint has no variable; call tuplelog_add_variable before each one";
-            return Err(reject_argument(message));
-        }
-        let data = mem::take(next_checkpoint);
-        flush_stdout();
+    run_with_handle(process, |handle| {
+        let (data, process) = (handle.take_variables()?, &mut handle.process);
         if wait { process.checkpoint_and_wait(data) } else { process.checkpoint(data) }
     })
 }
@@ -123,8 +199,24 @@ pub unsafe extern "C" fn tuplelog_checkpoint_file(
     })
 }
 
+/// Sets `path` to a path for a restart file that no other handle uses. It and its directory are valid
+/// until `tuplelog_close`. Calls must not depend on it.
+#[unsafe(no_mangle)]
+pub extern "C" fn tuplelog_restart_path(
+    process: Option<&mut Handle>,
+    path: Option<&mut MaybeUninit<*const c_char>>,
+) -> Status {
+    let output = path.map(|output| output.write(std::ptr::null()));
+    run_with_handle(process, |handle| {
+        let (output, path) = (require_pointer(output, "path")?, handle.process.restart_path()?);
+        let path = CString::new(path.as_os_str().as_bytes()).expect("a directory has this path");
+        *output = handle.restart_path.get_or_insert(path).as_ptr();
+        Ok(())
+    })
+}
+
 /// Replaces the file `path` with the restored checkpoint, and sets `is_restored` to whether there is
-/// one.
+/// one. Fails while another handle uses `path`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tuplelog_restore_file(
     process: Option<&mut Handle>,
@@ -140,7 +232,7 @@ pub unsafe extern "C" fn tuplelog_restore_file(
     })
 }
 
-unsafe fn borrow_path<'a>(path: *const c_char) -> Result<&'a OsStr> {
+pub(crate) unsafe fn borrow_path<'a>(path: *const c_char) -> Result<&'a OsStr> {
     // SAFETY: the contract is the same.
     require_pointer(unsafe { borrow_bytes(path) }, "path").map(OsStr::from_bytes)
 }

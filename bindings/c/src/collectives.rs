@@ -12,7 +12,7 @@ use crate::pointer::{borrow_slice, borrow_text, decode_enumerator};
 use crate::process::Handle;
 use crate::status::{Status, reject_argument};
 
-/// How `tuplelog_allreduce` combines values.
+/// How `tuplelog_allreduce` and `tuplelog_reduce` combine values.
 #[repr(C)]
 #[expect(dead_code, reason = "only the header uses it")]
 pub enum OperationCode {
@@ -113,6 +113,85 @@ pub unsafe extern "C" fn tuplelog_allreduce(
     }
 }
 
+/// Like `tuplelog_allreduce`, but `matches` is empty at members other than rank `root`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_reduce(
+    process: Option<&mut Handle>,
+    value: Field,
+    operation: u32,
+    root: i64,
+    group: Option<&GroupView>,
+    matches: Option<&mut MaybeUninit<Matches>>,
+) -> Status {
+    // SAFETY: the contract is the same.
+    unsafe {
+        run_collective(process, group, matches, |process, group| {
+            let operation = decode_enumerator(&Reduction::ALL, operation, "operation")?;
+            let root = convert_rank(root, "root")?;
+            Ok(Vec::from_iter(process.reduce(value.copy_value()?, operation, root, Some(group))?))
+        })
+    }
+}
+
+/// `matches` gets two tuples of one field: the least value of all members, and the lowest rank that
+/// has it. For arrays both are arrays, the second of `TUPLELOG_ELEMENT_INT64`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_minloc(
+    process: Option<&mut Handle>,
+    value: Field,
+    group: Option<&GroupView>,
+    matches: Option<&mut MaybeUninit<Matches>>,
+) -> Status {
+    // SAFETY: the contract is the same.
+    unsafe {
+        run_collective(process, group, matches, |process, group| {
+            process.minloc(value.copy_value()?, Some(group)).map(|(value, rank)| vec![value, rank])
+        })
+    }
+}
+
+/// Like `tuplelog_minloc`, for the greatest value.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_maxloc(
+    process: Option<&mut Handle>,
+    value: Field,
+    group: Option<&GroupView>,
+    matches: Option<&mut MaybeUninit<Matches>>,
+) -> Status {
+    // SAFETY: the contract is the same.
+    unsafe {
+        run_collective(process, group, matches, |process, group| {
+            process.maxloc(value.copy_value()?, Some(group)).map(|(value, rank)| vec![value, rank])
+        })
+    }
+}
+
+/// Sends `values[rank]` to each rank. `matches` gets one tuple for each rank, whose only field is what
+/// that rank has sent to the caller.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_alltoall(
+    process: Option<&mut Handle>,
+    values: *const Field,
+    value_count: usize,
+    group: Option<&GroupView>,
+    matches: Option<&mut MaybeUninit<Matches>>,
+) -> Status {
+    // SAFETY: the contract is the same.
+    unsafe {
+        run_collective(process, group, matches, |process, group| {
+            process.alltoall(copy_values(values, value_count)?, Some(group))
+        })
+    }
+}
+
+unsafe fn copy_values(values: *const Field, value_count: usize) -> Result<Vec<Value>> {
+    // SAFETY: the contract is the same.
+    unsafe {
+        let fields = borrow_slice(values, value_count, usize::MAX, "values")?;
+        convert_each("value", fields, |field| field.copy_value())
+    }
+}
+
 /// At rank `root`, `matches` gets one tuple for each rank, whose only field is the `value` of that
 /// rank. At other members it is empty.
 #[unsafe(no_mangle)]
@@ -164,9 +243,7 @@ pub unsafe extern "C" fn tuplelog_scatter(
         run_collective(process, group, matches, |process, group| {
             let root = convert_rank(root, "root")?;
             let value_count = if group.rank() == root { value_count } else { 0 };
-            let fields = borrow_slice(values, value_count, usize::MAX, "values")?;
-            let values = convert_each("value", fields, |field| field.copy_value())?;
-            Ok(vec![process.scatter(values, root, Some(group))?])
+            Ok(vec![process.scatter(copy_values(values, value_count)?, root, Some(group))?])
         })
     }
 }

@@ -20,3 +20,4 @@ mod pointer;
 mod process;
 mod status;
 mod stdio;
+mod suspension;

@@ -1,13 +1,13 @@
 //! Opens, checkpoints and ends a process.
 
-use std::ffi::{OsStr, c_char, c_void};
+use std::ffi::{CString, OsStr, c_char, c_void};
 use std::mem::MaybeUninit;
 use std::os::unix::ffi::OsStrExt;
 use std::ptr;
 use std::time::Duration;
 
 use tuplelog::limits::MAX_CHECKPOINT_BYTES;
-use tuplelog::{CheckpointBuilder, OpenOptions, Process, Result, Variables};
+use tuplelog::{CheckpointBuffer, CheckpointBuilder, OpenOptions, Process, Result, Variables};
 
 use crate::pointer::{borrow_bytes, borrow_slice, borrow_text, require_pointer};
 use crate::status::{Status, reject_argument, report_panic, run_guarded};
@@ -16,7 +16,10 @@ use crate::stdio::{enable_line_buffering, flush_stdout};
 /// One incarnation of a logical process.
 pub struct Handle {
     pub(crate) process: Process,
-    pub(crate) next_checkpoint: CheckpointBuilder,
+    /// Present once a variable has been added.
+    pub(crate) next_checkpoint: Option<CheckpointBuilder>,
+    /// Keeps the result of `tuplelog_restart_path` valid.
+    pub(crate) restart_path: Option<CString>,
     /// The restored checkpoint, once a variable has been restored from it.
     pub(crate) variables: Option<Variables>,
     /// The outcome of a call that panicked is unknown, so no call may follow it.
@@ -105,7 +108,8 @@ pub unsafe extern "C" fn tuplelog_open(
         enable_line_buffering();
         *output = Box::into_raw(Box::new(Handle {
             process,
-            next_checkpoint: CheckpointBuilder::new(),
+            next_checkpoint: None,
+            restart_path: None,
             variables: None,
             has_panicked: false,
         }));
@@ -140,13 +144,23 @@ pub unsafe extern "C" fn tuplelog_checkpoint(
     wait: bool,
 ) -> Status {
     run_call(process, |process| {
-        let limit = MAX_CHECKPOINT_BYTES as usize;
         // SAFETY: the contract is the same.
-        let data =
-            unsafe { borrow_slice(data.cast::<u8>(), length, limit, "the checkpoint") }?.to_vec();
-        flush_stdout();
+        let data = unsafe { copy_checkpoint(process, data, length) }?;
         if wait { process.checkpoint_and_wait(data) } else { process.checkpoint(data) }
     })
+}
+
+pub(crate) unsafe fn copy_checkpoint(
+    process: &Process,
+    data: *const c_void,
+    length: usize,
+) -> Result<CheckpointBuffer> {
+    let limit = MAX_CHECKPOINT_BYTES as usize;
+    // SAFETY: the contract is the same.
+    let data = unsafe { borrow_slice(data.cast::<u8>(), length, limit, "the checkpoint") }?;
+    flush_stdout();
+    let mut buffer = process.create_checkpoint_buffer();
+    buffer.append_bytes(data).map(|()| buffer)
 }
 
 /// Returns whether to call `tuplelog_checkpoint` now. The answer must decide nothing else.

@@ -6,6 +6,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use tuplelog::{ArgumentError, Error, Result};
 
+use crate::pointer::borrow_text;
+
 thread_local!(static LAST_ERROR: RefCell<CString> = RefCell::default());
 
 /// The result of a call. After any error but `INVALID_ARGUMENT`, every later call on the process
@@ -63,6 +65,14 @@ impl From<&Error> for Status {
 #[unsafe(no_mangle)]
 pub extern "C" fn tuplelog_last_error() -> *const c_char {
     LAST_ERROR.try_with(|message| message.borrow().as_ptr()).unwrap_or(c"".as_ptr())
+}
+
+/// Makes `message` the last error, and returns `TUPLELOG_STATUS_INVALID_ARGUMENT`. It is for a binding
+/// that checks arguments of its own.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_reject_argument(message: *const c_char) -> Status {
+    // SAFETY: the contract is the same.
+    run_guarded(|| Err(reject_argument(unsafe { borrow_text(message, "message") }?)))
 }
 
 pub(crate) fn reject_argument(message: impl Into<String>) -> Error {

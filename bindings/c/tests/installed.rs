@@ -31,6 +31,8 @@ static BUILD_DIRECTORY: LazyLock<PathBuf> = LazyLock::new(|| {
         cc "$1/c/examples/ring.c" -o programs/ring-c $(pkg-config --cflags --libs tuplelog)
         gfortran -Ofast "$1/fortran/tests/values.f90" -o programs/values-fortran \
             $(pkg-config --cflags --libs tuplelog-fortran)
+        gfortran -ffree-line-length-none "$1/fortran/tests/properties.F90" \
+            -o programs/properties-fortran $(pkg-config --cflags --libs tuplelog-fortran)
         gfortran "$1/../examples/stencil/model.f90" "$1/../examples/stencil/stencil.f90" \
             -o programs/stencil $(pkg-config --cflags --libs tuplelog-fortran)
         gfortran "$1/fortran/examples/ring.f90" -o programs/ring-fortran \
@@ -257,13 +259,37 @@ fn fortran_transfer_of_an_allocatable_component_is_refused_and_the_checkpoint_st
     let create_command = || cluster.create_command("values-fortran", "worker");
     Program::start(create_command().arg("save")).expect_success();
 
-    for case in ["transfer-checkpoint", "transfer-field"] {
+    for case in [
+        "transfer-checkpoint",
+        "transfer-field",
+        "transfer-scalars-checkpoint",
+        "transfer-scalars-field",
+    ] {
         let output = create_command().arg(case).output().unwrap();
         let stderr = String::from_utf8(output.stderr).unwrap();
         assert!(!output.status.success() && stderr.contains("allocatable"), "{case}: {stderr}");
     }
 
     Program::start(create_command().arg("restore")).expect_success();
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn fortran_array_keeps_its_elements_and_bounds_or_is_refused() {
+    let cluster = TestCluster::start();
+    Program::start(&mut cluster.create_command("properties-fortran", "worker")).expect_success();
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn suspend_commits_its_variables_and_exits_without_finishing() {
+    for language in ["c", "fortran"] {
+        let cluster = TestCluster::start();
+        Program::start(cluster.create_group_command(language, "rust").arg("suspend"))
+            .expect_success();
+        let variables = cluster.open_process().restore_variables().unwrap().unwrap();
+        assert_eq!(variables.get_bool("is_requested"), Ok(false));
+    }
 }
 
 #[test]
@@ -310,6 +336,10 @@ fn group_of_every_language_completes_its_collectives_after_sigkill() {
         [[1.0, 0.5], [4.0, 2.0]].map(|pair| Array::from_elements(&[2], &pair).unwrap());
     assert_eq!(process.allreduce(parts, Reduction::Sum, group), Ok(sums.into()));
     process.barrier(group).unwrap();
+    assert_eq!(process.alltoall(tuple![3, 13, 23, 33].0, group), Ok(tuple![30, 31, 32, 33].0));
+    assert_eq!(process.reduce(2, Reduction::Sum, 1, group), Ok(None));
+    assert_eq!(process.minloc(13, group), Ok((10.into(), 0.into())));
+    assert_eq!(process.maxloc(13, group), Ok((13.into(), 3.into())));
     members.into_iter().for_each(|member| drop(member.expect_success()));
 }
 

@@ -31,7 +31,7 @@ program ring
     step = step + 1
     if (tuplelog_is_checkpoint_due(process) .or. mod(step, 20) == 0) then
       call tuplelog_add_variable(process, "step", step)
-      call tuplelog_add_variable(process, "cells", cells)
+      call tuplelog_add_allocatable(process, "cells", cells)
       call tuplelog_checkpoint_variables(process, wait=.true.)
     end if
   end do

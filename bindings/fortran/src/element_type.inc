@@ -1,5 +1,6 @@
   ! The body of the module for the arrays of ELEMENT.
   use, intrinsic :: iso_fortran_env, only: int8, int32, int64, real32, real64
+  use tuplelog_bounds
   use tuplelog_c_api
   use tuplelog_calls
   use tuplelog_checkpoints
@@ -9,8 +10,10 @@
   implicit none
   private
   public :: tuplelog_add, tuplelog_get, tuplelog_put, tuplelog_take, tuplelog_read
-  public :: tuplelog_copy_array, tuplelog_broadcast, tuplelog_allreduce
+  public :: tuplelog_copy_array, tuplelog_broadcast, tuplelog_allreduce, tuplelog_reduce
   public :: tuplelog_add_variable, tuplelog_restore_variable, tuplelog_restore_allocatable
+  public :: tuplelog_add_allocatable
+  public :: add_bounded_rank1, add_bounded_rank2, add_bounded_rank3, add_bounded_rank4
 
   interface tuplelog_add
     module procedure add_rank1, add_rank2, add_rank3, add_rank4
@@ -47,9 +50,49 @@
     module procedure allreduce_rank3, allreduce_rank4
   end interface
 
+  interface tuplelog_reduce
+    module procedure reduce_rank1, reduce_rank2, reduce_rank3, reduce_rank4
+  end interface
+
+  interface tuplelog_add_allocatable
+    module procedure add_allocatable_rank1, add_allocatable_rank2
+    module procedure add_allocatable_rank3, add_allocatable_rank4
+  end interface
+
   interface tuplelog_add_variable
+#ifdef __GFORTRAN__
+    subroutine ADD_BY_DESCRIPTOR(1)(process, name, array, stat)
+      import
+      type(tuplelog_process), intent(inout) :: process
+      character(*), intent(in) :: name
+      ELEMENT, intent(in) :: array(:)
+      integer, intent(out), optional :: stat
+    end subroutine
+    subroutine ADD_BY_DESCRIPTOR(2)(process, name, array, stat)
+      import
+      type(tuplelog_process), intent(inout) :: process
+      character(*), intent(in) :: name
+      ELEMENT, intent(in) :: array(:, :)
+      integer, intent(out), optional :: stat
+    end subroutine
+    subroutine ADD_BY_DESCRIPTOR(3)(process, name, array, stat)
+      import
+      type(tuplelog_process), intent(inout) :: process
+      character(*), intent(in) :: name
+      ELEMENT, intent(in) :: array(:, :, :)
+      integer, intent(out), optional :: stat
+    end subroutine
+    subroutine ADD_BY_DESCRIPTOR(4)(process, name, array, stat)
+      import
+      type(tuplelog_process), intent(inout) :: process
+      character(*), intent(in) :: name
+      ELEMENT, intent(in) :: array(:, :, :, :)
+      integer, intent(out), optional :: stat
+    end subroutine
+#else
     module procedure add_variable_rank1, add_variable_rank2
     module procedure add_variable_rank3, add_variable_rank4
+#endif
   end interface
 
   interface tuplelog_restore_variable
@@ -152,36 +195,39 @@ contains
 #endif
   end function
 
-  !> Replaces `elements` with the result of `collective`, whose root or operation is `argument`.
-  subroutine run_collective(collective, process, elements, extents, argument, group, stat)
+  !> Replaces `elements` with the result of `collective`, whose root or operation is in `arguments`.
+  subroutine run_collective(collective, process, elements, extents, arguments, group, stat)
     procedure(broadcast_field) :: collective
     type(tuplelog_process), intent(inout) :: process
     integer(int64), intent(in), contiguous, target :: extents(:)
     ELEMENT, intent(inout), target :: elements(product(extents))
-    integer, intent(in) :: argument
+    integer, intent(in) :: arguments(:)
     type(tuplelog_group), intent(in), optional :: group
     integer, intent(out), optional :: stat
     integer(int8), allocatable, target :: storage(:)
     type(c_matches) :: matches
-    call collective(process, view_elements(elements, extents, storage), argument, matches, group, stat)
+    call collective(process, view_elements(elements, extents, storage), arguments, matches, group, &
+                    stat)
     if (matches%tuple_count == 0) return
     call copy_only_array(matches, elements, extents, stat)
     call close_after_failed_copy(process, stat)
   end subroutine
 
-  subroutine add_variable_elements(process, name, elements, extents, stat)
+  subroutine add_variable_elements(process, name, elements, extents, bounds, stat)
     type(tuplelog_process), intent(inout) :: process
     character(*), intent(in) :: name
     integer(int64), intent(in), contiguous, target :: extents(:)
     ELEMENT, intent(in), target :: elements(product(extents))
+    type(array_bounds), intent(in) :: bounds
     integer, intent(out), optional :: stat
     integer(int8), allocatable, target :: storage(:)
-    call add_variable_field(process, name, view_elements(elements, extents, storage), stat)
+    call add_array_field(process, name, view_elements(elements, extents, storage), bounds, stat)
   end subroutine
 
 #define RANK 1
 #define DIMENSIONS :
 #define EXTENTS extents(1)
+#define RANGES l(1):u(1)
 #define ADD_ARRAY add_rank1
 #define GET_ARRAY get_rank1
 #define PUT_ARRAY put_rank1
@@ -192,7 +238,10 @@ contains
 #define COPY_FIELD copy_field_rank1
 #define BROADCAST_ARRAY broadcast_rank1
 #define ALLREDUCE_ARRAY allreduce_rank1
+#define REDUCE_ARRAY reduce_rank1
 #define ADD_VARIABLE add_variable_rank1
+#define ADD_ALLOCATABLE add_allocatable_rank1
+#define ADD_BOUNDED add_bounded_rank1
 #define RESTORE_VARIABLE restore_variable_rank1
 #define RESTORE_ALLOCATABLE restore_allocatable_rank1
 #include "rank.inc"
@@ -200,6 +249,7 @@ contains
 #define RANK 2
 #define DIMENSIONS :, :
 #define EXTENTS extents(1), extents(2)
+#define RANGES l(1):u(1), l(2):u(2)
 #define ADD_ARRAY add_rank2
 #define GET_ARRAY get_rank2
 #define PUT_ARRAY put_rank2
@@ -210,7 +260,10 @@ contains
 #define COPY_FIELD copy_field_rank2
 #define BROADCAST_ARRAY broadcast_rank2
 #define ALLREDUCE_ARRAY allreduce_rank2
+#define REDUCE_ARRAY reduce_rank2
 #define ADD_VARIABLE add_variable_rank2
+#define ADD_ALLOCATABLE add_allocatable_rank2
+#define ADD_BOUNDED add_bounded_rank2
 #define RESTORE_VARIABLE restore_variable_rank2
 #define RESTORE_ALLOCATABLE restore_allocatable_rank2
 #include "rank.inc"
@@ -218,6 +271,7 @@ contains
 #define RANK 3
 #define DIMENSIONS :, :, :
 #define EXTENTS extents(1), extents(2), extents(3)
+#define RANGES l(1):u(1), l(2):u(2), l(3):u(3)
 #define ADD_ARRAY add_rank3
 #define GET_ARRAY get_rank3
 #define PUT_ARRAY put_rank3
@@ -228,7 +282,10 @@ contains
 #define COPY_FIELD copy_field_rank3
 #define BROADCAST_ARRAY broadcast_rank3
 #define ALLREDUCE_ARRAY allreduce_rank3
+#define REDUCE_ARRAY reduce_rank3
 #define ADD_VARIABLE add_variable_rank3
+#define ADD_ALLOCATABLE add_allocatable_rank3
+#define ADD_BOUNDED add_bounded_rank3
 #define RESTORE_VARIABLE restore_variable_rank3
 #define RESTORE_ALLOCATABLE restore_allocatable_rank3
 #include "rank.inc"
@@ -236,6 +293,7 @@ contains
 #define RANK 4
 #define DIMENSIONS :, :, :, :
 #define EXTENTS extents(1), extents(2), extents(3), extents(4)
+#define RANGES l(1):u(1), l(2):u(2), l(3):u(3), l(4):u(4)
 #define ADD_ARRAY add_rank4
 #define GET_ARRAY get_rank4
 #define PUT_ARRAY put_rank4
@@ -246,11 +304,15 @@ contains
 #define COPY_FIELD copy_field_rank4
 #define BROADCAST_ARRAY broadcast_rank4
 #define ALLREDUCE_ARRAY allreduce_rank4
+#define REDUCE_ARRAY reduce_rank4
 #define ADD_VARIABLE add_variable_rank4
+#define ADD_ALLOCATABLE add_allocatable_rank4
+#define ADD_BOUNDED add_bounded_rank4
 #define RESTORE_VARIABLE restore_variable_rank4
 #define RESTORE_ALLOCATABLE restore_allocatable_rank4
 #include "rank.inc"
 
+#undef ADD_BY_DESCRIPTOR
 #undef ELEMENT
 #undef ELEMENT_CODE
 #undef STORED_ELEMENT

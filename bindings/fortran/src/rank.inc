@@ -109,7 +109,7 @@
     integer, intent(in) :: root
     type(tuplelog_group), intent(in), optional :: group
     integer, intent(out), optional :: stat
-    call run_collective(broadcast_field, process, array, shape(array, int64), root, group, stat)
+    call run_collective(broadcast_field, process, array, shape(array, int64), [root], group, stat)
   end subroutine
 
   subroutine ALLREDUCE_ARRAY(process, array, operation, group, stat)
@@ -118,15 +118,52 @@
     integer, intent(in) :: operation
     type(tuplelog_group), intent(in), optional :: group
     integer, intent(out), optional :: stat
-    call run_collective(allreduce_field, process, array, shape(array, int64), operation, group, stat)
+    call run_collective(allreduce_field, process, array, shape(array, int64), [operation], group, &
+                        stat)
   end subroutine
 
+  subroutine REDUCE_ARRAY(process, array, operation, root, group, stat)
+    type(tuplelog_process), intent(inout) :: process
+    ELEMENT, intent(inout) :: array(DIMENSIONS)
+    integer, intent(in) :: operation, root
+    type(tuplelog_group), intent(in), optional :: group
+    integer, intent(out), optional :: stat
+    call run_collective(reduce_field, process, array, shape(array, int64), [operation, root], &
+                        group, stat)
+  end subroutine
+
+#ifndef __GFORTRAN__
   subroutine ADD_VARIABLE(process, name, array, stat)
     type(tuplelog_process), intent(inout) :: process
     character(*), intent(in) :: name
     ELEMENT, intent(in) :: array(DIMENSIONS)
     integer, intent(out), optional :: stat
-    call add_variable_elements(process, name, array, shape(array, int64), stat)
+    call ADD_BOUNDED(process, name, array, array_bounds(tuplelog_bounds_unknown), stat)
+  end subroutine
+#endif
+
+  subroutine ADD_ALLOCATABLE(process, name, array, stat)
+    type(tuplelog_process), intent(inout) :: process
+    character(*), intent(in) :: name
+    ELEMENT, allocatable, intent(in) :: array(DIMENSIONS)
+    integer, intent(out), optional :: stat
+    type(array_bounds) :: bounds
+    if (.not. allocated(array)) then
+      call reject_argument('the array of variable "' // trim(name) // '" is not allocated', stat)
+      return
+    end if
+    bounds%state = tuplelog_bounds_known
+    bounds%lower(:RANK) = lbound(array, kind=int64)
+    call ADD_BOUNDED(process, name, array, bounds, stat)
+  end subroutine
+
+  subroutine ADD_BOUNDED(process, name, array, bounds, stat)
+    type(tuplelog_process), intent(inout) :: process
+    character(*), intent(in) :: name
+    ELEMENT, intent(in) :: array(DIMENSIONS)
+    type(array_bounds), intent(in) :: bounds
+    integer, intent(out), optional :: stat
+    call add_variable_elements(process, name, array, shape(array, int64), bounds, stat)
   end subroutine
 
   subroutine RESTORE_VARIABLE(process, name, array, stat)
@@ -146,10 +183,32 @@
     integer, intent(out), optional :: stat
     type(c_field), pointer :: fields(:)
     type(c_matches) :: matches
+    type(array_bounds) :: bounds
+    ! The lower and upper bounds. Short names keep the expansion of the ranges within a line.
+    integer(int64) :: l(RANK), u(RANK), extents(RANK)
+    ELEMENT, allocatable :: restored(DIMENSIONS)
+    logical :: has_stored_shape
+    integer :: status
     call restore_variable_field(process, name, tuplelog_type_array, matches, stat)
     if (matches%tuple_count == 0) return
     fields => view_match(matches, 1)
-    call COPY_ARRAY(fields(1), array, stat)
+    extents = get_extents(fields(1), RANK)
+    bounds = restore_bounds(process, name, RANK)
+    has_stored_shape = allocated(array)
+    if (has_stored_shape) has_stored_shape = all(shape(array, int64) == extents)
+    if (bounds%state /= tuplelog_bounds_known .and. has_stored_shape) then
+      call fill_elements(fields(1), array, extents, stat)
+    else if (bounds%state == tuplelog_bounds_unknown) then
+      call reject_argument('the lower bounds of variable "' // trim(name) // '" are unknown; ' // &
+        'allocate the array before the restore, or store it with tuplelog_add_allocatable', stat)
+    else
+      l = bounds%lower(:RANK)
+      u = l + extents - 1
+      allocate (restored(RANGES))
+      call fill_elements(fields(1), restored, extents, status)
+      if (status == tuplelog_status_ok) call move_alloc(restored, array)
+      call report_status(status, stat)
+    end if
     call c_free_matches(matches)
   end subroutine
 
@@ -196,6 +255,10 @@
 #undef COPY_FIELD
 #undef BROADCAST_ARRAY
 #undef ALLREDUCE_ARRAY
+#undef REDUCE_ARRAY
+#undef RANGES
 #undef ADD_VARIABLE
+#undef ADD_ALLOCATABLE
+#undef ADD_BOUNDED
 #undef RESTORE_VARIABLE
 #undef RESTORE_ALLOCATABLE

@@ -22,12 +22,15 @@ module tuplelog
   public :: tuplelog_put_and_take_each, tuplelog_record, tuplelog_spawn
   public :: tuplelog_checkpoint, tuplelog_is_checkpoint_due, tuplelog_restored_checkpoint
   public :: tuplelog_add_variable, tuplelog_checkpoint_variables, tuplelog_restore_variable
-  public :: tuplelog_has_checkpoint, tuplelog_restore_allocatable
-  public :: tuplelog_checkpoint_file, tuplelog_restore_file
+  public :: tuplelog_has_checkpoint, tuplelog_add_allocatable, tuplelog_restore_allocatable
+  public :: tuplelog_checkpoint_file, tuplelog_restore_file, tuplelog_restart_path
+  public :: tuplelog_is_suspend_requested, tuplelog_suspend, tuplelog_suspend_variables
+  public :: tuplelog_suspend_file
   public :: tuplelog_start_exchange, tuplelog_wait_exchange
 
   public :: tuplelog_group, tuplelog_barrier, tuplelog_broadcast, tuplelog_allreduce
-  public :: tuplelog_gather, tuplelog_allgather, tuplelog_scatter
+  public :: tuplelog_gather, tuplelog_allgather, tuplelog_scatter, tuplelog_alltoall
+  public :: tuplelog_reduce, tuplelog_minloc, tuplelog_maxloc
   public :: tuplelog_operation_sum, tuplelog_operation_product, tuplelog_operation_min
   public :: tuplelog_operation_max, tuplelog_operation_and, tuplelog_operation_or
 

@@ -50,6 +50,12 @@ module tuplelog_c_api
     enumerator :: tuplelog_order_column_major = 1
   end enum
 
+  enum, bind(c)
+    enumerator :: tuplelog_bounds_none = 0
+    enumerator :: tuplelog_bounds_known = 1
+    enumerator :: tuplelog_bounds_unknown = 2
+  end enum
+
   type, bind(c) :: c_field
     integer(c_int32_t) :: field_type = 0
     logical(c_bool) :: is_wildcard = .false.
@@ -105,6 +111,13 @@ module tuplelog_c_api
       type(c_matches), intent(out) :: matches
     end function
 
+    integer(c_int) function c_value_collective(process, field, group, matches) bind(c)
+      import
+      type(c_ptr), value :: process, group
+      type(c_field), value :: field
+      type(c_matches), intent(out) :: matches
+    end function
+
     integer(c_int64_t) function c_group_query(process) bind(c)
       import
       type(c_ptr), value :: process
@@ -115,6 +128,9 @@ module tuplelog_c_api
   procedure(c_timed_call), bind(c, name="tuplelog_read") :: c_read
   procedure(c_counted_call), bind(c, name="tuplelog_take_many") :: c_take_many
   procedure(c_counted_call), bind(c, name="tuplelog_read_all") :: c_read_all
+  procedure(c_value_collective), bind(c, name="tuplelog_allgather") :: c_allgather
+  procedure(c_value_collective), bind(c, name="tuplelog_minloc") :: c_minloc
+  procedure(c_value_collective), bind(c, name="tuplelog_maxloc") :: c_maxloc
   procedure(c_group_query), bind(c, name="tuplelog_rank") :: c_rank
   procedure(c_group_query), bind(c, name="tuplelog_size") :: c_size
 
@@ -215,11 +231,22 @@ module tuplelog_c_api
       type(c_matches), intent(out) :: matches
     end function
 
-    integer(c_int) function c_allgather(process, field, group, matches) &
-        bind(c, name="tuplelog_allgather")
+    integer(c_int) function c_reduce(process, field, operation, root, group, matches) &
+        bind(c, name="tuplelog_reduce")
       import
       type(c_ptr), value :: process, group
       type(c_field), value :: field
+      integer(c_int32_t), value :: operation
+      integer(c_int64_t), value :: root
+      type(c_matches), intent(out) :: matches
+    end function
+
+    integer(c_int) function c_alltoall(process, fields, field_count, group, matches) &
+        bind(c, name="tuplelog_alltoall")
+      import
+      type(c_ptr), value :: process, group
+      type(c_field), intent(in) :: fields(*)
+      integer(c_size_t), value :: field_count
       type(c_matches), intent(out) :: matches
     end function
 
@@ -263,6 +290,21 @@ module tuplelog_c_api
       type(c_field), value :: field
     end function
 
+    integer(c_int) function c_add_bounded_array(process, name, field, lower_bounds) &
+        bind(c, name="tuplelog_add_bounded_array")
+      import
+      type(c_ptr), value :: process, name, lower_bounds
+      type(c_field), value :: field
+    end function
+
+    integer(c_int32_t) function c_restore_bounds(process, name, lower_bounds, rank) &
+        bind(c, name="tuplelog_restore_bounds")
+      import
+      type(c_ptr), value :: process, name
+      integer(c_int64_t), intent(inout) :: lower_bounds(*)
+      integer(c_size_t), value :: rank
+    end function
+
     integer(c_int) function c_checkpoint_variables(process, wait) &
         bind(c, name="tuplelog_checkpoint_variables")
       import
@@ -290,6 +332,36 @@ module tuplelog_c_api
       import
       type(c_ptr), value :: process, path
       logical(c_bool), intent(out) :: is_restored
+    end function
+
+    integer(c_int) function c_restart_path(process, path) bind(c, name="tuplelog_restart_path")
+      import
+      type(c_ptr), value :: process
+      type(c_ptr), intent(out) :: path
+    end function
+
+    integer(c_int) function c_is_suspend_requested(process, is_requested) &
+        bind(c, name="tuplelog_is_suspend_requested")
+      import
+      type(c_ptr), value :: process
+      logical(c_bool), intent(out) :: is_requested
+    end function
+
+    integer(c_int) function c_suspend(process, data, length) bind(c, name="tuplelog_suspend")
+      import
+      type(c_ptr), value :: process
+      integer(c_int8_t), intent(in) :: data(*)
+      integer(c_size_t), value :: length
+    end function
+
+    integer(c_int) function c_suspend_variables(process) bind(c, name="tuplelog_suspend_variables")
+      import
+      type(c_ptr), value :: process
+    end function
+
+    integer(c_int) function c_suspend_file(process, path) bind(c, name="tuplelog_suspend_file")
+      import
+      type(c_ptr), value :: process, path
     end function
 
     logical(c_bool) function c_is_checkpoint_due(process) bind(c, name="tuplelog_is_checkpoint_due")
@@ -327,6 +399,11 @@ module tuplelog_c_api
       import
       type(c_matches), intent(inout) :: matches
     end subroutine
+
+    integer(c_int) function c_reject_argument(message) bind(c, name="tuplelog_reject_argument")
+      import
+      character(kind=c_char), intent(in) :: message(*)
+    end function
 
     type(c_ptr) function c_last_error() bind(c, name="tuplelog_last_error")
       import

@@ -1,18 +1,21 @@
 !> Checkpoints of named variables, of files and of bytes.
 module tuplelog_checkpoints
-  use, intrinsic :: iso_fortran_env, only: int8
+  use, intrinsic :: iso_fortran_env, only: int8, real32
+  use tuplelog_bounds
   use tuplelog_c_api
   use tuplelog_calls
-  use tuplelog_descriptors
   use tuplelog_errors
+  use tuplelog_raw_bytes
   use tuplelog_tuples
   implicit none
   private
   public :: tuplelog_is_checkpoint_due, tuplelog_has_checkpoint
   public :: tuplelog_add_variable, tuplelog_checkpoint_variables, tuplelog_restore_variable
-  public :: tuplelog_checkpoint_file, tuplelog_restore_file
+  public :: tuplelog_checkpoint_file, tuplelog_restore_file, tuplelog_restart_path
   public :: tuplelog_checkpoint, tuplelog_restored_checkpoint
-  public :: add_variable_field, restore_variable_field
+  public :: tuplelog_is_suspend_requested, tuplelog_suspend, tuplelog_suspend_variables
+  public :: tuplelog_suspend_file
+  public :: add_array_field, restore_variable_field, restore_bounds
 
   !> Copies a scalar, an array or the one field of a tuple into the next checkpoint of variables.
   interface tuplelog_add_variable
@@ -46,7 +49,9 @@ contains
     class(*), intent(in) :: value
     integer, intent(out), optional :: stat
     type(tuplelog_tuple), target :: tuple
-    call add_variable_field(process, name, view_value(value, tuple), stat)
+    type(c_string), target :: storage
+    call report_status(c_add_variable(get_handle(process), convert_string(name, storage), &
+                                      view_value(value, tuple)), stat)
   end subroutine
 
   !> Like `tuplelog_checkpoint`, with the variables that were added since the last call of this.
@@ -65,8 +70,31 @@ contains
     integer, intent(out), optional :: stat
     type(c_matches) :: matches
     call restore_variable_field(process, name, get_field_type(value), matches, stat)
+    if (is_rounded(matches, value)) then
+      call c_free_matches(matches)
+      call reject_argument('variable "' // trim(name) // '" would be rounded in a real(real32); ' // &
+                           'restore it to a real(real64)', stat)
+    end if
     call copy_only_value(matches, value, stat)
   end subroutine
+
+  logical function is_rounded(matches, value)
+    type(c_matches), intent(in) :: matches
+    class(*), intent(in) :: value
+    type(c_field), pointer :: fields(:)
+    is_rounded = .false.
+    if (matches%tuple_count == 0) return
+    select type (value)
+    type is (real(real32))
+      fields => view_match(matches, 1)
+      associate (stored => fields(1)%real)
+        ! The exponent of an infinity or a NaN is `huge(0)`.
+        if (exponent(stored) == huge(0)) return
+        is_rounded = abs(stored) > huge(value)
+        if (.not. is_rounded) is_rounded = real(stored, real32) /= stored
+      end associate
+    end select
+  end function
 
   !> Like `tuplelog_checkpoint`, with the contents of the file `path`, which must be closed.
   subroutine tuplelog_checkpoint_file(process, path, wait, stat)
@@ -75,14 +103,19 @@ contains
     logical, intent(in), optional :: wait
     integer, intent(out), optional :: stat
     type(c_string), target :: storage
-    logical :: is_open
-    inquire (file=path, opened=is_open)
-    if (is_open) call stop_with_error( &
-      "restart file " // trim(path) // " is open, so it may be incomplete; close it first")
     call flush_output_unit()
     call report_status(c_checkpoint_file(get_handle(process), convert_string(path, storage), &
                                          convert_flag(wait)), stat)
   end subroutine
+
+  !> Returns a path for a restart file that no other handle uses. Calls must not depend on it.
+  function tuplelog_restart_path(process) result(path)
+    type(tuplelog_process), intent(in) :: process
+    character(:), allocatable :: path
+    type(c_ptr) :: address
+    call report_status(c_restart_path(get_handle(process), address))
+    path = copy_c_string(address)
+  end function
 
   !> Replaces the file `path` with the restored checkpoint, if there is one.
   subroutine tuplelog_restore_file(process, path, is_restored, stat)
@@ -97,13 +130,14 @@ contains
   end subroutine
 
   !> Copies `bytes` as the state after the last call, and uploads them in the background. With `wait`
-  !> it returns once they are committed. During replay it does nothing.
-  subroutine tuplelog_checkpoint(process, bytes, wait, stat)
+  !> it returns once they are committed. `is_plain_data` declares that they hold no address.
+  subroutine tuplelog_checkpoint(process, bytes, wait, stat, is_plain_data)
     type(tuplelog_process), intent(inout) :: process
     integer(int8), intent(in), contiguous :: bytes(:)
     logical, intent(in), optional :: wait
     integer, intent(out), optional :: stat
-    call refuse_descriptors(bytes)
+    logical, intent(in), optional :: is_plain_data
+    call refuse_addresses(bytes, is_plain_data)
     call flush_output_unit()
     call report_status(c_checkpoint(get_handle(process), bytes, size(bytes, kind=c_size_t), &
                                     convert_flag(wait)), stat)
@@ -122,14 +156,72 @@ contains
     bytes = checkpoint
   end subroutine
 
-  subroutine add_variable_field(process, name, field, stat)
+  !> Sets `is_requested` to whether the job is being suspended. The answer is logged.
+  subroutine tuplelog_is_suspend_requested(process, is_requested, stat)
+    type(tuplelog_process), intent(inout) :: process
+    logical, intent(out) :: is_requested
+    integer, intent(out), optional :: stat
+    logical(c_bool) :: flag
+    call report_status(c_is_suspend_requested(get_handle(process), flag), stat)
+    is_requested = flag
+  end subroutine
+
+  !> Commits `bytes` as `tuplelog_checkpoint` does, and exits with 0 without finishing the process.
+  subroutine tuplelog_suspend(process, bytes, stat, is_plain_data)
+    type(tuplelog_process), intent(inout) :: process
+    integer(int8), intent(in), contiguous :: bytes(:)
+    integer, intent(out), optional :: stat
+    logical, intent(in), optional :: is_plain_data
+    call refuse_addresses(bytes, is_plain_data)
+    call flush_output_unit()
+    call report_status(c_suspend(get_handle(process), bytes, size(bytes, kind=c_size_t)), stat)
+  end subroutine
+
+  !> Like `tuplelog_suspend`, with the variables that were added since the last checkpoint of them.
+  subroutine tuplelog_suspend_variables(process, stat)
+    type(tuplelog_process), intent(inout) :: process
+    integer, intent(out), optional :: stat
+    call flush_output_unit()
+    call report_status(c_suspend_variables(get_handle(process)), stat)
+  end subroutine
+
+  !> Like `tuplelog_suspend`, with the contents of the file `path`, which must be closed.
+  subroutine tuplelog_suspend_file(process, path, stat)
+    type(tuplelog_process), intent(inout) :: process
+    character(*), intent(in) :: path
+    integer, intent(out), optional :: stat
+    type(c_string), target :: storage
+    call flush_output_unit()
+    call report_status(c_suspend_file(get_handle(process), convert_string(path, storage)), stat)
+  end subroutine
+
+  subroutine add_array_field(process, name, field, bounds, stat)
     type(tuplelog_process), intent(inout) :: process
     character(*), intent(in) :: name
     type(c_field), intent(in) :: field
+    type(array_bounds), intent(in), target :: bounds
     integer, intent(out), optional :: stat
     type(c_string), target :: storage
-    call report_status(c_add_variable(get_handle(process), convert_string(name, storage), field), stat)
+    type(c_ptr) :: text, lower_bounds
+    text = convert_string(name, storage)
+    lower_bounds = c_null_ptr
+    if (bounds%state == tuplelog_bounds_known) lower_bounds = c_loc(bounds%lower)
+    if (bounds%state == tuplelog_bounds_none) then
+      call report_status(c_add_variable(get_handle(process), text, field), stat)
+    else
+      call report_status(c_add_bounded_array(get_handle(process), text, field, lower_bounds), stat)
+    end if
   end subroutine
+
+  type(array_bounds) function restore_bounds(process, name, rank) result(bounds)
+    type(tuplelog_process), intent(in) :: process
+    character(*), intent(in) :: name
+    integer, intent(in) :: rank
+    type(c_string), target :: storage
+    bounds%lower = 1
+    bounds%state = c_restore_bounds(get_handle(process), convert_string(name, storage), &
+                                    bounds%lower, int(rank, c_size_t))
+  end function
 
   subroutine restore_variable_field(process, name, field_type, matches, stat)
     type(tuplelog_process), intent(inout) :: process

@@ -9,7 +9,8 @@ module tuplelog_collectives
   private
   public :: tuplelog_barrier, tuplelog_broadcast, tuplelog_allreduce
   public :: tuplelog_gather, tuplelog_allgather, tuplelog_scatter
-  public :: broadcast_field, allreduce_field, close_after_failed_copy
+  public :: tuplelog_reduce, tuplelog_minloc, tuplelog_maxloc, tuplelog_alltoall
+  public :: broadcast_field, allreduce_field, reduce_field, close_after_failed_copy
 
   !> Each member gives the same `name` and `size`, and its own `rank`, from 0.
   type, public :: tuplelog_group
@@ -26,6 +27,11 @@ module tuplelog_collectives
   !> Replaces a value or an array with the combination of those of all members.
   interface tuplelog_allreduce
     module procedure allreduce_value
+  end interface
+
+  !> Like `tuplelog_allreduce`, but only the value or array of rank `root` is replaced.
+  interface tuplelog_reduce
+    module procedure reduce_value
   end interface
 
   type :: group_storage
@@ -54,7 +60,7 @@ contains
     type(c_field) :: field
     type(c_matches) :: matches
     if (get_rank(process, group) == root) field = view_value(value, tuple)
-    call broadcast_field(process, field, root, matches, group, stat)
+    call broadcast_field(process, field, [root], matches, group, stat)
     call receive_value(process, matches, value, stat)
   end subroutine
 
@@ -66,8 +72,84 @@ contains
     integer, intent(out), optional :: stat
     type(tuplelog_tuple), target :: tuple
     type(c_matches) :: matches
-    call allreduce_field(process, view_value(value, tuple), operation, matches, group, stat)
+    call allreduce_field(process, view_value(value, tuple), [operation], matches, group, stat)
     call receive_value(process, matches, value, stat)
+  end subroutine
+
+  subroutine reduce_value(process, value, operation, root, group, stat)
+    type(tuplelog_process), intent(inout) :: process
+    class(*), intent(inout) :: value
+    integer, intent(in) :: operation, root
+    type(tuplelog_group), intent(in), optional :: group
+    integer, intent(out), optional :: stat
+    type(tuplelog_tuple), target :: tuple
+    type(c_matches) :: matches
+    call reduce_field(process, view_value(value, tuple), [operation, root], matches, group, stat)
+    call receive_value(process, matches, value, stat)
+  end subroutine
+
+  !> Replaces `value` with the least of all members, and sets `rank` to the lowest rank that has it.
+  !> For an array, both are tuples of one field.
+  subroutine tuplelog_minloc(process, value, rank, group, stat)
+    type(tuplelog_process), intent(inout) :: process
+    class(*), intent(inout) :: value, rank
+    type(tuplelog_group), intent(in), optional :: group
+    integer, intent(out), optional :: stat
+    call locate_extremum(tuplelog_operation_min, process, value, rank, group, stat)
+  end subroutine
+
+  !> Like `tuplelog_minloc`, for the greatest value.
+  subroutine tuplelog_maxloc(process, value, rank, group, stat)
+    type(tuplelog_process), intent(inout) :: process
+    class(*), intent(inout) :: value, rank
+    type(tuplelog_group), intent(in), optional :: group
+    integer, intent(out), optional :: stat
+    call locate_extremum(tuplelog_operation_max, process, value, rank, group, stat)
+  end subroutine
+
+  subroutine locate_extremum(operation, process, value, rank, group, stat)
+    integer(c_int), intent(in) :: operation
+    type(tuplelog_process), intent(inout) :: process
+    class(*), intent(inout) :: value, rank
+    type(tuplelog_group), intent(in), optional :: group
+    integer, intent(out), optional :: stat
+    type(tuplelog_tuple), target :: tuple
+    type(group_storage), target :: storage
+    type(c_matches) :: matches, rank_match
+    type(c_tuple), pointer :: views(:)
+    type(c_field) :: field
+    type(c_ptr) :: group_view
+    field = view_value(value, tuple)
+    group_view = convert_group(group, storage)
+    if (operation == tuplelog_operation_min) then
+      call report_status(c_minloc(get_handle(process), field, group_view, matches), stat)
+    else
+      call report_status(c_maxloc(get_handle(process), field, group_view, matches), stat)
+    end if
+    if (matches%tuple_count == 0) return
+    ! Without storage, freeing `rank_match` does nothing.
+    call c_f_pointer(matches%tuples, views, [2])
+    rank_match = c_matches(c_loc(views(2)), 1)
+    call receive_value(process, rank_match, rank, stat)
+    matches%tuple_count = merge(1, 0, c_associated(get_handle(process)))
+    call receive_value(process, matches, value, stat)
+    call c_free_matches(matches)
+  end subroutine
+
+  !> Field `i + 1` of `values` goes to rank `i`, and that of `received` comes from it.
+  subroutine tuplelog_alltoall(process, values, received, group, stat)
+    type(tuplelog_process), intent(inout) :: process
+    type(tuplelog_tuple), intent(in), target :: values
+    type(tuplelog_tuple), intent(out) :: received
+    type(tuplelog_group), intent(in), optional :: group
+    integer, intent(out), optional :: stat
+    type(group_storage), target :: storage
+    type(c_matches) :: matches
+    integer(c_size_t) :: value_count
+    value_count = tuplelog_field_count(values)
+    call report_status(c_alltoall(get_handle(process), view_fields(values), value_count, &
+                                  convert_group(group, storage), matches), stat)
+    call copy_values(matches, received)
   end subroutine
 
   !> At rank `root`, field `i + 1` of `values` becomes the value of rank `i`. At other members,
@@ -119,28 +201,44 @@ contains
     call receive_value(process, matches, value, stat)
   end subroutine
 
-  subroutine broadcast_field(process, field, root, matches, group, stat)
+  !> `arguments` is the root. The next two procedures have the same interface.
+  subroutine broadcast_field(process, field, arguments, matches, group, stat)
     type(tuplelog_process), intent(inout) :: process
     type(c_field), intent(in) :: field
-    integer, intent(in) :: root
+    integer, intent(in) :: arguments(:)
     type(c_matches), intent(out) :: matches
     type(tuplelog_group), intent(in), optional :: group
     integer, intent(out), optional :: stat
     type(group_storage), target :: storage
-    call report_status(c_broadcast(get_handle(process), field, int(root, c_int64_t), &
+    call report_status(c_broadcast(get_handle(process), field, int(arguments(1), c_int64_t), &
                                    convert_group(group, storage), matches), stat)
   end subroutine
 
-  subroutine allreduce_field(process, field, operation, matches, group, stat)
+  !> `arguments` is the operation.
+  subroutine allreduce_field(process, field, arguments, matches, group, stat)
     type(tuplelog_process), intent(inout) :: process
     type(c_field), intent(in) :: field
-    integer, intent(in) :: operation
+    integer, intent(in) :: arguments(:)
     type(c_matches), intent(out) :: matches
     type(tuplelog_group), intent(in), optional :: group
     integer, intent(out), optional :: stat
     type(group_storage), target :: storage
-    call report_status(c_allreduce(get_handle(process), field, int(operation, c_int32_t), &
+    call report_status(c_allreduce(get_handle(process), field, int(arguments(1), c_int32_t), &
                                    convert_group(group, storage), matches), stat)
+  end subroutine
+
+  !> `arguments` are the operation and the root.
+  subroutine reduce_field(process, field, arguments, matches, group, stat)
+    type(tuplelog_process), intent(inout) :: process
+    type(c_field), intent(in) :: field
+    integer, intent(in) :: arguments(:)
+    type(c_matches), intent(out) :: matches
+    type(tuplelog_group), intent(in), optional :: group
+    integer, intent(out), optional :: stat
+    type(group_storage), target :: storage
+    call report_status(c_reduce(get_handle(process), field, int(arguments(1), c_int32_t), &
+                                int(arguments(2), c_int64_t), convert_group(group, storage), &
+                                matches), stat)
   end subroutine
 
   subroutine receive_value(process, matches, value, stat)

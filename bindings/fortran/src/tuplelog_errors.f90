@@ -4,18 +4,30 @@ module tuplelog_errors
   use tuplelog_c_api
   implicit none
   private
-  public :: tuplelog_last_error, report_status, stop_with_error
+  public :: tuplelog_last_error, report_status, reject_argument, copy_c_string, stop_with_error
 
 contains
 
   !> Returns the message of the last error on this thread.
   function tuplelog_last_error() result(message)
     character(:), allocatable :: message
-    character(kind=c_char), pointer :: characters(:)
-    call c_f_pointer(c_last_error(), characters, [c_strlen(c_last_error())])
-    allocate (character(size(characters)) :: message)
-    message = transfer(characters, message)
+    message = copy_c_string(c_last_error())
   end function
+
+  function copy_c_string(address) result(text)
+    type(c_ptr), intent(in) :: address
+    character(:), allocatable :: text
+    character(kind=c_char), pointer :: characters(:)
+    call c_f_pointer(address, characters, [c_strlen(address)])
+    allocate (character(size(characters)) :: text)
+    text = transfer(characters, text)
+  end function
+
+  subroutine reject_argument(message, stat)
+    character(*), intent(in) :: message
+    integer, intent(out), optional :: stat
+    call report_status(c_reject_argument(message // c_null_char), stat)
+  end subroutine
 
   subroutine report_status(status, stat)
     integer(c_int), intent(in) :: status

@@ -2,8 +2,8 @@
 module tuplelog_tuples
   use, intrinsic :: iso_fortran_env, only: int8, int32, int64, real32, real64
   use tuplelog_c_api
-  use tuplelog_descriptors
   use tuplelog_errors
+  use tuplelog_raw_bytes
   implicit none
   private
   public :: tuplelog_tuple, tuplelog_fields, tuplelog_add, tuplelog_get, tuplelog_field_count
@@ -98,11 +98,12 @@ contains
     call append_field(tuple, field)
   end subroutine
 
-  subroutine add_bytes(tuple, bytes)
+  subroutine add_bytes(tuple, bytes, is_plain_data)
     type(tuplelog_tuple), intent(inout) :: tuple
     integer(int8), intent(in), contiguous, target :: bytes(:)
+    logical, intent(in), optional :: is_plain_data
     type(c_field) :: field
-    call refuse_descriptors(bytes)
+    call refuse_addresses(bytes, is_plain_data)
     field = c_field(tuplelog_type_bytes, length=size(bytes, kind=c_size_t))
     if (field%length > 0) field%data = c_loc(bytes)
     call append_field(tuple, field)
@@ -129,10 +130,17 @@ contains
     type(owned_field), intent(out) :: copy
     integer(int8), pointer, contiguous :: data(:)
     integer(int64), pointer :: extents(:)
+    character(20) :: length
+    integer :: status
     copy%header = field
     if (field%length > 0) then
       call c_f_pointer(field%data, data, [field%length])
-      copy%data = data
+      allocate (copy%data, source=data, stat=status)
+      if (status /= 0) then
+        write (length, '(i0)') field%length
+        call stop_with_error("cannot allocate a field of " // trim(length) // &
+                             " bytes; the limit of a tuple is 67108864; split it")
+      end if
     end if
     if (field%rank > 0) then
       call c_f_pointer(field%shape, extents, [field%rank])

@@ -6,7 +6,8 @@ program group_member
   real(real32), parameter :: expected_grid(2, 3) = reshape([1, 4, 2, 5, 3, 6], [2, 3])
   type(tuplelog_process) :: process
   character(32) :: case_name
-  logical :: is_restored
+  logical :: is_restored, is_requested
+  integer :: unit, stat
 
   call get_command_argument(1, case_name)
   call tuplelog_open(process)
@@ -15,7 +16,17 @@ program group_member
     call run_collectives(tuplelog_group("languages", 1, 4))
   case ("variables")
     call check_and_store_variables()
+  case ("suspend")
+    call tuplelog_is_suspend_requested(process, is_requested)
+    call tuplelog_add_variable(process, "is_requested", is_requested)
+    call tuplelog_suspend_variables(process)
+    error stop "suspend returned"
   case default
+    call tuplelog_restore_file(process, tuplelog_restart_path(process), is_restored)
+    open (newunit=unit, file=tuplelog_restart_path(process), status="old", position="append")
+    call tuplelog_checkpoint_file(process, tuplelog_restart_path(process), stat=stat)
+    if (stat /= tuplelog_status_invalid_argument) error stop "an open file is accepted"
+    close (unit)
     call tuplelog_restore_file(process, "restored", is_restored)
     if (.not. is_restored) error stop "no file is restored"
     call tuplelog_checkpoint_file(process, "written", wait=.true.)
@@ -26,11 +37,11 @@ contains
 
   subroutine run_collectives(group)
     type(tuplelog_group), intent(in) :: group
-    type(tuplelog_tuple) :: values
+    type(tuplelog_tuple) :: values, received
     real(real32) :: grid(2, 3)
     real(real64) :: parts(3)
     logical :: flags(2)
-    integer :: number, stat
+    integer :: number, rank
     grid = 0
     call tuplelog_broadcast(process, grid, 0, group)
     if (any(grid /= expected_grid)) error stop "broadcast differs"
@@ -54,6 +65,18 @@ contains
     call tuplelog_allreduce(process, flags, tuplelog_operation_or, tuplelog_group("self", 0, 1))
     if (.not. flags(1) .or. flags(2)) error stop "allreduce of logicals differs"
     call tuplelog_barrier(process, group)
+    values = tuplelog_fields(1, 11, 21, 31)
+    call tuplelog_alltoall(process, values, received, group)
+    call tuplelog_get(received, 4, number)
+    if (number /= 13) error stop "alltoall differs"
+    parts = 1
+    call tuplelog_reduce(process, parts, tuplelog_operation_sum, 1, group)
+    if (any(parts /= 7)) error stop "reduce differs"
+    number = 11
+    call tuplelog_minloc(process, number, rank, group)
+    if (number /= 10 .or. rank /= 0) error stop "minloc differs"
+    call tuplelog_maxloc(process, number, rank, group)
+    if (number /= 13 .or. rank /= 3) error stop "maxloc differs"
 
     call tuplelog_broadcast(process, parts, 0, tuplelog_group("both", 0, 2))
     call tuplelog_broadcast(process, grid, 0, tuplelog_group("both", 1, 2), stat)
@@ -64,7 +87,7 @@ contains
 
   subroutine check_and_store_variables()
     real(real32) :: grid(0:3, 3)
-    integer :: step, stat
+    integer :: step
     grid = -1
     call tuplelog_restore_variable(process, "grid", grid, stat)
     if (stat /= tuplelog_status_invalid_argument .or. any(grid /= -1)) error stop "shape ignored"

@@ -1,14 +1,19 @@
 ! Values that a careless conversion would change. It is built with -Ofast, and runs the case that its
 ! argument names.
 program values
-  use, intrinsic :: iso_fortran_env, only: int8, int32, int64, real64
+  use, intrinsic :: iso_fortran_env, only: int8, int32, int64, real32, real64
   use tuplelog
   implicit none
   type :: model_state
     integer :: step
     real(real64), allocatable :: cells(:, :)
   end type
+  type :: labelled_state
+    real(real64), allocatable :: time
+    character(:), allocatable :: label
+  end type
   type(model_state) :: state
+  type(labelled_state) :: labelled
   type(tuplelog_process) :: process
   type(tuplelog_tuple) :: tuple
   character(32) :: case_name
@@ -17,6 +22,7 @@ program values
   allocate (state%cells(0:2999, 3000), source=0.5_real64)
   state%cells(2999, 2) = 7
   state%step = 12
+  labelled = labelled_state(0.5_real64, "ocean")
   call get_command_argument(1, case_name)
   call tuplelog_open(process)
   select case (case_name)
@@ -25,9 +31,14 @@ program values
   case ("restore")
     call restore_state()
   case ("transfer-checkpoint")
-    call tuplelog_checkpoint(process, transfer(state, [0_int8]), wait=.true.)
+    call tuplelog_checkpoint(process, transfer(state, [0_int8]), wait=.true., is_plain_data=.true.)
+  case ("transfer-scalars-checkpoint")
+    call tuplelog_checkpoint(process, transfer(labelled, [0_int8]), wait=.true.)
+  case ("transfer-scalars-field")
+    call tuplelog_add(tuple, transfer(labelled, [0_int8]))
   case ("transfer-field")
-    call tuplelog_add(tuple, [transfer(state%step, [0_int8]), transfer(state, [0_int8])])
+    call tuplelog_add(tuple, [transfer(state%step, [0_int8]), transfer(state, [0_int8])], &
+                      is_plain_data=.true.)
   case ("subnormal")
     call match_subnormal()
   case ("mismatch")
@@ -41,7 +52,8 @@ contains
   subroutine save_state()
     character(8) :: name
     integer :: i
-    call tuplelog_checkpoint(process, transfer([(0, i, -1, 1, i=1, 5000)], [0_int8]))
+    call tuplelog_checkpoint(process, transfer([(0, i, -1, 1, i=1, 5000)], [0_int8]), &
+                             is_plain_data=.true.)
     call tuplelog_add_variable(process, "name", "ocean")
     call tuplelog_add_variable(process, "time", 0.1_real64)
     call tuplelog_add_variable(process, "cells", state%cells)
@@ -56,13 +68,17 @@ contains
     real(real64), allocatable :: cells(:, :)
     real(real64) :: time
     character(8) :: name
-    integer :: last_field
+    real(real32) :: short_time
+    integer :: last_field, stat
+    call tuplelog_restore_variable(process, "time", short_time, stat)
+    if (stat /= tuplelog_status_invalid_argument) error stop "a real64 is rounded"
     call tuplelog_restore_variable(process, "name", name)
     call tuplelog_restore_variable(process, "time", time)
     call tuplelog_restore_allocatable(process, "cells", cells)
     call tuplelog_restore_variable(process, "100", last_field)
     if (name /= "ocean" .or. time /= 0.1_real64 .or. last_field /= 100) error stop "a scalar differs"
     if (any(shape(cells) /= 3000) .or. any(cells /= state%cells)) error stop "the array differs"
+    if (any(lbound(cells) /= [0, 1])) error stop "the bounds differ"
   end subroutine
 
   subroutine match_subnormal()

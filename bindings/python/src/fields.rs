@@ -13,7 +13,10 @@ use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{
     PyBool, PyByteArray, PyBytes, PyFloat, PyInt, PyList, PyMemoryView, PyString, PyTuple, PyType,
 };
-use tuplelog::{Array, Bytes, ElementType, FieldType, Order, Pattern, Template, Tuple, Value};
+use tuplelog::limits::MAX_TUPLE_BYTES;
+use tuplelog::{
+    Array, ArrayLayout, Bytes, ElementType, FieldType, Order, Pattern, Template, Tuple, Value,
+};
 
 use crate::blocking::share_memory;
 
@@ -72,7 +75,7 @@ impl AsRef<[u8]> for ExportedMemory {
     }
 }
 
-fn borrow_memory(object: &Bound<'_, PyAny>) -> PyResult<Bytes> {
+pub fn borrow_memory(object: &Bound<'_, PyAny>) -> PyResult<Bytes> {
     let view = PyMemoryView::from(object)?;
     let buffer = PyBuffer::<u8>::get(&view)?;
     Ok(match buffer.as_slice_ptr().filter(|memory| !memory.is_empty()) {
@@ -87,28 +90,20 @@ fn borrow_memory(object: &Bound<'_, PyAny>) -> PyResult<Bytes> {
     })
 }
 
-/// Returns bytes that stay the same after the call: `bytes` are shared, and other buffers copied.
-pub fn extract_checkpoint(data: &Bound<'_, PyAny>) -> PyResult<Bytes> {
-    let limit = tuplelog::limits::MAX_CHECKPOINT_BYTES;
-    let bytes = import_helper!(data.py(), "copy_checkpoint").call1((data, limit))?;
-    Ok(share_memory(data.py(), bytes.extract::<PyBackedBytes>()?))
+pub fn extract_value(object: &Bound<'_, PyAny>) -> PyResult<Value> {
+    extract_field(object, MAX_TUPLE_BYTES as u64)
 }
 
-pub fn extract_value(object: &Bound<'_, PyAny>) -> PyResult<Value> {
+/// Copies nothing that is longer than `limit_bytes`.
+pub fn extract_field(object: &Bound<'_, PyAny>, limit_bytes: u64) -> PyResult<Value> {
     if let Some(value) = extract_builtin(object)? {
         if !is_exact_builtin(object) {
             import_helper!(object.py(), "check_attributes").call1((object,))?;
         }
         return Ok(value);
     }
-    let reduced = import_helper!(object.py(), "reduce_field").call1((object,))?;
+    let reduced = import_helper!(object.py(), "reduce_field").call1((object, limit_bytes))?;
     extract_builtin(&reduced)?.map_or_else(|| extract_array(&reduced), Ok)
-}
-
-/// Like [`extract_value`], but a NumPy scalar keeps its dtype.
-pub fn extract_variable(object: &Bound<'_, PyAny>) -> PyResult<Value> {
-    let parts = import_helper!(object.py(), "reduce_numpy_scalar").call1((object,))?;
-    if parts.is_none() { extract_value(object) } else { extract_array(&parts) }
 }
 
 fn is_exact_builtin(object: &Bound<'_, PyAny>) -> bool {
@@ -136,15 +131,21 @@ fn extract_builtin(object: &Bound<'_, PyAny>) -> PyResult<Option<Value>> {
     }))
 }
 
-fn extract_array(parts: &Bound<'_, PyAny>) -> PyResult<Value> {
-    let (dtype, is_column_major, shape, memory): (String, bool, Vec<u64>, Bound<'_, PyAny>) =
-        parts.extract()?;
+/// `description` is the result of `describe_array`.
+pub fn extract_layout(description: &Bound<'_, PyAny>) -> PyResult<ArrayLayout> {
+    let (dtype, is_column_major, shape): (String, bool, Vec<u64>) = description.extract()?;
     let entry = DTYPE_NAMES.iter().find(|(_, name)| *name == dtype);
     let (element_type, _) = entry.ok_or_else(|| {
         PyTypeError::new_err(format!("an array of dtype {dtype} is not a field; use astype"))
     })?;
     let order = if is_column_major { Order::ColumnMajor } else { Order::RowMajor };
-    let array = Array::new(*element_type, order, shape, borrow_memory(&memory)?);
+    Ok(ArrayLayout { element_type: *element_type, order, shape, view: None })
+}
+
+fn extract_array(parts: &Bound<'_, PyAny>) -> PyResult<Value> {
+    let (description, memory): (Bound<'_, PyAny>, Bound<'_, PyAny>) = parts.extract()?;
+    let ArrayLayout { element_type, order, shape, .. } = extract_layout(&description)?;
+    let array = Array::new(element_type, order, shape, borrow_memory(&memory)?);
     array.map(Value::Array).map_err(|error| PyValueError::new_err(error.to_string()))
 }
 
@@ -192,14 +193,14 @@ fn extract_fields<T>(
     object: &Bound<'_, PyAny>,
     extract: fn(&Bound<'_, PyAny>) -> PyResult<T>,
 ) -> PyResult<Vec<T>> {
-    let extract_field = |(index, field)| {
+    let extract_item = |(index, field)| {
         extract(&field)
             .map_err(|error| add_context(object.py(), error, format_args!("field {index}")))
     };
     if let Ok(fields) = object.cast::<PyTuple>() {
-        fields.iter().enumerate().map(extract_field).collect()
+        fields.iter().enumerate().map(extract_item).collect()
     } else if let Ok(fields) = object.cast::<PyList>() {
-        fields.iter().enumerate().map(extract_field).collect()
+        fields.iter().enumerate().map(extract_item).collect()
     } else {
         let type_name = object.get_type().name()?;
         Err(PyTypeError::new_err(format!(
@@ -209,7 +210,12 @@ fn extract_fields<T>(
 }
 
 pub fn extract_tuple(object: &Bound<'_, PyAny>) -> PyResult<Tuple> {
-    extract_fields(object, extract_value).map(Tuple)
+    let tuple = Tuple(extract_fields(object, extract_value)?);
+    // The call checks it too, but `copy_arrays` may come first.
+    if tuple.0.iter().map(Value::content_length).sum::<usize>() > MAX_TUPLE_BYTES {
+        tuple.validate().map_err(|error| PyValueError::new_err(error.to_string()))?;
+    }
+    Ok(tuple)
 }
 
 pub fn extract_template(object: &Bound<'_, PyAny>) -> PyResult<Template> {

@@ -3,12 +3,12 @@
 //! It has no protocol logic, and depends on the `tuplelog` crate alone.
 
 mod blocking;
+mod checkpoints;
 mod errors;
 mod fields;
 mod group;
 mod process;
 mod stdio;
-mod variables;
 mod warnings;
 
 use pyo3::prelude::*;

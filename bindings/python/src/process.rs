@@ -5,23 +5,24 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use pyo3::exceptions::{PyRuntimeError, PyTypeError, PyValueError};
+use pyo3::exceptions::{PyRuntimeError, PySystemExit, PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyDict, PyMapping, PyString, PyTuple};
+use pyo3::types::{PyBytes, PyDict, PyString, PyTuple};
 use tuplelog::{Bytes, OpenOptions, Reduction, Template, Tuple, Value};
 
 use crate::blocking::{check_interrupt, run_blocking, run_without_gil};
+use crate::checkpoints::{convert_variables, extract_checkpoint};
 use crate::errors::{convert_error, create_exception};
 use crate::fields::{
-    BorrowsArrays, convert_tuple, convert_value, extract_checkpoint, extract_each,
-    extract_template, extract_tuple, extract_value,
+    BorrowsArrays, convert_tuple, convert_value, extract_each, extract_template, extract_tuple,
+    extract_value,
 };
 use crate::group::{Group, convert_rank};
 use crate::stdio::flush_standard_streams;
-use crate::variables::{convert_variables, extract_variables};
 
 type Object<'py> = Bound<'py, PyAny>;
 type OptionalTuple<'py> = PyResult<Option<Bound<'py, PyTuple>>>;
+type Extremum = tuplelog::Result<(Value, Value)>;
 type Tuples<'py> = PyResult<Vec<Bound<'py, PyTuple>>>;
 
 /// Open the process `name` in `space`, and fence its earlier incarnations.
@@ -143,6 +144,26 @@ impl Process {
                 self.lock_process(py)?.default_group().map_err(|error| convert_error(py, &error))
             }
         }
+    }
+
+    fn prepare_checkpoint(&self, data: &Object<'_>) -> PyResult<Bytes> {
+        let py = data.py();
+        flush_standard_streams(py)?;
+        extract_checkpoint(data, || {
+            self.run_call(py, |process| Ok(process.create_checkpoint_buffer()))
+        })
+    }
+
+    fn locate_extremum<'py>(
+        &self,
+        value: &Object<'py>,
+        group: Option<&Group>,
+        call: fn(&mut tuplelog::Process, Value, Option<&tuplelog::Group>) -> Extremum,
+    ) -> PyResult<(Object<'py>, Object<'py>)> {
+        let (py, value) = (value.py(), extract_value(value)?);
+        let group = self.resolve_group(py, group)?;
+        let (value, rank) = self.run_call(py, |process| call(process, value, Some(&group)))?;
+        Ok((convert_value(py, &value)?, convert_value(py, &rank)?))
     }
 
     fn run_selection<'py>(
@@ -276,13 +297,60 @@ impl Process {
         group: Option<&Group>,
     ) -> PyResult<Object<'py>> {
         let (py, value) = (value.py(), extract_value(value)?);
-        let operation =
-            operation.parse::<Reduction>().map_err(|error| convert_error(py, &error.into()))?;
-        let group = self.resolve_group(py, group)?;
+        let (operation, group) = (convert_operation(operation)?, self.resolve_group(py, group)?);
         convert_value(
             py,
             &self.run_call(py, |process| process.allreduce(value, operation, Some(&group)))?,
         )
+    }
+
+    /// Like `allreduce`, but members other than rank `root` get None.
+    #[pyo3(signature = (value, operation="sum", root=0, group=None))]
+    fn reduce<'py>(
+        &self,
+        value: &Object<'py>,
+        operation: &str,
+        root: i128,
+        group: Option<&Group>,
+    ) -> PyResult<Option<Object<'py>>> {
+        let (py, value, operation) =
+            (value.py(), extract_value(value)?, convert_operation(operation)?);
+        let (root, group) = (convert_rank("root", root)?, self.resolve_group(py, group)?);
+        let result =
+            self.run_call(py, |process| process.reduce(value, operation, root, Some(&group)))?;
+        result.map(|value| convert_value(py, &value)).transpose()
+    }
+
+    /// Return the least value of all members and the lowest rank that has it, element by element.
+    #[pyo3(signature = (value, group=None))]
+    fn minloc<'py>(
+        &self,
+        value: &Object<'py>,
+        group: Option<&Group>,
+    ) -> PyResult<(Object<'py>, Object<'py>)> {
+        self.locate_extremum(value, group, |process, value, group| process.minloc(value, group))
+    }
+
+    /// Like `minloc`, for the greatest value.
+    #[pyo3(signature = (value, group=None))]
+    fn maxloc<'py>(
+        &self,
+        value: &Object<'py>,
+        group: Option<&Group>,
+    ) -> PyResult<(Object<'py>, Object<'py>)> {
+        self.locate_extremum(value, group, |process, value, group| process.maxloc(value, group))
+    }
+
+    /// Send `values[rank]` to each rank, and return what each rank has sent to this member.
+    #[pyo3(signature = (values, group=None))]
+    fn alltoall<'py>(
+        &self,
+        values: &Object<'py>,
+        group: Option<&Group>,
+    ) -> PyResult<Vec<Object<'py>>> {
+        let (py, values) = (values.py(), extract_each(values, extract_value)?);
+        let group = self.resolve_group(py, group)?;
+        convert_values(py, &self.run_call(py, |process| process.alltoall(values, Some(&group)))?)
     }
 
     /// Return the values of all members in rank order to rank `root`, and None to the others.
@@ -371,11 +439,7 @@ impl Process {
     #[pyo3(signature = (data, wait=false))]
     fn checkpoint(&self, data: &Object<'_>, wait: bool) -> PyResult<()> {
         let py = data.py();
-        let data = match data.cast::<PyMapping>() {
-            Ok(variables) => extract_variables(variables)?,
-            Err(_) => extract_checkpoint(data)?,
-        };
-        flush_standard_streams(py)?;
+        let data = self.prepare_checkpoint(data)?;
         self.run_call(py, |process| {
             if wait { process.checkpoint_and_wait(data) } else { process.checkpoint(data) }
         })
@@ -394,7 +458,7 @@ impl Process {
         })
     }
 
-    /// The last committed checkpoint of an earlier incarnation, or None.
+    /// The newest surviving checkpoint of an earlier incarnation, or None.
     #[getter]
     fn restored_checkpoint(&self, py: Python<'_>) -> Option<&Py<PyBytes>> {
         let data = self.checkpoint.as_ref()?;
@@ -406,6 +470,12 @@ impl Process {
         self.checkpoint.as_ref().map(|data| convert_variables(py, data)).transpose()
     }
 
+    /// A path for a restart file that no other handle uses. Calls must not depend on it.
+    #[getter]
+    fn restart_path(&self, py: Python<'_>) -> PyResult<PathBuf> {
+        self.run_call(py, |process| process.restart_path())
+    }
+
     /// Replace the file `path` with the restored checkpoint, and return whether there is one.
     fn restore_file(&self, py: Python<'_>, path: PathBuf) -> PyResult<bool> {
         self.run_call(py, |process| process.restore_file(path))
@@ -414,6 +484,25 @@ impl Process {
     /// Return whether to call `checkpoint` now. The answer must decide nothing else.
     fn is_checkpoint_due(&self, py: Python<'_>) -> PyResult<bool> {
         Ok(self.lock_process(py)?.is_checkpoint_due())
+    }
+
+    /// Return whether the job is being suspended. The answer is logged, so calls may depend on it.
+    fn is_suspend_requested(&self, py: Python<'_>) -> PyResult<bool> {
+        self.run_call(py, tuplelog::Process::is_suspend_requested)
+    }
+
+    /// Commit `data` as `checkpoint` does, and raise SystemExit(0) without finishing the process.
+    fn suspend(&self, data: &Object<'_>) -> PyResult<()> {
+        let (py, data) = (data.py(), self.prepare_checkpoint(data)?);
+        self.run_call(py, |process| process.suspend(data))?;
+        Err(PySystemExit::new_err(0))
+    }
+
+    /// Like `suspend`, with the contents of the file `path`, which the program has closed.
+    fn suspend_file(&self, py: Python<'_>, path: PathBuf) -> PyResult<()> {
+        flush_standard_streams(py)?;
+        self.run_call(py, |process| process.suspend_file(path))?;
+        Err(PySystemExit::new_err(0))
     }
 
     /// End the logical process, and free its log. Its name cannot be opened again.
@@ -444,7 +533,7 @@ impl Process {
         Ok(self.lock_process(py)?.is_replaying())
     }
 
-    /// The sequence number of the last completed call.
+    /// The sequence number of the last completed call. An exchange completes in `wait_exchange`.
     #[getter]
     fn sequence(&self, py: Python<'_>) -> PyResult<u64> {
         Ok(self.lock_process(py)?.sequence().0)
@@ -475,6 +564,10 @@ impl Process {
 
 fn convert_values<'py>(py: Python<'py>, values: &[Value]) -> PyResult<Vec<Object<'py>>> {
     values.iter().map(|value| convert_value(py, value)).collect()
+}
+
+fn convert_operation(name: &str) -> PyResult<Reduction> {
+    name.parse::<Reduction>().map_err(|error| PyValueError::new_err(error.to_string()))
 }
 
 fn convert_seconds(parameter: &str, seconds: f64) -> PyResult<Duration> {

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import json
 import subprocess
 import tempfile
 import uuid
@@ -21,11 +22,23 @@ def run_command(*arguments: str | Path) -> str:
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
+def run_job(cluster: Path, space: str, *arguments: str | Path) -> str:
+    """Run `tuplelog run` with `arguments`, and return its standard output."""
+    return run_command("run", "--cluster", cluster, "--space", space, *arguments)
+
+
+def find_job(cluster: Path, space: str) -> str:
+    """Return the id of the last job in `space`."""
+    jobs = json.loads(run_command("job", "list", "--cluster", cluster, "--json"))
+    return str(max(job["id"] for job in jobs if job["space"] == space))
+
+
 @contextlib.contextmanager
-def start_cluster(server_count: int) -> Iterator[Path]:
+def start_cluster(server_count: int, agent_count: int = 0) -> Iterator[Path]:
     """Yield the cluster file of a new cluster, and remove the cluster afterwards."""
     with tempfile.TemporaryDirectory(prefix="tuplelog-pytest-") as directory:
-        run_command("local", "start", "--dir", directory, "--servers", str(server_count))
+        counts = ["--servers", str(server_count), "--agents", str(agent_count)]
+        run_command("local", "start", "--dir", directory, *counts)
         try:
             yield Path(directory, "client.toml")
         finally:
@@ -35,6 +48,13 @@ def start_cluster(server_count: int) -> Iterator[Path]:
 @pytest.fixture(scope="session")
 def cluster() -> Iterator[Path]:
     with start_cluster(3) as cluster_file:
+        yield cluster_file
+
+
+@pytest.fixture(scope="session")
+def job_cluster() -> Iterator[Path]:
+    """A cluster with an agent, for `tuplelog run`."""
+    with start_cluster(1, agent_count=1) as cluster_file:
         yield cluster_file
 
 

@@ -1,6 +1,9 @@
 """Checkpoints of named variables and of files."""
 
+import contextlib
+import os
 import pickle
+import stat
 import subprocess
 import sys
 from pathlib import Path
@@ -8,8 +11,9 @@ from typing import Any
 
 import numpy
 import pytest
-from conftest import Opener
+from conftest import Opener, find_job, run_command, run_job
 
+import tuplelog
 from tuplelog import Process
 
 
@@ -75,3 +79,149 @@ def test_restart_file_that_is_truncated_at_sigkill_is_restored(
     with open_process("worker") as process:
         assert process.restore_file(tmp_path / "restart.nc")
     assert [path.read_bytes() for path in tmp_path.iterdir()] == [b"state" * 1_000_000]
+
+
+def run_worker(cluster: Path, space: str, program: str, **environment: str) -> str:
+    """Run `program` with `process` open as "worker", and return all its output."""
+    prologue = "import os, sys, numpy, tuplelog; process = tuplelog.open(*sys.argv[1:])\n"
+    command = [sys.executable, "-c", prologue + program, str(cluster), space, "worker"]
+    result = subprocess.run(
+        command, env=os.environ | environment, capture_output=True, text=True, check=False
+    )
+    return result.stdout + result.stderr
+
+
+@pytest.mark.parametrize("is_private", [False, True])
+def test_replay_cannot_replace_the_restart_file_of_the_live_worker(
+    cluster: Path, space: str, process: Process, tmp_path: Path, is_private: bool
+) -> None:
+    path = process.restart_path if is_private else tmp_path / "restart.nc"
+    path.write_text("step 2")
+    process.checkpoint_file(path, wait=True)
+    path.write_text("step 4")
+
+    replay_path = "process.restart_path" if is_private else repr(str(path))
+    program = f"process.restore_file({replay_path}); print(open({replay_path}).read())"
+    output = run_worker(cluster, space, program, TUPLELOG_READ_ONLY_REPLAY="1")
+    process.checkpoint_file(path, wait=True)
+
+    with tuplelog.open(cluster, space, "worker") as successor:
+        assert successor.restored_checkpoint == b"step 4"
+    assert ("step 2" if is_private else "another handle uses it") in output
+
+
+def test_fenced_handle_cannot_restore_over_its_successor(
+    process: Process, open_process: Opener, tmp_path: Path
+) -> None:
+    process.checkpoint(b"old", wait=True)
+    path, fenced = tmp_path / "restart.nc", open_process("worker")
+    with contextlib.closing(fenced):
+        assert fenced.restore_file(path)
+        with open_process("worker") as successor:
+            assert successor.restore_file(path)
+            path.write_text("new")
+            with pytest.raises(ValueError, match="another handle uses it"):
+                fenced.restore_file(path)
+    assert path.read_text() == "new"
+
+
+def test_restore_keeps_links_and_permissions(
+    process: Process, open_process: Opener, tmp_path: Path
+) -> None:
+    process.checkpoint(b"state", wait=True)
+    link, target = tmp_path / "link", tmp_path / "target"
+    link.symlink_to("target")
+    with open_process("worker") as successor:
+        for mode in [0o600, 0o640]:
+            assert successor.restore_file(link)
+            assert (link.is_symlink(), target.read_text()) == (True, "state")
+            assert stat.S_IMODE(target.stat().st_mode) == mode
+            target.chmod(0o640)
+
+
+def test_private_directory_of_a_killed_worker_is_deleted_by_the_next(
+    cluster: Path, space: str, tmp_path: Path
+) -> None:
+    program = "process.restart_path.write_text('state')\n"
+    run_worker(cluster, space, program + "os.kill(os.getpid(), 9)", TMPDIR=str(tmp_path))
+    assert len(list(tmp_path.glob("*/restart"))) == 1
+    run_worker(cluster, space, program + "process.finish()", TMPDIR=str(tmp_path))
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_file_that_is_open_for_writing_is_refused(process: Process, tmp_path: Path) -> None:
+    path = tmp_path / "restart.nc"
+    with path.open("wb") as file:
+        file.write(b"buffered")
+        with pytest.raises(ValueError, match="open for writing"):
+            process.checkpoint_file(path)
+        writer = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file)
+    with writer, pytest.raises(ValueError, match="open for writing"):
+        process.checkpoint_file(path)
+    with path.open("rb"):
+        process.checkpoint_file(path, wait=True)
+
+
+def test_views_of_one_array_share_their_memory_after_a_restore(
+    process: Process, open_process: Opener
+) -> None:
+    grid = numpy.zeros((4, 4))
+    process.checkpoint({"interior": grid[1:-1, 1:-1], "grid": grid, "copy": grid.copy()}, wait=True)
+    restored = open_process("worker").restore_variables()
+    assert restored is not None
+    restored["interior"] += 1
+    assert (restored["grid"].sum(), restored["grid"][1, 1], restored["copy"].sum()) == (4, 1, 0)
+
+
+def test_strided_buffer_is_stored_in_row_major_order(
+    process: Process, open_process: Opener
+) -> None:
+    array = numpy.arange(300_000).reshape(500, 600).T[::2]
+    process.checkpoint(array, wait=True)
+    assert open_process("worker").restored_checkpoint == array.tobytes()
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "start_exchange([('halo', array[: 1 << 30])], [])",
+        "start_exchange([('halo', array[::2])], [])",
+        "checkpoint({'u': array[: 3 << 30], 'v': array[3 << 30 :]})",
+        "checkpoint({'u': array[::-1]})",
+    ],
+)
+def test_oversize_argument_is_refused_before_it_is_copied(
+    cluster: Path, space: str, call: str
+) -> None:
+    program = f"""if True:
+        import resource
+        array = numpy.zeros(5 << 30, "u1")
+        length = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+        resource.setrlimit(resource.RLIMIT_AS, (length + (512 << 20),) * 2)
+        process.{call}
+    """
+    assert "; the limit is" in run_worker(cluster, space, program)
+
+
+def test_cooperative_stop_exits_without_finishing(job_cluster: Path, space: str) -> None:
+    program = """if True:
+        import time, tuplelog
+        with tuplelog.open() as process:
+            print("restored", process.restore_variables())
+            if not process.restored_checkpoint:
+                process.put(("started",))
+                while not process.is_suspend_requested():
+                    time.sleep(0.05)
+                process.suspend({"step": 7})
+                print("suspend returned")
+    """
+    run_job(job_cluster, space, "--detach", "--", sys.executable, "-c", program)
+    with tuplelog.open(job_cluster, space, "observer") as observer:
+        assert observer.take(("started",), timeout=60)
+    job = ["--cluster", str(job_cluster), find_job(job_cluster, space)]
+    run_command("job", "suspend", *job)
+    run_command("job", "resume", *job)
+    run_command("job", "attach", *job)
+    output = run_command("job", "logs", *job)
+    assert "restored {'step': 7}" in output
+    assert "suspend returned" not in output

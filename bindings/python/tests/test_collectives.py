@@ -1,14 +1,17 @@
 """Collectives and the exchange in two phases."""
 
 import contextlib
+import subprocess
 import sys
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import numpy
 import pytest
-from conftest import Opener, run_command
+from conftest import Opener, find_job, run_command, run_job
 
 import tuplelog
 from tuplelog import ANY, Group, Process
@@ -58,17 +61,122 @@ def run_group(open_process: Opener, size: int, program: Callable[[Process, Group
         list(executor.map(run_member, range(size)))
 
 
-def test_killed_members_resume_from_different_steps_and_leave_no_tuple(tmp_path: Path) -> None:
-    cluster = tmp_path / "client.toml"
-    run_command("local", "start", "--dir", tmp_path, "--servers", "1", "--agents", "1")
-    try:
-        options = ["--cluster", str(cluster), "--space", "test", "-n", "8"]
-        output = run_command("run", *options, "--", sys.executable, "-c", KILLED_WORKER)
-        assert output.count("finished in incarnation 2") == 8, output
-        with tuplelog.open(cluster, "test", "observer") as observer:
-            assert observer.read_all(ANY_MESSAGE) == []
-    finally:
-        run_command("local", "stop", "--dir", tmp_path)
+def test_killed_members_resume_from_different_steps_and_leave_no_tuple(
+    job_cluster: Path, space: str
+) -> None:
+    output = run_job(job_cluster, space, "-n", "8", "--", sys.executable, "-c", KILLED_WORKER)
+    assert output.count("finished in incarnation 2") == 8, output
+    with tuplelog.open(job_cluster, space, "observer") as observer:
+        assert observer.read_all(ANY_MESSAGE) == []
+
+
+def test_job_gets_no_message_of_a_cancelled_job(job_cluster: Path, space: str) -> None:
+    program = """if True:
+        import sys, tuplelog
+        with tuplelog.open() as process:
+            operand = int(sys.argv[1])
+            if (operand, process.rank) == (100, 3):
+                process.take(("never",))
+            group = tuplelog.Group("ocean", process.rank, 4)
+            print("sums", [process.allreduce(operand + step, "sum", group) for step in range(3)])
+    """
+    command = ["-n", "4", "--", sys.executable, "-c", program]
+    run_job(job_cluster, space, "--name", "first", "--detach", *command, "100")
+    with tuplelog.open(job_cluster, space, "observer") as observer:
+        for sender in range(3):
+            assert observer.read((ANY, ANY, 3, sender, *ANY_MESSAGE[4:]), timeout=60)
+    run_command("job", "cancel", "--cluster", job_cluster, find_job(job_cluster, space))
+
+    output = run_job(job_cluster, space, "--name", "second", *command, "1")
+
+    assert output.count("sums [4, 8, 12]") == 4, output
+
+
+def test_group_with_a_leading_slash_includes_processes_outside_the_job(
+    job_cluster: Path, space: str
+) -> None:
+    program = """if True:
+        import tuplelog
+        with tuplelog.open() as process:
+            process.broadcast("value", 0, tuplelog.Group("/coupler", 0, 2))
+    """
+    run_job(job_cluster, space, "--", sys.executable, "-c", program)
+    with tuplelog.open(job_cluster, space, "observer") as observer:
+        assert observer.broadcast(None, 0, Group("/coupler", 1, 2)) == "value"
+
+
+@pytest.mark.parametrize(
+    "wrong_call",
+    ["allreduce(numpy.ones(4))", "allreduce(numpy.ones(9000))", "allreduce(cells, 'max')"],
+)
+def test_job_with_a_mismatched_collective_resumes_with_a_corrected_program(
+    job_cluster: Path, space: str, tmp_path: Path, wrong_call: str
+) -> None:
+    program = """if True:
+        import os, numpy, tuplelog
+        with tuplelog.open() as process:
+            cells = numpy.ones(3)
+            for step in range(3):
+                cells = process.{} if (step, process.rank) == (1, 2) else process.allreduce(cells)
+            # The next incarnation must skip the failed attempt too.
+            if process.record(os.getpid()) == os.getpid():
+                os.kill(os.getpid(), 9)
+            print("cells", cells.tolist())
+    """
+    path = tmp_path / "model.py"
+    path.write_text(program.format(wrong_call))
+    with pytest.raises(subprocess.CalledProcessError) as failure:
+        run_job(job_cluster, space, "-n", "3", "--", sys.executable, path)
+    assert "CollectiveError" in failure.value.stdout
+    path.write_text(program.format("allreduce(cells)"))
+
+    job = find_job(job_cluster, space)
+    run_command("job", "resume", "--cluster", job_cluster, job)
+    output = run_command("job", "attach", "--cluster", job_cluster, job)
+
+    assert output.count("cells [27.0, 27.0, 27.0]") == 3, output
+
+
+def test_operands_of_different_types_and_orders_are_combined(open_process: Opener) -> None:
+    def reduce_operands(process: Process, group: Group) -> None:
+        cells = [0.25, 0.5][: group.rank]
+        assert process.allreduce(sum(cells), "sum", group) == 1.0
+        grid = numpy.arange(12_000, dtype="f4").reshape(3, 4000)
+        operands: list[Any] = [0, grid, numpy.asfortranarray(grid)]
+        total = process.allreduce(operands[group.rank], "sum", group)
+        assert (total.dtype, total.tolist()) == (grid.dtype, (2 * grid).tolist())
+
+    run_group(open_process, 3, reduce_operands)
+
+
+def test_alltoall_reduce_and_located_extrema(open_process: Opener) -> None:
+    def run_collectives(process: Process, group: Group) -> None:
+        rank = group.rank
+        received = process.alltoall([10 * rank + recipient for recipient in range(3)], group)
+        assert received == [rank, 10 + rank, 20 + rank]
+        assert process.reduce(rank + 1, "product", 1, group) == (6 if rank == 1 else None)
+        assert process.minloc([2.5, 1.5, 1.5][rank], group) == (1.5, 1)
+        values, ranks = process.maxloc(numpy.array([rank, -rank]), group)
+        assert (values.tolist(), ranks.tolist()) == ([2, 0], [2, 0])
+
+    run_group(open_process, 3, run_collectives)
+
+
+def test_sequence_does_not_tell_whether_an_exchange_has_completed(
+    process: Process, open_process: Opener
+) -> None:
+    process.put(("first",))
+    process.start_exchange([("halo", 1)], [("halo", int)])
+    assert process.wait_exchange() == [("halo", 1)]
+    process.put(("last",))
+    # A replay completes the exchange at once.
+    with contextlib.closing(open_process("worker")) as successor:
+        successor.put(("first",))
+        successor.start_exchange([("halo", 1)], [("halo", int)])
+        time.sleep(0.2)
+        assert successor.sequence == 1
+        successor.wait_exchange()
+        assert successor.sequence == 2
 
 
 def test_allreduce_through_a_leader_keeps_dtype_and_order(open_process: Opener) -> None:

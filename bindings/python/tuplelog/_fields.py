@@ -4,7 +4,6 @@ NumPy is imported only when a field is not of a built-in type, so that other wor
 """
 
 import enum
-import sys
 from typing import Any, Final
 
 from tuplelog._self_contained import check_attributes, view_buffer
@@ -26,10 +25,11 @@ ANY: Final = Wildcard.ANY
 """In a template, matches a field of any type."""
 
 
-def reduce_field(value: object) -> object:
-    """Return `value` as a built-in field, or as (dtype, is_column_major, shape, bytes view)."""
+def reduce_field(value: object, limit_bytes: int) -> object:
+    """Return `value` as a built-in field, or as the description and a bytes view of an array."""
     if isinstance(value, bytearray | memoryview):
         with view_buffer(value) as view:
+            check_length("the value", view.nbytes, limit_bytes)
             return view.tobytes()
     if isinstance(value, type | Wildcard):
         raise TypeError(f"{value!r} is a wildcard; it is allowed only in a template")
@@ -37,7 +37,11 @@ def reduce_field(value: object) -> object:
     import numpy
 
     if isinstance(value, numpy.ndarray):
-        return _reduce_array(value)
+        _, is_column_major, _ = description = describe_array(value)
+        check_length("the array", value.nbytes, limit_bytes)
+        # This copies only an array that is strided or big-endian.
+        elements = numpy.asarray(value, value.dtype.newbyteorder("<"))
+        return description, elements.ravel("F" if is_column_major else "C").view("u1")
     if isinstance(value, numpy.generic) and value.dtype.kind in "biuf" and value.itemsize <= 8:
         return value.item()
     raise TypeError(
@@ -46,16 +50,14 @@ def reduce_field(value: object) -> object:
     )
 
 
-def reduce_numpy_scalar(value: Any) -> object:
-    """Return a numeric NumPy scalar as a column-major 0-d array, and anything else as None."""
-    numpy = sys.modules.get("numpy")
-    if not (numpy and isinstance(value, numpy.generic) and value.dtype.kind in "biufc"):
-        return None
-    dtype, _, shape, memory = _reduce_array(numpy.asarray(value))
-    return dtype, True, shape, memory
+def check_length(subject: str, length: int, limit_bytes: int) -> None:
+    """Raise ValueError if `length` exceeds the limit. It precedes a copy, which might not fit."""
+    if length > limit_bytes:
+        raise ValueError(f"{subject} is {length} bytes; the limit is {limit_bytes}; split it")
 
 
-def _reduce_array(array: Any) -> tuple[str, bool, tuple[int, ...], object]:
+def describe_array(array: Any) -> tuple[str, bool, tuple[int, ...]]:
+    """Return (dtype, is_column_major, shape). Raise TypeError unless `array` can be a field."""
     import numpy
 
     if type(array) is not numpy.ndarray:
@@ -64,9 +66,7 @@ def _reduce_array(array: Any) -> tuple[str, bool, tuple[int, ...], object]:
     if dtype.kind not in "biufc" or dtype.num not in _BUILTIN_DTYPE_NUMBERS:
         raise TypeError(f"an array of dtype {dtype} is not a field; use astype")
     is_column_major = array.flags.f_contiguous and not array.flags.c_contiguous
-    # This copies only an array that is strided or big-endian.
-    elements = numpy.asarray(array, dtype.newbyteorder("<")).ravel("F" if is_column_major else "C")
-    return f"{dtype.kind}{dtype.itemsize}", is_column_major, array.shape, elements.view("u1")
+    return f"{dtype.kind}{dtype.itemsize}", is_column_major, array.shape
 
 
 def check_array_wildcard(wildcard: type) -> None:
@@ -78,13 +78,3 @@ def check_array_wildcard(wildcard: type) -> None:
             f"{wildcard!r} is not a wildcard; "
             "use int, float, bool, str, bytes, numpy.ndarray or tuplelog.ANY"
         )
-
-
-def copy_checkpoint(data: Any, limit_bytes: int) -> bytes:
-    """Return the contents of the buffer `data`, which the program may modify after the call."""
-    with view_buffer(data) as view:
-        if view.nbytes > limit_bytes:
-            raise ValueError(
-                f"checkpoint is {view.nbytes} bytes; the limit is {limit_bytes}; split it"
-            )
-        return data if isinstance(data, bytes) else view.tobytes()

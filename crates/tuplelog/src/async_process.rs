@@ -1,18 +1,21 @@
 //! The async handle. Its calls are in `calls.rs`.
 
 use std::fmt;
+use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use bytes::Bytes;
-use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId};
-use tuplelog_session::{Call, CallOutput, Durability, Session, SessionOptions};
+use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId, Sequence};
+use tuplelog_session::{Call, CallOutput, Durability, OpenMode, Session, SessionOptions};
 use tuplelog_transport::Dialer;
 
-use crate::collectives::{Member, check_take_templates};
+use crate::collectives::check_take_templates;
 use crate::fork::ProcessLocal;
 use crate::options::{GroupPosition, WorkerEnvironment};
+use crate::restart_file::{RestartFiles, read_restart_file};
 use crate::session_driver::{Progress, SessionDriver};
-use crate::{ArgumentError, CheckpointBuffer, Error, Group, Result};
+use crate::{ArgumentError, CheckpointBuffer, Error, Result};
 
 /// One incarnation of a logical process, for tokio. [`OpenOptions::open_async`] returns it.
 ///
@@ -30,8 +33,10 @@ use crate::{ArgumentError, CheckpointBuffer, Error, Group, Result};
 pub struct AsyncProcess {
     driver: ProcessLocal<SessionDriver>,
     pub(crate) identity: Identity,
-    /// From `start_exchange` to `wait_exchange`, however early the call completes.
-    pub(crate) is_exchange_started: bool,
+    /// The sequence number at `start_exchange`, until `wait_exchange`, however early the call
+    /// completes.
+    pub(crate) exchange_start: Option<Sequence>,
+    restart_files: ProcessLocal<Mutex<RestartFiles>>,
 }
 
 /// What is fixed once the process is open.
@@ -61,6 +66,7 @@ impl AsyncProcess {
         WorkerEnvironment { group_position, agent_socket }: WorkerEnvironment,
     ) -> Result<Self> {
         let (space, name) = (options.space.clone(), options.name.clone());
+        let is_writable = options.mode != OpenMode::ReadOnlyReplay && options.standby.is_none();
         let driver =
             SessionDriver::start(dialer, agent_socket, Session::new(options, Instant::now())?);
         let restored_checkpoint =
@@ -71,7 +77,13 @@ impl AsyncProcess {
         };
         let identity =
             Identity { space, name, id, incarnation, group_position, restored_checkpoint };
-        Ok(Self { driver: ProcessLocal::new(driver), identity, is_exchange_started: false })
+        let restart_files = RestartFiles::new(is_writable.then_some((id, incarnation)));
+        Ok(Self {
+            driver: ProcessLocal::new(driver),
+            identity,
+            exchange_start: None,
+            restart_files: ProcessLocal::new(Mutex::new(restart_files)),
+        })
     }
 
     /// Drops the handle, once the shards have confirmed that an interrupted or failed take can no
@@ -104,17 +116,18 @@ impl AsyncProcess {
         self.check_no_exchange()?;
         check_take_templates(&call)?;
         let start = |session: &mut Session| {
+            let sequence = session.sequence();
             session.start_call(Instant::now(), call)?;
             session.set_computing(Instant::now(), true);
-            Ok(())
+            Ok(sequence)
         };
-        self.driver.get()?.run(start, |_, _| Some(())).await?;
-        self.is_exchange_started = true;
+        let sequence = self.driver.get()?.run(start, |&sequence, _| Some(sequence)).await?;
+        self.exchange_start = Some(sequence);
         Ok(())
     }
 
     pub(crate) async fn wait_for_overlapped_call(&mut self) -> Result<CallOutput> {
-        let is_started = std::mem::take(&mut self.is_exchange_started);
+        let is_started = self.exchange_start.take().is_some();
         let start = |session: &mut Session| {
             if !is_started {
                 let message = "no exchange is in progress; call start_exchange first";
@@ -129,17 +142,24 @@ impl AsyncProcess {
 
     /// The session would refuse a call only until the exchange completes, which is not deterministic.
     fn check_no_exchange(&self) -> Result<()> {
-        if self.is_exchange_started {
+        if self.exchange_start.is_some() {
             let message = "an exchange is in progress; call wait_exchange first";
             return Err(ArgumentError::Other(message.into()).into());
         }
         Ok(())
     }
 
-    /// Prepares a collective over `group`, or else over the group of the process in its job.
-    pub(crate) fn join_group(&mut self, group: Option<&Group>) -> Result<Member<'_, Self>> {
-        let group = group.cloned().map_or_else(|| Group::from_job(self), Ok)?;
-        Ok(Member { space: self, group })
+    pub(crate) fn lock_restart_files(&self) -> Result<MutexGuard<'_, RestartFiles>> {
+        Ok(self.restart_files.get()?.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    /// Reads `path` on another thread, so that the session renews its lease meanwhile.
+    pub(crate) async fn read_restart_file(&mut self, path: PathBuf) -> Result<CheckpointBuffer> {
+        self.check_no_exchange()?;
+        self.lock_restart_files()?.claim_path(&path)?;
+        let mut buffer = self.reuse_checkpoint_buffer();
+        let read_file = move || read_restart_file(&path, &mut buffer).map(|()| buffer);
+        tokio::task::spawn_blocking(read_file).await.expect("reading does not panic")
     }
 
     pub(crate) fn fail_session(&mut self, error: Error) {

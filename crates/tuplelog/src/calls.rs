@@ -9,8 +9,7 @@ use tuplelog_protocol::tuple::{Template, Tuple};
 use tuplelog_protocol::value::Value;
 use tuplelog_session::{Call, CallOutput, Durability, RecoveryStatistics, Session};
 
-use crate::restart_file::{read_restart_file, write_restart_file};
-use crate::{AsyncProcess, Group, Process, Reduction, Result, Variables};
+use crate::{AsyncProcess, CheckpointBuilder, Group, Process, Reduction, Result, Variables};
 
 /// Defines each call on `AsyncProcess`, where `$this` is the handle and `$body` a future, and a
 /// blocking call of the same name on `Process`.
@@ -146,15 +145,21 @@ define_calls! {
         process.run_checkpoint(data.into(), Durability::Immediate)
     }
 
-    /// Like [`checkpoint`](Self::checkpoint), with the contents of the file `path`. The program may
-    /// overwrite the file once this returns.
+    /// Like [`checkpoint`](Self::checkpoint), with the contents of the file `path`. It is refused if
+    /// the file is open for writing, changes meanwhile, or is in use by another handle.
     fn checkpoint_file(path: impl Into<PathBuf>) -> () {
-        async { process.checkpoint(read_restart_file(path.into()).await?).await }
+        async {
+            let data = process.read_restart_file(path.into()).await?;
+            process.checkpoint(data).await
+        }
     }
 
     /// Like [`checkpoint_file`](Self::checkpoint_file), but returns once it is committed.
     fn checkpoint_file_and_wait(path: impl Into<PathBuf>) -> () {
-        async { process.checkpoint_and_wait(read_restart_file(path.into()).await?).await }
+        async {
+            let data = process.read_restart_file(path.into()).await?;
+            process.checkpoint_and_wait(data).await
+        }
     }
 
     /// Returns whether the job is being suspended. The answer is logged, so the program may branch on
@@ -168,6 +173,14 @@ define_calls! {
     /// [`Error::Suspended`](crate::Error::Suspended). In a running job, it is started again.
     fn suspend(data: impl Into<Bytes>) -> () {
         process.run_checkpoint(data.into(), Durability::Final)
+    }
+
+    /// Like [`suspend`](Self::suspend), with the contents of the file `path`.
+    fn suspend_file(path: impl Into<PathBuf>) -> () {
+        async {
+            let data = process.read_restart_file(path.into()).await?;
+            process.suspend(data).await
+        }
     }
 
     /// Ends the logical process, and frees its log and checkpoints. Its name cannot be opened again.
@@ -192,10 +205,36 @@ define_calls! {
         process.join_group(group)?.broadcast(value, root)
     }
 
-    /// Returns the reduction of the values of all members, which must have one type and layout. The
+    /// Returns the reduction of the values of all members, after promotion to a common type. The
     /// order of the operations depends only on the size of the group, so the bits are reproducible.
     fn allreduce(value: impl Into<Value>, operation: Reduction, group: Option<&Group>) -> Value {
         process.join_group(group)?.allreduce(value.into(), operation)
+    }
+
+    /// Like [`allreduce`](Self::allreduce), but members other than rank `root` get `None`.
+    fn reduce(
+        value: impl Into<Value>,
+        operation: Reduction,
+        root: u32,
+        group: Option<&Group>
+    ) -> Option<Value> {
+        process.join_group(group)?.reduce(value.into(), operation, root)
+    }
+
+    /// Returns the least value of all members, and the lowest rank that has it. For arrays, both are
+    /// arrays, element by element.
+    fn minloc(value: impl Into<Value>, group: Option<&Group>) -> (Value, Value) {
+        process.join_group(group)?.locate_extremum(value.into(), Reduction::Min)
+    }
+
+    /// Like [`minloc`](Self::minloc), for the greatest value.
+    fn maxloc(value: impl Into<Value>, group: Option<&Group>) -> (Value, Value) {
+        process.join_group(group)?.locate_extremum(value.into(), Reduction::Max)
+    }
+
+    /// Sends `values[rank]` to each rank, and returns what each rank has sent to this member.
+    fn alltoall(values: Vec<Value>, group: Option<&Group>) -> Vec<Value> {
+        process.join_group(group)?.alltoall(values)
     }
 
     /// Returns the values of all members in rank order to rank `root`, and `None` to the others.
@@ -233,11 +272,27 @@ macro_rules! define_accessors {
                 self.share_restored_checkpoint().as_ref().map(Variables::decode).transpose()
             }
 
+            /// Returns a path for a restart file that no other handle uses. Its directory is in
+            /// `TMPDIR`, and is deleted with the handle. Calls must not depend on the path.
+            pub fn restart_path(&self) -> Result<PathBuf> {
+                self.as_async().lock_restart_files()?.create_private_path()
+            }
+
             /// Replaces the file `path` with the restored checkpoint, and returns whether there is
-            /// one. It blocks the thread while it writes.
+            /// one. It blocks the thread while it writes. It is refused while another handle uses
+            /// `path`, which cannot happen to [`restart_path`](Self::restart_path).
             pub fn restore_file(&self, path: impl AsRef<Path>) -> Result<bool> {
-                let Some(data) = self.restored_checkpoint() else { return Ok(false) };
-                write_restart_file(path.as_ref(), data).map(|()| true)
+                let mut files = self.as_async().lock_restart_files()?;
+                match self.restored_checkpoint() {
+                    Some(data) => files.write_file(path.as_ref(), data).map(|()| true),
+                    None => files.claim_path(path.as_ref()).map(|()| false),
+                }
+            }
+
+            /// Returns a checkpoint without variables, in the memory of
+            /// [`create_checkpoint_buffer`](Self::create_checkpoint_buffer).
+            pub fn create_checkpoint_builder(&self) -> CheckpointBuilder {
+                CheckpointBuilder::with_buffer(self.create_checkpoint_buffer())
             }
 
             /// Returns an empty buffer for the next [`checkpoint`](Self::checkpoint). It may overwrite
@@ -250,7 +305,7 @@ macro_rules! define_accessors {
             /// logged, so it must decide nothing else.
             pub fn is_checkpoint_due(&self) -> bool {
                 let process = self.as_async();
-                !process.is_exchange_started
+                process.exchange_start.is_none()
                     && process.inspect_session(|session| session.is_checkpoint_due(Instant::now()))
             }
 
@@ -295,9 +350,11 @@ macro_rules! define_accessors {
                 self.as_async().identity.incarnation
             }
 
-            /// The sequence number of the last completed call.
+            /// The sequence number of the last completed call. An exchange completes in
+            /// [`wait_exchange`](Self::wait_exchange), so a replay gets the same numbers.
             pub fn sequence(&self) -> Sequence {
-                self.as_async().inspect_session(Session::sequence)
+                let process = self.as_async();
+                process.exchange_start.unwrap_or_else(|| process.inspect_session(Session::sequence))
             }
 
             /// Returns whether calls still repeat the log. Calls must not depend on it.
@@ -305,7 +362,7 @@ macro_rules! define_accessors {
                 self.as_async().inspect_session(Session::is_replaying)
             }
 
-            /// What the recovery of this incarnation has cost so far.
+            /// What the recovery of this incarnation has cost so far. Calls must not depend on it.
             pub fn recovery_statistics(&self) -> RecoveryStatistics {
                 self.as_async().inspect_session(Session::recovery_statistics)
             }

@@ -36,6 +36,7 @@
 
 mod agent_directory;
 mod agent_link;
+mod array_order;
 mod async_process;
 mod background_thread;
 mod calls;
@@ -46,10 +47,13 @@ mod fork;
 mod options;
 mod process;
 mod replay_result;
-mod restart_file;
+#[doc(hidden)]
+pub mod restart_file;
 mod session_driver;
 mod variables;
 
+#[doc(hidden)]
+pub use array_order::iterate_in_other_order;
 pub use async_process::AsyncProcess;
 pub use bytes::Bytes;
 pub use checkpoint_buffer::CheckpointBuffer;
@@ -64,7 +68,7 @@ pub use tuplelog_protocol::tuple::{ANY, ArgumentError, Pattern, Template, Tuple}
 pub use tuplelog_protocol::value::{Array, Element, ElementType, FieldType, Order, Value};
 pub use tuplelog_protocol::{limits, template, tuple};
 pub use tuplelog_session::{DivergenceCause, Error, OpenMode, RecoveryStatistics};
-pub use variables::{CheckpointBuilder, Variables};
+pub use variables::{ArrayLayout, ArrayView, CheckpointBuilder, Variables};
 
 /// The result of an open or a call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -54,12 +54,18 @@ impl Process {
     ) -> Result<T> {
         let executor = self.executor.get_mut()?;
         let result = executor.block_on(call(&mut self.process));
-        if self.process.is_exchange_started {
+        if self.process.exchange_start.is_some() {
             executor.thread.start_urgent_work();
         } else {
             executor.thread.set_has_work(self.process.has_background_work());
         }
         result
+    }
+
+    /// Returns [`Error::Forked`] in the child of a `fork`.
+    #[doc(hidden)]
+    pub fn check_fork(&self) -> Result<()> {
+        self.executor.get().map(drop)
     }
 
     pub(crate) fn as_async(&self) -> &AsyncProcess {

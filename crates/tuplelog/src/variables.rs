@@ -4,16 +4,16 @@
 //! little-endian bytes, the header, and the data. The header is the encoded name, [`Layout`] and
 //! length of the data.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::codec;
-use tuplelog_protocol::limits::{MAX_ARRAY_RANK, MAX_CHECKPOINT_BYTES};
+use tuplelog_protocol::limits::MAX_ARRAY_RANK;
 use tuplelog_protocol::tuple::validate_name;
 
-use crate::{ArgumentError, Array, Element, ElementType, Order, Result, Value};
+use crate::{ArgumentError, Array, CheckpointBuffer, Element, ElementType, Order, Result, Value};
 
 /// The last byte is the version of the format.
 const MAGIC: &[u8] = b"TLNAMED1";
@@ -27,19 +27,70 @@ enum Layout {
     Str,
     Bytes,
     Array(ElementType, Order, Vec<u64>),
+    ViewedArray(ElementType, Order, Vec<u64>, ArrayView),
+}
+
+/// How a program saw an array, beyond its elements. Only the language that stored it restores that.
+///
+/// This is a stored format: only append variants.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ArrayView {
+    /// The lower bound of each dimension in Fortran.
+    LowerBounds(Vec<i64>),
+    /// A Fortran array whose lower bounds the client could not learn.
+    UnknownBounds,
+    /// The position of a NumPy array in memory, which decides the order of its reductions.
+    Strided {
+        /// Arrays with the same index share their memory.
+        memory_index: u64,
+        /// The offset of the first element in that memory, which is aligned to 64 bytes.
+        offset: u64,
+        /// The distance in bytes between the elements of each dimension.
+        strides: Vec<i64>,
+        /// Whether the elements were big-endian. They are stored little-endian.
+        is_big_endian: bool,
+    },
+}
+
+/// An array without its elements.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ArrayLayout {
+    /// The type of the elements.
+    pub element_type: ElementType,
+    /// The order of the stored elements.
+    pub order: Order,
+    /// The extent of each dimension.
+    pub shape: Vec<u64>,
+    /// What the program needs besides.
+    pub view: Option<ArrayView>,
+}
+
+impl From<&Array> for ArrayLayout {
+    fn from(array: &Array) -> Self {
+        let (element_type, order) = (array.element_type(), array.order());
+        Self { element_type, order, shape: array.shape().into(), view: None }
+    }
+}
+
+impl ArrayLayout {
+    /// Returns the length of the elements in bytes, or `u64::MAX` if that overflows.
+    pub fn measure_bytes(&self) -> u64 {
+        self.shape.iter().copied().fold(self.element_type.size() as u64, u64::saturating_mul)
+    }
 }
 
 /// Builds a checkpoint of named variables, which every language can restore.
 ///
-/// Adding a variable copies it. Passing the builder to `checkpoint` copies nothing more.
+/// Adding a variable copies it. Passing the builder to `checkpoint` copies nothing more. One from
+/// `create_checkpoint_builder` of a handle may reuse the memory of the previous checkpoint.
 pub struct CheckpointBuilder {
-    buffer: Vec<u8>,
+    buffer: CheckpointBuffer,
     names: BTreeSet<String>,
 }
 
 impl Default for CheckpointBuilder {
     fn default() -> Self {
-        Self { buffer: MAGIC.to_vec(), names: BTreeSet::new() }
+        Self::with_buffer(CheckpointBuffer::default())
     }
 }
 
@@ -55,6 +106,17 @@ impl CheckpointBuilder {
         Self::default()
     }
 
+    /// Creates a checkpoint without variables in `buffer`, whose contents it discards.
+    ///
+    /// # Panics
+    ///
+    /// If `buffer` was created before the `fork` that started this process.
+    pub fn with_buffer(mut buffer: CheckpointBuffer) -> Self {
+        buffer.truncate(0);
+        buffer.append_bytes(MAGIC).expect("the buffer belongs to this process");
+        Self { buffer, names: BTreeSet::new() }
+    }
+
     /// Returns whether no variable has been added.
     pub fn is_empty(&self) -> bool {
         self.names.is_empty()
@@ -62,18 +124,16 @@ impl CheckpointBuilder {
 
     /// Adds the variable `name`.
     pub fn add_value(&mut self, name: &str, value: impl Into<Value>) -> Result<()> {
-        match value.into() {
-            Value::Int(number) => self.append_variable(name, Layout::Int(number), &[]),
-            Value::Float(number) => self.append_variable(name, Layout::Float(number), &[]),
-            Value::Bool(flag) => self.append_variable(name, Layout::Bool(flag), &[]),
-            Value::Str(text) => self.append_variable(name, Layout::Str, text.as_bytes()),
-            Value::Bytes(bytes) => self.append_variable(name, Layout::Bytes, &bytes),
-            Value::Array(array) => {
-                let layout =
-                    Layout::Array(array.element_type(), array.order(), array.shape().into());
-                self.append_variable(name, layout, array.data())
-            }
-        }
+        let value = value.into();
+        let (layout, data): (_, &[u8]) = match &value {
+            Value::Int(number) => (Layout::Int(*number), &[]),
+            Value::Float(number) => (Layout::Float(*number), &[]),
+            Value::Bool(flag) => (Layout::Bool(*flag), &[]),
+            Value::Str(text) => (Layout::Str, text.as_bytes()),
+            Value::Bytes(bytes) => (Layout::Bytes, bytes),
+            Value::Array(array) => return self.add_array_bytes(name, array.into(), array.data()),
+        };
+        self.append_variable(name, layout, data.len(), copy_from(data))
     }
 
     /// Adds the array `name` from the memory of the program, without the copy in an [`Array`].
@@ -84,34 +144,71 @@ impl CheckpointBuilder {
         shape: &[u64],
         elements: &[T],
     ) -> Result<()> {
-        let (shape, data) = (shape.to_vec(), bytemuck::cast_slice::<T, u8>(elements));
+        let layout = ArrayLayout { element_type: T::TYPE, order, shape: shape.into(), view: None };
+        self.add_array_bytes(name, layout, bytemuck::cast_slice(elements))
+    }
+
+    /// Adds the array `name`, whose little-endian elements are `data`.
+    pub fn add_array_bytes(&mut self, name: &str, layout: ArrayLayout, data: &[u8]) -> Result<()> {
+        if layout.measure_bytes() != data.len() as u64 {
+            let (ArrayLayout { shape, element_type, .. }, data_length) = (layout, data.len());
+            return Err(ArgumentError::ArrayShape { shape, element_type, data_length }.into());
+        }
+        self.add_array_with(name, layout, copy_from(data))
+    }
+
+    /// Adds the array `name`, all of whose elements `fill` must write into the checkpoint.
+    pub fn add_array_with(
+        &mut self,
+        name: &str,
+        layout: ArrayLayout,
+        fill: impl FnOnce(&mut [u8]) -> Result<()>,
+    ) -> Result<()> {
+        let length = layout.measure_bytes() as usize;
+        let ArrayLayout { element_type, order, shape, view } = layout;
         if shape.len() > MAX_ARRAY_RANK {
             return Err(ArgumentError::ArrayRank { rank: shape.len() }.into());
         }
-        let (element_type, data_length) = (T::TYPE, data.len());
-        if shape.iter().copied().try_fold(size_of::<T>() as u64, u64::checked_mul)
-            != Some(data_length as u64)
-        {
-            return Err(ArgumentError::ArrayShape { shape, element_type, data_length }.into());
-        }
-        self.append_variable(name, Layout::Array(element_type, order, shape), data)
+        let layout = match view {
+            Some(view) => Layout::ViewedArray(element_type, order, shape, view),
+            None => Layout::Array(element_type, order, shape),
+        };
+        self.append_variable(name, layout, length, |data| {
+            fill(data)?;
+            if element_type == ElementType::Bool && data.iter().any(|&byte| byte > 1) {
+                let message = format!("an element of the bool array {name:?} is neither 0 nor 1");
+                return Err(ArgumentError::Other(message).into());
+            }
+            Ok(())
+        })
     }
 
-    fn append_variable(&mut self, name: &str, layout: Layout, data: &[u8]) -> Result<()> {
+    fn append_variable(
+        &mut self,
+        name: &str,
+        layout: Layout,
+        data_length: usize,
+        fill: impl FnOnce(&mut [u8]) -> Result<()>,
+    ) -> Result<()> {
         validate_name(name)?;
-        let header = codec::encode(&(name, layout, data.len()));
-        let parts = [&(header.len() as u64).to_le_bytes(), &*header, data];
-        let added_length: usize = parts.iter().map(|part| part.len()).sum();
-        let (length, limit) = ((self.buffer.len() + added_length) as u64, MAX_CHECKPOINT_BYTES);
-        if length > limit {
-            return Err(ArgumentError::TooLarge { subject: "checkpoint", length, limit }.into());
-        }
-        if !self.names.insert(name.to_owned()) {
+        if self.names.contains(name) {
             let message = format!("the checkpoint already has a variable {name:?}; add it once");
             return Err(ArgumentError::Other(message).into());
         }
-        self.buffer.reserve(added_length);
-        parts.iter().for_each(|part| self.buffer.extend_from_slice(part));
+        let header = codec::encode(&(name, layout, data_length));
+        let prefix = [&(header.len() as u64).to_le_bytes(), &*header].concat();
+        self.buffer.append_with(prefix.len().saturating_add(data_length), |destination| {
+            destination[..prefix.len()].copy_from_slice(&prefix);
+            fill(&mut destination[prefix.len()..])
+        })?;
+        self.names.insert(name.to_owned());
+        Ok(())
+    }
+}
+
+fn copy_from(data: &[u8]) -> impl FnOnce(&mut [u8]) -> Result<()> {
+    |destination| {
+        destination.copy_from_slice(data);
         Ok(())
     }
 }
@@ -124,7 +221,10 @@ impl From<CheckpointBuilder> for Bytes {
 
 /// The variables of a checkpoint. Arrays and bytes share its memory.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Variables(Vec<(String, Value)>);
+pub struct Variables {
+    values: Vec<(String, Value)>,
+    views: BTreeMap<String, ArrayView>,
+}
 
 impl Variables {
     /// Decodes the output of a [`CheckpointBuilder`].
@@ -136,16 +236,23 @@ impl Variables {
         };
         let mut input =
             checkpoint.slice_ref(checkpoint.strip_prefix(MAGIC).ok_or_else(create_error)?);
-        let mut variables = Vec::new();
+        let (mut values, mut views) = (Vec::new(), BTreeMap::new());
         while !input.is_empty() {
-            variables.push(decode_variable(&mut input).ok_or_else(create_error)?);
+            let (name, value, view) = decode_variable(&mut input).ok_or_else(create_error)?;
+            views.extend(view.map(|view| (name.clone(), view)));
+            values.push((name, value));
         }
-        Ok(Self(variables))
+        Ok(Self { values, views })
     }
 
     /// Iterates over the variables in the order in which they were added.
     pub fn iter(&self) -> impl Iterator<Item = (&str, &Value)> {
-        self.0.iter().map(|(name, value)| (&**name, value))
+        self.values.iter().map(|(name, value)| (&**name, value))
+    }
+
+    /// Returns the view of the array `name`, if it was stored with one.
+    pub fn get_view(&self, name: &str) -> Option<&ArrayView> {
+        self.views.get(name)
     }
 
     /// Returns the variable `name`.
@@ -185,7 +292,7 @@ define_variable_getters! {
     get_array: Array -> Array;
 }
 
-fn decode_variable(input: &mut Bytes) -> Option<(String, Value)> {
+fn decode_variable(input: &mut Bytes) -> Option<(String, Value, Option<ArrayView>)> {
     let header_length = input.try_get_u64_le().ok()? as usize;
     let mut split_prefix = |length| (length <= input.len()).then(|| input.split_to(length));
     let (name, layout, data_length) = codec::decode(&split_prefix(header_length)?).ok()?;
@@ -199,8 +306,12 @@ fn decode_variable(input: &mut Bytes) -> Option<(String, Value)> {
         Layout::Array(element_type, order, shape) => {
             Array::new(element_type, order, shape, data).ok()?.into()
         }
+        Layout::ViewedArray(element_type, order, shape, view) => {
+            let array = Array::new(element_type, order, shape, data).ok()?;
+            return Some((name, array.into(), Some(view)));
+        }
     };
-    Some((name, value))
+    Some((name, value, None))
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::slice;
 use std::task::{Context, Poll, Waker};
 
-use tuplelog::collectives::{Member, TupleSpace};
+use tuplelog::collectives::{Member, Scope, TupleSpace};
 use tuplelog::{Array, Error, Group, Reduction, Result, Template, Tuple, Value};
 use tuplelog_checker::history::{Collective, Operation};
 use tuplelog_session::Call;
@@ -45,6 +45,14 @@ impl TupleSpace for RecordedSpace<'_> {
         Ok(self.run_call(Call::Read { template: template.clone(), timeout: None }).await.remove(0))
     }
 
+    async fn begin_attempt(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    async fn abort_attempt(&mut self, group: &str, cause: &str) -> Result<()> {
+        panic!("a collective of group {group:?} failed: {cause}")
+    }
+
     fn fail_handle(&mut self, _: Error) {}
 }
 
@@ -66,7 +74,8 @@ async fn run_collective(
     collective: &Collective,
 ) -> Result<Vec<Value>> {
     let Collective { rank, size, operation, root, operand, element_count, .. } = *collective;
-    let member = Member { space, group: Group::new(&*collective.group, rank, size)? };
+    let member =
+        Member { space, group: Group::new(&*collective.group, rank, size)?, scope: Scope::Space };
     let create_array = |offset: u32| {
         let elements = vec![operand + i64::from(offset); element_count as usize];
         Value::from(Array::from_elements(&[element_count.into()], &elements).expect("it is 1-D"))

@@ -1,5 +1,6 @@
 // Runs the case that its argument names, as group.f90 and group.py do. In collectives it is rank 0.
 #include <assert.h>
+#include <stdio.h>
 #include <string.h>
 #include <tuplelog.h>
 
@@ -53,6 +54,18 @@ static void run_collectives(tuplelog_process *process) {
   assert(sums[0] == 4 && sums[1] == 2);
   tuplelog_free_matches(&matches);
   EXPECT_OK(tuplelog_barrier(process, &group));
+  const tuplelog_field values[] = {tuplelog_int(0), tuplelog_int(10), tuplelog_int(20),
+                                   tuplelog_int(30)};
+  EXPECT_OK(tuplelog_alltoall(process, TUPLELOG_FIELDS(values), &group, &matches));
+  expect_ints(&matches, 4, 0);
+  EXPECT_OK(tuplelog_reduce(process, tuplelog_int(2), TUPLELOG_OPERATION_SUM, 1, &group, &matches));
+  expect_ints(&matches, 0, 0);
+  EXPECT_OK(tuplelog_minloc(process, tuplelog_int(10), &group, &matches));
+  assert(matches.tuples[0].fields[0].integer == 10 && matches.tuples[1].fields[0].integer == 0);
+  tuplelog_free_matches(&matches);
+  EXPECT_OK(tuplelog_maxloc(process, tuplelog_int(10), &group, &matches));
+  assert(matches.tuples[0].fields[0].integer == 13 && matches.tuples[1].fields[0].integer == 3);
+  tuplelog_free_matches(&matches);
 }
 
 static void check_and_store_variables(tuplelog_process *process) {
@@ -82,7 +95,17 @@ int main(int argument_count, char **arguments) {
     run_collectives(process);
   } else if (strcmp(arguments[1], "variables") == 0) {
     check_and_store_variables(process);
+  } else if (strcmp(arguments[1], "suspend") == 0) {
+    bool is_requested;
+    EXPECT_OK(tuplelog_is_suspend_requested(process, &is_requested));
+    EXPECT_OK(tuplelog_add_variable(process, "is_requested", tuplelog_bool(is_requested)));
+    return 100 + tuplelog_suspend_variables(process);
   } else {
+    const char *path;
+    EXPECT_OK(tuplelog_restart_path(process, &path));
+    FILE *file = fopen(path, "w");
+    EXPECT_INVALID(tuplelog_checkpoint_file(process, path, true));
+    fclose(file);
     EXPECT_OK(tuplelog_restore_file(process, "restored", &is_restored));
     assert(is_restored);
     EXPECT_OK(tuplelog_checkpoint_file(process, "written", true));

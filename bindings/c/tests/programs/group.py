@@ -19,6 +19,9 @@ if sys.argv[1] == "collectives":
     assert process.allreduce(12, "max", group) == 13
     assert process.allreduce(numpy.array([1, 0.5]), "sum", group).tolist() == [4, 2]
     process.barrier(group)
+    assert process.alltoall([2, 12, 22, 32], group) == [20, 21, 22, 23]
+    assert process.reduce(2, "sum", 1, group) is None
+    assert (process.minloc(12, group), process.maxloc(12, group)) == ((10, 0), (13, 3))
 elif sys.argv[1] == "variables":
     variables = process.restore_variables()
     assert variables is not None

@@ -1,12 +1,30 @@
 //! The processes that take part in a collective.
 
+use tuplelog_protocol::ids::JobId;
 use tuplelog_protocol::tuple::validate_name;
 
 use crate::{ArgumentError, AsyncProcess, Result};
 
 const MAX_GROUP_SIZE: u32 = 1 << 20;
 
-/// A set of processes in one space, as one of them sees it.
+/// A group whose name starts with this belongs to the space, even in a job.
+const SPACE_PREFIX: char = '/';
+
+/// The processes among which the name of a group is unique. It enters the call hashes, so it is
+/// constant for the life of a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// The processes of one job. The messages that a cancelled job leaves behind match no other.
+    Job(JobId),
+    /// The processes of the space.
+    Space,
+    /// The processes of a space of control format 2 or older, whose logs and messages may be those
+    /// of version 1 of the algorithms.
+    Version1,
+}
+
+/// A set of processes in one job, as one of them sees it. Outside a job, or if its name starts with
+/// `/`, the members may be any processes of the space.
 ///
 /// Creating a group makes no call, so a restored program simply creates it again.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,6 +78,14 @@ impl Group {
     /// The number of members.
     pub fn size(&self) -> u32 {
         self.size
+    }
+
+    pub(crate) fn select_scope(&self, job: Option<JobId>, is_format_2_space: bool) -> Scope {
+        match job.filter(|_| !self.name.starts_with(SPACE_PREFIX)) {
+            Some(job) => Scope::Job(job),
+            None if is_format_2_space => Scope::Version1,
+            None => Scope::Space,
+        }
     }
 
     pub(super) fn is_root(&self, root: u32) -> Result<bool> {

@@ -6,11 +6,12 @@
 
 use tuplelog_session::Call;
 
-use super::{Group, MEMBERS_PER_LEADER, NO_VALUE, Outcome};
+use super::{Group, MEMBERS_PER_LEADER, NO_VALUE, Outcome, Scope};
 use crate::{ANY, ArgumentError, FieldType, Pattern, Template, Tuple, Value, template, tuple};
 
 const TAG: &str = "tuplelog.collective";
-/// Templates match only tuples of their own length, and programs hardly use this one.
+/// A template matches only tuples of its own length, so this uncommon one keeps
+/// [`check_take_templates`] from refusing ordinary templates.
 const FIELD_COUNT: usize = 19;
 const HEADER_TYPES: [FieldType; 6] = {
     use FieldType::{Int, Str};
@@ -19,15 +20,29 @@ const HEADER_TYPES: [FieldType; 6] = {
 const PADDING: Value = Value::Bool(false);
 
 const VALUE_KIND: i64 = 0;
-const SHARED_KIND: i64 = 1;
+const DEFERRED_KIND: i64 = 1;
 const FAILURE_KIND: i64 = 2;
+const ABORT_KIND: i64 = 3;
+
+/// The collectives that all have the message pattern of `Collective::combine_values`.
+const COMBINING_CALLS: [&str; 6] =
+    ["barrier(", "allreduce(", "allgather(", "reduce(", "minloc(", "maxloc("];
+
+/// Why a collective has no result.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Failure {
+    /// Every member fails, and takes all its messages, so the group can repeat the collective.
+    Aborted(String),
+    /// The members have different message patterns, so their queues are no longer aligned.
+    Misaligned(String),
+}
 
 #[derive(Clone)]
 pub(super) enum Body {
     Value(Value),
-    /// The value is in the message from the sender to itself.
-    Shared,
-    Failure(String),
+    /// The value is large, and is in another message.
+    Deferred,
+    Failure(Failure),
 }
 
 impl From<Outcome> for Body {
@@ -40,25 +55,48 @@ impl Body {
     pub fn into_outcome(self) -> Outcome {
         match self {
             Self::Value(value) => Ok(value),
-            Self::Shared => Err("a message is out of order; give each member its own rank".into()),
-            Self::Failure(cause) => Err(cause),
+            Self::Deferred => Err(Failure::Misaligned(
+                "a message is out of order; give each member its own rank".into(),
+            )),
+            Self::Failure(failure) => Err(failure),
         }
     }
+}
+
+/// Returns the failure among `bodies`. A misalignment takes precedence, because it forbids a retry.
+pub(super) fn find_failure(bodies: &[Body]) -> Option<Failure> {
+    let failures = bodies.iter().filter_map(|body| match body {
+        Body::Failure(failure) => Some(failure),
+        _ => None,
+    });
+    failures.min_by_key(|failure| matches!(failure, Failure::Aborted(_))).cloned()
 }
 
 /// What all messages of one member in one collective have in common.
 pub(super) struct Envelope {
     pub group: Group,
+    pub scope: Scope,
     /// Describes everything on which the members must agree.
-    pub signature: String,
+    signature: String,
 }
 
 impl Envelope {
+    pub fn new(group: Group, scope: Scope, call: &str) -> Self {
+        let version = if scope == Scope::Version1 { 1 } else { 2 };
+        let signature = format!("{call} of {} ranks, version {version}", group.size());
+        Self { group, scope, signature }
+    }
+
     pub fn create_message(&self, recipient: u32, body: Body) -> Tuple {
         let (kind, value) = match body {
             Body::Value(value) => (VALUE_KIND, value),
-            Body::Shared => (SHARED_KIND, NO_VALUE),
-            Body::Failure(cause) => (FAILURE_KIND, cause.into()),
+            Body::Deferred => (DEFERRED_KIND, NO_VALUE),
+            Body::Failure(Failure::Aborted(cause)) if self.scope != Scope::Version1 => {
+                (ABORT_KIND, cause.into())
+            }
+            Body::Failure(Failure::Aborted(cause) | Failure::Misaligned(cause)) => {
+                (FAILURE_KIND, cause.into())
+            }
         };
         let (key, sender) = (self.format_routing_key(recipient), self.group.rank());
         let mut message = tuple![TAG, key, recipient, sender, &*self.signature, kind, value];
@@ -74,24 +112,48 @@ impl Envelope {
 
     /// Returns the body of `message`, or a failure if `sender` is in a different collective.
     pub fn open_message(&self, sender: u32, message: Tuple) -> Body {
-        match &message.0[4..] {
-            [Value::Str(signature), ..] if *signature != self.signature => Body::Failure(format!(
-                "rank {sender} called {signature}, but rank {} called {}; every member must call \
-                 the same collectives in the same order",
-                self.group.rank(),
-                self.signature,
-            )),
-            [_, Value::Int(VALUE_KIND), value, ..] => Body::Value(value.clone()),
-            [_, Value::Int(SHARED_KIND), ..] => Body::Shared,
-            [_, Value::Int(FAILURE_KIND), Value::Str(cause), ..] => Body::Failure(cause.clone()),
-            _ => Body::Failure(format!("{message} is malformed; the tag {TAG:?} is reserved")),
-        }
+        let failure = match &message.0[4..] {
+            [Value::Str(signature), kind, ..] if *signature != self.signature => {
+                let cause = format!(
+                    "rank {sender} called {signature}, but rank {} called {}; every member must \
+                     call the same collectives in the same order",
+                    self.group.rank(),
+                    self.signature,
+                );
+                let pattern = parse_combining_pattern(signature);
+                let is_aligned = *kind != Value::Int(FAILURE_KIND)
+                    && pattern.is_some()
+                    && pattern == parse_combining_pattern(&self.signature);
+                if is_aligned { Failure::Aborted(cause) } else { Failure::Misaligned(cause) }
+            }
+            [_, Value::Int(VALUE_KIND), value, ..] => return Body::Value(value.clone()),
+            [_, Value::Int(DEFERRED_KIND), ..] => return Body::Deferred,
+            [_, Value::Int(ABORT_KIND), Value::Str(cause), ..] => Failure::Aborted(cause.clone()),
+            [_, Value::Int(FAILURE_KIND), Value::Str(cause), ..] => {
+                Failure::Misaligned(cause.clone())
+            }
+            _ => {
+                Failure::Misaligned(format!("{message} is malformed; the tag {TAG:?} is reserved"))
+            }
+        };
+        Body::Failure(failure)
     }
 
     /// A small group uses one shard, so that a call is one request. A large one uses many.
     fn format_routing_key(&self, recipient: u32) -> String {
-        format!("{}/{}", self.group.name(), recipient / MEMBERS_PER_LEADER)
+        let (name, block) = (self.group.name(), recipient / MEMBERS_PER_LEADER);
+        // The last component is a number only outside a job, so no name can imitate another scope.
+        match self.scope {
+            Scope::Job(job) => format!("{name}/{block}/job-{}", job.0),
+            Scope::Space | Scope::Version1 => format!("{name}/{block}"),
+        }
     }
+}
+
+/// Returns the size and the version in `signature`, if it is that of a combining collective.
+fn parse_combining_pattern(signature: &str) -> Option<&str> {
+    let is_combining = COMBINING_CALLS.iter().any(|call| signature.starts_with(call));
+    Some(signature.rsplit_once(')').filter(|_| is_combining)?.1)
 }
 
 /// Refuses a take that could remove a message without naming its tag.

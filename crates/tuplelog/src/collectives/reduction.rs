@@ -3,10 +3,10 @@
 use std::fmt;
 use std::str::FromStr;
 
-use super::Outcome;
+use super::promotion::{align_operands, convert_to_array};
 use crate::{ArgumentError, Array, Element, ElementType, Value};
 
-/// How `allreduce` combines numbers, bools, or the corresponding elements of arrays.
+/// How `allreduce` and `reduce` combine numbers, bools, or the corresponding elements of arrays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reduction {
     /// The sum. An integer overflow is an error.
@@ -31,19 +31,13 @@ impl Reduction {
 
     /// Returns the type and layout of `value`, or an error if the reduction is undefined for it.
     pub(super) fn describe_operand(self, value: &Value) -> Result<String, ArgumentError> {
-        let mut description = value.field_type().to_string();
+        let description = describe_layout(value);
         let element_type = match value {
             Value::Int(_) => Some(ElementType::Int64),
             Value::Float(_) => Some(ElementType::Float64),
             Value::Bool(_) => Some(ElementType::Bool),
             Value::Str(_) | Value::Bytes(_) => None,
-            Value::Array(array) => {
-                description = format!("{:?} {:?}", array.element_type(), array.shape());
-                if array.shape().iter().filter(|&&extent| extent > 1).count() > 1 {
-                    description += &format!(" {:?}", array.order());
-                }
-                Some(array.element_type())
-            }
+            Value::Array(array) => Some(array.element_type()),
         };
         let is_logical = matches!(self, Self::And | Self::Or);
         let is_defined = element_type.is_some_and(|element_type| match element_type {
@@ -62,28 +56,56 @@ impl Reduction {
         Ok(description)
     }
 
-    /// Folds `values` from the left. They have the same [description](Self::describe_operand).
-    pub(super) fn reduce(self, values: Vec<Value>) -> Outcome {
-        let mut values = values.into_iter();
-        let first = values.next().expect("the value of the caller is among them");
-        values.try_fold(first, |left, right| {
-            let result = match (&left, &right) {
-                (&Value::Int(left), &Value::Int(right)) => left.apply(self, right).map(Value::Int),
-                (&Value::Float(left), &Value::Float(right)) => {
-                    left.apply(self, right).map(Value::Float)
-                }
-                (&Value::Bool(left), &Value::Bool(right)) => {
-                    left.apply(self, right).map(Value::Bool)
-                }
-                (Value::Array(left), Value::Array(right)) => {
-                    self.combine_arrays(left, right).map(Value::Array)
-                }
-                _ => return Err(format!("{left} and {right} have different types")),
-            };
-            result.ok_or_else(|| {
-                format!("the {self} of {left} and {right} overflows; use a wider type or floats")
-            })
+    /// Combines two operands for which the reduction is [defined](Self::describe_operand).
+    pub(super) fn combine_operands(self, left: Value, right: Value) -> Result<Value, String> {
+        let (left, right) = align_operands(left, right)?;
+        let result = match (&left, &right) {
+            (&Value::Int(left), &Value::Int(right)) => left.apply(self, right).map(Value::Int),
+            (&Value::Float(left), &Value::Float(right)) => {
+                left.apply(self, right).map(Value::Float)
+            }
+            (&Value::Bool(left), &Value::Bool(right)) => left.apply(self, right).map(Value::Bool),
+            (Value::Array(left), Value::Array(right)) => {
+                self.combine_arrays(left, right).map(Value::Array)
+            }
+            _ => unreachable!("aligned operands have one type"),
+        };
+        result.ok_or_else(|| {
+            format!("the {self} of {left} and {right} overflows; use a wider type or floats")
         })
+    }
+
+    /// Returns the extremum of two operands, and for each element the rank that it came from. An
+    /// operand is a value and its ranks. `left` wins a tie.
+    pub(super) fn combine_located_operands(
+        self,
+        (left, left_ranks): (Value, Value),
+        (right, right_ranks): (Value, Value),
+    ) -> Result<(Value, Value), String> {
+        let (left, right) = align_operands(left, right)?;
+        let extremum = self.combine_operands(left.clone(), right)?;
+        let (left, result) = (convert_to_array(&left)?, convert_to_array(&extremum)?);
+        let element_bytes = result.element_type().size();
+        let element_count = result.data().len() / element_bytes;
+        let create_ranks = |ranks: &[i64]| {
+            let data = bytemuck::cast_slice(ranks).to_vec().into();
+            Array::new(ElementType::Int64, result.order(), result.shape().to_vec(), data)
+                .map_err(|cause| cause.to_string())
+        };
+        let layout = Value::Array(create_ranks(&vec![0; element_count])?);
+        let list_ranks = |ranks| -> Result<Vec<i64>, String> {
+            let aligned = convert_to_array(&align_operands(layout.clone(), ranks)?.1)?;
+            aligned.to_elements().ok_or_else(|| format!("{aligned:?} are not ranks"))
+        };
+        let (mut ranks, right_ranks) = (list_ranks(left_ranks)?, list_ranks(right_ranks)?);
+        let elements = left.data().chunks(element_bytes).zip(result.data().chunks(element_bytes));
+        for (index, (left_element, result_element)) in elements.enumerate() {
+            if left_element != result_element {
+                ranks[index] = right_ranks[index];
+            }
+        }
+        let is_array = matches!(extremum, Value::Array(_));
+        Ok((extremum, if is_array { create_ranks(&ranks)?.into() } else { ranks[0].into() }))
     }
 
     fn combine_arrays(self, left: &Array, right: &Array) -> Option<Array> {
@@ -113,6 +135,16 @@ impl Reduction {
         let data = bytemuck::cast_slice(&elements).to_vec().into();
         Array::new(T::TYPE, left.order(), left.shape().to_vec(), data).ok()
     }
+}
+
+/// Returns the type of `value`, and the shape and order of an array. Version 1 sends it.
+pub(super) fn describe_layout(value: &Value) -> String {
+    let Value::Array(array) = value else { return value.field_type().to_string() };
+    let mut description = format!("{:?} {:?}", array.element_type(), array.shape());
+    if array.shape().iter().filter(|&&extent| extent > 1).count() > 1 {
+        description += &format!(" {:?}", array.order());
+    }
+    description
 }
 
 impl fmt::Display for Reduction {

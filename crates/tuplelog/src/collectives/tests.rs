@@ -9,7 +9,7 @@ use std::task::{Poll, Waker};
 use tuplelog_protocol::limits::MAX_CALL_PART_COUNT;
 
 use super::*;
-use crate::Array;
+use crate::{Array, AsyncProcess};
 
 #[derive(Default)]
 struct Queue {
@@ -24,6 +24,9 @@ struct Store {
     tuple_count: usize,
     byte_count: usize,
     commit_count: usize,
+    abort_count: u32,
+    /// The sum of the hashes of the calls of all members, in no order.
+    call_digest: u64,
 }
 
 struct MemorySpace {
@@ -54,6 +57,10 @@ impl MemorySpace {
 impl TupleSpace for MemorySpace {
     async fn exchange(&mut self, tuples: Vec<Tuple>, templates: &[Template]) -> Result<Vec<Tuple>> {
         self.commit_count += (tuples.len() + templates.len()).div_ceil(MAX_CALL_PART_COUNT);
+        let encoded = codec::encode(&(&tuples, templates));
+        let hash =
+            encoded.iter().fold(0, |hash, &byte| (hash * 257 + u64::from(byte)) % 0xffff_fffb);
+        self.store.borrow_mut().call_digest += hash;
         for tuple in tuples {
             let mut store = self.store.borrow_mut();
             store.tuple_count += 1;
@@ -76,6 +83,15 @@ impl TupleSpace for MemorySpace {
         Ok(self.wait_for_match(template, false).await)
     }
 
+    async fn begin_attempt(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    async fn abort_attempt(&mut self, _: &str, _: &str) -> Result<()> {
+        self.store.borrow_mut().abort_count += 1;
+        Ok(())
+    }
+
     fn fail_handle(&mut self, _: Error) {}
 }
 
@@ -83,7 +99,11 @@ struct TestProcess(MemorySpace, Group);
 
 impl TestProcess {
     fn join_group(&mut self) -> Member<'_, MemorySpace> {
-        Member { space: &mut self.0, group: self.1.clone() }
+        self.join_scope(Scope::Space)
+    }
+
+    fn join_scope(&mut self, scope: Scope) -> Member<'_, MemorySpace> {
+        Member { space: &mut self.0, group: self.1.clone(), scope }
     }
 }
 
@@ -142,6 +162,12 @@ fn consecutive_collectives_deliver_values_in_rank_order() {
                     process.join_group().scatter(values.clone(), root).await,
                     Ok(own.clone())
                 );
+                let result = process.join_group().reduce(own.clone(), Reduction::Max, root).await;
+                assert_eq!(result, Ok(is_root.then(|| Value::from(size - 1 + root))));
+                assert_eq!(
+                    process.join_group().alltoall(values.clone()).await,
+                    Ok(vec![own.clone(); size as usize])
+                );
                 assert_eq!(process.join_group().allgather(own).await, Ok(values));
                 process.join_group().barrier().await.unwrap();
             }
@@ -164,29 +190,168 @@ fn large_result_is_stored_once() {
 }
 
 #[test]
-fn mismatched_allreduce_fails_on_every_member() {
-    for size in [3, 20, 300] {
+fn allgather_stores_large_values_a_constant_number_of_times() {
+    for (size, length, max_copy_count) in [(16, 1 << 20, 2), (300, 40_000, 6)] {
+        let create_value = move |rank: u32| Value::from(vec![rank as u8; length]);
+        let store = run_group(size, async move |process, rank| {
+            let values = process.join_group().allgather(create_value(rank)).await.unwrap();
+            assert_eq!(values.len(), size as usize);
+            assert!([0, rank, size - 1].iter().all(|&it| values[it as usize] == create_value(it)));
+        });
+        assert!(
+            store.byte_count <= max_copy_count * size as usize * length,
+            "{}",
+            store.byte_count
+        );
+    }
+}
+
+#[test]
+fn allgather_above_the_limit_is_refused_before_a_value_is_sent() {
+    let store = run_group(4, async |process, _| {
+        let error = process.join_group().allgather(vec![0; 17 << 20].into()).await.unwrap_err();
+        assert!(error.to_string().contains("the limit is 67108864"), "{error}");
+    });
+    assert!(store.byte_count < 1000 && store.abort_count == 4, "{}", store.byte_count);
+}
+
+#[test]
+fn mismatch_aborts_on_every_member_and_leaves_the_queues_aligned() {
+    let create_array = |length: u64| {
+        Value::from(Array::from_elements(&[length], &vec![1.0; length as usize]).unwrap())
+    };
+    for size in [2, 3, 20, 300] {
+        let store = run_group(size, async move |process, rank| {
+            for odd_rank in [0, size - 1] {
+                let is_odd = rank == odd_rank;
+                let reduction = if is_odd { Reduction::Max } else { Reduction::Sum };
+                let error = process.join_group().allreduce(1.into(), reduction).await.unwrap_err();
+                let message = error.to_string();
+                assert!(message.contains("(max)") && message.contains("(sum)"), "{message}");
+                for lengths in [[2, 3], [2, 5000], [5000, 2], [5000, 5001]] {
+                    let array = create_array(lengths[usize::from(is_odd)]);
+                    let result = process.join_group().allreduce(array, Reduction::Sum).await;
+                    assert!(result.unwrap_err().to_string().contains("different shapes"));
+                }
+                let result = match is_odd {
+                    true => process.join_group().barrier().await,
+                    false => process.join_group().allgather(create_array(2)).await.map(drop),
+                };
+                result.unwrap_err();
+            }
+            let sum = process.join_group().allreduce(1.into(), Reduction::Sum).await;
+            assert_eq!(sum, Ok(size.into()));
+        });
+        assert_eq!(store.abort_count, 12 * size);
+    }
+}
+
+#[test]
+fn message_of_another_pattern_forbids_a_second_attempt() {
+    let store = run_group(2, async |process, rank| {
+        if rank == 0 {
+            process.join_group().alltoall(vec![1.into(); 2]).await.unwrap_err();
+        } else {
+            process.join_group().allreduce(1.into(), Reduction::Sum).await.unwrap_err();
+        }
+    });
+    assert_eq!(store.abort_count, 0);
+}
+
+#[test]
+fn scalar_combines_with_large_arrays_on_any_rank() {
+    let create_array = |element: f32| Array::from_elements(&[9000], &[element; 9000]).unwrap();
+    for (size, empty_rank) in [(2, 0), (4, 0), (4, 3), (130, 65)] {
         run_group(size, async move |process, rank| {
-            let reduction = if rank == size - 1 { Reduction::Max } else { Reduction::Sum };
-            let error = process.join_group().allreduce(1.into(), reduction).await.unwrap_err();
-            let message = error.to_string();
-            assert!(message.contains("(int, max)") && message.contains("(int, sum)"), "{message}");
+            let value = if rank == empty_rank { 0.into() } else { create_array(0.5).into() };
+            let sum = process.join_group().allreduce(value, Reduction::Sum).await;
+            assert_eq!(sum, Ok(create_array((size - 1) as f32 / 2.0).into()));
         });
     }
 }
 
 #[test]
+fn extremum_is_located_at_the_lowest_rank_that_has_it() {
+    let create_array = |elements: [i64; 2]| Array::from_elements(&[2], &elements).unwrap().into();
+    for size in [1, 5, 300] {
+        run_group(size, async move |process, rank| {
+            let value = if rank == 0 { 0.into() } else { f64::from(rank.min(3)).into() };
+            let result = process.join_group().locate_extremum(value, Reduction::Max).await;
+            let expected = if size == 1 { (0.into(), 0.into()) } else { (3.0.into(), 3.into()) };
+            assert_eq!(result, Ok(expected));
+            let (value, last) = (create_array([7, -i64::from(rank)]), i64::from(size) - 1);
+            let result = process.join_group().locate_extremum(value, Reduction::Min).await;
+            assert_eq!(result, Ok((create_array([7, -last]), create_array([0, last]))));
+        });
+    }
+}
+
+/// The digests are those of the release whose logs have version 1.
+#[test]
+fn version_1_makes_the_calls_of_its_release() {
+    let digests = [2, 4, 20, 300].map(|size| {
+        let store = run_group(size, async move |process, rank| {
+            for length in [2, 3000] {
+                let elements = vec![f64::from(rank); 2 * length];
+                let array =
+                    Value::from(Array::from_elements(&[2, length as u64], &elements).unwrap());
+                let values = vec![array.clone(); size as usize];
+                let scope = Scope::Version1;
+                process.join_scope(scope).barrier().await.unwrap();
+                process.join_scope(scope).allreduce(rank.into(), Reduction::Max).await.unwrap();
+                process.join_scope(scope).allreduce(array.clone(), Reduction::Sum).await.unwrap();
+                process.join_scope(scope).allgather(array.clone()).await.unwrap();
+                process.join_scope(scope).broadcast(Some(array.clone()), 1).await.unwrap();
+                process.join_scope(scope).gather(array, 1).await.unwrap();
+                process.join_scope(scope).scatter(values, 1).await.unwrap();
+            }
+        });
+        store.call_digest
+    });
+    assert_eq!(digests, [58_836_276_114, 148_437_771_270, 749_259_710_448, 11_132_990_104_299]);
+}
+
+fn reduce_operands(reduction: Reduction, operands: Vec<Value>) -> Result<Value, String> {
+    fold_operands((0..).zip(operands).collect(), |left, _, right| {
+        reduction.combine_operands(left, right)
+    })
+}
+
+#[test]
+fn operands_are_promoted_only_without_loss() {
+    fn create_array<T: crate::Element>(element: T) -> Value {
+        Array::from_elements(&[1], &[element]).unwrap().into()
+    }
+    let add_operands = |left, right| reduce_operands(Reduction::Sum, vec![left, right]).ok();
+    for (left, right, expected) in [
+        (0.into(), 0.5.into(), Some(0.5.into())),
+        (i64::MAX.into(), 0.5.into(), None),
+        (1.into(), create_array(2_u8), Some(create_array(3_u8))),
+        ((-1).into(), create_array(2_u8), Some(create_array(1_i64))),
+        (0.5.into(), create_array(1_f32), Some(create_array(1.5_f32))),
+        (0.1.into(), create_array(0_f32), Some(create_array(0.1))),
+        (create_array(-1_i8), create_array(255_u8), Some(create_array(254_i16))),
+        (create_array(1_i32), create_array([1_f32, 2.0]), Some(create_array([2.0, 2.0]))),
+        (create_array(u64::MAX), create_array(1_i8), None),
+    ] {
+        assert_eq!(add_operands(left.clone(), right.clone()), expected);
+        assert_eq!(add_operands(right, left), expected);
+    }
+}
+
+#[test]
 fn reductions_handle_overflow_nan_zeros_and_complex_numbers() {
-    let error = Reduction::Sum.reduce(vec![i64::MAX.into(), 1.into()]).unwrap_err();
+    let error = reduce_operands(Reduction::Sum, vec![i64::MAX.into(), 1.into()]).unwrap_err();
     assert!(error.contains("overflows"), "{error}");
     let format_result = |reduction: Reduction, operands: [f64; 3]| {
-        reduction.reduce(operands.map(Value::from).into()).unwrap().to_string()
+        reduce_operands(reduction, operands.map(Value::from).into()).unwrap().to_string()
     };
     assert_eq!(format_result(Reduction::Min, [1.0, f64::NAN, 0.0]), "NaN");
     assert_eq!(format_result(Reduction::Min, [0.0, -0.0, 0.0]), "-0.0");
     assert_eq!(format_result(Reduction::Max, [-0.0, 0.0, -1.0]), "0.0");
     let create_complex = |number: [f32; 2]| Array::from_elements(&[1], &[number]).unwrap().into();
-    let product = Reduction::Product.reduce([[1.0, 2.0], [3.0, 4.0]].map(create_complex).into());
+    let product =
+        reduce_operands(Reduction::Product, [[1.0, 2.0], [3.0, 4.0]].map(create_complex).into());
     assert_eq!(product, Ok(create_complex([-5.0, 10.0])));
     assert!(Reduction::Min.describe_operand(&create_complex([0.0; 2])).is_err());
 }
@@ -196,6 +361,9 @@ const _: fn(AsyncProcess) = |mut process| {
     tokio::spawn(async move {
         process.allreduce(1, Reduction::Sum, None).await?;
         process.allgather(1, None).await?;
+        process.reduce(1, Reduction::Sum, 0, None).await?;
+        process.minloc(1, None).await?;
+        process.alltoall(Vec::new(), None).await?;
         process.scatter(Vec::new(), 0, None).await
     });
 };

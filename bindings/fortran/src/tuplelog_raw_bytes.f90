@@ -1,15 +1,16 @@
-!> Refuses the bytes of a derived type that has an allocatable or pointer array.
+!> Refuses bytes that may hold an address.
 !>
-!> `transfer` copies the descriptor of such a component instead of its elements, and the result has
-!> no type left to check. So the bytes are searched for a descriptor in the layout of gfortran: a
-!> valid type word, an offset that agrees with the bounds, and an address that this process has mapped.
-module tuplelog_descriptors
+!> `transfer` copies the address in an allocatable or pointer component instead of its value, and the
+!> result has no type left to check. An address looks like any integer, so the program must declare
+!> that it has none. Declared bytes are still searched for an array descriptor of gfortran: a valid
+!> type word, an offset that agrees with the bounds, and an address that this process has mapped.
+module tuplelog_raw_bytes
   use, intrinsic :: iso_c_binding
   use, intrinsic :: iso_fortran_env, only: int8, int64
   use tuplelog_errors
   implicit none
   private
-  public :: refuse_descriptors
+  public :: refuse_addresses
 
   !> The words are the address, the offset, the element length, the type word and the span.
   integer(int64), parameter :: header_bytes = 40
@@ -33,6 +34,19 @@ module tuplelog_descriptors
   end interface
 
 contains
+
+  subroutine refuse_addresses(bytes, is_plain_data)
+    integer(int8), intent(in), contiguous :: bytes(:)
+    logical, intent(in), optional :: is_plain_data
+    logical :: is_declared
+    is_declared = .false.
+    if (present(is_plain_data)) is_declared = is_plain_data
+    if (.not. is_declared .and. size(bytes, kind=int64) >= storage_size(c_null_ptr) / 8) &
+      call stop_with_error( &
+      "bytes may hold the address of an allocatable or pointer component instead of its value; " // &
+      "add each component as a variable or a field, or pass is_plain_data=.true. if there is none")
+    call refuse_descriptors(bytes)
+  end subroutine
 
   subroutine refuse_descriptors(bytes)
     integer(int8), intent(in), contiguous :: bytes(:)

@@ -1,0 +1,7 @@
+  use tuplelog_bounds
+  use tuplelog_calls, only: tuplelog_process
+  implicit none
+  type(tuplelog_process), intent(inout) :: process
+  character(*), intent(in) :: name
+  type(gfortran_descriptor), intent(in) :: descriptor
+  integer, intent(out), optional :: stat

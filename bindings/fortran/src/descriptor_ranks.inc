@@ -1,0 +1,27 @@
+! One procedure for each rank of the arrays in the module ARRAYS.
+
+subroutine ADD_BY_DESCRIPTOR(1)(process, name, descriptor, stat)
+  use ARRAYS, only: add_bounded_rank1
+#include "descriptor_arguments.inc"
+  call forward_descriptor(add_bounded_rank1, 1, process, name, descriptor, stat)
+end subroutine
+
+subroutine ADD_BY_DESCRIPTOR(2)(process, name, descriptor, stat)
+  use ARRAYS, only: add_bounded_rank2
+#include "descriptor_arguments.inc"
+  call forward_descriptor(add_bounded_rank2, 2, process, name, descriptor, stat)
+end subroutine
+
+subroutine ADD_BY_DESCRIPTOR(3)(process, name, descriptor, stat)
+  use ARRAYS, only: add_bounded_rank3
+#include "descriptor_arguments.inc"
+  call forward_descriptor(add_bounded_rank3, 3, process, name, descriptor, stat)
+end subroutine
+
+subroutine ADD_BY_DESCRIPTOR(4)(process, name, descriptor, stat)
+  use ARRAYS, only: add_bounded_rank4
+#include "descriptor_arguments.inc"
+  call forward_descriptor(add_bounded_rank4, 4, process, name, descriptor, stat)
+end subroutine
+#undef ARRAYS
+#undef ADD_BY_DESCRIPTOR

@@ -1,0 +1,152 @@
+//! Copies buffers and mappings into checkpoints, each byte once, and restores mappings.
+
+use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
+use pyo3::types::{PyBytes, PyDict, PyMapping};
+use tuplelog::limits::MAX_CHECKPOINT_BYTES;
+use tuplelog::{
+    ArgumentError, ArrayLayout, ArrayView, Bytes, CheckpointBuffer, CheckpointBuilder, Order,
+    Value, Variables,
+};
+
+use crate::blocking::share_memory;
+use crate::errors::convert_error;
+use crate::fields::{add_context, borrow_memory, convert_value, extract_field, extract_layout};
+
+type Object<'py> = Bound<'py, PyAny>;
+/// `View` of `_checkpoints.py`.
+type StridedView = (u64, u64, Vec<i64>, bool);
+
+/// What a checkpoint stores of one item of a mapping.
+enum Variable {
+    Value(Value),
+    /// The elements are read later.
+    Array(ArrayLayout),
+}
+
+fn import_helpers(py: Python<'_>) -> PyResult<Bound<'_, PyModule>> {
+    py.import("tuplelog._checkpoints")
+}
+
+/// Returns the contents of a buffer or a mapping, which the program may modify afterwards.
+///
+/// `create_buffer` may take over the memory of the previous checkpoint, so it is called only once
+/// `data` has been checked.
+pub fn extract_checkpoint(
+    data: &Object<'_>,
+    create_buffer: impl FnOnce() -> PyResult<CheckpointBuffer>,
+) -> PyResult<Bytes> {
+    let py = data.py();
+    if let Ok(mapping) = data.cast::<PyMapping>() {
+        return extract_variables(mapping, create_buffer);
+    }
+    let (length, pieces): (usize, Object<'_>) = import_helpers(py)?
+        .call_method1("split_buffer", (data, MAX_CHECKPOINT_BYTES))?
+        .extract()?;
+    if data.is_instance_of::<PyBytes>() {
+        return Ok(share_memory(py, data.extract::<PyBackedBytes>()?));
+    }
+    let mut buffer = create_buffer()?;
+    write_pieces(&pieces, |fill| buffer.append_with(length, fill))?;
+    Ok(buffer.into())
+}
+
+fn extract_variables(
+    mapping: &Bound<'_, PyMapping>,
+    create_buffer: impl FnOnce() -> PyResult<CheckpointBuffer>,
+) -> PyResult<Bytes> {
+    let (py, helpers) = (mapping.py(), import_helpers(mapping.py())?);
+    let (mut objects, mut variables, mut length) = (Vec::new(), Vec::new(), 0_u64);
+    for item in mapping.items()? {
+        let (key, object): (Object<'_>, Object<'_>) = item.extract()?;
+        let name: String = (key.extract())
+            .map_err(|_| PyTypeError::new_err(format!("variable name {key:?} is not a str")))?;
+        let variable = extract_variable(&helpers, &object)
+            .map_err(|error| add_context(py, error, format_args!("variable {name:?}")))?;
+        length = length.saturating_add(match &variable {
+            Variable::Value(value) => value.content_length() as u64,
+            Variable::Array(layout) => layout.measure_bytes(),
+        });
+        if length > MAX_CHECKPOINT_BYTES {
+            let (subject, limit) = ("checkpoint", MAX_CHECKPOINT_BYTES);
+            return Err(convert_error(
+                py,
+                &ArgumentError::TooLarge { subject, length, limit }.into(),
+            ));
+        }
+        objects.push(object);
+        variables.push((name, variable));
+    }
+    let views: Vec<Option<StridedView>> =
+        helpers.call_method1("list_views", (&objects,))?.extract()?;
+    let mut builder = CheckpointBuilder::with_buffer(create_buffer()?);
+    for (((name, variable), object), view) in variables.into_iter().zip(objects).zip(views) {
+        match variable {
+            Variable::Value(value) => {
+                builder.add_value(&name, value).map_err(|error| convert_error(py, &error))?;
+            }
+            Variable::Array(layout) => {
+                let view = view.map(|(memory_index, offset, strides, is_big_endian)| {
+                    ArrayView::Strided { memory_index, offset, strides, is_big_endian }
+                });
+                let is_column_major = layout.order == Order::ColumnMajor;
+                let pieces = helpers.call_method1("split_array", (object, is_column_major))?;
+                let layout = ArrayLayout { view, ..layout };
+                write_pieces(&pieces, |fill| builder.add_array_with(&name, layout, fill))?;
+            }
+        }
+    }
+    Ok(builder.into())
+}
+
+fn extract_variable(helpers: &Bound<'_, PyModule>, object: &Object<'_>) -> PyResult<Variable> {
+    let description = helpers.call_method1("describe_variable", (object,))?;
+    if description.is_none() {
+        return extract_field(object, MAX_CHECKPOINT_BYTES).map(Variable::Value);
+    }
+    extract_layout(&description).map(Variable::Array)
+}
+
+/// Calls `append` with a function that copies `pieces`, an iterator of buffers, to its argument.
+fn write_pieces(
+    pieces: &Object<'_>,
+    append: impl FnOnce(&mut dyn FnMut(&mut [u8]) -> tuplelog::Result<()>) -> tuplelog::Result<()>,
+) -> PyResult<()> {
+    let mut copy_result = Ok(());
+    let append_result = append(&mut |destination| {
+        copy_result = copy_pieces(pieces, destination);
+        Ok(())
+    });
+    copy_result?;
+    append_result.map_err(|error| convert_error(pieces.py(), &error))
+}
+
+fn copy_pieces(pieces: &Object<'_>, mut destination: &mut [u8]) -> PyResult<()> {
+    let create_error = || PyValueError::new_err("another thread resized a part of the checkpoint");
+    for piece in pieces.try_iter()? {
+        let piece = borrow_memory(&piece?)?;
+        destination.split_off_mut(..piece.len()).ok_or_else(create_error)?.copy_from_slice(&piece);
+    }
+    if destination.is_empty() { Ok(()) } else { Err(create_error()) }
+}
+
+pub fn convert_variables<'py>(py: Python<'py>, checkpoint: &Bytes) -> PyResult<Bound<'py, PyDict>> {
+    let variables = Variables::decode(checkpoint).map_err(|error| convert_error(py, &error))?;
+    let (dictionary, views) = (PyDict::new(py), PyDict::new(py));
+    for (name, value) in variables.iter() {
+        let object = convert_value(py, value)?;
+        let is_numpy_scalar = matches!(value, Value::Array(array)
+            if array.shape().is_empty() && array.order() == Order::ColumnMajor);
+        dictionary.set_item(name, if is_numpy_scalar { object.get_item(())? } else { object })?;
+        if let Some(ArrayView::Strided { memory_index, offset, strides, is_big_endian }) =
+            variables.get_view(name)
+        {
+            views.set_item(name, (memory_index, offset, strides, is_big_endian))?;
+        }
+    }
+    if !views.is_empty() {
+        import_helpers(py)?.call_method1("restore_views", (&dictionary, views))?;
+    }
+    Ok(dictionary)
+}

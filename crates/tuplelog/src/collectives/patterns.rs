@@ -1,0 +1,196 @@
+//! The communication patterns that the collectives share.
+
+use super::message::{Body, Envelope, Failure, find_failure};
+use super::{
+    MAX_COPIED_BYTES, MAX_LEADER_COUNT, MEMBERS_PER_LEADER, NO_VALUE, Outcome, Scope, TupleSpace,
+};
+use crate::{Error, Result, Tuple, Value};
+
+/// Values in rank order, each with its rank.
+type RankedValues = Vec<(u32, Value)>;
+
+pub(super) struct Collective<'a, S> {
+    pub space: &'a mut S,
+    pub envelope: Envelope,
+}
+
+impl<S: TupleSpace> Collective<'_, S> {
+    /// Returns the combination of the values of all members.
+    ///
+    /// The ranks form consecutive blocks. The first rank of a block combines its values, combines
+    /// that with the other leaders, and sends the total to its block. Who sends to whom depends only
+    /// on the size of the group, so a failure reaches every member and leaves no message behind.
+    /// Only version 1 also considers `common_length`, on which its members agree.
+    pub async fn combine_values(
+        &mut self,
+        value: Value,
+        common_length: usize,
+        combine: impl Fn(RankedValues) -> Result<Value, String>,
+    ) -> Result<Value> {
+        let combine = |values: Outcome<_>| combine(values?).map_err(Failure::Aborted);
+        let (rank, size) = (self.envelope.group.rank(), self.envelope.group.size());
+        let needs_leader =
+            self.envelope.scope == Scope::Version1 && common_length > MAX_COPIED_BYTES;
+        let block_length = if size <= MAX_LEADER_COUNT && !needs_leader {
+            1
+        } else {
+            size.div_ceil(size.div_ceil(MEMBERS_PER_LEADER).min(MAX_LEADER_COUNT))
+        };
+        let leader = rank - rank % block_length;
+        if rank != leader {
+            let message = self.envelope.create_message(leader, Body::Value(value));
+            return self.receive_value(vec![message], leader).await;
+        }
+        let followers: Vec<_> = (rank + 1..size.min(rank + block_length)).collect();
+        let peers: Vec<_> =
+            (0..size).step_by(block_length as usize).filter(|&peer| peer != rank).collect();
+        let subtotal = combine(self.collect_values(Body::Value(value), &followers).await?);
+        let total = self.combine_with_peers(subtotal, &peers, combine).await?;
+        let total = self.distribute_outcome(total, &followers).await?;
+        self.resolve_outcome(total).await
+    }
+
+    /// Each leader sends its subtotal to all others. If one is large, it only says so, and all then
+    /// send theirs to rank 0, which distributes the total. So large values are stored once each.
+    async fn combine_with_peers(
+        &mut self,
+        subtotal: Outcome,
+        peers: &[u32],
+        combine: impl Fn(Outcome<RankedValues>) -> Outcome,
+    ) -> Result<Outcome> {
+        let is_deferred = self.envelope.scope != Scope::Version1 && is_shared(&subtotal, peers);
+        let own_body = Body::from(subtotal);
+        let sent_body = if is_deferred { &Body::Deferred } else { &own_body };
+        let bodies = self.exchange_messages(sent_body, peers, peers).await?;
+        let is_any_deferred = is_deferred || bodies.iter().any(|it| matches!(it, Body::Deferred));
+        let has_failed = matches!(own_body, Body::Failure(_)) || find_failure(&bodies).is_some();
+        if has_failed || !is_any_deferred {
+            return Ok(combine(self.list_values(own_body, peers, bodies)));
+        }
+        if self.envelope.group.rank() != 0 {
+            return self.receive_outcome(vec![self.envelope.create_message(0, own_body)], 0).await;
+        }
+        let total = combine(self.collect_values(own_body, peers).await?);
+        self.distribute_outcome(total, peers).await
+    }
+
+    /// Returns the value of `own_body`, and that of the next message from each of `senders`.
+    pub async fn collect_values(
+        &mut self,
+        own_body: Body,
+        senders: &[u32],
+    ) -> Result<Outcome<RankedValues>> {
+        let bodies = self.put_and_receive(Vec::new(), senders).await?;
+        Ok(self.list_values(own_body, senders, bodies))
+    }
+
+    pub fn list_values(
+        &self,
+        own_body: Body,
+        senders: &[u32],
+        mut bodies: Vec<Body>,
+    ) -> Outcome<RankedValues> {
+        let (own_rank, mut ranks) = (self.envelope.group.rank(), senders.to_vec());
+        let own_index = senders.partition_point(|&sender| sender < own_rank);
+        ranks.insert(own_index, own_rank);
+        bodies.insert(own_index, own_body);
+        find_failure(&bodies).map_or(Ok(()), Err)?;
+        ranks.into_iter().zip(bodies).map(|(rank, body)| Ok((rank, body.into_outcome()?))).collect()
+    }
+
+    /// Sends `outcome` to `recipients`, which are in [`Self::receive_outcome`], and returns it.
+    ///
+    /// A large value goes in one message from this member to itself. The recipients read it, and
+    /// this member takes it after all have acknowledged, so it never has two such messages.
+    pub async fn distribute_outcome(
+        &mut self,
+        outcome: Outcome,
+        recipients: &[u32],
+    ) -> Result<Outcome> {
+        let body = Body::from(outcome.clone());
+        if !is_shared(&outcome, recipients) {
+            self.exchange_messages(&body, recipients, &[]).await?;
+            return Ok(outcome);
+        }
+        let own_rank = [self.envelope.group.rank()];
+        self.exchange_messages(&body, &own_rank, &[]).await?;
+        let replies = self.exchange_messages(&Body::Deferred, recipients, recipients).await?;
+        if let Some(failure) = replies.into_iter().find_map(|reply| reply.into_outcome().err()) {
+            return Ok(Err(failure));
+        }
+        self.exchange_messages(&body, &[], &own_rank).await?;
+        Ok(outcome)
+    }
+
+    /// Puts `messages`, and returns the value that `sender` sends or shares.
+    pub async fn receive_value(&mut self, messages: Vec<Tuple>, sender: u32) -> Result<Value> {
+        let outcome = self.receive_outcome(messages, sender).await?;
+        self.resolve_outcome(outcome).await
+    }
+
+    async fn receive_outcome(&mut self, messages: Vec<Tuple>, sender: u32) -> Result<Outcome> {
+        let mut body = self.put_and_receive(messages, &[sender]).await?.remove(0);
+        if matches!(body, Body::Deferred) {
+            let template = self.envelope.create_template(sender, sender);
+            body = self.envelope.open_message(sender, self.space.read_match(&template).await?);
+            self.exchange_messages(&Body::Value(NO_VALUE), &[sender], &[]).await?;
+        }
+        Ok(body.into_outcome())
+    }
+
+    /// Returns one message for each other rank, in order.
+    pub fn address_values(&self, values: Vec<Value>) -> Vec<Tuple> {
+        let recipients = self.envelope.group.list_other_ranks().into_iter().zip(values);
+        recipients
+            .map(|(rank, value)| self.envelope.create_message(rank, Body::Value(value)))
+            .collect()
+    }
+
+    /// Sends `body` to each of `recipients`, and returns the next message from each of `senders`.
+    pub async fn exchange_messages(
+        &mut self,
+        body: &Body,
+        recipients: &[u32],
+        senders: &[u32],
+    ) -> Result<Vec<Body>> {
+        let create_message = |&rank: &u32| self.envelope.create_message(rank, body.clone());
+        let messages = recipients.iter().map(create_message).collect();
+        self.put_and_receive(messages, senders).await
+    }
+
+    /// With empty arguments, the call sends no request and has no sequence number.
+    pub async fn put_and_receive(
+        &mut self,
+        messages: Vec<Tuple>,
+        senders: &[u32],
+    ) -> Result<Vec<Body>> {
+        let Self { space, envelope } = self;
+        let create_template = |&rank: &u32| envelope.create_template(envelope.group.rank(), rank);
+        let templates: Vec<_> = senders.iter().map(create_template).collect();
+        let received = space.exchange(messages, &templates).await?.into_iter().zip(senders);
+        Ok(received.map(|(message, &sender)| envelope.open_message(sender, message)).collect())
+    }
+
+    /// A failure is fatal: a program that handled it would make calls that depend on an attempt
+    /// which a later replay skips.
+    pub async fn resolve_outcome<T>(&mut self, outcome: Outcome<T>) -> Result<T> {
+        let group = self.envelope.group.name();
+        let cause = match outcome {
+            Ok(value) => return Ok(value),
+            Err(Failure::Aborted(cause)) if self.envelope.scope != Scope::Version1 => {
+                self.space.abort_attempt(group, &cause).await?;
+                cause
+            }
+            Err(Failure::Aborted(cause) | Failure::Misaligned(cause)) => cause,
+        };
+        let error = Error::Collective { group: group.to_owned(), cause };
+        self.space.fail_handle(error.clone());
+        Err(error)
+    }
+}
+
+/// Returns whether `outcome` is stored once for all `recipients`, instead of once for each.
+fn is_shared(outcome: &Outcome, recipients: &[u32]) -> bool {
+    outcome.as_ref().is_ok_and(|value| value.content_length() > MAX_COPIED_BYTES)
+        && recipients.len() > 1
+}

@@ -1,0 +1,127 @@
+//! The exclusive use of a path by one handle.
+//!
+//! Between OS processes it is a POSIX lock on a file beside the path. That ends with its process, is
+//! not inherited by a fork, and holds across a shared file system. Within one, it is a table entry.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, PoisonError};
+
+use rustix::fs::FlockOperation;
+use rustix::io::Errno;
+use tuplelog_protocol::ids::{Incarnation, ProcessId};
+
+use crate::fork::{ProcessLocal, defer_fork};
+
+const REMEDY: &str = "use the restart path of the process, which is private to its handle";
+
+/// The claims of this OS process, each with its lock file.
+type ClaimTable = BTreeMap<PathBuf, (Claimant, File)>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Claimant {
+    token: u64,
+    incarnation: Option<(ProcessId, Incarnation)>,
+}
+
+impl Claimant {
+    pub fn new(incarnation: Option<(ProcessId, Incarnation)>) -> Self {
+        static NEXT_TOKEN: AtomicU64 = AtomicU64::new(0);
+        Self { token: NEXT_TOKEN.fetch_add(1, Ordering::Relaxed), incarnation }
+    }
+
+    /// A program that opens its process again need not close the fenced handle first.
+    fn is_successor_of(self, other: Self) -> bool {
+        (self.incarnation.zip(other.incarnation))
+            .is_some_and(|(own, other)| own.0 == other.0 && own.1 > other.1)
+    }
+}
+
+pub(super) struct Claim {
+    path: PathBuf,
+    claimant: Claimant,
+}
+
+impl Claim {
+    /// `path` must be canonical.
+    pub fn acquire(path: PathBuf, claimant: Claimant) -> io::Result<Self> {
+        access_table(|table| {
+            match table.get_mut(&path) {
+                Some((holder, _)) if claimant.is_successor_of(*holder) => *holder = claimant,
+                Some(_) => return Err(create_conflict_error()),
+                None => drop(table.insert(path.clone(), (claimant, lock_file(&path)?))),
+            }
+            Ok(Self { path, claimant })
+        })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Returns false once a successor has taken the claim over.
+    pub fn is_held(&self) -> bool {
+        access_table(|table| self.is_in_table(table))
+    }
+
+    fn is_in_table(&self, table: &ClaimTable) -> bool {
+        table.get(&self.path).is_some_and(|(holder, _)| *holder == self.claimant)
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        access_table(|table| {
+            if self.is_in_table(table) {
+                let _ = fs::remove_file(get_lock_path(&self.path));
+                table.remove(&self.path);
+            }
+        });
+    }
+}
+
+fn access_table<T>(access: impl FnOnce(&mut ClaimTable) -> T) -> T {
+    static TABLE: Mutex<Option<ProcessLocal<ClaimTable>>> = Mutex::new(None);
+    let _guard = defer_fork();
+    let mut table = TABLE.lock().unwrap_or_else(PoisonError::into_inner);
+    table.take_if(|table| table.get().is_err());
+    let table = table.get_or_insert_with(|| ProcessLocal::new(ClaimTable::new()));
+    access(table.get_mut().expect("forks are deferred"))
+}
+
+fn get_lock_path(path: &Path) -> PathBuf {
+    let parts = [".".as_ref(), path.file_name().unwrap_or_default(), ".tuplelog-lock".as_ref()];
+    path.with_file_name(OsString::from_iter(parts))
+}
+
+fn lock_file(path: &Path) -> io::Result<File> {
+    let lock_path = get_lock_path(path);
+    loop {
+        let mut options = File::options();
+        let file =
+            options.write(true).create(true).custom_flags(libc::O_NOFOLLOW).open(&lock_path)?;
+        match rustix::fs::fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
+            Ok(()) => {}
+            Err(Errno::AGAIN | Errno::ACCESS) => return Err(create_conflict_error()),
+            Err(cause) => {
+                return Err(io::Error::other(format!("it cannot be locked: {cause}; {REMEDY}")));
+            }
+        }
+        // The previous holder deletes the file before it unlocks it.
+        let inode = file.metadata()?.ino();
+        if fs::metadata(&lock_path).is_ok_and(|metadata| metadata.ino() == inode) {
+            return Ok(file);
+        }
+    }
+}
+
+fn create_conflict_error() -> io::Error {
+    io::Error::other(format!(
+        "another handle uses it, such as another incarnation, a standby or a replay; {REMEDY}"
+    ))
+}
