@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tuplelog_protocol::control::{
-    ControlRequest, ControlResponse, JobChange, Opened, SpaceTableVersion,
+    Branch, ControlRequest, ControlResponse, JobChange, Opened, SpaceTableVersion,
 };
 use tuplelog_protocol::ids::{JobId, ProcessId, ShardId, SpaceId};
 use tuplelog_protocol::inspect::{
@@ -174,6 +174,11 @@ impl Admin {
     /// Submits a job.
     pub async fn submit_job(&self, spec: JobSpec) -> Result<JobSummary> {
         request_variant!(self, ControlRequest::SubmitJob { token: fastrand::u64(..), spec } => Job)
+    }
+
+    /// Creates the job of a branch whose data is complete.
+    pub async fn branch_job(&self, branch: Branch) -> Result<JobSummary> {
+        request_variant!(self, ControlRequest::BranchJob(branch) => Job)
     }
 
     /// Returns every job.

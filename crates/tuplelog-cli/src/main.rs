@@ -3,6 +3,7 @@
 mod commands;
 mod fields;
 mod history;
+mod job_branch;
 mod job_comparison;
 mod job_file;
 mod job_monitor;

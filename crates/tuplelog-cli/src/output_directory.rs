@@ -23,6 +23,11 @@ pub fn generate_subdirectory(parent: &Path, space: &str) -> PathBuf {
     parent.join(escape_file_name(space)).join(name)
 }
 
+/// Returns a new directory beside the cluster file, which agents usually share with this machine.
+pub fn generate_default_directory(cluster_path: &Path, space: &str) -> PathBuf {
+    generate_subdirectory(&cluster_path.with_file_name("output"), space)
+}
+
 /// Reserves `directory` for a new job, and returns whether it succeeded. It fails if the directory
 /// belongs to one of `jobs` or to a job of another cluster, or if this machine cannot check that.
 pub fn reserve_directory(directory: &Path, jobs: &[JobSummary]) -> bool {

@@ -1,11 +1,16 @@
-//! Loads the small tuples that an inspection or a determinant names.
+//! Loads the tuples that an inspection or a determinant names.
 
+use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tuplelog_admin::Admin;
 use tuplelog_protocol::call::{Match, MatchBody};
-use tuplelog_protocol::ids::ShardId;
+use tuplelog_protocol::codec::Payload;
+use tuplelog_protocol::ids::{Digest, ShardId, SpaceId, TupleId};
+use tuplelog_protocol::inspect::{Inspection, Report};
+use tuplelog_protocol::key::{TemplateKey, TupleKey};
 use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::tuple::Tuple;
+use tuplelog_transport::RequestError;
 
 const MAX_CONCURRENT_FETCH_COUNT: usize = 64;
 
@@ -27,12 +32,58 @@ async fn load_tuple(
     let payload = match &matched.body {
         MatchBody::Inline(payload) => Some(payload.clone()),
         MatchBody::Stored { .. } => {
-            match admin.request(shard, Request::FetchTuples(vec![matched.tuple])).await? {
-                Response::Payloads(mut payloads) => payloads.pop().flatten(),
-                _ => None,
-            }
+            fetch_payload(admin, shard, Request::FetchTuples(vec![matched.tuple])).await?
         }
         MatchBody::Chunked(_) => None,
     };
     Ok(payload.and_then(|payload| Tuple::decode(&payload.0).ok()))
+}
+
+/// Returns a tuple of any size, or fails if it has been freed.
+pub async fn load_whole_tuple(
+    admin: &Admin,
+    shard: ShardId,
+    matched: &Match,
+) -> anyhow::Result<Tuple> {
+    let describe_miss =
+        || format!("a tuple of shard {shard} is gone, or a replica lags; try again");
+    let MatchBody::Chunked(value) = &matched.body else {
+        return load_tuple(admin, shard, matched).await?.with_context(describe_miss);
+    };
+    let mut encoding = Vec::new();
+    for (shard, chunk) in value.chunks() {
+        let payload = fetch_payload(admin, shard, Request::FetchChunk(chunk)).await?;
+        encoding.extend_from_slice(&payload.with_context(describe_miss)?.0);
+    }
+    let expected_digest = value.owner.get_put().map(|put| put.digest);
+    ensure!(
+        expected_digest == Some(Digest::compute(&encoding)),
+        "a tuple of shard {shard} fails its digest"
+    );
+    Ok(Tuple::decode(&encoding.into())?)
+}
+
+async fn fetch_payload(
+    admin: &Admin,
+    shard: ShardId,
+    request: Request,
+) -> anyhow::Result<Option<Payload>> {
+    Ok(match admin.request(shard, request).await? {
+        Response::Payloads(mut payloads) => payloads.pop().flatten(),
+        _ => None,
+    })
+}
+
+/// Returns one page of the live tuples of `shard`, oldest first, and where the next page starts.
+pub async fn list_tuple_page(
+    admin: &Admin,
+    shard: ShardId,
+    space: SpaceId,
+    template: Option<TemplateKey>,
+    start: TupleId,
+) -> anyhow::Result<(Vec<(TupleKey, Match)>, Option<TupleId>)> {
+    match admin.inspect_shard(shard, Inspection::Tuples { space, template, start }).await? {
+        Report::Tuples { tuples, next_page } => Ok((tuples, next_page)),
+        _ => Err(RequestError::UnexpectedResponse.into()),
+    }
 }

@@ -192,9 +192,7 @@ impl Process {
             true => self.checkpointer.is_due(context, now),
             false => self.checkpointer.is_due_in_replay(),
         };
-        if !is_due {
-            self.checkpointer.schedule.record_negative_answer();
-        }
+        self.checkpointer.schedule.record_answer(is_due);
         is_due
     }
 

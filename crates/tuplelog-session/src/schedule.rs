@@ -84,7 +84,7 @@ pub(crate) struct CheckpointSchedule {
     waiting_since: Option<Instant>,
     /// When the program was last told that a checkpoint is due, if it has made no call since.
     due_answered_at: Cell<Option<Instant>>,
-    /// The retained bytes of `usage` when the program was last told that no checkpoint is due.
+    /// The retained bytes of `usage` at the last answer, if that was that no checkpoint is due.
     declined_bytes: Cell<u64>,
     /// The usage that the newest checkpoint covers, committed or not.
     started_usage: Usage,
@@ -173,9 +173,9 @@ impl CheckpointSchedule {
         self.due_answered_at.set(Some(now));
     }
 
-    /// Learns that the program was told that no checkpoint is due.
-    pub fn record_negative_answer(&self) {
-        self.declined_bytes.set(self.usage.retained_bytes);
+    /// Learns whether the program was told that a checkpoint is due.
+    pub fn record_answer(&self, is_due: bool) {
+        self.declined_bytes.set(if is_due { 0 } else { self.usage.retained_bytes });
     }
 
     /// Returns the retained bytes that follow the last negative answer.

@@ -12,6 +12,7 @@ use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_transport::config_value::parse_duration;
 
 use crate::GlobalOptions;
+use crate::job_branch::branch_job;
 use crate::job_monitor::{JobMonitor, JobRow, wait_until_stopped};
 use crate::job_reference::JobReference;
 use crate::job_update::JobUpdate;
@@ -58,6 +59,13 @@ pub enum Arguments {
         reference: JobReference,
         #[command(flatten)]
         update: JobUpdate,
+    },
+    /// Copy a job whose workers have stopped with `suspend` to a new space, as a suspended job
+    Branch {
+        #[command(flatten)]
+        reference: JobReference,
+        /// The name of the new space
+        new_space: String,
     },
     /// Kill the workers of a job and finish its processes; its tuples stay
     Cancel(JobReference),
@@ -106,6 +114,11 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             let job = reference.find_job_to_change(&admin).await?;
             update.apply_to_job(&admin, &job).await?;
             global.print_record(&JobRow::from(&job))?;
+        }
+        Arguments::Branch { reference, new_space } => {
+            let job = reference.find_job_to_change(&admin).await?;
+            let branch = branch_job(&admin, &global.get_cluster_path()?, &job, &new_space).await?;
+            global.print_record(&JobRow::from(&branch))?;
         }
         Arguments::Cancel(reference) => {
             let job = reference.change_job(&admin, JobChange::Cancel).await?;

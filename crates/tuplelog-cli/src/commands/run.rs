@@ -22,7 +22,8 @@ use crate::job_file::{Group, JobFile, convert_path, resolve_variables};
 use crate::job_monitor::{JobMonitor, JobRow, warn_if_slow};
 use crate::job_update::{adopt_search_paths, store_spec};
 use crate::output_directory::{
-    format_current_time, generate_subdirectory, release_directory, reserve_directory,
+    format_current_time, generate_default_directory, generate_subdirectory, release_directory,
+    reserve_directory,
 };
 use crate::report::print_notice;
 use crate::signals::{StopSignals, get_exit_code};
@@ -294,8 +295,7 @@ async fn submit_job(
             );
             directory
         }
-        // Agents usually share the directory of the cluster file with this machine.
-        None => generate_subdirectory(&cluster_path.with_file_name("output"), &spec.space),
+        None => generate_default_directory(cluster_path, &spec.space),
     };
     spec.output_directory = Some(convert_path(&directory)?);
     Ok(admin.submit_job(spec).await?)

@@ -9,17 +9,15 @@ use tuplelog::{AsyncProcess, OpenOptions};
 use tuplelog_admin::{Admin, AdminError};
 use tuplelog_protocol::call::Access;
 use tuplelog_protocol::ids::{ShardId, TupleId};
-use tuplelog_protocol::inspect::{Inspection, Report};
 use tuplelog_protocol::job::environment;
 use tuplelog_protocol::key::TemplateKey;
 use tuplelog_protocol::tuple::{Pattern, Template, Tuple};
 use tuplelog_protocol::value::Value;
-use tuplelog_transport::RequestError;
 use tuplelog_transport::config_value::parse_duration;
 
 use crate::GlobalOptions;
 use crate::fields::{convert_to_json, format_contents, parse_pattern, parse_value};
-use crate::payloads::load_tuples;
+use crate::payloads::{list_tuple_page, load_tuples};
 use crate::report::print_notice;
 use crate::signals::{StopSignals, get_exit_code};
 
@@ -192,13 +190,8 @@ async fn list_tuples(
     'shards: for shard in (0..space.tuple_shard_count).map(ShardId::tuple) {
         let mut next_page = Some(TupleId(0));
         while let Some(start) = next_page {
-            let inspection =
-                Inspection::Tuples { space: space.id, template: template.clone(), start };
-            let Report::Tuples { tuples, next_page: next } =
-                admin.inspect_shard(shard, inspection).await?
-            else {
-                return Err(RequestError::UnexpectedResponse.into());
-            };
+            let (tuples, next) =
+                list_tuple_page(&admin, shard, space.id, template.clone(), start).await?;
             let listed = &tuples[..tuples.len().min(limit - rows.len())];
             let values =
                 load_tuples(&admin, shard, listed.iter().map(|(_, matched)| matched)).await?;

@@ -2,13 +2,16 @@
 
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tuplelog::{ANY, Array, FieldType, Reduction, template, tuple};
+use tuplelog::{ANY, Array, FieldType, Group, OpenOptions, Reduction, template, tuple};
 use tuplelog_local::Signal;
 
 use crate::support::{Background, TestCluster, wait_until};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The workers run in this directory. Its files stand for their source code, and for their speed.
 struct Fixture {
@@ -237,7 +240,7 @@ fn run_cooperative_worker() {
         if process.allreduce(is_requested, Reduction::Max, None).unwrap() == 1.into() {
             process.suspend(step.to_string()).unwrap();
             assert!(matches!(process.finish(), Err(tuplelog::Error::Suspended { .. })));
-            std::thread::sleep(std::time::Duration::from_millis(200));
+            std::thread::sleep(POLL_INTERVAL);
             return std::fs::write(format!("closed-{}", process.rank().unwrap()), "").unwrap();
         }
         if process.is_checkpoint_due() {
@@ -304,4 +307,81 @@ fn job_resumes_with_the_programs_of_a_new_search_path() {
     run_command("new", "job update second --env PATH --progress-timeout 1h", 0);
     run_command("old", "job resume second", 0);
     run_command("old", "job attach second", 0);
+}
+
+/// Rank 2 finishes at once. Rank 0 spawns `child`. Each of the others adds the terms that it takes, of
+/// which the first that is 0 ends it, and stops cooperatively. The root of a broadcast sends it before
+/// the stop, and the other member receives it afterwards.
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_branching_worker() {
+    let mut process = tuplelog::open().unwrap();
+    let name = process.name().to_owned();
+    let restored =
+        process.restored_checkpoint().map(|bytes| str::from_utf8(bytes).unwrap().parse());
+    let mut sum: i64 = restored.clone().map_or(0, Result::unwrap);
+    let group = Group::new("pair", process.rank().unwrap().min(1), 2).unwrap();
+    match (&*name, restored) {
+        ("worker-2", _) => return process.finish().unwrap(),
+        ("worker-0", None) => {
+            process.spawn("child", &build_worker_arguments("run_branching_worker")[1..]).unwrap();
+            process.broadcast(Some(1000.into()), 0, Some(&group)).unwrap();
+        }
+        ("worker-1", Some(_)) => {
+            assert_eq!(process.broadcast(None, 0, Some(&group)).unwrap(), 1000.into());
+        }
+        _ => {}
+    }
+    while !process.is_suspend_requested().unwrap() {
+        let term = process.take_timeout(&template!["term", &*name, FieldType::Int], POLL_INTERVAL);
+        match term.unwrap().map(|term| term.get_int(2).unwrap()) {
+            Some(0) => return process.finish().unwrap(),
+            Some(term) => sum += term,
+            None => continue,
+        }
+        process.put(tuple!["sum", &*name, sum]).unwrap();
+    }
+    process.suspend(sum.to_string()).unwrap();
+}
+
+#[test]
+fn branch_keeps_a_generation_from_which_several_jobs_continue() {
+    let fixture = Fixture::start();
+    let cluster = &fixture.cluster;
+    let add_terms = |space: &str, term: i64| {
+        ["worker-0", "worker-1", "child"].map(|name| {
+            cluster.get_json(&format!("tuple put --space {space} term {name} {term}"));
+            (term != 0)
+                .then(|| fixture.take_tuple(&format!("--space {space} sum {name} int"))[2].clone())
+        })
+    };
+    fixture.submit_job("--count 3 --max-failures 1", "run_branching_worker");
+    add_terms("test", 5);
+    let large = tuple!["large", vec![7u8; 5 << 20]];
+    let mut producer = cluster.open_process("producer");
+    producer
+        .put_many((0..3000).map(|index| tuple!["queue", index]).chain([large.clone()]).collect())
+        .unwrap();
+    assert!(cluster.expect_exit("job branch test kept", 1).1.contains("job suspend"));
+    cluster.expect_exit("job suspend test --timeout 1h", 0);
+    assert!(cluster.expect_exit("job branch test kept", 1).1.contains(r#""producer" has made"#));
+    producer.finish().unwrap();
+
+    assert_eq!(cluster.get_json("job branch test kept")["finished_count"], 1);
+
+    assert!(cluster.expect_exit("job branch test kept", 1).1.contains("exists"));
+    cluster.expect_exit("space delete test --force", 0);
+    for (space, term) in [("first", 10), ("second", 20)] {
+        cluster.expect_exit(&format!("job branch kept {space}"), 0);
+        cluster.expect_exit(&format!("job resume {space}"), 0);
+        assert_eq!(add_terms(space, term), [(); 3].map(|()| Some(json!(5 + term))));
+        add_terms(space, 0);
+        Background::spawn(&mut cluster.build_command(&format!("job attach {space}")))
+            .expect_exit(0);
+        let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space(space);
+        let mut reader = options.name("reader").open().unwrap();
+        assert!(reader.try_take(&template!["large", ANY]).unwrap() == Some(large.clone()));
+        let queue = reader.read_all(&template!["queue", ANY], None).unwrap();
+        assert!(queue.into_iter().eq((0..3000).map(|index| tuple!["queue", index])));
+    }
 }

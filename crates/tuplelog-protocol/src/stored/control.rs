@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::control_format::AddedIn;
-use crate::ids::{AssignmentEpoch, FeedVersion, Incarnation, ProcessId, Sequence, SpaceId};
+use crate::ids::{AssignmentEpoch, FeedVersion, Incarnation, JobId, ProcessId, Sequence, SpaceId};
 use crate::space::SpaceSettings;
 use crate::stored::call::CheckpointMark;
 use crate::stored::job::AssignmentId;
@@ -72,6 +72,22 @@ pub struct Takeover {
     /// The last replayed call. The durable checkpoint must not be past it, or the log that the standby
     /// needs next may be trimmed.
     pub position: Sequence,
+}
+
+/// Creates a suspended copy of the stopped job `source`, in a space to which its tuples and checkpoints
+/// have been copied. Until then that space has no job, so an incomplete copy can never run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Branch {
+    /// Random. If it has created a job, the request is a retry.
+    pub token: u64,
+    /// The job to copy.
+    pub source: JobId,
+    /// The revision of `source` before the copy began.
+    pub revision: u64,
+    /// The new space.
+    pub space: SpaceId,
+    /// Where agents write the output of the new job.
+    pub output_directory: Option<String>,
 }
 
 /// How far an incarnation has recovered.

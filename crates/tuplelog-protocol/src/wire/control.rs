@@ -82,6 +82,8 @@ pub enum ControlRequest {
     /// Replaces the launches and the supervision settings of a stopped job by those of `spec`, if its
     /// revision is still `revision`. The response is `JobSpec`, changed or not.
     UpdateJob { job: JobId, revision: u64, spec: JobSpec },
+    /// The response is `Job`, with the new job.
+    BranchJob(Branch),
     /// The response is `Jobs`.
     ListJobs,
     /// The response is `Strings`, for at most `MAX_PAGE_LENGTH` digests.
@@ -175,12 +177,12 @@ pub struct Opened {
     pub lineage: Lineage,
     /// The last `spawn` of the process (R15).
     pub last_call: LastCall,
-    /// The run of the job of the process, or else of `group_job`.
+    /// The run of the job of the process, or else of the worker that has opened it.
     pub run: Option<JobRun>,
     /// Whether the incarnation must wait for the verification of `run` (R26).
     pub is_held: bool,
-    /// The job that created the process, itself or through a worker, unless that job is older than
-    /// control format 3. It never changes.
+    /// The job that created the process or its original, itself or through a worker, unless that job is
+    /// older than control format 3. It never changes once the process has made a call.
     pub group_job: Option<JobId>,
     /// Whether the space is older than control format 3.
     pub is_format_2_space: bool,

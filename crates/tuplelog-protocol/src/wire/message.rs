@@ -255,6 +255,7 @@ impl ControlRequest {
             | Self::Finish { .. }
             | Self::SubmitJob { .. }
             | Self::ChangeJob { .. }
+            | Self::BranchJob(_)
             | Self::UpdateJob { .. }
             | Self::ListJobs
             | Self::GetJobSpec { .. }

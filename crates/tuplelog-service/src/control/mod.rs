@@ -279,6 +279,7 @@ impl ControlService {
             Request::ChangeJob { job, revision, change } => {
                 Command::ChangeJob { job, revision, change }
             }
+            Request::BranchJob(branch) => Command::BranchJob(branch),
             Request::UpdateJob { job, revision, spec } => {
                 Command::UpdateJob { job, revision, spec }
             }

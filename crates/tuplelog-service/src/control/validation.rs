@@ -79,6 +79,9 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
         ControlRequest::SubmitJob { spec, .. } | ControlRequest::UpdateJob { spec, .. } => {
             validate_job(spec)
         }
+        ControlRequest::BranchJob(branch) => {
+            validate_output_directory(branch.output_directory.as_ref())
+        }
         ControlRequest::CreateSpace { name, settings, .. } => validate_space(name, settings),
         ControlRequest::SetSpaceLimits { limits, .. } => validate_limits(limits),
         _ => Ok(()),
@@ -156,9 +159,7 @@ fn validate_job(spec: &JobSpec) -> Result<(), Refusal> {
     }
     let process_count = spec.groups.iter().map(|group| u64::from(group.count)).sum();
     require_range("the number of processes", process_count, 1..=MAX_JOB_PROCESS_COUNT)?;
-    if let Some(path) = &spec.output_directory {
-        require_range("the length of output_directory in bytes", path.len(), 1..=MAX_PATH_BYTES)?;
-    }
+    validate_output_directory(spec.output_directory.as_ref())?;
     let mut names = BTreeSet::new();
     for ProcessGroup { name, count, launch } in &spec.groups {
         validate_name("group", name)?;
@@ -167,6 +168,11 @@ fn validate_job(spec: &JobSpec) -> Result<(), Refusal> {
         validate_launch(launch)?;
     }
     Ok(())
+}
+
+fn validate_output_directory(path: Option<&String>) -> Result<(), Refusal> {
+    let length = path.map_or(1, String::len);
+    require_range("the length of output_directory in bytes", length, 1..=MAX_PATH_BYTES)
 }
 
 fn validate_launch(launch: &Launch) -> Result<(), Refusal> {

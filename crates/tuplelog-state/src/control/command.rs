@@ -7,8 +7,8 @@ use tuplelog_protocol::call::CallHeader;
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
 use tuplelog_protocol::control::{
-    AgentChange, JobChange, JobRun, Open, OpenGuard, Promotion, RecoveryProgress, ServerChange,
-    SpaceTableVersion,
+    AgentChange, Branch, JobChange, JobRun, Open, OpenGuard, Promotion, RecoveryProgress,
+    ServerChange, SpaceTableVersion,
 };
 use tuplelog_protocol::control_format::AddedIn;
 use tuplelog_protocol::ids::{
@@ -129,6 +129,7 @@ pub enum ControlCommand {
     },
     /// Lets a resumed job continue without the processes that get no slot (R26).
     EndVerification(JobRun),
+    BranchJob(Branch),
     UpdateJob {
         job: JobId,
         revision: u64,

@@ -93,7 +93,7 @@ impl LaunchSource {
 }
 
 impl Job {
-    fn new(space: SpaceId) -> Self {
+    pub fn new(space: SpaceId) -> Self {
         Self {
             space,
             state: JobState::Running,
@@ -134,7 +134,7 @@ impl Jobs {
         self.suspensions.retain(|job, _| self.records.contains_key(job));
     }
 
-    fn insert(&mut self, job: Job) -> JobId {
+    pub fn insert(&mut self, job: Job) -> JobId {
         self.last_id = self.last_id.next();
         self.records.insert(self.last_id, job);
         self.last_id

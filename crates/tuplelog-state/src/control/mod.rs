@@ -6,6 +6,7 @@
 //! decided for, so one that is overtaken by another has no effect.
 
 mod agents;
+mod branches;
 mod cluster;
 mod command;
 mod exits;
@@ -120,6 +121,10 @@ impl ControlState {
             }
             Command::ChangeJob { job, revision, change } => {
                 self.change_job(job, revision, change)?;
+                ControlResponse::Job(self.summarize_job(job)?)
+            }
+            Command::BranchJob(branch) => {
+                let job = self.branch_job(branch)?;
                 ControlResponse::Job(self.summarize_job(job)?)
             }
             Command::UpdateJob { job, revision, spec } => {

@@ -51,7 +51,10 @@ pub struct Process {
     pub(super) job: Option<JobId>,
     /// See [`Opened::group_job`].
     #[serde(with = "AddedIn::<3>")]
-    group_job: Option<JobId>,
+    pub(super) group_job: Option<JobId>,
+    /// The job of the worker that last opened it.
+    #[serde(with = "AddedIn::<3>")]
+    worker_job: Option<JobId>,
     /// `None` for a process that only an outside launcher can start.
     pub(super) launch: Option<LaunchSource>,
     pub(super) agent: Option<AgentId>,
@@ -170,6 +173,7 @@ impl ControlState {
             replay: None,
             job: None,
             group_job,
+            worker_job: None,
             launch: None,
             agent: None,
             epoch: AssignmentEpoch(0),
@@ -244,6 +248,8 @@ impl ControlState {
                 self.unassign_process(id);
             }
             self.start_incarnation(id, open.token)?;
+            self.get_unfinished(id)?.worker_job =
+                open.worker.and_then(|id| self.get_process(id)?.job);
         }
         self.describe_process_id(id).map(ControlResponse::Opened)
     }
@@ -279,7 +285,7 @@ impl ControlState {
         let job = process.job.and_then(|job| self.tables.jobs.get(job).ok());
         let space = self.tables.spaces.get(process.space)?;
         // A process that a worker has opened runs the same program, so it waits with that worker.
-        let owner = process.job.or(process.group_job);
+        let owner = process.job.or(process.worker_job);
         let owner = owner.and_then(|id| Some((id, self.tables.jobs.get(id).ok()?)));
         Ok(Opened {
             space: space.space.clone(),
@@ -305,7 +311,7 @@ impl ControlState {
     /// Applies to the processes of `job`, and to those that its workers have opened.
     pub(super) fn accept_divergence(&mut self, job: JobId) {
         for process in self.tables.processes.values_mut() {
-            if process.job.or(process.group_job) == Some(job) {
+            if process.job.or(process.worker_job) == Some(job) {
                 process.accepted_incarnation = Some(process.incarnation);
             }
         }

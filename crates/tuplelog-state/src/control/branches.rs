@@ -1,0 +1,89 @@
+//! Branches: suspended copies of stopped jobs, each in a space of its own.
+
+use std::sync::Arc;
+
+use tuplelog_protocol::control::Branch;
+use tuplelog_protocol::ids::{JobId, ProcessId, SpaceId};
+use tuplelog_protocol::job::JobState;
+use tuplelog_protocol::message::Refusal;
+
+use super::ControlState;
+use super::jobs::Job;
+use super::spaces::iterate_ids;
+
+impl ControlState {
+    pub(super) fn branch_job(&mut self, branch: Branch) -> Result<JobId, Refusal> {
+        if let Some(&job) = self.tables.jobs.ids_by_token.get(&branch.token) {
+            return Ok(job);
+        }
+        self.check_branch(&branch)?;
+        let Branch { token, source, space, output_directory, .. } = branch;
+        let source = self.tables.jobs.get(source)?.clone();
+        let job = self.tables.jobs.insert(Job {
+            state: JobState::Suspended,
+            groups: Arc::clone(&source.groups),
+            output_directory,
+            max_failure_count: source.max_failure_count,
+            progress_timeout: source.progress_timeout,
+            uses_standbys: source.uses_standbys,
+            resume_count: source.resume_count,
+            ..Job::new(space)
+        });
+        self.tables.jobs.ids_by_token.insert(token, job);
+        let mut finished = Vec::new();
+        for original in iterate_ids(&source.process_ids, ProcessId(0)) {
+            let name = self.get_process_name(original).expect("a job lists existing processes");
+            let id = match self.process_ids.get(&space).and_then(|ids| ids.get(&name)) {
+                Some(&id) => id,
+                None => self.create_process(space, &name, None)?,
+            };
+            let original = self.get_process(original).filter(|process| !process.is_finished());
+            finished.extend(original.is_none().then_some(id));
+            self.add_to_job(job, id, original.and_then(|process| process.launch.clone()));
+        }
+        finished.into_iter().for_each(|id| self.finish_process(id));
+        self.copy_collective_scopes(source.space, space)?;
+        Ok(job)
+    }
+
+    fn check_branch(&self, branch: &Branch) -> Result<(), Refusal> {
+        let source = self.tables.jobs.get(branch.source)?;
+        let mut copies =
+            iterate_ids(&self.tables.spaces.get(branch.space)?.process_ids, ProcessId(0));
+        // A finished process is the one that has put the tuples, and its name is not that of a member.
+        let is_in_use = |id| match self.get_process(id) {
+            Some(copy) => copy.job.is_some(),
+            None => (self.get_process_name(id).zip(self.process_ids.get(&source.space)))
+                .is_some_and(|(name, originals)| originals.contains_key(&name)),
+        };
+        let cause = if source.revision != branch.revision {
+            "it was resumed or changed during the copy"
+        } else if !matches!(source.state, JobState::Suspended | JobState::Failed) {
+            "it is not stopped"
+        } else if copies.any(is_in_use) {
+            "the new space is in use"
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::Invalid(format!("cannot branch job {}: {cause}", branch.source)))
+    }
+
+    /// The copied tuples may be messages of collectives, whose tags depend on these values.
+    fn copy_collective_scopes(&mut self, source: SpaceId, target: SpaceId) -> Result<(), Refusal> {
+        let is_of_format_3 = self.tables.spaces.get(source)?.is_of_format_3;
+        self.tables.spaces.get_mut(target)?.is_of_format_3 = is_of_format_3;
+        for (name, id) in &self.process_ids[&target] {
+            let original = self.process_ids[&source].get(name).and_then(|&id| self.get_process(id));
+            let group_job = original.and_then(|original| original.group_job);
+            if let Some(copy) = self.tables.processes.get_mut(id) {
+                copy.group_job = group_job;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_process_name(&self, id: ProcessId) -> Option<Arc<str>> {
+        let name = self.get_process(id).map(|process| &process.name);
+        name.or_else(|| Some(&self.tables.finished.get(id)?.name)).cloned()
+    }
+}
