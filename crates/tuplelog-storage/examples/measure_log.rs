@@ -68,7 +68,9 @@ impl Engine {
         let term = Term(u64::from(index > LogIndex(0)));
         let source =
             SnapshotSource { index, term, metadata: Bytes::new(), writer: Box::new(|_| Ok(())) };
-        self.store.save_snapshot(SHARD, source);
+        if let Some(kind) = self.store.plan_snapshot(SHARD, index) {
+            self.store.save_snapshot(SHARD, kind, source);
+        }
     }
 
     fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {

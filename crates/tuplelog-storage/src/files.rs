@@ -1,6 +1,6 @@
 //! The files of a log and their life cycle.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::format::{FileId, FileKind};
 use crate::types::WriteTicket;
@@ -32,6 +32,9 @@ pub(crate) struct FileSet {
     /// The highest number so far, by kind.
     last_numbers: [u32; FileKind::ALL.len()],
     total_bytes: u64,
+    recyclable_files: BTreeSet<FileId>,
+    /// The files that were added since [`Self::take_new_files`].
+    new_files: Vec<FileId>,
 }
 
 impl FileSet {
@@ -49,7 +52,11 @@ impl FileSet {
 
     /// Lists the files that can become the next segment.
     pub(crate) fn list_recyclable(&self) -> impl Iterator<Item = (FileId, FileInfo)> {
-        self.iter().filter(|(_, info)| info.state == FileState::Recyclable)
+        self.recyclable_files.iter().map(|file| (*file, self.files[file]))
+    }
+
+    pub(crate) fn take_new_files(&mut self) -> Vec<FileId> {
+        std::mem::take(&mut self.new_files)
     }
 
     /// Adds a file that exists on disk.
@@ -57,6 +64,7 @@ impl FileSet {
         let last_number = &mut self.last_numbers[file.kind() as usize];
         *last_number = file.number().max(*last_number);
         self.total_bytes += length;
+        self.new_files.push(file);
         self.files.insert(file, FileInfo { state: FileState::Active, length, frames_end: 0 });
     }
 
@@ -68,6 +76,7 @@ impl FileSet {
     }
 
     pub(crate) fn remove(&mut self, file: FileId) {
+        self.recyclable_files.remove(&file);
         self.total_bytes -= self.files.remove(&file).map_or(0, |info| info.length);
     }
 
@@ -78,6 +87,10 @@ impl FileSet {
 
     pub(crate) fn set_state(&mut self, file: FileId, state: FileState) {
         self.get_mut(file).state = state;
+        match state {
+            FileState::Recyclable => self.recyclable_files.insert(file),
+            _ => self.recyclable_files.remove(&file),
+        };
     }
 
     pub(crate) fn set_frames_end(&mut self, file: FileId, frames_end: u32) {

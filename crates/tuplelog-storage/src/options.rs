@@ -14,7 +14,8 @@ pub struct Options {
     pub cache_bytes: u64,
     /// A replica is not asked for a snapshot on account of its own log while that is smaller.
     pub snapshot_log_bytes: u64,
-    /// The entries kept behind a snapshot, per replica, for followers that lag briefly.
+    /// The entries kept behind a snapshot, per replica, for followers that lag briefly. Without
+    /// pressure, a replica with a large snapshot keeps up to twice the length of that.
     pub tail_bytes: u64,
     /// The most free segments that a busy log keeps besides those 8, and the most garbage that it
     /// leaves uncleaned besides the usual share. Each is also limited to what the log wrote in the
@@ -27,6 +28,8 @@ pub struct Options {
     pub scrub_period: Option<Duration>,
     /// What an open does about damage to synced data.
     pub corruption_policy: CorruptionPolicy,
+    /// The number of replicas that an open loads at a time. With 1 it starts no thread.
+    pub recovery_thread_count: usize,
 }
 
 /// What an open does about damage to synced data.
@@ -49,6 +52,7 @@ impl Default for Options {
             quota_bytes: None,
             scrub_period: Some(Duration::from_hours(24)),
             corruption_policy: CorruptionPolicy::Fail,
+            recovery_thread_count: 1,
         }
     }
 }
@@ -66,6 +70,7 @@ impl Options {
             quota_bytes: None,
             scrub_period: Some(Duration::from_secs(10)),
             corruption_policy: CorruptionPolicy::Fail,
+            recovery_thread_count: 1,
         }
     }
 }

@@ -45,6 +45,15 @@ pub struct HardState {
 /// Serializes a captured state. It runs in a background job.
 pub type SnapshotWriter = Box<dyn FnOnce(&mut dyn io::Write) -> io::Result<()> + Send>;
 
+/// What the state of a [`SnapshotSource`] has to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SnapshotKind {
+    /// The whole state.
+    Whole,
+    /// What has changed since the previous source of the replica, or since its recovery.
+    Increment,
+}
+
 /// A snapshot to write.
 pub struct SnapshotSource {
     /// The last entry that the state includes.
@@ -53,7 +62,7 @@ pub struct SnapshotSource {
     pub term: Term,
     /// Opaque, such as the membership at `index`.
     pub metadata: Bytes,
-    /// Produces [`Snapshot::state`].
+    /// Produces [`Snapshot::state`], or one of [`Snapshot::increments`].
     pub writer: SnapshotWriter,
 }
 
@@ -66,8 +75,10 @@ pub struct Snapshot {
     pub term: Term,
     /// [`SnapshotSource::metadata`].
     pub metadata: Bytes,
-    /// The output of [`SnapshotSource::writer`].
+    /// The output of [`SnapshotSource::writer`] for the last [`SnapshotKind::Whole`].
     pub state: Bytes,
+    /// Its output for each later [`SnapshotKind::Increment`], in order.
+    pub increments: Vec<Bytes>,
 }
 
 /// Describes a payload, so that a peer can tell whether it has the same bytes.

@@ -15,7 +15,10 @@ use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{PayloadId, ShardId, StoreId};
 use tuplelog_protocol::verification::LossDeclaration;
 use tuplelog_state::StateMachine;
-use tuplelog_storage::{CorruptionPolicy, DataLoss, FileSystem, LogStore, ReadId, Trust};
+use tuplelog_storage::{
+    CorruptionPolicy, DataLoss, FileSystem, LogStore, ReadId, RecoveredReplica, Trust,
+    map_in_parallel,
+};
 
 use self::faults::FaultHistory;
 use crate::config::{HostConfig, TICK_INTERVAL};
@@ -90,10 +93,16 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             has_failed: false,
         };
         let mut replicas = BTreeMap::new();
-        for recovered in recovered.replicas {
+        let thread_count = context.resources.config.storage.recovery_thread_count;
+        let decode = |recovered: RecoveredReplica| {
             let shard = recovered.shard;
-            let saved = SavedReplica::decode(recovered)
-                .map_err(|cause| StoreFailure::Undecodable { shard, cause })?;
+            let saved = SavedReplica::decode(recovered);
+            saved
+                .map(|saved| (shard, saved))
+                .map_err(|cause| StoreFailure::Undecodable { shard, cause })
+        };
+        for decoded in map_in_parallel(thread_count, recovered.replicas, decode) {
+            let (shard, saved) = decoded?;
             replicas.insert(shard, Box::new(Replica::recover(&mut context, saved)));
         }
         Ok(Self {

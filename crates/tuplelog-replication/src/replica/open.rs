@@ -49,7 +49,8 @@ impl<M: StateMachine> SavedReplica<M> {
         if let Some(stored) = recovered.snapshot {
             let membership = codec::decode(&stored.metadata)?;
             let header = SnapshotHeader { index: stored.index.0, term: stored.term.0, membership };
-            snapshot = Some((header, M::restore_snapshot(&stored.state)?));
+            snapshot =
+                Some((header, M::restore_snapshot_chain(&stored.state, &stored.increments)?));
         }
         Ok(Self {
             address: Address { shard: recovered.shard, replica: recovered.replica },

@@ -6,7 +6,7 @@ use raft::eraftpb::{Message, MessageType};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{LogIndex, ReplicaId, Term};
 use tuplelog_state::StateMachine;
-use tuplelog_storage::{Entry, HardState, SnapshotSource, WriteTicket};
+use tuplelog_storage::{Entry, HardState, SnapshotKind, SnapshotSource, WriteTicket};
 
 use super::Replica;
 use crate::context::Resources;
@@ -140,7 +140,15 @@ impl<M: StateMachine, T> Replica<M, T> {
             return Ok(());
         }
         let header = self.get_snapshot_header();
-        let snapshot = catch_panic(|| self.state.capture_snapshot())?;
+        let Some(kind) = resources.store.plan_snapshot(self.address.shard, LogIndex(header.index))
+        else {
+            return Ok(());
+        };
+        let snapshot = catch_panic(|| {
+            // The next increment starts here in either case.
+            let increment = self.state.take_increment();
+            if kind == SnapshotKind::Whole { self.state.capture_snapshot() } else { increment }
+        })?;
         let source = SnapshotSource {
             index: LogIndex(header.index),
             term: Term(header.term),
@@ -149,7 +157,7 @@ impl<M: StateMachine, T> Replica<M, T> {
                 catch_panic(|| snapshot.write_to(writer)).map_err(std::io::Error::other)?
             }),
         };
-        resources.store.save_snapshot(self.address.shard, source);
+        resources.store.save_snapshot(self.address.shard, kind, source);
         Ok(())
     }
 }

@@ -13,6 +13,18 @@ fn list_files(disk: &MemoryFileSystem, extension: &str) -> Vec<String> {
     names.filter(|name| name.ends_with(extension)).collect()
 }
 
+/// Without a rollback marker, damage to the only frame of the last segment is a torn write.
+fn has_several_frames_in_last_segment(disk: &MemoryFileSystem) -> bool {
+    let mut frame_count = 0;
+    disk.edit_file(list_files(disk, ".log").last().unwrap(), |content| {
+        // The magic number, the version, the salt and the file id.
+        let prefix = &content[..20];
+        let is_frame = |block: &&[u8]| block.starts_with(b"TLOG") && block.starts_with(prefix);
+        frame_count = content.chunks(4096).filter(is_frame).count();
+    });
+    frame_count > 1
+}
+
 /// Flips a bit in the manifest at the start of the last segment.
 fn corrupt_last_segment(disk: &MemoryFileSystem) {
     disk.edit_file(list_files(disk, ".log").last().unwrap(), |content| content[70] ^= 1);
@@ -250,6 +262,7 @@ fn replica_with_a_corrupt_snapshot_supplies_the_entries_that_an_old_disk_has_for
 fn moved_cluster_with_a_lost_log_tail_needs_no_cluster_map_to_be_unblocked() {
     let mut simulation = Simulation::new(1, 3, &[&[0, 1, 2]]);
     simulation.run_for(3_000);
+    simulation.run_until(1_000, |this| has_several_frames_in_last_segment(&this.nodes[0].disk));
     for node in 0..3 {
         simulation.kill_node(node);
         simulation.nodes[node].disk.remove_rollback_marker();

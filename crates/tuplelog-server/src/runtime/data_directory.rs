@@ -30,7 +30,8 @@ use super::options::ServerConfig;
 use crate::engine::{EngineId, EngineLayout};
 
 /// Version 2 has epochs in the names of log files, which a reader of version 1 would overlook.
-const FORMAT_VERSION: u32 = 2;
+/// Version 3 has increments of snapshots, which a reader of version 2 would take for damage.
+const FORMAT_VERSION: u32 = 3;
 const IDENTITY_FILE_NAME: &str = "store.json";
 const STORE_DIRECTORY_PREFIX: &str = "store-";
 

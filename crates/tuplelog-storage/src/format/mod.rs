@@ -29,7 +29,7 @@ pub(crate) enum FileKind {
     Segment,
     /// Payloads that were imported, repaired or moved by the cleaner.
     Pack,
-    /// The state and the payload table of one replica.
+    /// The state and the payload table of one replica, or their changes.
     Snapshot,
     /// Zeros, to become a segment.
     Spare,

@@ -7,7 +7,7 @@ use tuplelog_protocol::ids::{LogIndex, ReplicaId, ShardId, Term};
 
 use super::frame::{FrameId, SegmentReader, encode_frame};
 use super::record::{Change, Manifest, Record, ReplicaManifest, ReplicaState, Run};
-use super::snapshot::{SnapshotFile, decode_snapshot};
+use super::snapshot::{SnapshotFile, decode_part};
 use super::*;
 use crate::fs::{BLOCK_BYTES, FileSystem, MemoryFileSystem};
 use crate::{Entry, LogStore, OpenError, Options};
@@ -130,9 +130,28 @@ proptest! {
         content.put_slice(&body);
         let (length, checksum) = (content.len() as u64, compute_checksum(&content));
         let description = SnapshotFile { file: SEGMENT, index: LogIndex(1), term: Term(1), length, checksum };
-        if let Ok((snapshot, table)) = decode_snapshot(description, content.into()) {
-            let table_bytes = table.len() as usize * 24;
-            prop_assert_eq!(snapshot.metadata.len() + table_bytes + snapshot.state.len(), body.len());
+        if let Ok(part) = decode_part(description, content.into()) {
+            let table_bytes = part.iterate_written_slots().count() * 24;
+            prop_assert_eq!(part.metadata.len() + table_bytes + part.state.len(), body.len());
+        }
+    }
+
+    #[test]
+    fn arbitrary_increment_is_rejected_or_follows_an_earlier_file(
+        previous_file in 0..4_u32,
+        counts in vec(prop_oneof![0..4_u64, any::<u64>()], 3),
+        length in 0..200_usize,
+    ) {
+        let mut content = Vec::new();
+        put_preamble(&mut content, *b"TINC");
+        content.put_u32_le(previous_file);
+        content.put_bytes(0, 28);
+        counts.into_iter().for_each(|count| content.put_u64_le(count));
+        content.resize(length, 0);
+        let (length, checksum) = (length as u64, compute_checksum(&content));
+        let description = SnapshotFile { file: FileId(2), index: LogIndex(1), term: Term(1), length, checksum };
+        if let Ok(part) = decode_part(description, content.into()) {
+            prop_assert!(part.previous.is_some_and(|previous| previous.file < description.file));
         }
     }
 }

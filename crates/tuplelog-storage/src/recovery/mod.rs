@@ -16,11 +16,10 @@ use crate::disk::read_range;
 use crate::error::{Corruption, OpenError, Operation};
 use crate::files::FileSet;
 use crate::format::frame::SegmentReader;
-use crate::format::snapshot::{SnapshotFile, decode_snapshot};
+use crate::format::snapshot::{SnapshotFile, decode_part};
 use crate::format::{FileId, Location};
 use crate::fs::{BLOCK_BYTES, FileSystem};
-use crate::table::PayloadTable;
-use crate::types::Snapshot;
+use crate::snapshot_chain::{LoadedSnapshot, load_snapshot};
 
 pub(crate) struct Recovery<'a> {
     pub file_system: &'a dyn FileSystem,
@@ -47,21 +46,19 @@ impl<'a> Recovery<'a> {
     }
 
     /// Reads a snapshot, and checks that the files hold every payload of its table.
-    pub(crate) fn read_snapshot(
-        &self,
-        description: SnapshotFile,
-    ) -> Result<(Snapshot, PayloadTable), OpenError> {
-        let content = self.read_prefix(description.file, description.length)?;
-        let (snapshot, table) = decode_snapshot(description, content)
-            .map_err(|error| OpenError::from_format_error(description.file, error))?;
+    pub(crate) fn read_snapshot(&self, newest: SnapshotFile) -> Result<LoadedSnapshot, OpenError> {
+        let loaded = load_snapshot(newest, |part| {
+            decode_part(part, self.read_prefix(part.file, part.length)?)
+                .map_err(|error| OpenError::from_format_error(part.file, error))
+        })?;
         let mut checked = None;
-        for slot in table.iterate_from(PayloadId(0)) {
+        for slot in loaded.table.iterate_from(PayloadId(0)) {
             let (file, end) = (slot.extent.location.file, slot.extent.get_end_offset());
             if checked.is_none_or(|(checked_file, length)| checked_file != file || end > length) {
                 checked = Some((file, self.require_length(file, end)?));
             }
         }
-        Ok((snapshot, table))
+        Ok(loaded)
     }
 
     fn record_invalid_frame(&mut self, frame: Location) {

@@ -1,13 +1,14 @@
 //! Moving payloads into a pack: out of files that are mostly garbage, or to repair one.
 //!
 //! The pack is durable before a table refers to it, and the old file stays pinned by the saved
-//! snapshot until a newer one has the new locations.
+//! snapshot until an increment has the new locations.
 
 use bytes::Bytes;
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::ids::{PayloadId, ShardId};
 
 use super::LogStore;
+use super::file_index::{Candidate, RecentReferences, Reference};
 use crate::disk::read_slots;
 use crate::error::{IoError, ReadError};
 use crate::format::pack::{get_pack_length, write_pack};
@@ -16,15 +17,18 @@ use crate::fs::FileSystem;
 use crate::job::JobQueue;
 use crate::table::{PayloadSlot, PayloadTable};
 
-/// Bounds the time that the engine spends on the completion of one pass.
-const MAX_MOVE_COUNT: usize = 32 << 10;
+/// These bound the time that the engine spends on the start and the completion of one pass.
+const MAX_MOVE_COUNT: usize = 16 << 10;
+const MAX_VICTIM_COUNT: usize = 256;
+/// A pass reads and then writes, one request at a time, so one alone leaves the device idle.
+const MAX_PASS_COUNT: u64 = 3;
+/// About the segments that one pass empties if an eighth of each is live.
+const EMPTIED_SEGMENTS_PER_PASS: u64 = 8;
 
-/// A file that only payloads keep.
-#[derive(Clone, Copy)]
-pub(super) struct Candidate {
-    pub file: FileId,
-    pub length: u64,
-    pub live_bytes: u64,
+#[derive(Default)]
+pub(super) struct Cleaner {
+    running_pass_count: u64,
+    pub cleaned_bytes: u64,
 }
 
 /// A payload, and its new extent or the reason why it stays.
@@ -53,11 +57,21 @@ impl LogStore {
         true
     }
 
-    /// Starts a pass if `candidates` hold too much garbage. Payloads that are released in the order
-    /// of their creation empty whole files, and cause none.
-    pub(super) fn clean_if_needed(&mut self, mut candidates: Vec<Candidate>) {
+    /// Returns how many more bytes than usual may wait for a snapshot before the cleaner pauses.
+    pub(super) fn get_cleaner_lead_bytes(&self) -> u64 {
+        (self.get_max_pass_count() - 1) * EMPTIED_SEGMENTS_PER_PASS * self.get_segment_bytes()
+    }
+
+    /// From [`Pressure::Full`] on, the reserve has to hold the packs, and it has room for one.
+    fn get_max_pass_count(&self) -> u64 {
+        if self.get_pressure() < Pressure::Full { MAX_PASS_COUNT } else { 1 }
+    }
+
+    /// Starts a pass if the candidates hold too much garbage. Payloads that are released in the
+    /// order of their creation empty whole files, and cause none.
+    pub(super) fn clean_if_needed(&mut self, references: &RecentReferences) {
         let segment_bytes = self.get_segment_bytes();
-        let (length, live_bytes) = sum_candidates(&candidates);
+        let Candidate { length, live_bytes } = self.file_index.get_candidate_totals();
         // An eighth of the live bytes is more than the space that is reserved for draining.
         let live_per_garbage = if self.get_pressure() >= Pressure::Full { 20 } else { 8 };
         let allowed_garbage_bytes = match self.get_pressure() {
@@ -65,42 +79,66 @@ impl LogStore {
             Pressure::Normal => live_bytes / 4 * 3 + 2 * segment_bytes + self.get_turnover_bytes(),
             _ => live_bytes / live_per_garbage + segment_bytes / 2,
         };
-        if self.reclaim.is_cleaning || length <= live_bytes + allowed_garbage_bytes {
+        if self.cleaner.running_pass_count >= self.get_max_pass_count()
+            || length <= live_bytes + allowed_garbage_bytes
+        {
             return;
         }
-        // The emptiest files free the most per byte copied.
-        candidates.sort_by_key(|candidate| candidate.live_bytes * 1024 / candidate.length.max(1));
-        let mut selected_bytes = 0;
-        candidates.retain(|candidate| {
-            let is_selected = selected_bytes < segment_bytes
-                && candidate.live_bytes
-                    <= candidate.length / (live_per_garbage + 1) * live_per_garbage;
-            selected_bytes += if is_selected { candidate.live_bytes } else { 0 };
-            is_selected
-        });
+        let (victims, Candidate { length, live_bytes }) =
+            self.select_victims(live_per_garbage, references);
         // The padding of a pack is garbage too; without a net gain the cleaner would never stop.
-        let (length, live_bytes) = sum_candidates(&candidates);
         if get_pack_length(live_bytes) <= length / (live_per_garbage + 2) * (live_per_garbage + 1) {
-            self.start_cleaning(candidates.iter().map(|victim| victim.file).collect(), live_bytes);
+            self.start_cleaning(&victims);
         }
     }
 
-    fn start_cleaning(&mut self, mut victims: Vec<FileId>, live_bytes: u64) {
-        victims.sort();
-        let has_victim = |table: &PayloadTable| {
-            victims.iter().any(|victim| table.get_file_bytes().contains_key(victim))
-        };
-        let replicas = self.replicas.iter().filter(|(_, replica)| has_victim(&replica.table));
-        let tables: Vec<_> =
-            replicas.map(|(shard, replica)| (*shard, replica.table.clone())).collect();
+    /// Selects about a segment of live bytes from the emptiest files, which free the most per byte
+    /// copied. Also returns their totals.
+    fn select_victims(
+        &mut self,
+        live_per_garbage: u64,
+        references: &RecentReferences,
+    ) -> (Vec<FileId>, Candidate) {
+        let (mut victims, mut totals) = (Vec::new(), Candidate::default());
+        let emptiest: Vec<_> = self.file_index.list_candidates().take(MAX_VICTIM_COUNT).collect();
+        for file in emptiest {
+            let Some(Reference::LivePayloads(candidate)) = self.examine_file(file, references)
+            else {
+                continue;
+            };
+            if totals.live_bytes >= self.get_segment_bytes()
+                || candidate.live_bytes
+                    > candidate.length / (live_per_garbage + 1) * live_per_garbage
+            {
+                break;
+            }
+            victims.push(file);
+            totals.length += candidate.length;
+            totals.live_bytes += candidate.live_bytes;
+        }
+        (victims, totals)
+    }
+
+    fn start_cleaning(&mut self, victims: &[FileId]) {
+        let slots = victims.iter().flat_map(|victim| {
+            self.replicas.iter().flat_map(|(shard, replica)| {
+                replica.table.iterate_file(*victim).map(|slot| (*shard, slot))
+            })
+        });
+        let payloads: Vec<(ShardId, PayloadSlot)> = slots.take(MAX_MOVE_COUNT).collect();
+        let live_bytes = payloads.iter().map(|(_, slot)| slot.get_weight()).sum();
         let file = self.files.allocate_id(FileKind::Pack, get_pack_length(live_bytes));
-        let pins = victims.iter().copied().chain([file]).collect();
-        let work = move |file_system: &dyn FileSystem| {
-            copy_payloads(file_system, find_payloads(tables, &victims), file)
-        };
-        self.reclaim.is_cleaning = true;
+        let mut pins: Vec<_> = payloads.iter().map(|(_, slot)| slot.extent.location.file).collect();
+        pins.dedup();
+        // The next call finds the victims in use, and starts another pass if the rest need one.
+        self.file_index.mark_changed(pins.iter().copied());
+        pins.push(file);
+        self.reclaim.is_due = true;
+        self.cleaner.running_pass_count += 1;
+        let work = move |file_system: &dyn FileSystem| copy_payloads(file_system, payloads, file);
         self.submit_job(JobQueue::Background, pins, work, move |store, result| {
-            (store.reclaim.is_cleaning, store.reclaim.is_due) = (false, true);
+            store.cleaner.running_pass_count -= 1;
+            store.reclaim.is_due = true;
             if let Some(moves) = store.check_job_result(result) {
                 store.finish_cleaning(file, moves);
             }
@@ -121,7 +159,7 @@ impl LogStore {
             }
         }
         self.files.set_length(file, get_pack_length(copied_bytes));
-        self.reclaim.cleaned_bytes += copied_bytes;
+        self.cleaner.cleaned_bytes += copied_bytes;
     }
 
     /// Points `slot` at `extent`. Returns false if the replica has released or moved it meanwhile.
@@ -143,33 +181,12 @@ impl LogStore {
     }
 }
 
-fn sum_candidates(candidates: &[Candidate]) -> (u64, u64) {
-    candidates.iter().fold((0, 0), |(length, live_bytes), candidate| {
-        (length + candidate.length, live_bytes + candidate.live_bytes)
-    })
-}
-
-/// Finds the payloads in the sorted `victims`, in location order.
-fn find_payloads(
-    tables: Vec<(ShardId, PayloadTable)>,
-    victims: &[FileId],
-) -> Vec<(ShardId, PayloadSlot)> {
-    let slots = tables.iter().flat_map(|(shard, table)| {
-        table.iterate_from(PayloadId(0)).map(move |slot| (*shard, slot))
-    });
-    let mut found: Vec<_> = slots
-        .filter(|(_, slot)| victims.binary_search(&slot.extent.location.file).is_ok())
-        .collect();
-    found.sort_by_key(|(_, slot)| slot.extent.location);
-    found.truncate(MAX_MOVE_COUNT);
-    found
-}
-
 fn copy_payloads(
     file_system: &dyn FileSystem,
-    payloads: Vec<(ShardId, PayloadSlot)>,
+    mut payloads: Vec<(ShardId, PayloadSlot)>,
     pack: FileId,
 ) -> Result<Vec<Move>, IoError> {
+    payloads.sort_by_key(|(_, slot)| slot.extent.location);
     let mut contents = Vec::with_capacity(payloads.len());
     // Each read buffer spans the garbage between its payloads, so it is dropped file by file.
     for group in

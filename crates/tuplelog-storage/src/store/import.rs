@@ -10,15 +10,15 @@ use bytes::Bytes;
 use tuplelog_protocol::ids::{PayloadId, ShardId};
 
 use super::LogStore;
-use super::snapshots::SnapshotProgress;
 use crate::entry_log::EntryLog;
 use crate::error::IoError;
 use crate::format::pack::{get_pack_length, write_pack};
 use crate::format::record::Change;
-use crate::format::snapshot::SnapshotFile;
+use crate::format::snapshot::{SnapshotPart, TableSection};
 use crate::format::{Extent, FileId, FileKind, compute_checksum};
 use crate::fs::{FileSystem, run_with_deadline};
 use crate::job::JobQueue;
+use crate::snapshot_chain::SnapshotChain;
 use crate::table::{PayloadSlot, PayloadTable};
 use crate::types::{Event, HardState, PayloadInfo, SnapshotSource, WriteTicket};
 
@@ -42,15 +42,15 @@ enum Phase {
     /// The snapshot waits for the packs.
     Waiting(SnapshotSource),
     Writing,
-    Staged(SnapshotFile),
+    Staged(SnapshotPart),
     Failed,
 }
 
 impl Import {
-    pub(super) fn list_files(&self) -> impl Iterator<Item = FileId> {
-        let snapshot =
-            if let Phase::Staged(staged) = self.phase { Some(staged.file) } else { None };
-        self.table.list_files().chain(self.copied.list_files()).chain(snapshot)
+    pub(super) fn has_file(&self, file: FileId) -> bool {
+        matches!(self.phase, Phase::Staged(staged) if staged.description.file == file)
+            || self.table.has_file(file)
+            || self.copied.has_file(file)
     }
 
     fn is_receiving(&self) -> bool {
@@ -166,16 +166,14 @@ impl LogStore {
     /// Replaces the log, the payload table and the snapshot with the staged ones, and sets
     /// `hard_state`: at once in memory, and atomically on disk.
     pub fn install_snapshot(&mut self, shard: ShardId, hard_state: HardState) -> WriteTicket {
-        let Some(Import { table, phase: Phase::Staged(snapshot), .. }) = self.take_import(shard)
-        else {
+        let Some(Import { table, phase: Phase::Staged(part), .. }) = self.take_import(shard) else {
             panic!("{shard} has no staged snapshot to install");
         };
-        let replica = self.get_replica_mut(shard);
+        let (replica, snapshot) = (self.get_replica_mut(shard), part.description);
         replica.log = EntryLog::new(snapshot.index, snapshot.term);
-        replica.snapshot = SnapshotProgress::new(&table, 0);
-        replica.table = table;
         (replica.state.snapshot, replica.state.hard_state) = (Some(snapshot), hard_state);
         let change = Change::Install(shard, replica.state.clone());
+        self.replace_content(shard, SnapshotChain::new(part), table);
         let ticket = self.write_change(&change);
         self.get_replica_mut(shard).last_ticket = ticket;
         ticket
@@ -222,7 +220,7 @@ impl LogStore {
             Phase::Waiting(source) if import.pending_pack_count == 0 => source,
             phase => return import.phase = phase,
         };
-        let table = import.table.clone();
+        let table = TableSection::Whole(import.table.capture_rows());
         self.start_snapshot_write(shard, source, table, move |store, _, snapshot| {
             let Some(import) = store.find_import(shard, id) else { return };
             let Some(snapshot) = snapshot else { return store.fail_import(shard, id) };

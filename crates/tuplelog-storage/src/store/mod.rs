@@ -3,12 +3,14 @@
 mod cleaner;
 mod commit;
 mod entries;
+mod file_index;
 mod import;
 mod open;
 mod payloads;
 mod reclaim;
 mod recovery_scrub;
 mod reload;
+mod removals;
 mod replicas;
 mod retirement;
 mod scrub;
@@ -22,9 +24,12 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::ids::{ReplicaId, ShardId};
 
+use self::cleaner::Cleaner;
 use self::commit::Commit;
+use self::file_index::FileIndex;
 use self::reclaim::Reclaim;
 use self::recovery_scrub::RecoveryScrub;
+use self::removals::Removals;
 use self::replicas::Replica;
 use self::retirement::Retirement;
 use self::scrub::Scrub;
@@ -57,6 +62,9 @@ pub struct LogStore {
     commit: Commit,
     space: Space,
     reclaim: Reclaim,
+    file_index: FileIndex,
+    cleaner: Cleaner,
+    removals: Removals,
     scrub: Scrub,
     recovery_scrub: RecoveryScrub,
     jobs: VecDeque<DiskJob>,

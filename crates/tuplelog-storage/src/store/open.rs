@@ -6,7 +6,10 @@ use std::sync::Arc;
 use tuplelog_protocol::ids::ShardId;
 
 use super::retirement::{LOST_TAIL_MARKER, build_retired_state, salvage_tail};
-use super::{Commit, LogStore, Reclaim, RecoveryScrub, Replica, Retirement, Scrub, Space};
+use super::{
+    Cleaner, Commit, FileIndex, LogStore, Reclaim, RecoveryScrub, Removals, Replica, Retirement,
+    Scrub, Space,
+};
 use crate::cache::Cache;
 use crate::disk::{measure_free_bytes, sync_directory, sync_rollback_marker};
 use crate::entry_log::EntryLog;
@@ -16,7 +19,9 @@ use crate::format::record::{Manifest, ReplicaManifest, ReplicaState};
 use crate::fs::FileSystem;
 use crate::options::{CorruptionPolicy, Options};
 use crate::ownership::Ownership;
+use crate::parallel::map_in_parallel;
 use crate::recovery::{LogTail, Recovery};
+use crate::snapshot_chain::LoadedSnapshot;
 use crate::types::{DataLoss, Recovered, RecoveredReplica, SalvagedTail, Snapshot};
 use crate::writer::{FrameQueue, FrameWriter};
 
@@ -33,7 +38,7 @@ impl LogStore {
         let view = ownership.create_view(file_system);
         let mut recovery = Recovery::new(&view, ownership.get_sealed_end())?;
         let result = recovery.read_tail().and_then(|(mut tail, rollback_marker)| {
-            let loaded = load_replicas(&mut recovery, &mut tail, options.corruption_policy)?;
+            let loaded = load_replicas(&mut recovery, &mut tail, &options)?;
             Ok((tail, rollback_marker, loaded))
         });
         // The changes of a successor must not be reported as damage.
@@ -66,6 +71,9 @@ impl LogStore {
             recovery_scrub: RecoveryScrub::default(),
             space: Space::default(),
             reclaim: Reclaim::default(),
+            file_index: FileIndex::default(),
+            cleaner: Cleaner::default(),
+            removals: Removals::default(),
             options,
             ownership,
             replicas,
@@ -111,9 +119,9 @@ struct LoadedReplicas {
 fn load_replicas(
     recovery: &mut Recovery<'_>,
     tail: &mut LogTail,
-    policy: CorruptionPolicy,
+    options: &Options,
 ) -> Result<LoadedReplicas, OpenError> {
-    let check_policy = |corruption: &Corruption| match policy {
+    let check_policy = |corruption: &Corruption| match options.corruption_policy {
         CorruptionPolicy::Fail => Err(corruption.clone()),
         CorruptionPolicy::RetireReplicas => Ok(()),
     };
@@ -136,10 +144,17 @@ fn load_replicas(
             loaded.retired.push((shard, retire_replica(&replica, DataLoss::Tail)));
         }
     }
-    for (shard, log) in recovery.read_entry_logs(&tail.manifest)? {
-        let manifest = &tail.manifest.replicas[&shard];
-        let keep_tail = |tail| drop(loaded.salvaged_tails.insert(shard, tail));
-        let result = load_replica(recovery, manifest.state.clone(), log, keep_tail);
+    let logs = recovery.read_entry_logs(&tail.manifest)?.into_iter().collect();
+    let (recovery, manifests) = (&*recovery, &tail.manifest.replicas);
+    let results = map_in_parallel(options.recovery_thread_count, logs, |(shard, log)| {
+        let mut salvaged_tail = None;
+        let keep_tail = |tail| salvaged_tail = Some((shard, tail));
+        let result = load_replica(recovery, manifests[&shard].state.clone(), log, keep_tail);
+        (shard, result, salvaged_tail)
+    });
+    for (shard, result, salvaged_tail) in results {
+        let manifest = &manifests[&shard];
+        loaded.salvaged_tails.extend(salvaged_tail);
         match OpenError::separate_corruption(result)? {
             Ok((replica, snapshot)) => {
                 loaded.recovered.push(replica.describe(shard, snapshot));
@@ -171,8 +186,8 @@ fn load_replica(
     {
         keep_tail(tail);
     }
-    let (snapshot, table) = loaded?.unzip();
-    Ok((Replica::new(state, log, table.unwrap_or_default()), snapshot))
+    let (snapshot, chain, table) = LoadedSnapshot::split(loaded?);
+    Ok((Replica::new(state, log, chain, table), snapshot))
 }
 
 /// Makes what was recovered final. After a crash of the process alone it may not be durable, and a

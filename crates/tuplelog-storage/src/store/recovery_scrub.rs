@@ -58,7 +58,7 @@ impl RecoveryFile {
 impl Replica {
     fn list_recovery_files(&self) -> impl Iterator<Item = FileId> {
         let segments = self.list_unsaved_runs().map(|run| run.segment);
-        segments.chain(self.state.snapshot.map(|snapshot| snapshot.file))
+        segments.chain(self.snapshot.chain.list_files())
     }
 }
 
@@ -104,8 +104,8 @@ impl LogStore {
     /// Describes the durable part of `file`, if recovery would still read it.
     fn find_recovery_file(&self, file: FileId) -> Option<RecoveryFile> {
         let durable_end = self.commit.durable_end;
-        let mut snapshots = self.replicas.values().filter_map(|replica| replica.state.snapshot);
-        if let Some(snapshot) = snapshots.find(|snapshot| snapshot.file == file) {
+        let mut chains = self.replicas.values().map(|replica| &replica.snapshot.chain);
+        if let Some(snapshot) = chains.find_map(|chain| chain.find_file(file)) {
             return Some(RecoveryFile::Snapshot(snapshot));
         }
         if file == durable_end.file {

@@ -1,5 +1,7 @@
 //! The creation and removal of replicas, and their opaque records.
 
+use std::mem;
+
 use bytes::Bytes;
 use tuplelog_protocol::ids::{ReplicaId, ShardId};
 
@@ -8,8 +10,13 @@ use super::import::Import;
 use super::snapshots::SnapshotProgress;
 use crate::entry_log::EntryLog;
 use crate::format::record::{Change, ReplicaState, Run};
+use crate::job::JobQueue;
+use crate::snapshot_chain::SnapshotChain;
 use crate::table::PayloadTable;
 use crate::types::{RecoveredReplica, Snapshot, WriteTicket};
+
+/// A payload table with more rows is freed by a background job.
+const MAX_INLINE_DROP_COUNT: u64 = 100_000;
 
 pub(super) struct Replica {
     pub state: ReplicaState,
@@ -24,13 +31,15 @@ pub(super) struct Replica {
 }
 
 impl Replica {
-    /// `table` is that of the snapshot in `state`.
-    pub(super) fn new(state: ReplicaState, log: EntryLog, table: PayloadTable) -> Self {
+    /// `chain` and `table` are those of the snapshot in `state`.
+    pub(super) fn new(
+        state: ReplicaState,
+        log: EntryLog,
+        chain: SnapshotChain,
+        table: PayloadTable,
+    ) -> Self {
         Self {
-            snapshot: SnapshotProgress::new(
-                &table,
-                log.sum_bytes_after(state.get_snapshot_index()),
-            ),
+            snapshot: SnapshotProgress::new(chain, log.sum_bytes_after(state.get_snapshot_index())),
             state,
             log,
             table,
@@ -73,7 +82,12 @@ impl LogStore {
             "the log already has a replica of {shard}"
         );
         let state = ReplicaState { replica, ..ReplicaState::default() };
-        let replica = Replica::new(state, EntryLog::default(), PayloadTable::default());
+        let replica = Replica::new(
+            state,
+            EntryLog::default(),
+            SnapshotChain::default(),
+            PayloadTable::default(),
+        );
         self.replicas.insert(shard, replica);
         self.set_metadata(shard, metadata)
     }
@@ -101,7 +115,7 @@ impl LogStore {
         *tombstone = replica.max(*tombstone);
         if self.replicas.get(&shard).is_some_and(|existing| existing.state.replica <= replica) {
             self.abort_import(shard);
-            self.replicas.remove(&shard);
+            self.drop_replica(shard);
         }
         self.retirement.states.retain(|other, state| *other != shard || state.replica > replica);
         self.write_change(&Change::Remove(shard, replica))
@@ -118,6 +132,33 @@ impl LogStore {
 
     pub(super) fn get_replica_mut(&mut self, shard: ShardId) -> &mut Replica {
         self.replicas.get_mut(&shard).unwrap_or_else(|| panic!("the log has no replica of {shard}"))
+    }
+
+    /// Forgets the replica of `shard` in memory. The caller logs that.
+    pub(super) fn drop_replica(&mut self, shard: ShardId) {
+        self.replace_content(shard, SnapshotChain::default(), PayloadTable::default());
+        self.replicas.remove(&shard);
+    }
+
+    /// Gives the replica of `shard` the snapshot `chain`, whose payloads are `table`.
+    pub(super) fn replace_content(
+        &mut self,
+        shard: ShardId,
+        chain: SnapshotChain,
+        mut table: PayloadTable,
+    ) {
+        table.take_changes();
+        let replica = self.get_replica_mut(shard);
+        let log_bytes = replica.log.sum_bytes_after(replica.state.get_snapshot_index());
+        let old_progress =
+            mem::replace(&mut replica.snapshot, SnapshotProgress::new(chain, log_bytes));
+        let mut old_table = mem::replace(&mut replica.table, table);
+        self.file_index.mark_changed(old_table.take_changed_files());
+        self.file_index.mark_changed(old_table.list_files().chain(old_progress.chain.list_files()));
+        self.reclaim.is_due = true;
+        if old_table.len() > MAX_INLINE_DROP_COUNT {
+            self.submit_job(JobQueue::Background, Vec::new(), move |_| drop(old_table), |_, ()| {});
+        }
     }
 
     /// Logs the current state of the replica of `shard`.

@@ -3,7 +3,7 @@
 //! A retired replica stays in the manifest, with an id that the tombstone covers, until it is removed.
 //! The files stay too: if its shard has lost a majority, they may hold the only copy of something.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tuplelog_protocol::ids::{LogIndex, ReplicaId, ShardId, ShardKind};
 
@@ -24,7 +24,7 @@ pub(super) const LOST_TAIL_MARKER: ShardId = ShardId { kind: ShardKind::Control,
 pub(super) struct Retirement {
     pub states: BTreeMap<ShardId, ReplicaState>,
     /// The files that existed when damage was last found. A damaged replica cannot list its own.
-    pub pinned_files: Vec<FileId>,
+    pub pinned_files: BTreeSet<FileId>,
     /// The tails of the replicas that this open retired although their entries are intact.
     pub salvaged_tails: BTreeMap<ShardId, SalvagedTail>,
     /// The write of the newest retirement of this open.
@@ -87,7 +87,7 @@ impl LogStore {
                 self.get_term(shard, state.hard_state.commit).unwrap_or_default();
         }
         let state = build_retired_state(state, self.get_last_index(shard), loss);
-        self.replicas.remove(&shard);
+        self.drop_replica(shard);
         self.add_retired_replica(shard, state);
         self.pin_all_files();
         let ticket = self.write_manifest();

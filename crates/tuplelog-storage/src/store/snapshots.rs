@@ -1,86 +1,112 @@
 //! Saving snapshots, and asking for them.
 
+use std::collections::BTreeSet;
+
+use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::ids::{LogIndex, ShardId};
 
 use super::LogStore;
 use super::replicas::Replica;
-use crate::format::snapshot::{SnapshotFile, write_snapshot};
+use crate::format::snapshot::{SnapshotPart, TableSection, write_part};
 use crate::format::{FileId, FileKind};
 use crate::fs::{BLOCK_BYTES, FileSystem};
 use crate::job::JobQueue;
-use crate::table::PayloadTable;
-use crate::types::{Event, SnapshotSource};
+use crate::snapshot_chain::{SnapshotChain, SnapshotEstimate};
+use crate::types::{Event, SnapshotKind, SnapshotSource};
 
-/// A snapshot replaces a log of this many times its size, which bounds its share of the writes.
+/// A snapshot replaces a log of this many times its overhead, which bounds the share of that in the
+/// writes.
 pub(super) const LOG_BYTES_PER_SNAPSHOT_BYTE: u64 = 4;
+/// Without pressure, a follower needs a whole state only after it has missed this many times as much.
+pub(super) const TAIL_BYTES_PER_SNAPSHOT_BYTE: u64 = 2;
 
-/// What the snapshot of a replica pins, and whether a newer one is needed or under way.
+/// The snapshot of a replica, and whether a newer one is needed or under way.
+#[derive(Default)]
 pub(super) struct SnapshotProgress {
-    /// The files of the payloads in the snapshot.
-    pub pinned_files: Vec<FileId>,
-    payload_count: u64,
+    pub chain: SnapshotChain,
+    /// The files that the table had emptied at the start of the last save. The saved snapshot may
+    /// have payloads in them until a save succeeds.
+    emptied_files: BTreeSet<FileId>,
     /// The bytes appended after the snapshot.
     pub log_bytes: u64,
     /// The table differs from the saved one even at the same index.
     pub has_moved_payloads: bool,
-    /// A save has failed, a repair is not durable yet, or recovery would read a damaged file.
+    /// A save has failed, a repair is not durable yet, or recovery would read a damaged file. The
+    /// next snapshot is whole, because a failed save has consumed its changes.
     pub is_save_required: bool,
     is_requested: bool,
-    /// The file of the save in progress.
-    pub saving_file: Option<FileId>,
+    /// The file and the kind of the save in progress.
+    pub save: Option<(FileId, SnapshotKind)>,
 }
 
 impl SnapshotProgress {
-    pub(super) fn new(saved_table: &PayloadTable, log_bytes: u64) -> Self {
-        Self {
-            pinned_files: saved_table.list_files().collect(),
-            payload_count: saved_table.len(),
-            log_bytes,
-            has_moved_payloads: false,
-            is_save_required: false,
-            is_requested: false,
-            saving_file: None,
-        }
+    pub(super) fn new(chain: SnapshotChain, log_bytes: u64) -> Self {
+        Self { chain, log_bytes, ..Self::default() }
     }
 }
 
 impl Replica {
-    /// Estimates the size of a new snapshot: that of the last, less if the replica has drained.
-    pub(super) fn estimate_snapshot_bytes(&self) -> u64 {
-        const SMOOTHING_COUNT: u64 = 1024;
-        let length = self.state.snapshot.map_or(0, |snapshot| snapshot.length);
-        let saved_count = self.snapshot.payload_count + SMOOTHING_COUNT;
-        let count = (self.table.len() + SMOOTHING_COUNT).min(saved_count);
-        (u128::from(length) * u128::from(count) / u128::from(saved_count)) as u64
+    fn estimate_snapshot(&self) -> SnapshotEstimate {
+        self.snapshot.chain.estimate_lengths(self.table.len())
+    }
+
+    /// Returns whether the saved snapshot, or the one being saved, may have payloads in `file`,
+    /// given that the table has none there.
+    pub(super) fn may_have_saved_payloads_in(&self, file: FileId) -> bool {
+        self.table.has_emptied_file(file) || self.snapshot.emptied_files.contains(&file)
+    }
+
+    /// Returns whether it is writing a whole snapshot that is much longer than its increments.
+    fn is_replacing_long_chain(&self) -> bool {
+        matches!(self.snapshot.save, Some((_, SnapshotKind::Whole)))
+            && self.estimate_snapshot().has_short_increments()
     }
 }
 
 impl LogStore {
-    /// Saves `source` with the current payload table, which must be that of `source.index`, and
-    /// then truncates the log. Does nothing if a save is in progress or nothing has changed. A
-    /// failed save is requested again.
-    pub fn save_snapshot(&mut self, shard: ShardId, source: SnapshotSource) {
+    /// Returns what a snapshot of `shard` at `index` should be, or `None` if nothing has changed or
+    /// the snapshot has to wait. If it is needed, it is then requested again.
+    pub fn plan_snapshot(&self, shard: ShardId, index: LogIndex) -> Option<SnapshotKind> {
         let replica = self.get_replica(shard);
+        let (progress, estimate) = (&replica.snapshot, replica.estimate_snapshot());
+        let needs_whole = replica.state.snapshot.is_none() || progress.is_save_required;
+        let has_changed = index > replica.state.get_snapshot_index() || progress.has_moved_payloads;
+        if progress.save.is_some() || !(needs_whole || has_changed) {
+            return None;
+        }
+        // The reserve has room for only one of these.
+        if estimate.has_short_increments()
+            && self.replicas.values().any(Replica::is_replacing_long_chain)
+        {
+            return (!needs_whole).then_some(SnapshotKind::Increment);
+        }
+        let is_whole = needs_whole || progress.chain.is_replacement_due(estimate.whole_bytes);
+        Some(if is_whole { SnapshotKind::Whole } else { SnapshotKind::Increment })
+    }
+
+    /// Saves `source` with the current payload table, which must be that of `source.index`, and
+    /// then truncates the log. `kind` must be the result of [`Self::plan_snapshot`]. A failed save
+    /// is requested again.
+    pub fn save_snapshot(&mut self, shard: ShardId, kind: SnapshotKind, source: SnapshotSource) {
         let (index, term) = (source.index, source.term);
+        assert_eq!(Some(kind), self.plan_snapshot(shard, index), "the snapshot of {shard}");
+        let replica = self.get_replica_mut(shard);
         assert!(
             index >= replica.state.get_snapshot_index()
                 && replica.log.get_term(index) == Some(term),
             "a snapshot of {shard} at index {index} and term {term} does not match its log"
         );
-        let is_unchanged = index == replica.state.get_snapshot_index()
-            && replica.state.snapshot.is_some()
-            && !replica.snapshot.has_moved_payloads
-            && !replica.snapshot.is_save_required;
-        if is_unchanged || replica.snapshot.saving_file.is_some() {
-            return;
-        }
-        let table = replica.table.clone();
-        let saved = SnapshotProgress::new(&table, 0);
-        let file = self.start_snapshot_write(shard, source, table, move |store, file, result| {
-            store.finish_save(shard, file, result, saved);
+        let (changes, emptied_files) = replica.table.take_changes();
+        replica.snapshot.emptied_files.extend(emptied_files);
+        let table = match replica.state.snapshot.filter(|_| kind == SnapshotKind::Increment) {
+            Some(previous) => TableSection::Increment { previous, changes },
+            None => TableSection::Whole(replica.table.capture_rows()),
+        };
+        let file = self.start_snapshot_write(shard, source, table, move |store, file, part| {
+            store.finish_save(shard, (file, kind), part);
         });
         let progress = &mut self.get_replica_mut(shard).snapshot;
-        progress.saving_file = Some(file);
+        progress.save = Some((file, kind));
         (progress.has_moved_payloads, progress.is_save_required) = (false, false);
     }
 
@@ -89,28 +115,50 @@ impl LogStore {
         &mut self,
         shard: ShardId,
         source: SnapshotSource,
-        table: PayloadTable,
-        finish: impl FnOnce(&mut Self, FileId, Option<SnapshotFile>) + Send + 'static,
+        table: TableSection,
+        finish: impl FnOnce(&mut Self, FileId, Option<SnapshotPart>) + Send + 'static,
     ) -> FileId {
-        let estimate = self.get_replica(shard).estimate_snapshot_bytes();
-        let file = self.files.allocate_id(FileKind::Snapshot, estimate);
-        let pins = table.list_files().chain([file]).collect();
-        let work =
-            move |file_system: &dyn FileSystem| write_snapshot(file_system, file, source, table);
-        self.submit_job(JobQueue::Background, pins, work, move |store, result| {
-            let snapshot = store.check_job_result(result);
-            if let Some(snapshot) = snapshot {
-                store.files.set_length(file, snapshot.length.next_multiple_of(BLOCK_BYTES as u64));
+        let estimate = self.get_replica(shard).estimate_snapshot();
+        let length = match table {
+            TableSection::Whole(_) => estimate.whole_bytes,
+            TableSection::Increment { .. } => estimate.increment_bytes,
+        };
+        let file = self.files.allocate_id(FileKind::Snapshot, length);
+        let work = move |file_system: &dyn FileSystem| write_part(file_system, file, source, table);
+        self.submit_job(JobQueue::Background, vec![file], work, move |store, result| {
+            let part = store.check_job_result(result);
+            if let Some(part) = part {
+                let length = part.description.length.next_multiple_of(BLOCK_BYTES as u64);
+                store.files.set_length(file, length);
             }
             store.reclaim.is_due = true;
-            finish(store, file, snapshot);
+            finish(store, file, part);
         });
         file
     }
 
+    pub(super) fn estimate_snapshots(&self) -> impl Iterator<Item = SnapshotEstimate> {
+        self.replicas.values().map(Replica::estimate_snapshot)
+    }
+
+    /// Estimates the most that the saves of all replicas write at the same time.
+    pub(super) fn estimate_concurrent_snapshot_bytes(&self) -> u64 {
+        let (mut total_bytes, mut max_replacement_bytes) = (0, 0);
+        for estimate in self.estimate_snapshots() {
+            if estimate.has_short_increments() {
+                total_bytes += estimate.increment_bytes;
+                max_replacement_bytes =
+                    max_replacement_bytes.max(estimate.whole_bytes - estimate.increment_bytes);
+            } else {
+                total_bytes += estimate.whole_bytes;
+            }
+        }
+        total_bytes + max_replacement_bytes
+    }
+
     pub(super) fn request_snapshot(&mut self, shard: ShardId) {
         let progress = &mut self.get_replica_mut(shard).snapshot;
-        if progress.saving_file.is_none() && !std::mem::replace(&mut progress.is_requested, true) {
+        if progress.save.is_none() && !std::mem::replace(&mut progress.is_requested, true) {
             self.events.push_back(Event::SnapshotRequested(shard));
         }
     }
@@ -125,7 +173,7 @@ impl LogStore {
         let replica = self.get_replica(shard);
         let log_bytes = replica.snapshot.log_bytes;
         if log_bytes > self.options.snapshot_log_bytes
-            && log_bytes > LOG_BYTES_PER_SNAPSHOT_BYTE * replica.estimate_snapshot_bytes()
+            && log_bytes > LOG_BYTES_PER_SNAPSHOT_BYTE * replica.estimate_snapshot().overhead_bytes
         {
             self.request_snapshot(shard);
         }
@@ -153,27 +201,24 @@ impl LogStore {
     fn finish_save(
         &mut self,
         shard: ShardId,
-        file: FileId,
-        snapshot: Option<SnapshotFile>,
-        saved: SnapshotProgress,
+        save @ (_, kind): (FileId, SnapshotKind),
+        part: Option<SnapshotPart>,
     ) {
+        let has_pressure = self.get_pressure() > Pressure::Normal;
         // The replica may have been removed, or have installed another snapshot.
-        let is_saving = |replica: &&mut Replica| replica.snapshot.saving_file == Some(file);
+        let is_saving = |replica: &&mut Replica| replica.snapshot.save == Some(save);
         let Some(replica) = self.replicas.get_mut(&shard).filter(is_saving) else { return };
         let progress = &mut replica.snapshot;
-        let Some(snapshot) = snapshot else {
-            (progress.saving_file, progress.is_requested) = (None, true);
-            (progress.has_moved_payloads, progress.is_save_required) = (true, true);
-            return;
-        };
-        *progress = SnapshotProgress {
-            log_bytes: replica.log.sum_bytes_after(snapshot.index),
-            has_moved_payloads: progress.has_moved_payloads,
-            is_save_required: progress.is_save_required,
-            ..saved
-        };
-        replica.state.snapshot = Some(snapshot);
-        let tail_base = replica.log.find_tail_base(snapshot.index, self.options.tail_bytes);
+        (progress.save, progress.is_requested) = (None, part.is_none());
+        let Some(part) = part else { return progress.is_save_required = true };
+        let index = part.description.index;
+        progress.log_bytes = replica.log.sum_bytes_after(index);
+        progress.emptied_files.clear();
+        self.file_index.mark_changed(progress.chain.add_part(kind, part));
+        replica.state.snapshot = Some(part.description);
+        let whole_bytes = if has_pressure { 0 } else { replica.estimate_snapshot().whole_bytes };
+        let tail_bytes = self.options.tail_bytes.max(TAIL_BYTES_PER_SNAPSHOT_BYTE * whole_bytes);
+        let tail_base = replica.log.find_tail_base(index, tail_bytes);
         self.write_state(shard);
         self.compact_log(shard, tail_base);
     }

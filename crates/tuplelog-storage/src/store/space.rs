@@ -46,7 +46,7 @@ impl LogStore {
                 .map(|replica| replica.table.get_payload_bytes())
                 .sum(),
             written_bytes: self.commit.written_bytes,
-            cleaned_bytes: self.reclaim.cleaned_bytes,
+            cleaned_bytes: self.cleaner.cleaned_bytes,
         }
     }
 
@@ -143,9 +143,9 @@ impl LogStore {
         self.get_maintenance_reserve_bytes() + self.get_write_reserve_bytes()
     }
 
-    /// Room for the head segment, a pack of the cleaner, and a new snapshot of every replica.
+    /// Room for the head segment, a pack of the cleaner, and the new snapshots.
     fn get_maintenance_reserve_bytes(&self) -> u64 {
-        4 * self.get_segment_bytes() + 2 * self.sum_snapshot_bytes()
+        4 * self.get_segment_bytes() + 2 * self.estimate_concurrent_snapshot_bytes()
     }
 
     /// Room for checkpoints, and for the writes that were admitted before the pressure rose: the
@@ -160,10 +160,6 @@ impl LogStore {
     fn get_checkpoint_room_bytes(&self) -> u64 {
         let kept_bytes = self.get_maintenance_reserve_bytes() + self.get_write_reserve_bytes() / 4;
         self.get_available_bytes().saturating_sub(kept_bytes)
-    }
-
-    pub(super) fn sum_snapshot_bytes(&self) -> u64 {
-        self.replicas.values().map(|replica| replica.estimate_snapshot_bytes()).sum()
     }
 
     /// Returns the length of a full-size segment, the unit of every reserve.

@@ -103,7 +103,9 @@ impl<F: FileSystem> Driver<F> {
     pub fn save_snapshot(&mut self, shard: ShardId) {
         let index = self.store.get_last_index(shard);
         let term = self.store.get_term(shard, index).unwrap();
-        self.store.save_snapshot(shard, create_source(index, term, b"state".to_vec()));
+        if let Some(kind) = self.store.plan_snapshot(shard, index) {
+            self.store.save_snapshot(shard, kind, create_source(index, term, b"state".to_vec()));
+        }
     }
 
     /// Appends an entry and retains its data, which is `generate_bytes` of its id.

@@ -2,6 +2,7 @@
 
 mod corruption;
 mod crashes;
+mod depth;
 mod driver;
 mod fencing;
 mod model;

@@ -12,6 +12,7 @@ use crate::driver::{Driver, create_source, generate_bytes};
 const SHARDS: [ShardId; 3] = [ShardId::CONTROL, ShardId::tuple(3), ShardId::chunk(1)];
 /// An entry is one byte that selects a payload to release, and then a payload to retain.
 const PAYLOAD_OFFSET: usize = 1;
+const WHOLE_STATE_BYTES: usize = 24 << 10;
 
 type Payloads = BTreeMap<PayloadId, Bytes>;
 
@@ -37,6 +38,8 @@ struct Progress {
     commit: usize,
     applied: usize,
     payloads: Payloads,
+    /// The value of `applied` at the last capture of the state.
+    captured: usize,
     /// The log of the leader whose snapshot is being imported.
     imported_log: Option<Vec<Entry>>,
 }
@@ -72,13 +75,29 @@ fn compute_payloads(log: &[Entry]) -> Payloads {
     payloads
 }
 
-fn encode_state(payloads: &Payloads) -> Vec<u8> {
-    payloads.keys().flat_map(|id| id.0.to_le_bytes()).collect()
+/// Stands for the state after the first `end` entries, or for its changes after the first `start`.
+/// A whole state has padding, so that several increments follow it.
+fn encode_state(start: Option<usize>, end: usize) -> Vec<u8> {
+    let mut state = [start.unwrap_or(0), end].map(usize::to_le_bytes).concat();
+    state.resize(if start.is_some() { state.len() } else { WHOLE_STATE_BYTES }, 0);
+    state
 }
 
-fn capture_source(log: &[Entry], payloads: &Payloads) -> SnapshotSource {
+/// Checks that the parts of `snapshot` cover its entries without a gap.
+fn assert_state_is_complete(snapshot: &Snapshot) {
+    let get_end = |state: &[u8]| usize::from_le_bytes(state[8..16].try_into().unwrap());
+    let mut end = get_end(&snapshot.state);
+    assert!(snapshot.state == encode_state(None, end));
+    for increment in &snapshot.increments {
+        assert_eq!(*increment, encode_state(Some(end), get_end(increment)));
+        end = get_end(increment);
+    }
+    assert_eq!(end as u64, snapshot.index.0);
+}
+
+fn capture_source(log: &[Entry], start: Option<usize>) -> SnapshotSource {
     let term = log.last().map_or(Term(0), |entry| entry.term);
-    create_source(LogIndex(log.len() as u64), term, encode_state(payloads))
+    create_source(LogIndex(log.len() as u64), term, encode_state(start, log.len()))
 }
 
 impl Workload {
@@ -143,19 +162,20 @@ impl Workload {
             let commit = recovered.hard_state.commit.0 as usize;
             let payloads = compute_payloads(&log[..applied]);
             if let Some(snapshot) = &recovered.snapshot {
-                let expected = capture_source(&log[..applied], &payloads);
+                let expected = capture_source(&log[..applied], None);
                 assert_eq!(
                     (snapshot.term, &snapshot.metadata),
                     (expected.term, &expected.metadata)
                 );
-                assert_eq!(snapshot.state, encode_state(&payloads));
+                assert_state_is_complete(snapshot);
             }
             let latest = old.state.replicas.get(&recovered.shard);
             if let Some(latest) = latest.filter(|latest| latest.id == recovered.replica) {
                 assert!(commit <= old.progress[&recovered.shard].commit);
                 assert!(log[..commit] == latest.log[..commit], "an uncommitted entry is committed");
             }
-            let progress = Progress { commit, applied, payloads, imported_log: None };
+            let progress =
+                Progress { commit, applied, payloads, captured: applied, imported_log: None };
             self.progress.insert(recovered.shard, progress);
         }
         Ok(())
@@ -351,9 +371,13 @@ impl Workload {
     }
 
     fn save_snapshot(&mut self, shard: ShardId) {
-        let Progress { applied, payloads, .. } = &self.progress[&shard];
-        let source = capture_source(&self.state.replicas[&shard].log[..*applied], payloads);
-        self.driver.store.save_snapshot(shard, source);
+        let Progress { applied, captured, .. } = self.progress.get_mut(&shard).unwrap();
+        let store = &mut self.driver.store;
+        let Some(kind) = store.plan_snapshot(shard, LogIndex(*applied as u64)) else { return };
+        let start = std::mem::replace(captured, *applied);
+        let start = (kind == SnapshotKind::Increment).then_some(start);
+        let source = capture_source(&self.state.replicas[&shard].log[..*applied], start);
+        store.save_snapshot(shard, kind, source);
     }
 
     fn read_payloads(&mut self, shard: ShardId) {
@@ -403,7 +427,7 @@ impl Workload {
             let batch = batch.iter().map(|info| (info.id, payloads[&info.id].clone()));
             store.import_payloads(shard, batch.collect());
         }
-        store.stage_snapshot(shard, capture_source(&log, &payloads));
+        store.stage_snapshot(shard, capture_source(&log, None));
         self.progress.get_mut(&shard).unwrap().imported_log = Some(log);
     }
 
@@ -415,7 +439,7 @@ impl Workload {
         if !log.starts_with(&replica.log[..progress.commit]) {
             return self.driver.store.abort_import(shard);
         }
-        (progress.commit, progress.applied) = (log.len(), log.len());
+        (progress.commit, progress.applied, progress.captured) = (log.len(), log.len(), log.len());
         progress.payloads = compute_payloads(&log);
         (replica.log, replica.term) = (log, term);
         let ticket = self.driver.store.install_snapshot(shard, self.get_hard_state(shard));

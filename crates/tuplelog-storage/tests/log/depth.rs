@@ -1,0 +1,227 @@
+//! Snapshots, the cleaner and recovery in a log with many more payloads than recent traffic.
+
+use bytes::Bytes;
+use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::ids::{LogIndex, PayloadId, ReplicaId, ShardId, Term};
+use tuplelog_storage::fs::MemoryFileSystem;
+use tuplelog_storage::*;
+
+use crate::driver::{Driver, OTHER_SHARD, SHARD, create_source, generate_bytes, list_files};
+
+const SEGMENT_BYTES: u64 = 256 << 10;
+const COLD_PAYLOAD_BYTES: usize = 8;
+/// Above the ids of `Driver::put_payload`.
+const FIRST_COLD_ID: u64 = 1 << 32;
+/// The length of a row in a snapshot.
+const ROW_BYTES: u64 = 24;
+
+fn create_options() -> Options {
+    Options {
+        segment_bytes: SEGMENT_BYTES,
+        snapshot_log_bytes: 4 * SEGMENT_BYTES,
+        scrub_period: None,
+        ..Options::tiny()
+    }
+}
+
+/// Returns a log in which each of `shards` has `cold_count` small payloads, a whole snapshot of
+/// them and one increment.
+fn create_deep_log(shards: &[ShardId], cold_count: u64) -> Driver {
+    let mut driver = Driver::open(MemoryFileSystem::new(1), create_options(), 1).unwrap();
+    for &shard in shards {
+        driver.store.create_replica(shard, ReplicaId(1), Bytes::new());
+        for first in (0..cold_count).step_by(1000) {
+            let index = driver.store.get_last_index(shard).next();
+            let data = generate_bytes(first, 1000 * COLD_PAYLOAD_BYTES);
+            driver.store.append(shard, [Entry { index, term: Term(1), data: data.clone() }], None);
+            for (position, bytes) in data.chunks(COLD_PAYLOAD_BYTES).enumerate() {
+                let (id, offset) =
+                    (FIRST_COLD_ID + first + position as u64, position * bytes.len());
+                driver.store.retain_payload(shard, PayloadId(id), index, offset, bytes);
+            }
+        }
+        save_after_put(&mut driver, shard);
+        save_after_put(&mut driver, shard);
+    }
+    driver.events.clear();
+    driver
+}
+
+fn plan_snapshot(driver: &Driver, shard: ShardId) -> Option<SnapshotKind> {
+    driver.store.plan_snapshot(shard, driver.store.get_last_index(shard))
+}
+
+fn save_after_put(driver: &mut Driver, shard: ShardId) -> Option<SnapshotKind> {
+    driver.put_payload(shard, 100);
+    let kind = plan_snapshot(driver, shard);
+    driver.save_snapshot(shard);
+    driver.run_jobs();
+    kind
+}
+
+fn list_snapshots(driver: &Driver) -> Vec<(String, u64)> {
+    let files = driver.file_system.list_files().unwrap().into_iter();
+    files.filter(|(name, _)| name.ends_with(".snapshot")).collect()
+}
+
+#[test]
+fn cleaning_beside_many_cold_payloads_frees_space_without_a_whole_snapshot() {
+    const COLD_COUNT: u64 = 400_000;
+    let mut driver = create_deep_log(&[SHARD], COLD_COUNT);
+    let (initial, whole) = (driver.store.get_usage(), list_snapshots(&driver).remove(0));
+    assert!(whole.1 > COLD_COUNT * ROW_BYTES);
+    driver.store.set_quota_bytes(Some(initial.used_bytes + 2 * whole.1 + (36 << 20)));
+    let mut kept_ids = Vec::new();
+    for count in 0..3000 {
+        let id = driver.put_payload(SHARD, 16 << 10);
+        if count % 4 == 0 {
+            kept_ids.push(id)
+        } else {
+            driver.store.release_payload(SHARD, id)
+        }
+        driver.run_until_idle();
+        assert!(driver.store.get_pressure() < Pressure::Full);
+    }
+    let usage = driver.store.get_usage();
+    assert!(
+        (1..=usage.live_bytes - initial.live_bytes).contains(&usage.cleaned_bytes),
+        "{usage:?}"
+    );
+    assert_eq!(list_snapshots(&driver)[0], whole);
+
+    driver.save_snapshot(SHARD);
+    driver.run_until_idle();
+    let mut driver = driver.restart().unwrap();
+    assert_eq!(driver.store.get_usage().live_bytes, usage.live_bytes);
+    for id in kept_ids {
+        assert_eq!(driver.read_payload(SHARD, id), Ok(generate_bytes(id.0, 16 << 10)));
+    }
+}
+
+#[test]
+fn cleaner_runs_several_passes_at_once_on_different_files() {
+    let mut driver = create_deep_log(&[SHARD], 1000);
+    let ids: Vec<_> = (0..1000).map(|_| driver.put_payload(SHARD, 16 << 10)).collect();
+    driver.run_until_idle();
+    (ids.iter().filter(|id| id.0 % 4 != 0)).for_each(|id| driver.store.release_payload(SHARD, *id));
+    (0..20).for_each(|_| driver.advance_one_second());
+    let jobs: Vec<_> = std::iter::from_fn(|| driver.store.poll_job()).collect();
+    let completions: Vec<_> = jobs.into_iter().map(|job| job.run(&driver.file_system)).collect();
+    assert_eq!(list_files(&driver.file_system, ".pack").len(), 3);
+    completions.into_iter().for_each(|completion| driver.store.handle_completion(completion));
+    driver.run_until_idle();
+    let usage = driver.store.get_usage();
+    assert!(usage.cleaned_bytes <= usage.live_bytes, "{usage:?}");
+}
+
+#[test]
+fn whole_snapshot_replaces_the_increments_once_they_reach_half_of_it() {
+    let mut driver = create_deep_log(&[SHARD], 10_000);
+    let mut increment_count = 1;
+    while save_after_put(&mut driver, SHARD) == Some(SnapshotKind::Increment) {
+        increment_count += 1;
+    }
+    // Each increment has one block, and the whole snapshot about 60.
+    assert!((28..=32).contains(&increment_count), "{increment_count}");
+    assert_eq!(list_snapshots(&driver).len(), 1);
+}
+
+#[test]
+fn only_one_replica_at_a_time_replaces_a_long_chain() {
+    let mut driver = create_deep_log(&[SHARD, OTHER_SHARD], 10_000);
+    for shard in [SHARD, OTHER_SHARD] {
+        driver.put_payload(shard, 100);
+        while plan_snapshot(&driver, shard) == Some(SnapshotKind::Increment) {
+            driver.save_snapshot(shard);
+            driver.run_jobs();
+            driver.put_payload(shard, 100);
+        }
+    }
+    driver.save_snapshot(SHARD);
+    assert_eq!(plan_snapshot(&driver, OTHER_SHARD), Some(SnapshotKind::Increment));
+    driver.run_jobs();
+    assert_eq!(plan_snapshot(&driver, OTHER_SHARD), Some(SnapshotKind::Whole));
+}
+
+#[test]
+fn failed_increment_is_followed_by_a_whole_snapshot() {
+    let mut driver = create_deep_log(&[SHARD], 10_000);
+    let (id, index) = (driver.put_payload(SHARD, 100), driver.store.get_last_index(SHARD));
+    let writer = Box::new(|_: &mut dyn std::io::Write| Err(std::io::Error::other("injected")));
+    let source = SnapshotSource { writer, ..create_source(index, Term(1), Vec::new()) };
+    driver.store.save_snapshot(SHARD, SnapshotKind::Increment, source);
+    driver.run_jobs();
+    assert_eq!(save_after_put(&mut driver, SHARD), Some(SnapshotKind::Whole));
+    assert_eq!(driver.restart().unwrap().read_payload(SHARD, id), Ok(generate_bytes(id.0, 100)));
+}
+
+#[test]
+fn damage_to_any_part_of_a_chain_fails_the_open_unless_the_scrub_has_replaced_it() {
+    for position in 0..4 {
+        let mut driver = create_deep_log(&[SHARD], 10_000);
+        (0..2).for_each(|_| _ = save_after_put(&mut driver, SHARD));
+        let (name, _) = list_snapshots(&driver).remove(position);
+        let live_bytes = driver.store.get_usage().live_bytes;
+        let mut driver = driver.restart().unwrap();
+        driver.file_system.edit_file(&name, |content| content[12] ^= 1);
+        let (damaged, incomplete) =
+            (driver.file_system.deep_copy(), driver.file_system.deep_copy());
+        incomplete.remove_file(&name).unwrap();
+        for copy in [damaged, incomplete] {
+            let error = LogStore::open(&copy, Options::tiny(), 2).err();
+            assert!(matches!(error, Some(OpenError::Corrupt(_))), "{name}: {error:?}");
+        }
+        for _ in 0..30 {
+            driver.advance_one_second();
+            driver.run_until_idle();
+        }
+        assert_eq!(driver.restart().unwrap().store.get_usage().live_bytes, live_bytes);
+    }
+}
+
+#[test]
+fn increments_continue_after_a_reload_from_the_saved_table() {
+    let mut driver = create_deep_log(&[SHARD], 10_000);
+    let live_bytes = driver.store.get_usage().live_bytes;
+    driver.store.release_payload(SHARD, PayloadId(FIRST_COLD_ID));
+    driver.store.reload_replica(SHARD);
+    driver.run_jobs();
+    let Some(Event::ReplicaReloaded(_, Ok(reloaded))) = driver.events.pop() else { panic!() };
+    assert_eq!(reloaded.snapshot.unwrap().increments.len(), 1);
+    assert_eq!(save_after_put(&mut driver, SHARD), Some(SnapshotKind::Increment));
+    assert_eq!(driver.restart().unwrap().store.get_usage().live_bytes, live_bytes + 100);
+}
+
+#[test]
+fn open_on_several_threads_recovers_the_same_replicas() {
+    let shards: Vec<_> = (0..5).map(ShardId::tuple).collect();
+    let driver = create_deep_log(&shards, 2000);
+    let [serial, parallel] = [1, 3].map(|recovery_thread_count| {
+        let options = Options { recovery_thread_count, ..create_options() };
+        let opened = Driver::open(driver.file_system.deep_copy(), options, 2).unwrap();
+        assert_eq!(opened.store.get_usage().live_bytes, driver.store.get_usage().live_bytes);
+        opened.recovered.replicas
+    });
+    assert_eq!((serial.len(), serial[4].last_index), (5, LogIndex(4)));
+    assert_eq!(serial, parallel);
+}
+
+#[test]
+fn more_files_than_one_pass_examines_are_freed_after_their_transfer_ends() {
+    let options = Options { segment_bytes: 16 << 10, ..create_options() };
+    let mut driver = Driver::create_with(MemoryFileSystem::new(1), options);
+    (0..2500).for_each(|_| _ = driver.put_payload(SHARD, 15 << 10));
+    let advance_seconds = |driver: &mut Driver| {
+        for _ in 0..12 {
+            driver.advance_one_second();
+            driver.run_until_idle();
+        }
+        list_files(&driver.file_system, "").len()
+    };
+    advance_seconds(&mut driver);
+    let transfer = driver.store.begin_transfer(SHARD, driver.store.get_last_index(SHARD));
+    driver.store.remove_replica(SHARD, ReplicaId(1));
+    assert!(advance_seconds(&mut driver) > 2048);
+    driver.store.end_transfer(transfer);
+    assert!(advance_seconds(&mut driver) < 20);
+}
