@@ -15,7 +15,7 @@ pub struct Options {
     /// A replica is not asked for a snapshot on account of its own log while that is smaller.
     pub snapshot_log_bytes: u64,
     /// The entries kept behind a snapshot, per replica, for followers that lag briefly. Without
-    /// pressure, a replica with a large snapshot keeps up to twice the length of that.
+    /// pressure, a replica with a large snapshot keeps up to four times the length of that.
     pub tail_bytes: u64,
     /// The most free segments that a busy log keeps besides those 8, and the most garbage that it
     /// leaves uncleaned besides the usual share. Each is also limited to what the log wrote in the

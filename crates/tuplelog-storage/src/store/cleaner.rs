@@ -119,12 +119,23 @@ impl LogStore {
         (victims, totals)
     }
 
-    fn start_cleaning(&mut self, victims: &[FileId]) {
-        let slots = victims.iter().flat_map(|victim| {
-            self.replicas.iter().flat_map(|(shard, replica)| {
-                replica.table.iterate_file(*victim).map(|slot| (*shard, slot))
-            })
+    /// Iterates over the payloads in `file`: those of the replicas, and those that only transfers keep.
+    fn iterate_payloads(&self, file: FileId) -> impl Iterator<Item = (ShardId, PayloadSlot)> {
+        let retained = self.replicas.iter().flat_map(move |(shard, replica)| {
+            replica.table.iterate_file(file).map(|slot| (*shard, slot))
         });
+        let pinned = self.transfers.values().flat_map(move |transfer| {
+            let replica = self.replicas.get(&transfer.shard);
+            let is_released = move |slot: &PayloadSlot| {
+                replica.and_then(|replica| replica.table.get(slot.id)) != Some(*slot)
+            };
+            transfer.table.iterate_file(file).filter(is_released).map(|slot| (transfer.shard, slot))
+        });
+        retained.chain(pinned)
+    }
+
+    fn start_cleaning(&mut self, victims: &[FileId]) {
+        let slots = victims.iter().flat_map(|victim| self.iterate_payloads(*victim));
         let payloads: Vec<(ShardId, PayloadSlot)> = slots.take(MAX_MOVE_COUNT).collect();
         let live_bytes = payloads.iter().map(|(_, slot)| slot.get_weight()).sum();
         let file = self.files.allocate_id(FileKind::Pack, get_pack_length(live_bytes));
@@ -186,7 +197,9 @@ fn copy_payloads(
     mut payloads: Vec<(ShardId, PayloadSlot)>,
     pack: FileId,
 ) -> Result<Vec<Move>, IoError> {
-    payloads.sort_by_key(|(_, slot)| slot.extent.location);
+    payloads.sort_by_key(|(shard, slot)| (slot.extent.location, *shard, slot.id));
+    // Several transfers may keep one payload.
+    payloads.dedup();
     let mut contents = Vec::with_capacity(payloads.len());
     // Each read buffer spans the garbage between its payloads, so it is dropped file by file.
     for group in

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::LogStore;
 use super::replicas::Replica;
+use super::transfer::Transfer;
 use crate::files::FileState;
 use crate::format::{FileId, FileKind};
 
@@ -35,9 +36,9 @@ impl Candidate {
 pub(super) enum Reference {
     /// Only a saved snapshot has payloads in it; a newer snapshot frees it.
     SavedPayloads,
-    /// It has retained payloads; the cleaner can move them.
+    /// It has payloads of a replica or of a transfer; the cleaner can move them.
     LivePayloads(Candidate),
-    /// It is a part of a snapshot, or a transfer, an import or a retired replica keeps it.
+    /// It is a part of a snapshot, or an import or a retired replica keeps it.
     Pinned,
     /// A job uses it, or it is the head segment.
     InUse,
@@ -50,14 +51,15 @@ pub(super) enum Reference {
 /// The references of jobs and entries. Their number depends on the traffic alone.
 pub(super) struct RecentReferences(FxHashMap<FileId, Reference>);
 
-/// A file that is not being removed is in one of the last three sets, or else in `changed_files`.
+/// A file that is not being removed is transient, pinned or a candidate, or else has changed.
 #[derive(Default)]
 pub(super) struct FileIndex {
     /// The files that wait for an examination.
     changed_files: BTreeSet<FileId>,
     /// The files whose references end soon, or have ended. Each pass examines all of them.
     transient_files: BTreeSet<FileId>,
-    /// The files that are [`Reference::Pinned`]. Each pass examines some, from `pinned_cursor` on.
+    /// The files that are [`Reference::Pinned`], and the candidates for which a transfer counts. No
+    /// table reports when that ends, so each pass examines some, from `pinned_cursor` on.
     pinned_files: BTreeSet<FileId>,
     pinned_cursor: FileId,
     /// The files that are [`Reference::LivePayloads`]. They are examined when a table changes them.
@@ -86,9 +88,9 @@ impl FileIndex {
             self.candidate_order.remove(&(candidate.get_order_key(), file));
             self.candidate_totals.length -= candidate.length;
             self.candidate_totals.live_bytes -= candidate.live_bytes;
-        } else if !self.transient_files.remove(&file) {
-            self.pinned_files.remove(&file);
         }
+        self.transient_files.remove(&file);
+        self.pinned_files.remove(&file);
     }
 
     fn insert_file(&mut self, file: FileId, reference: Option<Reference>) {
@@ -138,7 +140,8 @@ impl LogStore {
         }
         for file in self.file_index.select_pinned_files() {
             // A pin that has ended is likely to have covered the following files too.
-            self.reclaim.is_due |= self.examine_file(file, references) != Some(Reference::Pinned);
+            self.examine_file(file, references);
+            self.reclaim.is_due |= !self.file_index.pinned_files.contains(&file);
         }
         for _ in 0..MAX_CHANGED_FILE_COUNT {
             let Some(file) = self.file_index.changed_files.pop_first() else { break };
@@ -164,6 +167,11 @@ impl LogStore {
         let length = self.files.get(file).filter(|info| info.state != FileState::Removing)?.length;
         let reference = self.find_reference(file, length, references);
         self.file_index.insert_file(file, reference);
+        if matches!(reference, Some(Reference::LivePayloads(_)))
+            && self.sum_transfer_bytes(file) > 0
+        {
+            self.file_index.pinned_files.insert(file);
+        }
         reference
     }
 
@@ -184,16 +192,25 @@ impl LogStore {
             replica.snapshot.chain.find_file(file).is_some()
                 || replica.import.as_ref().is_some_and(|import| import.has_file(file))
         };
-        if replicas.clone().any(is_pinned_by)
-            || self.transfers.values().any(|transfer| transfer.table.has_file(file))
-            || self.retirement.pinned_files.contains(&file)
-        {
+        if replicas.clone().any(is_pinned_by) || self.retirement.pinned_files.contains(&file) {
             return Some(Reference::Pinned);
         }
-        match replicas.clone().map(|replica| replica.table.get_live_bytes(file)).sum() {
+        let replica_bytes = replicas.clone().map(|replica| replica.table.get_live_bytes(file));
+        match replica_bytes.sum::<u64>() + self.sum_transfer_bytes(file) {
             0 => (replicas.any(|replica| replica.may_have_saved_payloads_in(file)))
                 .then_some(Reference::SavedPayloads),
             live_bytes => Some(Reference::LivePayloads(Candidate { length, live_bytes })),
         }
+    }
+
+    /// Returns about how many bytes of `file` only transfers keep. If no replica has payloads in
+    /// it, the result is 0 only if no transfer has any either.
+    fn sum_transfer_bytes(&self, file: FileId) -> u64 {
+        let get_extra_bytes = |transfer: &Transfer| {
+            let replica = self.replicas.get(&transfer.shard);
+            let replica_bytes = replica.map_or(0, |replica| replica.table.get_live_bytes(file));
+            transfer.table.get_live_bytes(file).saturating_sub(replica_bytes)
+        };
+        self.transfers.values().map(get_extra_bytes).sum()
     }
 }

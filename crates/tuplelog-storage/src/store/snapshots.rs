@@ -18,7 +18,7 @@ use crate::types::{Event, SnapshotKind, SnapshotSource};
 /// writes.
 pub(super) const LOG_BYTES_PER_SNAPSHOT_BYTE: u64 = 4;
 /// Without pressure, a follower needs a whole state only after it has missed this many times as much.
-pub(super) const TAIL_BYTES_PER_SNAPSHOT_BYTE: u64 = 2;
+pub(super) const TAIL_BYTES_PER_SNAPSHOT_BYTE: u64 = 4;
 
 /// The snapshot of a replica, and whether a newer one is needed or under way.
 #[derive(Default)]

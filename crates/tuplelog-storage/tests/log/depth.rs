@@ -115,6 +115,26 @@ fn cleaner_runs_several_passes_at_once_on_different_files() {
 }
 
 #[test]
+fn cleaner_moves_the_payloads_that_only_a_transfer_keeps() {
+    let mut driver = create_deep_log(&[SHARD], 1000);
+    let ids: Vec<_> = (0..1000).map(|_| driver.put_payload(SHARD, 16 << 10)).collect();
+    let (kept_ids, released_ids): (Vec<_>, Vec<_>) = ids.iter().partition(|id| id.0 % 8 == 0);
+    released_ids.into_iter().for_each(|id| driver.store.release_payload(SHARD, id));
+    let transfer = driver.store.begin_transfer(SHARD, driver.store.get_last_index(SHARD));
+    kept_ids.iter().step_by(2).for_each(|id| driver.store.release_payload(SHARD, *id));
+    for _ in 0..20 {
+        driver.advance_one_second();
+        driver.run_until_idle();
+    }
+    let usage = driver.store.get_usage();
+    assert!(usage.used_bytes < 8 << 20 && usage.cleaned_bytes < 2 << 20, "{usage:?}");
+    let read = driver.store.read_transfer_payloads(SHARD, Some(transfer), &kept_ids);
+    for (id, result) in driver.wait_for_payloads(read) {
+        assert_eq!(result, Ok(generate_bytes(id.0, 16 << 10)));
+    }
+}
+
+#[test]
 fn whole_snapshot_replaces_the_increments_once_they_reach_half_of_it() {
     let mut driver = create_deep_log(&[SHARD], 10_000);
     let mut increment_count = 1;

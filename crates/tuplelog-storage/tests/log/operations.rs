@@ -75,8 +75,8 @@ fn read_does_not_return_entries_that_were_replaced_meanwhile() {
 fn snapshot_keeps_a_tail_and_the_entries_of_a_transfer() {
     let mut driver = Driver::create();
     let transfer = driver.store.begin_transfer(SHARD, LogIndex(0));
-    // The second snapshot has about 1,000 bytes, and twice that holds 6 entries.
-    for expected_first_index in [1, 35] {
+    // The second snapshot has about 1,000 bytes, and four times that holds 12 entries.
+    for expected_first_index in [1, 29] {
         (0..20).for_each(|_| _ = driver.put_payload(SHARD, 300));
         driver.save_snapshot(SHARD);
         driver.run_jobs();
