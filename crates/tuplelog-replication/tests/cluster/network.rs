@@ -7,6 +7,8 @@ pub struct Network {
     pub loss_percent: u32,
     /// The share of messages that arrive twice, and also of those that arrive very late.
     pub disorder_percent: u32,
+    /// Whether the other messages all take the same time, and so arrive in order.
+    pub has_constant_delay: bool,
     /// The pairs of sender and receiver between which nothing passes.
     pub blocked_links: BTreeSet<(usize, usize)>,
 }
@@ -20,6 +22,7 @@ impl Network {
         let copy_count = 1 + u32::from(rng.u32(..100) < self.disorder_percent);
         let draw_delay_ms = |_| match rng.u32(..100) < self.disorder_percent {
             true => rng.u64(..2_000),
+            false if self.has_constant_delay => 1,
             false => rng.u64(1..4),
         };
         (0..copy_count).map(draw_delay_ms).collect()

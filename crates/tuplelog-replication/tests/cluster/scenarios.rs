@@ -198,6 +198,8 @@ fn follower_with_stalled_disk_bounds_its_unwritten_entries() {
     simulation.kill_node(2);
     simulation.nodes[2].config.uncommitted_limit_bytes = 10_000;
     simulation.start_node(2);
+    // After a gap the follower would accept nothing, because its rejection waits for the disk too.
+    simulation.network.has_constant_delay = true;
     simulation.verify_convergence();
     simulation.nodes[2].is_disk_stalled = true;
     simulation.run_for(10_000);
