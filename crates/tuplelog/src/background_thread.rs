@@ -2,7 +2,7 @@
 //!
 //! One thread at a time waits on the sockets of a current-thread runtime. During a call that is the
 //! caller. Handing the runtime over after every call would cost two wakeups per call, so the end of
-//! a call signals nothing. Instead the background thread looks from time to time, and when it finds
+//! a call signals nothing. Instead the background thread polls for a call, and when it finds
 //! no call it runs the runtime until the next call claims it. If it finds the same call twice, it
 //! sleeps until that call ends, which costs one wakeup per long call.
 
@@ -15,7 +15,7 @@ use std::{io, mem};
 
 use tokio::runtime::Runtime;
 
-/// The first delay before the thread looks again while there is background work. It doubles each
+/// The first delay before the thread polls again while there is background work. It doubles each
 /// time that the thread finds a call, since a program that is mostly in calls needs no help.
 const MIN_DELAY: Duration = Duration::from_millis(10);
 /// An upload or a declined hint is late by at most this much.
@@ -26,17 +26,37 @@ const IDLE_DELAY: Duration = Duration::from_millis(200);
 const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(100);
 const NOT_POISONED: &str = "nothing panics while it holds the state";
 
+/// Whether a call uses the runtime.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Caller {
+    #[default]
+    Absent,
+    /// The thread has yet to find this call.
+    New,
+    /// The thread has found this call once.
+    Observed,
+    /// The thread has found it twice, and sleeps until it ends.
+    Awaited,
+    /// The handle is being dropped.
+    Closed,
+}
+
+/// What the session has to do between calls, besides renewing its lease.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Work {
+    #[default]
+    None,
+    /// There is none, and the thread waits to be notified of some.
+    Awaited,
+    Deferrable,
+    /// The thread skips its next delay.
+    Urgent,
+}
+
 #[derive(Default)]
 struct State {
-    is_claimed: bool,
-    /// Whether the thread has found the current claim.
-    is_claim_observed: bool,
-    is_waiting_for_release: bool,
-    has_work: bool,
-    is_waiting_for_work: bool,
-    /// Whether the thread must skip its next delay.
-    is_work_urgent: bool,
-    is_closed: bool,
+    caller: Caller,
+    work: Work,
     /// Present while the thread runs the runtime. Taking it makes the thread stop.
     runner: Option<Waker>,
 }
@@ -74,31 +94,35 @@ impl BackgroundThread {
     }
 
     /// Keeps the thread off the runtime until the claim is dropped.
-    pub fn claim_runtime(&self) -> Claim<'_> {
-        self.shared.stop_runner(|state| state.is_claimed = true);
-        Claim(&self.shared)
+    pub fn claim_runtime(&self) -> RuntimeClaim<'_> {
+        self.shared.stop_runner(Caller::New);
+        RuntimeClaim(&self.shared)
     }
 
     /// Tells the thread whether the session has more to do between calls than to renew its lease.
     pub fn set_has_work(&self, has_work: bool) {
         let mut state = self.shared.lock_state();
-        if has_work && state.is_waiting_for_work {
-            self.shared.condition.notify_one();
-        }
-        state.has_work = has_work;
+        state.work = match (state.work, has_work) {
+            (Work::Awaited, true) => {
+                self.shared.condition.notify_one();
+                Work::Deferrable
+            }
+            (Work::Awaited, false) => Work::Awaited,
+            (_, true) => Work::Deferrable,
+            (_, false) => Work::None,
+        };
     }
 
     /// Makes the thread run the runtime at once, for a call that continues without its caller.
     pub fn start_urgent_work(&self) {
-        let mut state = self.shared.lock_state();
-        (state.has_work, state.is_work_urgent) = (true, true);
+        self.shared.lock_state().work = Work::Urgent;
         self.shared.condition.notify_one();
     }
 }
 
 impl Drop for BackgroundThread {
     fn drop(&mut self) {
-        self.shared.stop_runner(|state| state.is_closed = true);
+        self.shared.stop_runner(Caller::Closed);
         self.shared.condition.notify_one();
         let Some((runtime, thread)) = self.resources.take() else { return };
         // A panic in the thread has already been printed.
@@ -110,13 +134,11 @@ impl Drop for BackgroundThread {
     }
 }
 
-pub(crate) struct Claim<'a>(&'a Shared);
+pub(crate) struct RuntimeClaim<'a>(&'a Shared);
 
-impl Drop for Claim<'_> {
+impl Drop for RuntimeClaim<'_> {
     fn drop(&mut self) {
-        let mut state = self.0.lock_state();
-        (state.is_claimed, state.is_claim_observed) = (false, false);
-        if mem::take(&mut state.is_waiting_for_release) {
+        if mem::take(&mut self.0.lock_state().caller) == Caller::Awaited {
             self.0.condition.notify_one();
         }
     }
@@ -127,9 +149,20 @@ impl Shared {
         self.state.lock().expect(NOT_POISONED)
     }
 
-    fn stop_runner(&self, change: impl FnOnce(&mut State)) {
+    /// Waits at most `timeout` while the handle is open and its work satisfies `may_wait`.
+    fn wait_while<'a>(
+        &self,
+        state: MutexGuard<'a, State>,
+        timeout: Duration,
+        may_wait: impl Fn(Work) -> bool,
+    ) -> MutexGuard<'a, State> {
+        let may_wait = |state: &mut State| state.caller != Caller::Closed && may_wait(state.work);
+        self.condition.wait_timeout_while(state, timeout, may_wait).expect(NOT_POISONED).0
+    }
+
+    fn stop_runner(&self, caller: Caller) {
         let mut state = self.lock_state();
-        change(&mut state);
+        state.caller = caller;
         if let Some(runner) = state.runner.take() {
             drop(state);
             runner.wake();
@@ -140,35 +173,39 @@ impl Shared {
 fn run_between_calls(runtime: &Runtime, shared: &Shared) {
     let mut state = shared.lock_state();
     let mut delay = MIN_DELAY;
-    while !state.is_closed {
-        state.is_work_urgent = false;
-        if state.is_claim_observed {
-            state.is_waiting_for_release = true;
-            let is_waiting = |state: &mut State| state.is_waiting_for_release;
-            state = shared.condition.wait_while(state, is_waiting).expect(NOT_POISONED);
-            delay = MIN_DELAY;
-        } else if state.is_claimed {
-            state.is_claim_observed = true;
-            delay = MAX_DELAY.min(2 * delay);
-        } else {
-            drop(state);
-            runtime.block_on(wait_for_claim(shared));
-            state = shared.lock_state();
+    loop {
+        if state.work == Work::Urgent {
+            state.work = Work::Deferrable;
+        }
+        match state.caller {
+            Caller::Closed => return,
+            Caller::New => {
+                state.caller = Caller::Observed;
+                delay = MAX_DELAY.min(2 * delay);
+            }
+            Caller::Observed | Caller::Awaited => {
+                state.caller = Caller::Awaited;
+                let is_awaited = |state: &mut State| state.caller == Caller::Awaited;
+                state = shared.condition.wait_while(state, is_awaited).expect(NOT_POISONED);
+                delay = MIN_DELAY;
+            }
+            Caller::Absent => {
+                drop(state);
+                runtime.block_on(wait_for_claim(shared));
+                state = shared.lock_state();
+                delay = MIN_DELAY;
+            }
+        }
+        if state.work == Work::None {
+            state.work = Work::Awaited;
+            state = shared.wait_while(state, IDLE_DELAY, |work| work == Work::Awaited);
+            if state.work == Work::Awaited {
+                state.work = Work::None;
+                continue;
+            }
             delay = MIN_DELAY;
         }
-        let had_work = state.has_work;
-        let is_idle = |state: &mut State| !state.is_closed && !state.has_work;
-        state.is_waiting_for_work = true;
-        let wait;
-        (state, wait) =
-            shared.condition.wait_timeout_while(state, IDLE_DELAY, is_idle).expect(NOT_POISONED);
-        state.is_waiting_for_work = false;
-        if !wait.timed_out() {
-            delay = if had_work { delay } else { MIN_DELAY };
-            let may_wait = |state: &mut State| !state.is_closed && !state.is_work_urgent;
-            (state, _) =
-                shared.condition.wait_timeout_while(state, delay, may_wait).expect(NOT_POISONED);
-        }
+        state = shared.wait_while(state, delay, |work| work != Work::Urgent);
     }
 }
 
@@ -176,7 +213,7 @@ async fn wait_for_claim(shared: &Shared) {
     let mut has_started = false;
     poll_fn(|context| {
         let mut state = shared.lock_state();
-        if state.is_claimed || state.is_closed || (has_started && state.runner.is_none()) {
+        if state.caller != Caller::Absent || (has_started && state.runner.is_none()) {
             return Poll::Ready(());
         }
         has_started = true;

@@ -10,6 +10,7 @@ use tuplelog_protocol::job::{Assignment, ExitCause};
 use tuplelog_session::{
     Call, Durability, Error, Event as SessionEvent, PeerCheckpointConfig, Session, SessionOptions,
 };
+use tuplelog_transport::BufferPool;
 
 use crate::checkpoint_store::{LOCAL_LATENCY, StoreEvent};
 use crate::client_paths::ClientPaths;
@@ -44,6 +45,7 @@ struct Execution {
     paths: ClientPaths,
     known_store_count: usize,
     program: Program,
+    checkpoint_buffers: BufferPool,
     next_call_at: Option<Instant>,
     /// When the program stops computing, and waits for the exchange that it has started.
     wait_at: Option<Instant>,
@@ -205,6 +207,7 @@ impl Job {
             paths: ClientPaths::default(),
             known_store_count: 0,
             program,
+            checkpoint_buffers: BufferPool::default(),
             next_call_at: None,
             wait_at: None,
             crash_at: None,
@@ -315,7 +318,7 @@ impl Job {
             let latency = environment.scenario.network_latency + environment.scenario.disk_latency;
             execution.crash_at = Some(now + environment.draw_duration(8 * latency));
         }
-        let Execution { process_index, session, program, .. } = execution;
+        let Execution { process_index, session, program, checkpoint_buffers, .. } = execution;
         let Environment { random, scenario, .. } = environment;
         let process = &mut self.processes[*process_index];
         if program.must_suspend && session.needs_promotion() {
@@ -331,6 +334,8 @@ impl Job {
             self.history.record_event(now, index, HistoryEvent::Checkpoint(checkpoint));
             let durability =
                 if program.must_suspend { Durability::Final } else { Durability::Eventual };
+            session.release_checkpoint(now);
+            let bytes = copy_into_buffer(checkpoint_buffers, &bytes);
             let started = session.start_checkpoint(now, bytes, durability);
             execution
                 .checkpoint_call_counts
@@ -536,4 +541,11 @@ impl Job {
 
 fn describe_refusal(error: Error) -> Violation {
     Violation(format!("a call was refused: {error}"))
+}
+
+/// Copies `data` into a reused buffer, as a client does (R27).
+fn copy_into_buffer(buffers: &mut BufferPool, data: &[u8]) -> bytes::Bytes {
+    let mut buffer = buffers.take_buffer(data.len()).expect("a descriptor is free");
+    buffer.get_prefix_mut(data.len()).expect("memory is free").copy_from_slice(data);
+    buffers.freeze_buffer(buffer, data.len()).into()
 }

@@ -50,6 +50,20 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
             replacement: "is_intact = true || CopyHeader::compute(",
         }],
     },
+    // A checkpoint is copied into the buffer of the previous one while that is being flushed.
+    PlantedBug {
+        name: "overwrite-during-flush",
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-transport/src/shared_memory.rs",
+            original: "else { return SharedBuffer::create() };",
+            replacement: "else {
+                let Some(last) = self.0.pop() else { return SharedBuffer::create() };
+                let (file, capacity) = (last.file.try_clone()?, last.capacity);
+                let mapping = MmapOptions::new().len(last.mapping.len()).map_raw(&file)?;
+                return Ok(SharedBuffer(MappedFile { file, mapping, capacity }));
+            };",
+        }],
+    },
     // Shards serve an incarnation that has been replaced.
     PlantedBug {
         name: "no-fence",

@@ -29,6 +29,9 @@ use crate::error::AgentError;
 use crate::shim::{collect_exit, spawn_shim, wait_for_shim};
 
 const ISOLATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A test cluster has hundreds of agents on one machine, and each thread counts against `pid_max`.
+const MAX_BLOCKING_THREAD_COUNT: usize = 4;
+const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(20);
 
 /// Runs an agent until SIGTERM or SIGINT, which also stop its workers. If the agent is killed
 /// instead, its workers continue, and the next agent with the same data directory adopts them.
@@ -49,7 +52,11 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
         source_ip: options.source_ip,
         has_peer_checkpoints: options.has_peer_checkpoints(),
     };
-    let executor = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let executor = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+        .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
+        .build();
     executor.map_err(AgentError::Runtime)?.block_on(async {
         info!(?descriptor, "the agent has started");
         let workers = records.iter().map(|record| record.metadata.get_assignment_id());

@@ -7,23 +7,27 @@
 //!
 //! Its standard input is a FIFO, of which it is the only reader. An agent writes a [`StopSignal`]
 //! there, and gets `POLLERR` when the shim has exited. Its standard output is the record.
+//!
+//! Each thread counts against `pid_max`, so it has a second one only while a shared file system could
+//! hang the first: during the start of the worker, and while it copies output.
 
+mod events;
 mod handle;
 mod relay;
 mod withheld;
 mod worker;
 
 use std::fs::File;
-use std::io::{self, Read, Seek, Write};
-use std::mem::MaybeUninit;
+use std::io::{self, Seek, Write};
 use std::os::fd::AsFd;
-use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
-use std::{ptr, thread};
+use std::{process, thread};
 
+use nix::sys::signal::SigSet;
 use rustix::process::getpid;
 use tuplelog_protocol::job::ExitCause;
 
+use self::events::{Event, EventSource, wait_until_readable};
 pub use self::handle::kill_workers;
 pub(crate) use self::handle::{collect_exit, spawn_shim, wait_for_shim};
 use self::relay::OutputTail;
@@ -51,19 +55,10 @@ const CLEANUP_TIMEOUT: Duration = Duration::from_secs(20);
 /// The interval of the scans for descendants, which may fork while they are being killed.
 const SCAN_INTERVAL: Duration = Duration::from_millis(10);
 
-/// What the threads that block tell the main thread, which touches no shared file system.
-enum Event {
-    Started(ProcessHandle),
-    Signal(StopSignal),
-    Exited(ExitCause),
-    /// No descendant is left, and the output is written.
-    Drained,
-}
-
 /// Runs one worker to its end. The process must exit when this returns.
 pub fn run_shim() -> io::Result<()> {
     // Slurm and systemd signal every process of a job. The worker gets its own copy.
-    set_signal_mask(libc::sigfillset);
+    SigSet::all().thread_set_mask()?;
     rustix::thread::set_name(c"tuplelog-shim")?;
     rustix::process::set_child_subreaper(Some(getpid()))?;
     let mut record = File::from(io::stdout().as_fd().try_clone_to_owned()?);
@@ -71,73 +66,75 @@ pub fn run_shim() -> io::Result<()> {
     let metadata = ProcessRecord::<WorkerMetadata>::parse(&io::read_to_string(&record)?)?;
     let metadata = metadata.ok_or(io::ErrorKind::InvalidData)?.metadata;
 
-    let (sender, events) = mpsc::channel();
     let tail = OutputTail::default();
-    let cause = match start_threads(metadata, &record, &tail, &sender) {
-        Ok(()) => {
-            let cause = wait_for_worker(&events);
-            kill_descendants(&events);
+    let start_worker = || worker::start_worker(&metadata, &record, tail.clone());
+    let cause = match run_with_watchdog(&record, start_worker) {
+        Ok(Ok((worker, mut events))) => {
+            let cause = wait_for_worker(&worker, &mut events);
+            kill_descendants(&mut events);
             cause
         }
+        Ok(Err(cause)) => cause,
         Err(error) => ExitCause::MachineFault(format!("cannot start a thread: {error}")),
     };
+    record_exit(&record, &cause, &tail)
+}
+
+fn record_exit(mut record: &File, cause: &ExitCause, tail: &OutputTail) -> io::Result<()> {
     // The cause is first and on its own line, because a full disk may have no room for the tail.
-    let (cause, tail) = (serde_json::to_string(&cause)?, serde_json::to_string(&tail.get_text())?);
+    let (cause, tail) = (serde_json::to_string(cause)?, serde_json::to_string(&tail.get_text())?);
     record.write_all(format!("\n{CAUSE_KEY}{cause}\n{TAIL_KEY}{tail}\n").as_bytes())
 }
 
-fn start_threads(
-    metadata: WorkerMetadata,
-    record: &File,
-    tail: &OutputTail,
-    sender: &Sender<Event>,
-) -> io::Result<()> {
-    let events = sender.clone();
-    thread::Builder::new().spawn(move || {
-        for byte in io::stdin().lock().bytes().map_while(Result::ok) {
-            let is_kill = byte == StopSignal::Kill as u8;
-            let signal = if is_kill { StopSignal::Kill } else { StopSignal::Terminate };
-            let _ = events.send(Event::Signal(signal));
-        }
-    })?;
-    let (record, tail, events) = (record.try_clone()?, tail.clone(), sender.clone());
-    thread::Builder::new().spawn(move || worker::run_worker(&metadata, record, tail, &events))?;
-    Ok(())
+/// Runs `start`. If it hangs, or if the agent stops the worker first, another thread ends the shim.
+fn run_with_watchdog<T>(record: &File, start: impl FnOnce() -> T) -> io::Result<T> {
+    // A forked child shares the pipe until its `exec`, so closing it would signal nothing.
+    let (completion, mut completion_writer) = io::pipe()?;
+    let watch_start = || {
+        let cause = match wait_until_readable(
+            [completion.as_fd(), io::stdin().as_fd()],
+            START_TIMEOUT,
+        ) {
+            [true, _] => return,
+            [false, true] => ExitCause::Signal(libc::SIGKILL),
+            [false, false] => ExitCause::MachineFault(format!(
+                "the output file, working directory or program did not open within {START_TIMEOUT:?}"
+            )),
+        };
+        list_descendants().for_each(|process| process.send_signal(Signal::KILL));
+        // This also kills a worker that has started since, by its parent death signal.
+        process::exit(record_exit(record, &cause, &OutputTail::default()).is_err().into());
+    };
+    thread::scope(|scope| {
+        thread::Builder::new().spawn_scoped(scope, watch_start)?;
+        let output = start();
+        completion_writer.write_all(&[0]).map(|()| output)
+    })
 }
 
-fn wait_for_worker(events: &Receiver<Event>) -> ExitCause {
-    let worker = match events.recv_timeout(START_TIMEOUT) {
-        Ok(Event::Started(worker)) => worker,
-        Ok(Event::Exited(cause)) => return cause,
-        Ok(_) => return ExitCause::Signal(libc::SIGKILL),
-        Err(_) => {
-            return ExitCause::MachineFault(format!(
-                "the output file, working directory or program did not open within {START_TIMEOUT:?}"
-            ));
-        }
-    };
+fn wait_for_worker(worker: &ProcessHandle, events: &mut EventSource) -> ExitCause {
     let mut is_terminated = false;
     loop {
-        match events.recv().expect("the main thread holds a sender") {
+        match events.wait_for_event(Duration::MAX).expect("the timeout never passes") {
             Event::Signal(StopSignal::Kill) => worker.send_signal(Signal::KILL),
             Event::Signal(StopSignal::Terminate) => {
                 is_terminated = true;
                 list_descendants().for_each(|process| process.send_signal(Signal::TERM));
             }
             // The exit code of a SIGTERM handler must neither finish nor fail the process.
-            Event::Exited(ExitCause::Code(_)) if is_terminated || is_sigterm_pending() => {
+            Event::Exited(ExitCause::Code(_)) if is_terminated || events.is_sigterm_pending() => {
                 return ExitCause::Signal(libc::SIGTERM);
             }
             Event::Exited(cause) => return cause,
-            Event::Started(_) | Event::Drained => unreachable!("the worker is running"),
+            Event::Drained => unreachable!("the worker is running"),
         }
     }
 }
 
 /// Kills what the worker left behind, and waits until its output is written.
-fn kill_descendants(events: &Receiver<Event>) {
+fn kill_descendants(events: &mut EventSource) {
     let start_time = Instant::now();
-    while !matches!(events.recv_timeout(SCAN_INTERVAL), Ok(Event::Drained)) {
+    while !matches!(events.wait_for_event(SCAN_INTERVAL), Some(Event::Drained)) {
         let elapsed = start_time.elapsed();
         list_descendants()
             .filter(|process| elapsed >= FILTER_TIMEOUT || !is_reading_pipe(process.pid()))
@@ -151,24 +148,4 @@ fn kill_descendants(events: &Receiver<Event>) {
 fn list_descendants() -> impl Iterator<Item = ProcessHandle> {
     let shim = getpid().as_raw_pid();
     list_process_trees(move |process| process.parent == shim).into_iter().map(ProcessHandle)
-}
-
-/// Sets the signal mask of this thread to the set that `initialize` builds: `sigfillset` or
-/// `sigemptyset`. It is async-signal-safe.
-fn set_signal_mask(initialize: unsafe extern "C" fn(*mut libc::sigset_t) -> libc::c_int) {
-    let mut signals = MaybeUninit::uninit();
-    // SAFETY: `initialize` fills the set before `pthread_sigmask` reads it.
-    unsafe {
-        initialize(signals.as_mut_ptr());
-        libc::pthread_sigmask(libc::SIG_SETMASK, signals.as_ptr(), ptr::null_mut());
-    }
-}
-
-fn is_sigterm_pending() -> bool {
-    let mut signals = MaybeUninit::zeroed();
-    // SAFETY: both calls get a valid pointer, and a zeroed set is initialized.
-    unsafe {
-        libc::sigpending(signals.as_mut_ptr());
-        libc::sigismember(signals.as_ptr(), libc::SIGTERM) == 1
-    }
 }

@@ -2,15 +2,15 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::fs::Advice;
 
+use super::events::wait_until_readable;
 use super::withheld::WithheldOutput;
 use crate::output::{TAIL_BYTES, decode_tail};
 
@@ -38,23 +38,28 @@ impl OutputTail {
     }
 }
 
-/// The thread that copies the output.
+/// Why [`Relay::copy_output`] has returned.
+#[derive(Clone, Copy)]
+pub(super) enum RelayEnd {
+    Idle,
+    Stopped,
+}
+
+/// The way from the pipe of a worker to its file.
 pub(super) struct Relay {
-    thread: JoinHandle<io::Result<()>>,
-    /// Closing it stops the thread. The output pipe may never close: a worker can pass it to a
-    /// process that is not its descendant, such as an SSH control master.
-    stop_pipe: PipeWriter,
+    pub pipe: PipeReader,
+    /// Keeps `pipe` from reaching its end. That says nothing: a worker can close it early, or pass it
+    /// to a process that is not its descendant, such as an SSH control master.
+    pub writer: PipeWriter,
+    output: OutputFile,
+    tail: OutputTail,
 }
 
 impl Relay {
-    /// Opens the file at `path`, and returns the pipe that leads to it. A full disk is no error:
+    /// Opens the file at `path`, and creates the pipe that leads to it. A full disk is no error:
     /// every machine may share it, and the job must continue. A standby has no file while
     /// `standby_path` exists.
-    pub fn start(
-        path: &Path,
-        standby_path: Option<PathBuf>,
-        tail: OutputTail,
-    ) -> io::Result<(Self, PipeWriter)> {
+    pub fn open(path: &Path, standby_path: Option<PathBuf>, tail: OutputTail) -> io::Result<Self> {
         let withheld = standby_path.map(WithheldOutput::new);
         let mut output = OutputFile { path: path.to_owned(), file: None, loss: None, withheld };
         if output.withheld.is_none()
@@ -63,50 +68,48 @@ impl Relay {
         {
             return Err(error);
         }
-        let ((reader, writer), (stop_reader, stop_pipe)) = (io::pipe()?, io::pipe()?);
-        let copy = move || copy_output(&reader, &stop_reader, output, &tail);
-        Ok((Self { thread: thread::Builder::new().spawn(copy)?, stop_pipe }, writer))
+        let (pipe, writer) = io::pipe()?;
+        Ok(Self { pipe, writer, output, tail })
     }
 
-    /// Returns once everything that is in the pipe has been copied.
-    pub fn drain_output(self) {
-        drop(self.stop_pipe);
-        let _ = self.thread.join();
+    pub fn is_withholding(&self) -> bool {
+        self.output.withheld.is_some()
     }
-}
 
-fn copy_output(
-    mut pipe: &PipeReader,
-    stop_pipe: &PipeReader,
-    mut output: OutputFile,
-    tail: &OutputTail,
-) -> io::Result<()> {
-    let mut buffer = vec![0; BUFFER_BYTES];
-    let mut dirty_since: Option<Instant> = None;
-    loop {
-        if dirty_since.take_if(|time| time.elapsed() >= WRITEBACK_DELAY).is_some() {
-            output.start_writeback();
-        }
-        let timeout = dirty_since.map(|time| WRITEBACK_DELAY.saturating_sub(time.elapsed()));
-        let timeout = output.withheld.as_ref().map(|_| PROMOTION_CHECK_INTERVAL).or(timeout);
-        let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
-        // `poll` checks them in this order, so it cannot miss output that precedes the stop.
-        let mut descriptors = [stop_pipe, pipe].map(|pipe| PollFd::new(pipe, PollFlags::IN));
-        rustix::io::retry_on_intr(|| rustix::event::poll(&mut descriptors, timeout.as_ref()))?;
-        let [stop_events, output_events] = descriptors.map(|descriptor| descriptor.revents());
-        if let Some(withheld) = output.withheld.take_if(|withheld| withheld.is_promoted()) {
-            // The file shows the restart even if it stays empty. A write reports the error.
-            let _ = output.open_file();
-            output.append_bytes(&withheld.into_bytes());
-            dirty_since.get_or_insert_with(Instant::now);
-        }
-        if output_events.contains(PollFlags::IN) {
-            let length = pipe.read(&mut buffer)?;
-            tail.append_bytes(&buffer[..length]);
-            output.append_bytes(&buffer[..length]);
-            dirty_since.get_or_insert_with(Instant::now);
-        } else if !(stop_events | output_events).is_empty() {
-            return output.report_loss();
+    pub fn append_bytes(&mut self, bytes: &[u8]) {
+        self.tail.append_bytes(bytes);
+        self.output.append_bytes(bytes);
+    }
+
+    /// Returns once `stop` is readable and the pipe is empty, or when the output so far has reached
+    /// the file system.
+    pub fn copy_output(&mut self, stop: impl AsFd) -> io::Result<RelayEnd> {
+        let mut buffer = vec![0; BUFFER_BYTES];
+        let start_time = Instant::now();
+        loop {
+            let remaining = WRITEBACK_DELAY.checked_sub(start_time.elapsed());
+            let timeout = self.is_withholding().then_some(PROMOTION_CHECK_INTERVAL).or(remaining);
+            let Some(timeout) = timeout else {
+                self.output.start_writeback();
+                return Ok(RelayEnd::Idle);
+            };
+            // In this order, it cannot miss output that precedes the stop.
+            let [is_stopped, has_output] =
+                wait_until_readable([stop.as_fd(), self.pipe.as_fd()], timeout);
+            if has_output {
+                let length = self.pipe.read(&mut buffer)?;
+                self.append_bytes(&buffer[..length]);
+            }
+            let output = &mut self.output;
+            if let Some(withheld) = output.withheld.take_if(|withheld| withheld.is_promoted()) {
+                // The file shows the restart even if it stays empty. A write reports the error.
+                let _ = output.open_file();
+                output.append_bytes(&withheld.into_bytes());
+            }
+            if is_stopped && !has_output {
+                let _ = output.report_loss();
+                return Ok(RelayEnd::Stopped);
+            }
         }
     }
 }

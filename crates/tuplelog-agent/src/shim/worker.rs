@@ -1,53 +1,45 @@
-//! The thread of a shim that starts the worker and reaps its descendants.
+//! Starts the worker of a shim. Each step may hang on a shared file system.
 
 use std::fs::File;
-use std::io::{self, PipeWriter, Write};
+use std::io::{self, PipeWriter};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::sync::mpsc::Sender;
 use std::time::UNIX_EPOCH;
 
-use rustix::io::{Errno, retry_on_intr};
-use rustix::process::{self, WaitOptions};
+use nix::sys::signal::SigSet;
+use rustix::io::Errno;
+use rustix::process;
 use tuplelog_protocol::job::{ExitCause, Launch, environment};
 
+use super::EAGER_COMMIT_VARIABLE;
+use super::events::EventSource;
 use super::relay::{OutputTail, Relay};
-use super::{EAGER_COMMIT_VARIABLE, Event, set_signal_mask};
 use crate::directory::WorkerMetadata;
-use crate::process::{ProcessHandle, Signal, convert_wait_status};
+use crate::process::{ProcessHandle, Signal};
 
-/// Sends `Started` if the worker starts, and then `Exited` and `Drained`.
-pub(super) fn run_worker(
+/// Opens the output file, and starts the worker. It must be called by the main thread, because the
+/// parent death signal of the worker follows the thread that has started it.
+pub(super) fn start_worker(
     metadata: &WorkerMetadata,
-    record: File,
+    record: &File,
     tail: OutputTail,
-    events: &Sender<Event>,
-) {
-    let send_event = |event| drop(events.send(event));
+) -> Result<(ProcessHandle, EventSource), ExitCause> {
     let path = &metadata.output_path;
-    match Relay::start(path, metadata.standby_path.clone(), tail) {
-        Ok((relay, mut output)) => {
-            match spawn_worker(&metadata.launch, record, &output) {
-                Ok(worker) => {
-                    send_event(Event::Started(worker.clone()));
-                    reap_descendants(&worker, |cause| send_event(Event::Exited(cause)));
-                }
-                Err(error) => {
-                    send_event(Event::Exited(report_error(&metadata.launch, &error, &mut output)));
-                }
-            }
-            relay.drain_output();
-        }
-        Err(error) => {
-            let message = format!("cannot open the output file {path:?}: {error}");
-            send_event(Event::Exited(ExitCause::MachineFault(message)));
-        }
-    }
-    send_event(Event::Drained);
+    let open_output = || {
+        let relay = Relay::open(path, metadata.standby_path.clone(), tail)?;
+        io::Result::Ok((relay.writer.try_clone()?, EventSource::new(relay)?))
+    };
+    let (output, mut events) = open_output().map_err(|error| {
+        ExitCause::MachineFault(format!("cannot open the output file {path:?}: {error}"))
+    })?;
+    let worker = spawn_worker(&metadata.launch, record, &output)
+        .map_err(|error| report_error(&metadata.launch, &error, &events))?;
+    events.worker_pid = Some(worker.0.pid);
+    Ok((worker, events))
 }
 
-fn spawn_worker(launch: &Launch, record: File, output: &PipeWriter) -> io::Result<ProcessHandle> {
+fn spawn_worker(launch: &Launch, record: &File, output: &PipeWriter) -> io::Result<ProcessHandle> {
     let (program, arguments) = launch.command.split_first().ok_or(io::ErrorKind::InvalidInput)?;
     let mut command = Command::new(program);
     command
@@ -63,26 +55,16 @@ fn spawn_worker(launch: &Launch, record: File, output: &PipeWriter) -> io::Resul
         command.current_dir(directory);
     }
     let prepare_child = || {
-        set_signal_mask(libc::sigemptyset);
+        SigSet::empty().thread_set_mask()?;
         Ok(process::set_parent_process_death_signal(Some(Signal::KILL))?)
     };
     // SAFETY: the closure makes only async-signal-safe calls.
     unsafe { command.pre_exec(prepare_child) };
-    ProcessHandle::spawn_with_record(command, record)
+    ProcessHandle::spawn_with_record(command, record.try_clone()?)
 }
 
-/// Returns when the shim has no child left.
-fn reap_descendants(worker: &ProcessHandle, report_exit: impl Fn(ExitCause)) {
-    let mut worker_pid = Some(worker.0.pid);
-    while let Ok(Some((pid, status))) = retry_on_intr(|| process::wait(WaitOptions::empty())) {
-        if worker_pid.take_if(|worker_pid| *worker_pid == pid).is_some() {
-            report_exit(convert_wait_status(status));
-        }
-    }
-}
-
-/// Writes why the worker did not start to `output`, and attributes it to the command or the machine.
-fn report_error(launch: &Launch, error: &io::Error, output: &mut PipeWriter) -> ExitCause {
+/// Writes why the worker did not start to its output, and attributes it to the command or the machine.
+fn report_error(launch: &Launch, error: &io::Error, events: &EventSource) -> ExitCause {
     const MACHINE_ERRORS: [Errno; 10] = [
         Errno::AGAIN,
         Errno::DQUOT,
@@ -104,7 +86,7 @@ fn report_error(launch: &Launch, error: &io::Error, output: &mut PipeWriter) -> 
             Errno::from_io_error(error).is_some_and(|errno| MACHINE_ERRORS.contains(&errno)),
         ),
     };
-    let _ = writeln!(output, "{message}");
+    events.append_output(&format!("{message}\n"));
     if is_machine_fault {
         ExitCause::MachineFault(message)
     } else {

@@ -180,3 +180,23 @@ fn full_data_directory_is_a_fault_of_the_machine() {
         "{cause:?}"
     );
 }
+
+/// 6,400 workers must fit a `pid_max` of 32,768, with their agents and some threads that come and go.
+#[test]
+fn silent_worker_and_its_shim_have_three_threads_together() {
+    let cluster = TestCluster::start(1);
+    let job = cluster.spawn_job("");
+    assert_eq!(cluster.add_term(0, -1), -1);
+    let worker = cluster.find_worker("worker-0").handle.pid();
+    let read_status = |pid: u32, key: &str| -> u32 {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        status.lines().find_map(|line| line.strip_prefix(key)).unwrap().trim().parse().unwrap()
+    };
+    let shim = read_status(worker, "PPid:");
+    // The test harness runs the program on a thread of its own.
+    let count_threads = || read_status(shim, "Threads:") + read_status(worker, "Threads:") - 1;
+    wait_until("three threads are left", || (count_threads() == 3).then_some(()));
+
+    cluster.finish_workers(1);
+    assert!(job.expect_exit(0).0.contains("total -1"));
+}

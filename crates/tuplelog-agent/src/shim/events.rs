@@ -1,0 +1,167 @@
+//! What the main thread of a shim waits for: its agent, its descendants and their output.
+
+use std::io::{self, PipeReader, Read, Write};
+use std::net::Shutdown;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::Signal;
+use nix::sys::signalfd::{SfdFlags, SignalFd};
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{self, Pid, WaitOptions};
+use tuplelog_protocol::job::ExitCause;
+
+use super::relay::{Relay, RelayEnd};
+use crate::core::StopSignal;
+use crate::process::convert_wait_status;
+
+/// The delay after a thread could not be created. The output waits in its pipe meanwhile.
+const THREAD_RETRY_DELAY: Duration = Duration::from_millis(10);
+
+pub(super) enum Event {
+    Signal(StopSignal),
+    Exited(ExitCause),
+    /// No descendant is left, and the output is written.
+    Drained,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RelayState {
+    /// No thread runs it. One starts when there is output, or when no descendant is left.
+    Idle,
+    /// A thread must start.
+    Due,
+    Running,
+}
+
+pub(super) struct EventSource {
+    sigchld: SignalFd,
+    sigterm: SignalFd,
+    /// Present from the start of the worker until it is reaped, when its id may be reused.
+    pub worker_pid: Option<Pid>,
+    has_descendants: bool,
+    output: PipeReader,
+    /// The thread of the relay writes its [`RelayEnd`] to the socket, and stops at its end of file.
+    relay: Arc<Mutex<(Relay, UnixStream)>>,
+    relay_socket: UnixStream,
+    relay_state: RelayState,
+}
+
+impl EventSource {
+    /// Every signal must be blocked.
+    pub fn new(relay: Relay) -> io::Result<Self> {
+        let flags = SfdFlags::SFD_CLOEXEC | SfdFlags::SFD_NONBLOCK;
+        let (relay_socket, thread_socket) = UnixStream::pair()?;
+        Ok(Self {
+            sigchld: SignalFd::with_flags(&Signal::SIGCHLD.into(), flags)?,
+            sigterm: SignalFd::with_flags(&Signal::SIGTERM.into(), flags)?,
+            worker_pid: None,
+            has_descendants: true,
+            output: relay.pipe.try_clone()?,
+            relay_state: if relay.is_withholding() { RelayState::Due } else { RelayState::Idle },
+            relay: Arc::new(Mutex::new((relay, thread_socket))),
+            relay_socket,
+        })
+    }
+
+    /// Appends `text` to the output. It may hang on the file system.
+    pub fn append_output(&self, text: &str) {
+        self.relay.lock().0.append_bytes(text.as_bytes());
+    }
+
+    pub fn is_sigterm_pending(&self) -> bool {
+        matches!(self.sigterm.read_signal(), Ok(Some(_)))
+    }
+
+    /// Returns `None` once `timeout` has passed.
+    pub fn wait_for_event(&mut self, timeout: Duration) -> Option<Event> {
+        let (start_time, fifo) = (Instant::now(), io::stdin());
+        loop {
+            if let Some(cause) = self.reap_descendants() {
+                return Some(Event::Exited(cause));
+            }
+            let mut remaining = timeout.checked_sub(start_time.elapsed())?;
+            if !self.start_relay_if_due() {
+                remaining = remaining.min(THREAD_RETRY_DELAY);
+            }
+            let relay_descriptor = match self.relay_state {
+                RelayState::Idle => self.output.as_fd(),
+                RelayState::Due | RelayState::Running => self.relay_socket.as_fd(),
+            };
+            let [has_signal, has_relay_event, _] = wait_until_readable(
+                [fifo.as_fd(), relay_descriptor, self.sigchld.as_fd()],
+                remaining,
+            );
+            let mut byte = [0];
+            if has_signal && rustix::io::read(&fifo, &mut byte) == Ok(1) {
+                let is_kill = byte == [StopSignal::Kill as u8];
+                return Some(Event::Signal(if is_kill {
+                    StopSignal::Kill
+                } else {
+                    StopSignal::Terminate
+                }));
+            }
+            if has_relay_event && self.relay_state == RelayState::Idle {
+                self.relay_state = RelayState::Due;
+            } else if has_relay_event && self.relay_socket.read_exact(&mut byte).is_ok() {
+                self.relay_state = RelayState::Idle;
+                if byte == [RelayEnd::Stopped as u8] {
+                    return Some(Event::Drained);
+                }
+            }
+        }
+    }
+
+    /// Returns false if that has to be tried again.
+    fn start_relay_if_due(&mut self) -> bool {
+        if self.relay_state == RelayState::Idle && !self.has_descendants {
+            self.relay_state = RelayState::Due;
+        }
+        if self.relay_state == RelayState::Due {
+            let relay = self.relay.clone();
+            let copy_output = move || {
+                let (relay, socket) = &mut *relay.lock();
+                let end = relay.copy_output(&*socket).unwrap_or(RelayEnd::Idle);
+                socket.write_all(&[end as u8])
+            };
+            if thread::Builder::new().spawn(copy_output).is_ok() {
+                self.relay_state = RelayState::Running;
+            }
+        }
+        self.relay_state != RelayState::Due
+    }
+
+    /// Reaps the children that have exited, up to the worker, whose exit it returns.
+    fn reap_descendants(&mut self) -> Option<ExitCause> {
+        let _ = self.sigchld.read_signal();
+        while self.has_descendants {
+            let Ok(child) = process::wait(WaitOptions::NOHANG) else {
+                self.has_descendants = false;
+                let _ = self.relay_socket.shutdown(Shutdown::Write);
+                break;
+            };
+            let (pid, status) = child?;
+            if self.worker_pid.take_if(|worker_pid| *worker_pid == pid).is_some() {
+                return Some(convert_wait_status(status));
+            }
+        }
+        None
+    }
+}
+
+/// Returns which of `descriptors` are readable or closed, which may be none after `timeout`. They
+/// are checked in order.
+pub(super) fn wait_until_readable<const COUNT: usize>(
+    descriptors: [BorrowedFd<'_>; COUNT],
+    timeout: Duration,
+) -> [bool; COUNT] {
+    let mut descriptors = descriptors.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
+    // A timeout that does not fit is none.
+    let timeout = Timespec::try_from(timeout).ok();
+    let _ = rustix::io::retry_on_intr(|| poll(&mut descriptors, timeout.as_ref()));
+    descriptors.map(|descriptor| !descriptor.revents().is_empty())
+}
