@@ -1,8 +1,19 @@
 //! The bugs, each as substitutions in the production source.
 
+use self::SeedClass::{Features, Protocol};
+
+/// The first seeds of the classes of the simulator.
+#[derive(Clone, Copy)]
+pub enum SeedClass {
+    Protocol = 0,
+    Features = 1_000_000_000,
+}
+
 /// A deliberate bug that breaks a promise.
 pub struct PlantedBug {
     pub name: &'static str,
+    /// The seeds that should detect it.
+    pub class: SeedClass,
     pub substitutions: &'static [Substitution],
 }
 
@@ -15,11 +26,21 @@ pub struct Substitution {
 
 const SESSION: &str = "crates/tuplelog-state/src/session.rs";
 const DETERMINANTS: &str = "crates/tuplelog-state/src/tuple/determinants.rs";
+const CHECKPOINT: &str = "crates/tuplelog-session/src/checkpoint.rs";
+const SHARED_MEMORY: &str = "crates/tuplelog-transport/src/shared_memory.rs";
+
+/// Removes the second defense against a wrong `RetentionLimit`, which would hide a bug in the first.
+const NO_RETENTION_ALLOWANCE: Substitution = Substitution {
+    path: CHECKPOINT,
+    original: "if self.schedule.measure_bytes_since_declined() <= limit_bytes {",
+    replacement: "if false {",
+};
 
 pub const PLANTED_BUGS: &[PlantedBug] = &[
     // A replica counts its entries, and sends its acknowledgements, once it has queued the write.
     PlantedBug {
         name: "acknowledge-before-sync",
+        class: Protocol,
         substitutions: &[Substitution {
             path: "crates/tuplelog-replication/src/replica/persist.rs",
             original: "let durable_ticket = resources.store.get_durable_ticket();",
@@ -29,6 +50,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     // The fence of a recovery trims the log up to the peer checkpoint that it restores.
     PlantedBug {
         name: "trim-for-peer-checkpoint",
+        class: Protocol,
         substitutions: &[Substitution {
             path: "crates/tuplelog-session/src/gather.rs",
             original: "checkpoint: trim_point",
@@ -44,6 +66,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     // A recovery does not verify a peer checkpoint.
     PlantedBug {
         name: "unverified-peer-checkpoint",
+        class: Protocol,
         substitutions: &[Substitution {
             path: "crates/tuplelog-session/src/restore.rs",
             original: "is_intact = CopyHeader::compute(",
@@ -67,6 +90,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     // Shards serve an incarnation that has been replaced.
     PlantedBug {
         name: "no-fence",
+        class: Protocol,
         substitutions: &[Substitution {
             path: SESSION,
             original: "if incarnation < self.incarnation {",
@@ -76,6 +100,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     // The determinant of a read that finds its tuple at once does not pin it.
     PlantedBug {
         name: "no-read-pin",
+        class: Protocol,
         substitutions: &[
             Substitution {
                 path: "crates/tuplelog-state/src/tuple/calls.rs",
@@ -114,6 +139,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     // Shards hear of a checkpoint before the control shard has decided whether it commits.
     PlantedBug {
         name: "trim-before-commit",
+        class: Protocol,
         substitutions: &[Substitution {
             path: "crates/tuplelog-state/src/control/processes.rs",
             original: "let mark = manifest.mark;",
@@ -126,6 +152,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     // A snapshot has the determinants of a process, but not its row.
     PlantedBug {
         name: "snapshot-without-session-row",
+        class: Protocol,
         substitutions: &[Substitution {
             path: SESSION,
             original: "pub row: SessionRow,",
@@ -135,6 +162,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     // Neither the rollback marker nor a peer can show that a disk is an old copy.
     PlantedBug {
         name: "vote-with-old-disk",
+        class: Protocol,
         substitutions: &[Substitution {
             path: "crates/tuplelog-storage/src/boots.rs",
             original: "fn contains_mark(&self, mark: LogMark) -> bool {",
@@ -144,6 +172,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     // An agent starts an assignment again after it has reported its exit.
     PlantedBug {
         name: "repeat-epoch",
+        class: Protocol,
         substitutions: &[Substitution {
             path: "crates/tuplelog-agent/src/core/supervisor.rs",
             original: "if listed.epoch > self.worker.epoch =>",
@@ -153,6 +182,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     // A list that predates a restart kills the new worker.
     PlantedBug {
         name: "kill-on-old-list",
+        class: Protocol,
         substitutions: &[Substitution {
             path: "crates/tuplelog-agent/src/core/supervisor.rs",
             original: "listed.epoch <= self.worker.epoch",
@@ -162,6 +192,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     // A worker moves when only its agent is silent.
     PlantedBug {
         name: "ignore-worker-lease",
+        class: Protocol,
         substitutions: &[Substitution {
             path: "crates/tuplelog-service/src/control/leases.rs",
             original: "self.processes.insert(process, now);",
@@ -171,6 +202,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     // The control shard accepts `finish` from an incarnation that has been replaced.
     PlantedBug {
         name: "finish-by-old-incarnation",
+        class: Protocol,
         substitutions: &[Substitution {
             path: "crates/tuplelog-state/src/control/processes.rs",
             original: "if incarnation != current || current == Incarnation(0) {",
@@ -180,6 +212,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     // After a reboot, a majority suffices as if the disk could vouch for itself.
     PlantedBug {
         name: "trust-disk-after-reboot",
+        class: Protocol,
         substitutions: &[Substitution {
             path: "crates/tuplelog-storage/src/recovery/tail.rs",
             original: "None if last_mark == LogMark::default() => Trust::Trusted,",
@@ -189,6 +222,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     // A log checks its fence before it writes a frame, and not after the sync.
     PlantedBug {
         name: "check-storage-fence-before-write",
+        class: Protocol,
         substitutions: &[
             Substitution {
                 path: "crates/tuplelog-storage/src/writer.rs",
@@ -205,6 +239,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     // A log recycles a segment that a superseded server still has open.
     PlantedBug {
         name: "recycle-inherited-segment",
+        class: Protocol,
         substitutions: &[Substitution {
             path: "crates/tuplelog-storage/src/store/space.rs",
             original: "&& !self.ownership.is_inherited(file)",
@@ -214,6 +249,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     // A standby takes a partly applied put for complete, as a read-only replay does (R20).
     PlantedBug {
         name: "promote-past-partial-put",
+        class: Protocol,
         substitutions: &[Substitution {
             path: "crates/tuplelog-session/src/replay.rs",
             original: "reached_shards.contains(&shard)",
@@ -223,10 +259,66 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     // A standby is promoted although the original has trimmed the log past it (R22).
     PlantedBug {
         name: "promote-behind-checkpoint",
+        class: Protocol,
         substitutions: &[Substitution {
             path: "crates/tuplelog-state/src/control/standbys.rs",
             original: "manifest.mark.sequence > position",
             replacement: "false",
         }],
+    },
+    // A checkpoint is written into a buffer that a flush or a transfer still reads (R27).
+    PlantedBug {
+        name: "overwrite-buffer-during-flush",
+        class: Features,
+        substitutions: &[
+            Substitution {
+                path: SHARED_MEMORY,
+                original: ".filter(|(_, file)| is_spare(file))",
+                replacement: "",
+            },
+            Substitution {
+                path: SHARED_MEMORY,
+                original: "let file = Arc::into_inner(self.0.remove(index));",
+                replacement: "let old = self.0.remove(index);
+                    let mapping = MmapOptions::new().len(old.mapping.len()).map_raw(&old.file)?;
+                    let file = Some(MappedFile { file: old.file.try_clone()?, mapping, ..*old });",
+            },
+        ],
+    },
+    // A process of a resumed job makes new calls before the others have checked their logs (R26).
+    PlantedBug {
+        name: "no-hold-after-resume",
+        class: Features,
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-session/src/executor.rs",
+            original: "if context.is_held\n",
+            replacement: "if false\n",
+        }],
+    },
+    // A process whose replay ends at the retention limit has no checkpoint to flush, and fails.
+    PlantedBug {
+        name: "forget-replayed-checkpoint",
+        class: Features,
+        substitutions: &[
+            Substitution {
+                path: CHECKPOINT,
+                original: "self.replayed.take()\n",
+                replacement: "None\n",
+            },
+            NO_RETENTION_ALLOWANCE,
+        ],
+    },
+    // A promoted standby counts retention from the trim point at its start (R23).
+    PlantedBug {
+        name: "retention-from-standby-start",
+        class: Features,
+        substitutions: &[
+            Substitution {
+                path: CHECKPOINT,
+                original: "self.schedule.record_trim(usage);",
+                replacement: "let _ = usage; self.replayed = None;",
+            },
+            NO_RETENTION_ALLOWANCE,
+        ],
     },
 ];

@@ -38,7 +38,7 @@ pub fn check_planted_bugs(arguments: &Arguments) -> Result<()> {
     let mut missed = Vec::new();
     for bug in PLANTED_BUGS.iter().filter(is_selected) {
         let simulator = build_simulator(&plant_bug(source.clone(), bug)?, bug.name)?;
-        match search_seeds(&simulator, &baseline, arguments.max_seed_count)? {
+        match search_seeds(&simulator, &baseline, bug.class as u64, arguments.max_seed_count)? {
             Some(finding) => println!("{}: {finding}", bug.name),
             None => missed.push(bug.name),
         }
@@ -102,13 +102,18 @@ fn build_simulator(source: &Source, name: &str) -> Result<PathBuf> {
 }
 
 /// Describes the first seed that only the planted bug makes fail.
-fn search_seeds(simulator: &Path, baseline: &Path, max_seed_count: u64) -> Result<Option<String>> {
-    for first_seed in (0..max_seed_count).step_by(BATCH_SEED_COUNT as usize) {
-        let end_seed = max_seed_count.min(first_seed + BATCH_SEED_COUNT);
-        let violations = list_violations(simulator, first_seed, end_seed - first_seed)?;
+fn search_seeds(
+    simulator: &Path,
+    baseline: &Path,
+    first_seed: u64,
+    max_seed_count: u64,
+) -> Result<Option<String>> {
+    for offset in (0..max_seed_count).step_by(BATCH_SEED_COUNT as usize) {
+        let seed_count = max_seed_count.min(offset + BATCH_SEED_COUNT);
+        let violations = list_violations(simulator, first_seed + offset, seed_count - offset)?;
         for (&seed, violation) in &violations {
             if list_violations(baseline, seed, 1)?.is_empty() {
-                let rate = format!("{} of {end_seed} seeds fail", violations.len());
+                let rate = format!("{} of {seed_count} seeds fail", violations.len());
                 return Ok(Some(format!("{rate}; seed {seed}: {violation}")));
             }
             eprintln!("seed {seed} also fails without a planted bug");
@@ -142,9 +147,13 @@ mod tests {
 
     #[test]
     fn every_substitution_applies_to_current_source() {
-        for substitution in PLANTED_BUGS.iter().flat_map(|bug| bug.substitutions) {
-            let text = fs::read_to_string(get_workspace_root().join(substitution.path)).unwrap();
-            assert_ne!(apply_substitution(&text, substitution).unwrap(), text);
-        }
+        let find_problem = |substitution: &Substitution| {
+            let text = fs::read_to_string(get_workspace_root().join(substitution.path));
+            apply_substitution(&text.unwrap_or_default(), substitution).err()
+        };
+        let substitutions = PLANTED_BUGS.iter().flat_map(|bug| bug.substitutions);
+        let problems: Vec<_> =
+            substitutions.filter_map(find_problem).map(|error| error.to_string()).collect();
+        assert!(problems.is_empty(), "{problems:#?}");
     }
 }
