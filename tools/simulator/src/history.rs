@@ -11,6 +11,7 @@ use tuplelog_protocol::value::Value;
 use tuplelog_session::{Call, CallOutput};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::environment::Environment;
 use crate::program::{format_process_name, list_tuples};
 use crate::{Violation, ensure};
 
@@ -20,17 +21,29 @@ const LABEL_FIELD_COUNT: usize = 3;
 
 pub(crate) struct History {
     started_at: Instant,
+    /// Whether the payload of a put may differ between incarnations. The worker then checks alone
+    /// that a replayed take gets the same payload.
+    ignores_payloads: bool,
     /// The entries of each execution.
     files: BTreeMap<usize, Vec<Entry>>,
 }
 
 impl History {
-    pub fn new(now: Instant) -> Self {
-        Self { started_at: now, files: BTreeMap::new() }
+    pub fn new(environment: &Environment) -> Self {
+        let ignores_payloads = environment.scenario.workload.has_noisy_payloads;
+        Self { started_at: environment.now, ignores_payloads, files: BTreeMap::new() }
     }
 
     /// Ignores an execution whose start was not recorded.
-    pub fn record_event(&mut self, now: Instant, execution: usize, event: Event) {
+    pub fn record_event(&mut self, now: Instant, execution: usize, mut event: Event) {
+        if self.ignores_payloads
+            && let Event::Invoke(
+                history::Call::Put(tuples) | history::Call::PutAndTakeEach(tuples, _),
+            )
+            | Event::Return(Outcome::Tuples(tuples)) = &mut event
+        {
+            tuples.iter_mut().for_each(|tuple| tuple.digest = 0);
+        }
         let time_ns = (now - self.started_at).as_nanos() as u64;
         let Some(entries) = self.files.get_mut(&execution) else { return };
         // A session reports its promotion before it has fenced the shards. A program learns of it

@@ -28,6 +28,17 @@ const CHUNK_THRESHOLD_BYTES: u32 = 512;
 pub(crate) const SPACE_NAME: &str = "simulation";
 pub(crate) const GROUP_NAME: &str = "process";
 
+/// How the code of an execution differs from the original.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Version {
+    #[default]
+    Original,
+    /// It puts other payloads, and makes other calls with other timeouts.
+    Changed,
+    /// It makes the same calls, and puts payloads that depend on this number, also in their length.
+    Noisy(u64),
+}
+
 /// The whole state of a program, and so its checkpoint.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Program {
@@ -42,9 +53,8 @@ pub(crate) struct Program {
     /// The outputs of the calls that the current collective has completed.
     #[serde(skip)]
     collective_outputs: Vec<Vec<Tuple>>,
-    /// Whether this is the changed version, which puts other payloads.
     #[serde(skip)]
-    pub is_changed: bool,
+    pub version: Version,
     /// Whether the last call has reported a suspension.
     #[serde(skip)]
     pub must_suspend: bool,
@@ -103,10 +113,15 @@ impl Program {
         let random = &mut Rng::with_seed(self.result_hash ^ scenario.seed);
         let timeout =
             choose(random, [None, None, Some(0), Some(20), Some(500)]).map(Duration::from_millis);
-        if self.is_changed {
-            random.seed(!random.get_seed());
+        let step = self.get_step(script).clone();
+        match (self.version, &step) {
+            (Version::Changed, _) => random.seed(!random.get_seed()),
+            (Version::Noisy(noise), Step::Put(_) | Step::PutAndTakeEach(..)) => {
+                random.seed(random.get_seed() ^ noise)
+            }
+            _ => {}
         }
-        match self.get_step(script).clone() {
+        match step {
             Step::Put(labels) => Call::Put(create_tuples(labels, random, scenario)),
             Step::PutAndTakeEach(labels, templates) => {
                 Call::PutAndTakeEach(create_tuples(labels, random, scenario), templates)
@@ -138,6 +153,10 @@ impl Program {
         }
     }
 
+    pub fn is_changed(&self) -> bool {
+        self.version == Version::Changed
+    }
+
     /// Returns whether a checkpoint of `other` would restore this state.
     pub fn has_state_of(&self, other: &Self) -> bool {
         codec::encode(self) == codec::encode(other)
@@ -160,7 +179,7 @@ impl Program {
     }
 
     fn bind_operand(&self, collective: &Collective) -> Collective {
-        let operand = i64::from(self.result_hash as u32) + i64::from(self.is_changed);
+        let operand = i64::from(self.result_hash as u32) + i64::from(self.is_changed());
         Collective { operand, ..collective.clone() }
     }
 

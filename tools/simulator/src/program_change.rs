@@ -1,10 +1,15 @@
-//! Resumes with a changed program (R26).
+//! Resumes with a changed program (R26), and replays with other payloads (R25).
 //!
 //! The operator changes a constant of a suspended job, resumes it, sees it diverge, suspends it and
 //! reverts the change. The old version must then finish as if the changed one had never run, so the
 //! history leaves the changed executions out.
 
+use crate::environment::Environment;
+use crate::program::Version;
 use crate::worker::{Job, LogicalProcess};
+
+/// The probability that an execution puts other payloads than the previous one.
+const NOISE_PROBABILITY: f64 = 0.5;
 
 /// The version that new executions run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -35,6 +40,21 @@ impl LogicalProcess {
 }
 
 impl Job {
+    /// Returns the version of a new execution of a process.
+    pub fn draw_version(&mut self, environment: &mut Environment, process_index: usize) -> Version {
+        if self.installed_version != InstalledVersion::Original {
+            return Version::Changed;
+        }
+        if !environment.scenario.workload.has_noisy_payloads {
+            return Version::Original;
+        }
+        let noise = &mut self.processes[process_index].noise;
+        if environment.draw_fault(NOISE_PROBABILITY) {
+            *noise = environment.random.u64(..);
+        }
+        Version::Noisy(*noise)
+    }
+
     /// Installs the changed version in a suspended job, if it is certain to diverge. Otherwise it
     /// could rightly continue the job. Returns whether it was installed.
     pub fn change_program(&mut self) -> bool {

@@ -55,6 +55,8 @@ pub(crate) struct Workload {
     pub limits: SpaceLimits,
     /// Whether the operator resumes with a changed program, and then reverts it.
     pub has_program_changes: bool,
+    /// Whether some executions put other payloads, and the operator accepts that divergence (R25).
+    pub has_noisy_payloads: bool,
     /// Whether a program polls for a suspension between its rounds, and then stops by itself.
     pub has_cooperative_stops: bool,
 }
@@ -132,6 +134,7 @@ impl Scenario {
             limits: SpaceLimits { retention_limit_bytes, ..default_limits },
             has_program_changes,
             has_cooperative_stops: random.u8(..3) == 0,
+            has_noisy_payloads: self.agent_count > 0 && !has_program_changes && random.bool(),
         };
         let suspension_count =
             self.fault_kinds.len() / if has_program_changes { 4 } else { 16 } + 1;
@@ -140,6 +143,10 @@ impl Scenario {
             // The job makes no progress until the change is reverted.
             (self.abort, self.lasting_fault) = (None, None);
             self.fault_phase_duration = Duration::from_secs(60);
+        }
+        if self.workload.has_noisy_payloads {
+            // A read-only replay accepts no divergence.
+            self.fault_kinds.retain(|kind| *kind != FaultKind::ReplayReadOnly);
         }
         self
     }

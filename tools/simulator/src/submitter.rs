@@ -99,7 +99,7 @@ impl Submitter {
             && self.find_remainder().is_some()
         {
             self.switch_version(environment, job);
-            let request = self.choose_request(environment, job.installed_version);
+            let request = self.choose_request(environment, job);
             self.record_request(environment, job, &request);
             job.is_aborted = self.is_aborting;
             self.router.send(now, ShardId::CONTROL, request.into());
@@ -129,12 +129,8 @@ impl Submitter {
         }
     }
 
-    fn choose_request(
-        &self,
-        environment: &mut Environment,
-        version: InstalledVersion,
-    ) -> ControlRequest {
-        let has_diverged = version == InstalledVersion::Diverged;
+    fn choose_request(&self, environment: &mut Environment, workers: &mut Job) -> ControlRequest {
+        let has_diverged = workers.installed_version == InstalledVersion::Diverged;
         let now = environment.now;
         if self.is_space_deleted {
             return ControlRequest::ListJobs;
@@ -160,6 +156,10 @@ impl Submitter {
                 if self.resume_at <= now && !has_diverged =>
             {
                 JobChange::Resume
+            }
+            (None, JobState::Running) if std::mem::take(&mut workers.needs_acceptance) => {
+                environment.increment_count("divergence accepted");
+                JobChange::ResumeAcceptingDivergence
             }
             (None, _) => return ControlRequest::ListJobs,
         };

@@ -8,7 +8,8 @@ use tuplelog_checker::history::Event as HistoryEvent;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation};
 use tuplelog_protocol::job::{Assignment, ExitCause};
 use tuplelog_session::{
-    Call, Durability, Error, Event as SessionEvent, PeerCheckpointConfig, Session, SessionOptions,
+    Call, DivergenceCause, Durability, Error, Event as SessionEvent, PeerCheckpointConfig, Session,
+    SessionOptions,
 };
 use tuplelog_transport::BufferPool;
 
@@ -35,6 +36,8 @@ pub(crate) struct LogicalProcess {
     is_spawned: bool,
     pub finish: FinishHistory,
     pub original: OriginalCalls,
+    /// The noise in the payloads of its newest execution.
+    pub noise: u64,
     /// The number of calls in the newest checkpoint that is known to be committed.
     committed_call_count: usize,
 }
@@ -67,6 +70,8 @@ pub(crate) struct Job {
     /// Whether the job may have been cancelled, or its space deleted.
     pub is_aborted: bool,
     pub installed_version: InstalledVersion,
+    /// Whether a noisy execution has diverged since the operator last accepted that.
+    pub needs_acceptance: bool,
 }
 
 impl Job {
@@ -77,6 +82,7 @@ impl Job {
             is_spawned: false,
             finish: FinishHistory::default(),
             original: OriginalCalls::default(),
+            noise: 0,
             committed_call_count: 0,
         };
         let processes =
@@ -85,9 +91,10 @@ impl Job {
             processes,
             executions: BTreeMap::new(),
             execution_count: 0,
-            history: History::new(environment.now),
+            history: History::new(environment),
             supervision: SupervisionHistory::new(environment),
             is_aborted: false,
+            needs_acceptance: false,
             installed_version: InstalledVersion::Original,
         };
         (0..environment.scenario.worker_count as usize)
@@ -197,8 +204,8 @@ impl Job {
         self.execution_count += 1;
         tracing::debug!(process_index, execution = self.execution_count, "execution started");
         let mut program = Program::default();
-        program.is_changed = self.installed_version != InstalledVersion::Original;
-        if !program.is_changed {
+        program.version = self.draw_version(environment, process_index);
+        if !program.is_changed() {
             self.history.record_start(environment.now, self.execution_count, process_index);
         }
         let execution = Execution {
@@ -340,7 +347,7 @@ impl Job {
             execution
                 .checkpoint_call_counts
                 .extend(started.ok().flatten().map(|id| (id, program.call_count)));
-            if !program.is_changed {
+            if !program.is_changed() {
                 let original = &mut process.original;
                 original.checkpointed_count = original.checkpointed_count.max(program.call_count);
             }
@@ -348,7 +355,7 @@ impl Job {
                 return Ok(());
             }
         }
-        if !program.is_changed {
+        if !program.is_changed() {
             let original = &mut process.original;
             original.invoked_count = original.invoked_count.max(program.call_count + 1);
         }
@@ -395,13 +402,13 @@ impl Job {
                     }
                     if let Some(checkpoint) = &restored_checkpoint {
                         environment.increment_count("checkpoint restored");
-                        let is_changed = execution.program.is_changed;
+                        let version = execution.program.version;
                         execution.program =
                             Program::decode_checkpoint(checkpoint, &environment.scenario)
                                 .ok_or_else(|| {
                                     Violation("a checkpoint was restored with other bytes".into())
                                 })?;
-                        execution.program.is_changed = is_changed;
+                        execution.program.version = version;
                     }
                     let checkpoint = restored_checkpoint
                         .map(|bytes| describe_checkpoint(execution.program.call_count, &bytes));
@@ -455,7 +462,13 @@ impl Job {
                         index,
                         HistoryEvent::Return(outcome),
                     );
-                    if process.states.len() == program.call_count && !program.is_changed {
+                    let earlier_state = process.states.get(program.call_count);
+                    ensure!(
+                        earlier_state.is_none_or(|state| program.has_state_of(state)),
+                        "P2: call {} of process {process_index} had two results",
+                        program.call_count
+                    );
+                    if process.states.len() == program.call_count && !program.is_changed() {
                         process.states.push(program.clone());
                         if matches!(step, Step::Put(_) | Step::PutAndTakeEach(..)) {
                             process.original.last_put_count = program.call_count;
@@ -490,7 +503,7 @@ impl Job {
                 }
                 SessionEvent::CheckpointCommitted(id) => {
                     ensure!(
-                        !execution.program.is_changed,
+                        !execution.program.is_changed(),
                         "R26: changed process {process_index} committed a checkpoint"
                     );
                     let mut call_counts = execution.checkpoint_call_counts.range(..=id);
@@ -503,10 +516,16 @@ impl Job {
                             self.supervision.check_replacement(environment, index)?
                         }
                         Error::AlreadyFinished { .. } if self.is_aborted => {}
+                        Error::Divergence { cause: DivergenceCause::DifferentContents, .. }
+                            if environment.scenario.workload.has_noisy_payloads =>
+                        {
+                            environment.increment_count("noisy program diverged");
+                            self.needs_acceptance = true;
+                        }
                         Error::Suspended { .. } if execution.program.must_suspend => {
                             environment.increment_count("cooperative stop")
                         }
-                        Error::Divergence { .. } if execution.program.is_changed => {
+                        Error::Divergence { .. } if execution.program.is_changed() => {
                             environment.increment_count("changed program diverged");
                             if self.installed_version == InstalledVersion::Changed {
                                 self.installed_version = InstalledVersion::Diverged;

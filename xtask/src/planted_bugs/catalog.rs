@@ -120,9 +120,9 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
             },
             Substitution {
                 path: DETERMINANTS,
-                original: "self.pinned_bytes += matches.iter()",
+                original: "self.pinned_bytes += store.pin_all(matches);",
                 replacement: "let is_read = std::mem::take(&mut totals.is_read);
-                    self.pinned_bytes += matches.iter().filter(|_| !is_read)",
+                    self.pinned_bytes += store.pin_all(if is_read { &[] } else { matches });",
             },
             Substitution {
                 path: DETERMINANTS,
@@ -320,5 +320,35 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
             },
             NO_RETENTION_ALLOWANCE,
         ],
+    },
+    // A replay that accepts a divergence continues with its own call hash (R25).
+    PlantedBug {
+        name: "keep-diverged-hash",
+        class: Features,
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-session/src/replay.rs",
+            original: "(self.verified_sequence, call.call_hash) = (call.sequence, logged_hash);",
+            replacement: "self.verified_sequence = call.sequence;",
+        }],
+    },
+    // The release of one incarnation's chunk closes its put for the later incarnations too (R25).
+    PlantedBug {
+        name: "close-put-for-every-incarnation",
+        class: Features,
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-state/src/chunk/mod.rs",
+            original: "(put.sequence, put.incarnation) <= (self.closed_sequence, self.closed_incarnation)",
+            replacement: "put.sequence <= self.closed_sequence",
+        }],
+    },
+    // The chunks that an earlier incarnation stored for the frontier call are never freed (R25).
+    PlantedBug {
+        name: "keep-earlier-chunks",
+        class: Features,
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-session/src/live.rs",
+            original: "self.discard_earlier_chunks(context, &tuples, &reached_shards);",
+            replacement: "",
+        }],
     },
 ];

@@ -10,6 +10,9 @@ use crate::network::run_in_private_network;
 use crate::support::TestCluster;
 
 const PAYLOAD_BYTES: usize = 100;
+/// The promised 0.4 s, and as much again for a busy machine. The backoff of TCP alone would take over
+/// 1 s after two of the three outages.
+const MAX_MEDIAN_DELAY: Duration = Duration::from_millis(800);
 
 #[test]
 fn put_takes_effect_once_across_outages_shorter_and_longer_than_the_tcp_timeout() {
@@ -21,6 +24,7 @@ fn put_takes_effect_once_across_outages_shorter_and_longer_than_the_tcp_timeout(
             producer.put(create_item(item_count, PAYLOAD_BYTES)).unwrap();
             item_count += 1;
         };
+        let mut delays = Vec::new();
         for outage in [1800, 3600, 5400].map(Duration::from_millis) {
             (0..20).for_each(|_| put_item());
             network.drop_packets("iif lo");
@@ -30,12 +34,12 @@ fn put_takes_effect_once_across_outages_shorter_and_longer_than_the_tcp_timeout(
                 network.heal_links();
                 let healed_at = Instant::now();
                 put.join().unwrap();
-                println!(
-                    "the put returned {:.2?} after an outage of {outage:?}",
-                    healed_at.elapsed()
-                );
+                delays.push(healed_at.elapsed());
             });
         }
+        println!("the puts returned {delays:.2?} after the outages");
+        delays.sort();
+        assert!(delays[1] <= MAX_MEDIAN_DELAY, "the puts returned {delays:.2?} after the outages");
         producer.finish().unwrap();
         take_items(&cluster, item_count, |_| PAYLOAD_BYTES);
     });
