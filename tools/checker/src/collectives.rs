@@ -46,11 +46,14 @@ fn compute_sums(own: &Collective, return_ns: u64, members: &Members) -> Option<V
     let list_operands = || (0..own.size).map(get_operand).collect::<Option<Vec<_>>>();
     let elements = match own.operation {
         Operation::Barrier => list_operands().map(|_| Vec::new())?,
-        Operation::Allreduce => vec![list_operands()?.iter().sum()],
-        Operation::Gather if own.rank != own.root => Vec::new(),
+        Operation::Gather | Operation::Reduce if own.rank != own.root => Vec::new(),
+        Operation::Allreduce | Operation::Reduce => vec![list_operands()?.iter().sum()],
         Operation::Gather | Operation::Allgather => list_operands()?,
         Operation::Broadcast => vec![get_operand(own.root)?],
         Operation::Scatter => vec![get_operand(own.root)? + i64::from(own.rank)],
+        Operation::Alltoall => {
+            list_operands()?.iter().map(|operand| operand + i64::from(own.rank)).collect()
+        }
     };
     Some(elements.into_iter().map(|element| element * i64::from(own.element_count)).collect())
 }

@@ -142,18 +142,22 @@ pub enum Operation {
     Barrier,
     /// With the reduction `sum`.
     Allreduce,
+    /// With the reduction `sum`.
+    Reduce,
     Allgather,
     Broadcast,
     Gather,
     /// The root adds the rank of each recipient to its operand.
     Scatter,
+    /// Every member adds the rank of each recipient to its operand.
+    Alltoall,
 }
 
 impl Operation {
     /// Every operation.
-    pub const ALL: [Self; 6] = {
+    pub const ALL: [Self; 8] = {
         use Operation::*;
-        [Barrier, Allreduce, Allgather, Broadcast, Gather, Scatter]
+        [Barrier, Allreduce, Reduce, Allgather, Broadcast, Gather, Scatter, Alltoall]
     };
 }
 

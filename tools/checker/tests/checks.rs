@@ -348,12 +348,14 @@ fn collective_returns_what_its_members_have_passed() {
             .add_call(times, Call::Collective(collective), Outcome::Sums(sums.into()))
             .add_finish()
     };
-    let cases: [(_, &[i64], &[i64]); 6] = [
+    let cases: [(_, &[i64], &[i64]); 8] = [
         (Operation::Barrier, &[], &[]),
         (Operation::Allreduce, &[42], &[42]),
         (Operation::Allgather, &[20, 22], &[20, 22]),
         (Operation::Broadcast, &[22], &[22]),
         (Operation::Gather, &[], &[20, 22]),
+        (Operation::Reduce, &[], &[42]),
+        (Operation::Alltoall, &[20, 22], &[22, 24]),
         (Operation::Scatter, &[22], &[24]),
     ];
     for (operation, sums, root_sums) in cases {
@@ -362,7 +364,7 @@ fn collective_returns_what_its_members_have_passed() {
             |times, sums| find_failures(&[create_member(0, operation, times, sums), root.clone()]);
         assert_eq!(check([10, 50], sums), []);
         assert_eq!(check([10, 50], &[7]), [Check::CollectiveResult]);
-        let is_independent = operation == Operation::Gather;
+        let is_independent = matches!(operation, Operation::Gather | Operation::Reduce);
         assert_eq!(check([10, 20], sums).is_empty(), is_independent, "{operation:?}");
     }
 }

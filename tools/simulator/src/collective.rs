@@ -87,6 +87,8 @@ async fn run_collective(
         Operation::Allgather => member.allgather(array).await?,
         Operation::Broadcast => vec![member.broadcast(Some(array), root).await?],
         Operation::Gather => member.gather(array, root).await?.unwrap_or_default(),
+        Operation::Reduce => Vec::from_iter(member.reduce(array, Reduction::Sum, root).await?),
+        Operation::Alltoall => member.alltoall((0..size).map(create_array).collect()).await?,
         Operation::Scatter => {
             vec![member.scatter((0..size).map(create_array).collect(), root).await?]
         }

@@ -449,10 +449,6 @@ impl Job {
                 SessionEvent::CallCompleted(output) => {
                     let program = &mut execution.program;
                     let step = program.get_step(&process.script).clone();
-                    ensure!(
-                        program.call_count < process.original.invoked_count,
-                        "R26: changed process {process_index} completed a call beyond its log"
-                    );
                     let Some(outcome) = program.handle_output(&process.script, &output)? else {
                         execution.next_call_at = Some(environment.now);
                         continue;
@@ -462,9 +458,14 @@ impl Job {
                         index,
                         HistoryEvent::Return(outcome),
                     );
+                    ensure!(
+                        program.call_count <= process.original.invoked_count,
+                        "R26: changed process {process_index} completed a call beyond its log"
+                    );
                     let earlier_state = process.states.get(program.call_count);
                     ensure!(
-                        earlier_state.is_none_or(|state| program.has_state_of(state)),
+                        program.is_changed()
+                            || earlier_state.is_none_or(|state| program.has_state_of(state)),
                         "P2: call {} of process {process_index} had two results",
                         program.call_count
                     );

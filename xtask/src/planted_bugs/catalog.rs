@@ -76,6 +76,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     // A checkpoint is copied into the buffer of the previous one while that is being flushed.
     PlantedBug {
         name: "overwrite-during-flush",
+        class: Protocol,
         substitutions: &[Substitution {
             path: "crates/tuplelog-transport/src/shared_memory.rs",
             original: "else { return SharedBuffer::create() };",

@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::{Result, ensure};
-use tuplelog::{Bytes, CheckpointBuilder, Order, Process};
+use tuplelog::{Bytes, Order, Process};
 
 #[derive(Clone, Copy)]
 pub enum CheckpointFormat {
@@ -22,13 +22,13 @@ impl CheckpointFormat {
         let data: Bytes = match self {
             Self::Bytes => state.into(),
             Self::NamedVariables => {
-                let mut builder = CheckpointBuilder::new();
+                let mut builder = process.create_checkpoint_builder();
                 builder.add_value("length", state.len() as i64)?;
                 builder.add_array("state", Order::RowMajor, &[state.len() as u64], &state)?;
                 builder.into()
             }
             Self::File => {
-                let path = std::env::temp_dir().join(format!("restart-{}", std::process::id()));
+                let path = process.restart_path()?;
                 fs::write(&path, state)?;
                 let result = if waits {
                     process.checkpoint_file_and_wait(path)
@@ -58,7 +58,7 @@ impl CheckpointFormat {
                 Ok(Some(state))
             }
             Self::File => {
-                let path = std::env::temp_dir().join(format!("restart-{}", std::process::id()));
+                let path = process.restart_path()?;
                 Ok(process
                     .restore_file(&path)?
                     .then(|| fs::read(path))

@@ -11,6 +11,7 @@ pub fn run_collective(process: &mut Process, collective: &Collective) -> Result<
         let elements = vec![operand + i64::from(offset); element_count as usize];
         Array::from_elements(&[element_count.into()], &elements).map(Value::from)
     };
+    let create_arrays = || (0..size).map(create_array).collect::<Result<Vec<_>, _>>();
     let array = create_array(0)?;
     let results = match operation {
         Operation::Barrier => process.barrier(group).map(|()| Vec::new())?,
@@ -18,10 +19,9 @@ pub fn run_collective(process: &mut Process, collective: &Collective) -> Result<
         Operation::Allgather => process.allgather(array, group)?,
         Operation::Broadcast => vec![process.broadcast(Some(array), root, group)?],
         Operation::Gather => process.gather(array, root, group)?.unwrap_or_default(),
-        Operation::Scatter => {
-            let arrays = (0..size).map(create_array).collect::<Result<_, _>>()?;
-            vec![process.scatter(arrays, root, group)?]
-        }
+        Operation::Reduce => Vec::from_iter(process.reduce(array, Reduction::Sum, root, group)?),
+        Operation::Scatter => vec![process.scatter(create_arrays()?, root, group)?],
+        Operation::Alltoall => process.alltoall(create_arrays()?, group)?,
     };
     results.iter().map(sum_elements).collect::<Result<_>>().map(Outcome::Sums)
 }

@@ -52,6 +52,14 @@ impl Reaction<'_> {
                 Host::Machine(_) => None,
             })
             .collect();
+        if self.impairments.is_empty() {
+            // An overloaded follower may lag, and then copies what it has missed.
+            let has_lost_replica = |(index, own): (usize, &Holdings)| {
+                self.actions.min_replica_counts[&index] < own.chunk_replica_count
+            };
+            let index = self.holdings.iter().enumerate().position(has_lost_replica)?;
+            return Some(format!("a replica moved from server {index} without a fault"));
+        }
         if faulty_servers.is_empty() {
             let copied_bytes: u64 = self.copied_bytes.values().sum();
             return (copied_bytes > 0)
