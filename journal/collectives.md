@@ -59,6 +59,62 @@ is too late, and putting it back breaks the order. So the client refuses a take 
 natural 7 fields that would refuse ordinary templates: the tests of the client already take with 7 wildcards, and
 with 64. Messages are padded to 19 fields.
 
+## Version 2
+
+Two faults were found in use. A job that was cancelled in an allreduce left three messages for rank 3, and rank 3
+of the next job with that group name summed them: `[301, 5, 9]` instead of `[4, 8, 12]`, with exit code 0. And
+`allreduce(sum(cells))` was fatal when one rank had no cells and passed the int 0, after which a corrected program
+diverged from the log.
+
+### Whose message is it
+
+| Option | Judgement |
+|---|---|
+| Delete the messages of a job when it is cancelled | The servers would have to know the tag, and a job that finishes can leave an unreceived broadcast too. |
+| A generation per rank, claimed at the first use | A new rank 3 whose predecessor never joined gets generation 1, and the stale messages with it. |
+| A handshake of process ids | It needs a second commit, or state that no checkpoint holds. |
+| The job in the routing key (built) | It costs nothing, and also separates two jobs that run at once. |
+
+Outside a job nothing can tell a new rank 3 from a late one: the other members are unfinished processes, which may
+come back. There the space stays the scope. A group across jobs needs that too, and gets it with a leading `/`, which
+needed no new parameter in four languages.
+
+The key is hashed into the log, so older jobs must keep theirs. The control shard says whether a job or a space is
+older than control format 3. A test pins version 1 by a digest of all its calls for 2, 4, 20 and 300 ranks, which was
+computed by the code of the earlier release.
+
+### Operands
+
+Version 1 chose its topology from the length of the operand. Members with an int 0 and with a large array would then
+wait for different messages, so promotion alone was not enough. Now the topology depends only on the size of the
+group. A leader with a large value announces it in the first round, and all then go through rank 0. That adds one
+commit to a large allreduce of up to 16 ranks.
+
+Full NumPy broadcasting was rejected: shapes `(3, 1)` and `(3,)` would give `(3, 3)` silently.
+
+`allgather` of 16 x 1 MiB stored 240 MiB. It now exchanges lengths first, so that the limit is checked before a large
+value moves, and stores under 32 MiB. `reduce` is an allreduce whose result the other members drop: a failure then
+reaches every member, which the next section needs, and the tuples are the same.
+
+### Resuming after a mismatch
+
+| Option | Judgement |
+|---|---|
+| Agree on the layout, then send | Two commits for every allreduce, and the layout itself would be in the hash chain. |
+| Leave operands out of the hash chain | A ring of allreduces with unrecorded noise would no longer be detected. |
+| Require `--accept-divergence` | It accepts every other difference too, and another operation is not a difference in contents. |
+| Abort (built) | Each member logs a record whose hash is that of the chain before the collective. A replay that finds it skips the calls between. |
+
+An abort is safe only if every member has failed and has taken all its messages. So all collectives that wait for
+every member share one message pattern, and a message of another pattern or group size forbids the abort. A wrong
+`broadcast` has completed at its root, and a wrong call that is still blocked is the frontier of its log. Neither can
+be undone without rolling a survivor back.
+
+The first design attempted the collective again in each incarnation. An unchanged program would then advance its
+sequence number at each restart, and never count as failing. The job revision was no good trigger either: it changes
+when the job starts to fail, so a worker that opened just then would start a second attempt with the wrong program.
+The trigger is the number of resumes.
+
 ## The stencil
 
 Its driver has 37 lines of code, and that for MPI with restart files has 49. Its README has the times.

@@ -294,6 +294,15 @@ fn suspend_commits_its_variables_and_exits_without_finishing() {
 
 #[test]
 #[ignore = "run it with `cargo xtask bindings`"]
+fn oversize_fortran_array_is_refused_before_it_is_copied() {
+    let cluster = TestCluster::start();
+    let mut command = cluster.create_command("/bin/sh", "worker");
+    command.args(["-c", "ulimit -v 5000000 && exec programs/values-fortran oversize"]);
+    Program::start(command.current_dir(&*BUILD_DIRECTORY)).expect_success();
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
 fn zero_matches_no_subnormal_under_fast_math() {
     let cluster = TestCluster::start();
     cluster.open_process().put(tuple!["from rust", f64::from_bits(1)]).unwrap();

@@ -187,22 +187,25 @@
     ! The lower and upper bounds. Short names keep the expansion of the ranges within a line.
     integer(int64) :: l(RANK), u(RANK), extents(RANK)
     ELEMENT, allocatable :: restored(DIMENSIONS)
-    logical :: has_stored_shape
+    logical :: has_stored_layout
     integer :: status
     call restore_variable_field(process, name, tuplelog_type_array, matches, stat)
     if (matches%tuple_count == 0) return
     fields => view_match(matches, 1)
     extents = get_extents(fields(1), RANK)
     bounds = restore_bounds(process, name, RANK)
-    has_stored_shape = allocated(array)
-    if (has_stored_shape) has_stored_shape = all(shape(array, int64) == extents)
-    if (bounds%state /= tuplelog_bounds_known .and. has_stored_shape) then
+    has_stored_layout = allocated(array)
+    if (has_stored_layout) has_stored_layout = all(shape(array, int64) == extents)
+    l = bounds%lower(:RANK)
+    if (has_stored_layout .and. bounds%state == tuplelog_bounds_known) &
+      has_stored_layout = all(lbound(array, kind=int64) == l)
+    ! A restore in place keeps the pointers to `array` valid.
+    if (has_stored_layout) then
       call fill_elements(fields(1), array, extents, stat)
     else if (bounds%state == tuplelog_bounds_unknown) then
       call reject_argument('the lower bounds of variable "' // trim(name) // '" are unknown; ' // &
         'allocate the array before the restore, or store it with tuplelog_add_allocatable', stat)
     else
-      l = bounds%lower(:RANK)
       u = l + extents - 1
       allocate (restored(RANGES))
       call fill_elements(fields(1), restored, extents, status)

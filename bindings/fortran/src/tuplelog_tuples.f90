@@ -10,6 +10,8 @@ module tuplelog_tuples
   public :: append_field, get_field, view_fields, view_tuples, view_match, copy_match, copy_matches
   public :: view_value, get_field_type, copy_values, copy_only_value
 
+  integer(c_size_t), parameter :: max_tuple_bytes = 64 * 2**20
+
   !> A template field that accepts any value of a type.
   type, public :: tuplelog_wildcard
     integer(c_int32_t) :: field_type
@@ -121,7 +123,12 @@ contains
       call move_alloc(tuple%fields(i)%data, fields(i)%data)
       call move_alloc(tuple%fields(i)%extents, fields(i)%extents)
     end do
-    call copy_field(field, fields(size(fields)))
+    if (field%field_type == tuplelog_type_array .and. field%length > max_tuple_bytes) then
+      ! The call that gets the tuple refuses this length, and a copy might not fit in memory.
+      fields(size(fields))%header = c_field(tuplelog_type_array, length=field%length)
+    else
+      call copy_field(field, fields(size(fields)))
+    end if
     call move_alloc(fields, tuple%fields)
   end subroutine
 
@@ -130,17 +137,10 @@ contains
     type(owned_field), intent(out) :: copy
     integer(int8), pointer, contiguous :: data(:)
     integer(int64), pointer :: extents(:)
-    character(20) :: length
-    integer :: status
     copy%header = field
     if (field%length > 0) then
       call c_f_pointer(field%data, data, [field%length])
-      allocate (copy%data, source=data, stat=status)
-      if (status /= 0) then
-        write (length, '(i0)') field%length
-        call stop_with_error("cannot allocate a field of " // trim(length) // &
-                             " bytes; the limit of a tuple is 67108864; split it")
-      end if
+      copy%data = data
     end if
     if (field%rank > 0) then
       call c_f_pointer(field%shape, extents, [field%rank])
@@ -217,7 +217,7 @@ contains
     integer :: i
     do i = 1, size(fields)
       fields(i) = tuple%fields(i)%header
-      if (fields(i)%length > 0) fields(i)%data = c_loc(tuple%fields(i)%data)
+      if (allocated(tuple%fields(i)%data)) fields(i)%data = c_loc(tuple%fields(i)%data)
       if (fields(i)%rank > 0) fields(i)%shape = c_loc(tuple%fields(i)%extents)
     end do
   end function

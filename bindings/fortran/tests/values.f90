@@ -39,6 +39,8 @@ program values
   case ("transfer-field")
     call tuplelog_add(tuple, [transfer(state%step, [0_int8]), transfer(state, [0_int8])], &
                       is_plain_data=.true.)
+  case ("oversize")
+    call exchange_oversize_array()
   case ("subnormal")
     call match_subnormal()
   case ("mismatch")
@@ -65,7 +67,8 @@ contains
   end subroutine
 
   subroutine restore_state()
-    real(real64), allocatable :: cells(:, :)
+    real(real64), allocatable, target :: cells(:, :)
+    real(real64), pointer :: view(:, :)
     real(real64) :: time
     character(8) :: name
     real(real32) :: short_time
@@ -79,6 +82,20 @@ contains
     if (name /= "ocean" .or. time /= 0.1_real64 .or. last_field /= 100) error stop "a scalar differs"
     if (any(shape(cells) /= 3000) .or. any(cells /= state%cells)) error stop "the array differs"
     if (any(lbound(cells) /= [0, 1])) error stop "the bounds differ"
+    view => cells
+    call tuplelog_restore_allocatable(process, "cells", cells)
+    if (.not. associated(view, cells)) error stop "an array with the stored bounds has moved"
+  end subroutine
+
+  !> The address space has no room for a copy of the array.
+  subroutine exchange_oversize_array()
+    real(real64), allocatable :: halo(:)
+    integer :: stat
+    type(tuplelog_tuple) :: tuples(1)
+    allocate (halo(3 * 2**27))
+    call tuplelog_add(tuples(1), halo)
+    call tuplelog_start_exchange(process, tuples, tuples(:0), stat)
+    if (index(tuplelog_last_error(), "the limit is") == 0) error stop "the limit is not named"
   end subroutine
 
   subroutine match_subnormal()

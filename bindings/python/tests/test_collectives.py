@@ -137,6 +137,18 @@ def test_job_with_a_mismatched_collective_resumes_with_a_corrected_program(
     assert output.count("cells [27.0, 27.0, 27.0]") == 3, output
 
 
+def test_overflow_outside_a_job_is_attempted_again_by_the_next_open(open_process: Opener) -> None:
+    def overflow_sum(process: Process, group: Group) -> None:
+        with pytest.raises(tuplelog.CollectiveError, match="overflows"):
+            process.allreduce(numpy.array([100], "i1"), "sum", group)
+
+    def widen_sum(process: Process, group: Group) -> None:
+        assert process.allreduce(numpy.array([100], "i2"), "sum", group).tolist() == [1800]
+
+    for program in [overflow_sum, overflow_sum, widen_sum, widen_sum]:
+        run_group(open_process, 18, program)
+
+
 def test_operands_of_different_types_and_orders_are_combined(open_process: Opener) -> None:
     def reduce_operands(process: Process, group: Group) -> None:
         cells = [0.25, 0.5][: group.rank]
