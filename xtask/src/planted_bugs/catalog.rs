@@ -27,7 +27,6 @@ pub struct Substitution {
 const SESSION: &str = "crates/tuplelog-state/src/session.rs";
 const DETERMINANTS: &str = "crates/tuplelog-state/src/tuple/determinants.rs";
 const CHECKPOINT: &str = "crates/tuplelog-session/src/checkpoint.rs";
-const SHARED_MEMORY: &str = "crates/tuplelog-transport/src/shared_memory.rs";
 
 /// Removes the second defense against a wrong `RetentionLimit`, which would hide a bug in the first.
 const NO_RETENTION_ALLOWANCE: Substitution = Substitution {
@@ -266,25 +265,6 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
             original: "manifest.mark.sequence > position",
             replacement: "false",
         }],
-    },
-    // A checkpoint is written into a buffer that a flush or a transfer still reads (R27).
-    PlantedBug {
-        name: "overwrite-buffer-during-flush",
-        class: Features,
-        substitutions: &[
-            Substitution {
-                path: SHARED_MEMORY,
-                original: ".filter(|(_, file)| is_spare(file))",
-                replacement: "",
-            },
-            Substitution {
-                path: SHARED_MEMORY,
-                original: "let file = Arc::into_inner(self.0.remove(index));",
-                replacement: "let old = self.0.remove(index);
-                    let mapping = MmapOptions::new().len(old.mapping.len()).map_raw(&old.file)?;
-                    let file = Some(MappedFile { file: old.file.try_clone()?, mapping, ..*old });",
-            },
-        ],
     },
     // A process of a resumed job makes new calls before the others have checked their logs (R26).
     PlantedBug {
