@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::links::ProbeConfig;
+
 /// The timeouts and thresholds of a [`Router`](crate::Router) and a [`Forwarder`](crate::Forwarder).
 /// The defaults assume one data centre, and elections of about 750 ms.
 #[derive(Clone, Copy, Debug)]
@@ -42,16 +44,8 @@ pub struct RouterConfig {
 
     /// How long a server that failed to answer is avoided when another one will do.
     pub suspicion_duration: Duration,
-    /// A server is reported as unreachable after this many consecutive failures. `None` disables
-    /// the reports.
-    pub outage_failure_count: Option<u32>,
-    /// Failures count once if they are less than this apart.
-    pub min_failure_interval: Duration,
-    /// How often an unreachable server is tried while no request goes to it.
-    pub outage_probe_interval: Duration,
-    /// The router is isolated once a connection has failed, and no server has answered for this long
-    /// after the first failure.
-    pub isolation_timeout: Duration,
+    /// The measurement of links.
+    pub probes: ProbeConfig,
 
     /// Calls to a server are forwarded if they and their replies spend this long in the network.
     pub min_congestion_delay: Duration,
@@ -94,10 +88,7 @@ impl Default for RouterConfig {
             healthy_exploration_period: 16,
             query_pause: Duration::from_millis(750),
             suspicion_duration: Duration::from_secs(10),
-            outage_failure_count: Some(3),
-            min_failure_interval: Duration::from_secs(1),
-            outage_probe_interval: Duration::from_secs(2),
-            isolation_timeout: Duration::from_secs(3),
+            probes: ProbeConfig::default(),
             min_congestion_delay: Duration::from_millis(20),
             congestion_ratio: 2,
             max_forward_count: 2,

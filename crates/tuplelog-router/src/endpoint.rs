@@ -32,7 +32,7 @@ pub trait Endpoint {
     fn handle_disconnect(&mut self, now: Instant, store: StoreId, channel: Channel);
 
     /// Learns why a server refused a connection, in addition to [`Self::handle_disconnect`].
-    fn handle_connection_refusal(&mut self, _now: Instant, _cause: String) {}
+    fn handle_connection_refusal(&mut self, _now: Instant, _store: StoreId, _cause: String) {}
 
     /// Does the work that is due. Calling it early is harmless.
     fn handle_timeout(&mut self, now: Instant);

@@ -6,6 +6,7 @@ use std::time::Instant;
 use rustc_hash::FxHashMap;
 use tuplelog_protocol::call::{CallHeader, LastCall, Revocation};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
+use tuplelog_protocol::health::Reporter;
 use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence, ShardId, SpaceId};
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::{BusyCause, Refusal, Request, RequestId, Response, ServerRequest};
@@ -114,6 +115,11 @@ struct PendingRequest {
 impl Context {
     pub fn new(options: SessionOptions, now: Instant) -> Self {
         let mut random = fastrand::Rng::with_seed(options.seed);
+        let mut router = Router::new(0, random.u64(..));
+        let client = Reporter::Client(random.u64(..));
+        router.report_failures_as(
+            options.assignment.or(options.standby).map_or(client, Reporter::Worker),
+        );
         Self {
             now,
             created_at: now,
@@ -124,7 +130,7 @@ impl Context {
             open_token: 0,
             is_held: false,
             is_cooperative: false,
-            router: Router::new(0, random.u64(..)),
+            router,
             backpressure: Backpressure::default(),
             rollback_detector: RollbackDetector::default(),
             options,

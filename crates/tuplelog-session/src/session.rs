@@ -340,7 +340,8 @@ impl Endpoint for Session {
         });
     }
 
-    fn handle_connection_refusal(&mut self, now: Instant, cause: String) {
+    fn handle_connection_refusal(&mut self, now: Instant, store: StoreId, cause: String) {
+        self.context.router.handle_connection_refusal(now, store, cause.clone());
         self.stall_monitor.record_connection_refusal(now, cause);
     }
 

@@ -18,9 +18,6 @@ const MAX_RENEWAL_JITTER: Duration = Duration::from_millis(500);
 const EARLY_RENEWAL_WINDOW: Duration = Duration::from_millis(500);
 /// The agent sends heartbeats too. Those of its workers show that only the agent has died.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
-/// A standby that makes no call for this long stops its renewals, so that one that hangs does not keep
-/// its process from being reassigned.
-const STANDBY_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Supervision {
     job: Option<JobId>,
@@ -30,6 +27,7 @@ pub(crate) struct Supervision {
     heartbeat_at: Option<Instant>,
     /// When the program last got control back, or `None` during the open or a call.
     call_ended_at: Option<Instant>,
+    call_started_at: Option<Instant>,
 }
 
 impl Supervision {
@@ -42,6 +40,7 @@ impl Supervision {
             renew_at: may_renew.then_some(context.now),
             heartbeat_at: (opened.uses_standbys && !context.is_read_only()).then_some(context.now),
             call_ended_at: None,
+            call_started_at: None,
         };
         supervision.handle_timeout(context);
         supervision
@@ -54,10 +53,6 @@ impl Supervision {
     pub fn handle_timeout(&mut self, context: &mut Context) {
         self.renew_lease_due_by(context, context.now);
         let Context { now, process, incarnation, .. } = *context;
-        // Successive standbys share an incarnation, so the outages of one would move another.
-        if !context.is_standby() {
-            context.router.set_reporter(LeaseHolder::Process(process, incarnation));
-        }
         if self.heartbeat_at.is_some_and(|due_at| due_at <= now) {
             self.heartbeat_at = Some(now + HEARTBEAT_INTERVAL);
             context.router.send_heartbeat(now, LeaseHolder::Process(process, incarnation));
@@ -65,12 +60,12 @@ impl Supervision {
     }
 
     pub fn handle_call_start(&mut self, context: &mut Context) {
-        self.call_ended_at = None;
+        (self.call_started_at, self.call_ended_at) = (Some(context.now), None);
         self.renew_lease_due_by(context, context.now + EARLY_RENEWAL_WINDOW);
     }
 
     pub fn handle_call_end(&mut self, now: Instant) {
-        self.call_ended_at = Some(now);
+        (self.call_started_at, self.call_ended_at) = (None, Some(now));
     }
 
     fn renew_lease_due_by(&mut self, context: &mut Context, deadline: Instant) {
@@ -78,13 +73,11 @@ impl Supervision {
         let jitter = MAX_RENEWAL_JITTER.mul_f64(context.random.f64());
         self.renew_at = Some(due_at.max(context.now) + MIN_RENEWAL_INTERVAL + jitter);
         let time_since_call = context.now - self.call_ended_at.unwrap_or(context.now);
-        if context.is_standby() && time_since_call >= STANDBY_IDLE_TIMEOUT {
-            return;
-        }
         context.cancel(|purpose| matches!(purpose, Purpose::Lease));
         let holder = LeaseHolder::Process(context.process, context.incarnation);
-        let activity =
-            WorkerActivity { location: context.options.location.clone(), time_since_call };
+        let time_in_call = context.now - self.call_started_at.unwrap_or(context.now);
+        let location = context.options.location.clone();
+        let activity = WorkerActivity { location, time_since_call, time_in_call };
         let request = ServerRequest::RenewLease(holder, self.job, Some(activity));
         context.send_to_any_server(request, Purpose::Lease);
     }

@@ -1,7 +1,7 @@
-//! Describes broken links and evicted servers.
+//! Describes broken links, and the machines that are blamed for them.
 
 use tuplelog_protocol::health::{BrokenLink, EvictionCause};
-use tuplelog_protocol::inspect::{ClusterStatus, ServerSummary};
+use tuplelog_protocol::inspect::{AgentSummary, ClusterStatus, ServerSummary};
 
 const MAX_LISTED_SOURCE_COUNT: usize = 8;
 
@@ -9,6 +9,12 @@ pub(super) fn list_link_problems(cluster: &ClusterStatus) -> impl Iterator<Item 
     let groups = cluster.broken_links.chunk_by(|left, right| left.target == right.target);
     (groups.filter_map(|links| describe_links(cluster, links)))
         .chain(cluster.servers.iter().filter_map(describe_eviction))
+        .chain(cluster.agents.iter().filter_map(describe_blame))
+}
+
+fn describe_blame(agent: &AgentSummary) -> Option<String> {
+    let reason = agent.quarantine_reason.as_ref().filter(|_| agent.is_blamed)?;
+    Some(format!("{} is blamed, so its workers move: {reason}", agent.descriptor.name))
 }
 
 /// `links` is not empty, and has one target.

@@ -94,8 +94,12 @@ impl Agent {
 
     /// Learns that a running worker reaches no server, and tells the control shard.
     pub fn handle_isolated_worker(&mut self, now: Instant) {
-        self.advance_state(now);
-        self.registration.report_isolated_worker(&mut self.context);
+        self.registration.isolation_signal_at = Some(now);
+    }
+
+    /// Learns how fast the machine sends and receives, which may explain the delay of its links.
+    pub fn set_network_rate(&mut self, bytes_per_second: u64) {
+        self.registration.load.bytes_per_second = bytes_per_second;
     }
 
     /// Cancels the request of the checkpoint store for `purpose`, and sends `request` if there is one.
@@ -243,6 +247,7 @@ impl Agent {
 
 impl Endpoint for Agent {
     fn handle_servers(&mut self, now: Instant, servers: Vec<StoreId>) {
+        self.context.router.probe_servers(now, servers.clone());
         self.context.router.handle_servers(now, servers);
         self.advance_state(now);
     }
@@ -255,6 +260,10 @@ impl Endpoint for Agent {
     fn handle_disconnect(&mut self, now: Instant, store: StoreId, channel: Channel) {
         self.context.router.handle_disconnect(now, store, channel);
         self.advance_state(now);
+    }
+
+    fn handle_connection_refusal(&mut self, now: Instant, store: StoreId, cause: String) {
+        self.context.router.handle_connection_refusal(now, store, cause);
     }
 
     fn handle_timeout(&mut self, now: Instant) {

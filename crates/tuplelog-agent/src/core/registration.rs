@@ -1,13 +1,13 @@
-//! The membership of an agent in its cluster: renewals, heartbeats and the long poll for assignments.
+//! The membership of an agent in its cluster: link reports, heartbeats and the long poll for assignments.
 
 use std::cmp::Ordering;
 use std::time::Instant;
 
 use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::health::OutageReport;
+use tuplelog_protocol::health::{LinkReport, Load, REPORT_INTERVAL, Reporter};
 use tuplelog_protocol::job::{AgentDescriptor, AssignmentList};
-use tuplelog_protocol::message::{RequestId, ServerRequest};
+use tuplelog_protocol::message::RequestId;
 
 use super::Action;
 use super::context::{Context, ControlResult, Purpose};
@@ -37,9 +37,11 @@ pub(super) struct Registration {
     is_confirming: bool,
     is_registered: bool,
     poll: PollState,
-    renewal: Option<RequestId>,
-    renew_at: Instant,
+    report_at: Instant,
     heartbeat_at: Instant,
+    /// When a worker last signalled that it reaches no server.
+    pub isolation_signal_at: Option<Instant>,
+    pub load: Load,
 }
 
 impl Registration {
@@ -51,9 +53,10 @@ impl Registration {
             is_confirming: false,
             is_registered: false,
             poll,
-            renewal: None,
-            renew_at: now,
+            report_at: now,
             heartbeat_at: now,
+            isolation_signal_at: None,
+            load: Load::default(),
         }
     }
 
@@ -62,7 +65,7 @@ impl Registration {
     }
 
     pub fn poll_timeout(&self) -> Instant {
-        let timeout = self.renew_at.min(self.heartbeat_at);
+        let timeout = self.report_at.min(self.heartbeat_at);
         match self.poll {
             PollState::Due(time) => time.min(timeout),
             PollState::Sent(_) | PollState::Stopped => timeout,
@@ -80,21 +83,23 @@ impl Registration {
             self.heartbeat_at = context.now + context.config.heartbeat_interval;
             context.router.broadcast_heartbeat(LeaseHolder::Agent(self.descriptor.id));
         }
-        // Any server takes a renewal, whether or not the control shard answers polls.
-        if self.renew_at <= context.now {
-            self.renew_at = context.now + context.config.renewal_interval;
-            if let Some(previous) = self.renewal {
-                context.cancel_request(previous);
-            }
-            let holder = LeaseHolder::Agent(self.descriptor.id);
-            context.router.set_reporter(holder);
-            let request = ServerRequest::RenewLease(holder, None, None);
-            self.renewal = Some(context.router.send_to_any_server(context.now, request));
+        // A report renews the lease through any server, whether or not the control shard answers polls.
+        if self.report_at <= context.now {
+            self.report_at = context.now + REPORT_INTERVAL;
+            let window = context.config.isolation_window;
+            let report = LinkReport {
+                links: context.router.list_links(context.now),
+                load: self.load,
+                has_isolated_worker: self
+                    .isolation_signal_at
+                    .is_some_and(|time| context.now - time < window),
+            };
+            context.router.send_link_report(
+                context.now,
+                Reporter::Agent(self.descriptor.id),
+                report,
+            );
         }
-    }
-
-    pub fn report_isolated_worker(&self, context: &mut Context) {
-        context.router.report_outage(context.now, OutageReport::IsolatedWorker(self.descriptor.id));
     }
 
     /// Schedules the next poll, and returns what `result` shows.

@@ -88,7 +88,7 @@ pub struct AgentDescriptor {
 
 /// Identifies an assignment, also among spaces that have had the same name. As text it is
 /// `PROCESS:EPOCH`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AssignmentId {
     /// The process.
     pub process: ProcessId,

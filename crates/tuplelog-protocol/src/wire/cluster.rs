@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::health::{Eviction, HealthReport};
+use crate::health::{EvictionCause, HealthReport};
 use crate::ids::{
     AgentId, Incarnation, JobId, LogIndex, MapVersion, PlacementVersion, ProcessId, ReplicaId,
     ShardId, StoreId, Term,
@@ -120,17 +120,15 @@ pub struct WorkerActivity {
     pub location: WorkerLocation,
     /// The time since its last call or checkpoint returned, or zero during a call.
     pub time_since_call: Duration,
+    /// The time since its current call started, or zero between calls.
+    pub time_in_call: Duration,
 }
 
 /// Whom one server has heard in the last second.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LivenessReport {
-    /// The server.
-    pub store: StoreId,
-    /// Counts the reports since the server started, so that a delayed one replaces no newer one.
-    pub number: u64,
-    /// The senders of the heartbeats, in order.
-    pub senders: Vec<LeaseHolder>,
+    /// The senders of the heartbeats, each with the time since its last one.
+    pub senders: Vec<(LeaseHolder, Duration)>,
     /// Whether the server has been reachable for so long that every running agent has connected.
     pub is_complete: bool,
 }
@@ -172,7 +170,7 @@ pub struct HeartbeatReply {
     /// The current map, if it is newer than the sender's.
     pub map: Option<ClusterMap>,
     /// Present while the receiver should lead no shard.
-    pub eviction: Option<Eviction>,
+    pub eviction: Option<EvictionCause>,
     /// The best known route of every shard.
     pub routes: Vec<ShardRoute>,
     /// The stores whose heartbeats have stopped.

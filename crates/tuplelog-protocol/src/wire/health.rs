@@ -5,21 +5,34 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::LeaseHolder;
 use crate::ids::{AgentId, StoreId};
+use crate::job::AssignmentId;
 
-/// A broken link, as a client or an agent sees it. It is repeated while the fault lasts.
+/// A link with a shorter delay is never slow.
+pub const MIN_SLOW_DELAY: Duration = Duration::from_millis(20);
+/// The time between two [`LinkReport`]s of an agent or a client.
+pub const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The sender of a [`LinkReport`] that is not a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum OutageReport {
-    /// The connections to one server keep failing.
-    Unreachable {
-        /// The sender, or `None` for a client that has opened no process.
-        reporter: Option<LeaseHolder>,
-        /// The server.
-        store: StoreId,
-    },
-    /// A running worker of this agent reaches no server.
-    IsolatedWorker(AgentId),
+pub enum Reporter {
+    /// Its reports also renew its lease.
+    Agent(AgentId),
+    /// The worker or the standby of an assignment.
+    Worker(AssignmentId),
+    /// Any other client, with a random number.
+    Client(u64),
+}
+
+/// What one agent, client or server has measured. It replaces the sender's previous report.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkReport {
+    /// The servers that it has probed recently.
+    pub links: Vec<(StoreId, LinkQuality)>,
+    /// The recent load on its machine.
+    pub load: Load,
+    /// Whether a running worker of the sending agent reaches no server.
+    pub has_isolated_worker: bool,
 }
 
 /// Why a server should lead no shard.
@@ -33,44 +46,33 @@ pub enum EvictionCause {
     Slow,
 }
 
-/// The decision of the control leader that a server leads no shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Eviction {
-    /// The last fault that was observed.
-    pub cause: EvictionCause,
-    /// How long the eviction outlasts the fault.
-    pub hold_time: Duration,
-}
-
-/// The result of the recent probes of one peer. A worse one compares as greater.
+/// The result of the recent probes of one server. A worse one compares as greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LinkQuality {
-    /// The median round-trip time.
-    Latency(Duration),
+    /// The mean round-trip time, plus the mean time for which the sender was paused.
+    Delay(Duration),
     /// No probe was answered.
     Unreachable,
 }
 
-/// The work that a server does.
+/// The work that a machine does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
-    /// On the shards that it leads.
+    /// On the shards that a server leads.
     pub operations_per_second: u64,
-    /// Written to its logs, or fetched from them.
+    /// Written to the logs of a server or fetched from them, or sent and received by a worker machine.
     pub bytes_per_second: u64,
 }
 
 /// The measurements in the heartbeat of a server.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HealthReport {
-    /// The peers that the sender probes.
-    pub links: Vec<(StoreId, LinkQuality)>,
-    /// What clients have reported to the sender since its last heartbeat.
-    pub outages: Vec<OutageReport>,
-    /// The recent load on the sender.
-    pub load: Load,
+    /// What the sender has measured.
+    pub own_report: LinkReport,
+    /// What agents and clients have sent to it since its last heartbeat.
+    pub forwarded_reports: Vec<(Reporter, LinkReport)>,
     /// The eviction in the last reply to the sender, from which a new control leader learns it.
-    pub eviction: Option<Eviction>,
+    pub eviction: Option<EvictionCause>,
 }
 
 /// A fault between machines that are running.

@@ -79,7 +79,9 @@ pub struct AgentSummary {
     pub process_count: u32,
     /// Whether an operator has drained it.
     pub is_draining: bool,
-    /// Why it is quarantined, if it is.
+    /// Whether its links are bad now, so that its workers move.
+    pub is_blamed: bool,
+    /// Why it gets processes last, if it does.
     pub quarantine_reason: Option<String>,
 }
 

@@ -14,7 +14,7 @@ use crate::cluster::{LeaseHolder, Pressure, ShardRoute, WorkerActivity};
 use crate::codec::Payload;
 use crate::control::{ControlRequest, ControlResponse, FeedUpdate};
 use crate::datagram::{PathNotice, PathRequest};
-use crate::health::OutageReport;
+use crate::health::{LinkReport, Reporter};
 use crate::ids::{
     Incarnation, JobId, OutboxPosition, ProcessId, Sequence, ShardId, ShardKind, SpaceId, StoreId,
     TupleId,
@@ -101,9 +101,8 @@ pub enum ServerRequest {
     GetRoutes(Vec<ShardId>),
     /// The response is `HasJoined`.
     HasJoined,
-    /// Reports a broken link; the server forwards this to the control leader. The response is
-    /// `Done` or `ServerDown`.
-    ReportOutage(OutageReport),
+    /// The server forwards this to the control leader. The response is `ServersDown`.
+    ReportLinks(Reporter, LinkReport),
     /// Returns `Payloads` with this payload, to measure the link.
     Echo(Payload),
     /// Renews a lease; the server forwards this to the control leader. The response is
@@ -334,8 +333,8 @@ pub enum Response {
     Routes(Vec<ShardRoute>),
     /// Whether the data directory of the server has ever been part of a running cluster.
     HasJoined(bool),
-    /// The server that was reported as unreachable is down for the control shard too.
-    ServerDown(StoreId),
+    /// These servers, which were reported as unreachable, are down for the control shard too.
+    ServersDown(Vec<StoreId>),
     /// What the replicas of the server wait for.
     Verification(Box<VerificationReport>),
     /// The renewal will be forwarded.

@@ -7,23 +7,26 @@
 mod failures;
 mod forwarding;
 mod heartbeats;
+mod links;
 mod queries;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::cluster::{LeaseHolder, Pressure, ShardRoute};
+use tuplelog_protocol::cluster::{Pressure, ShardRoute};
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 use tuplelog_protocol::message::{
     Channel, ClientMessage, ClientMessageBody, Refusal, Request, RequestId, Response,
     ServerMessage, ServerRequest,
 };
 
+use self::links::{FailureReports, PROBE_NUMBER};
 use self::queries::RouteQueries;
 use crate::config::RouterConfig;
 use crate::endpoint::{Endpoint, Transmit};
 use crate::failure_detector::FailureDetector;
+use crate::links::LinkMonitor;
 use crate::pending::{PendingRequest, Stall};
 use crate::relays::Relays;
 use crate::routes::Routes;
@@ -51,9 +54,8 @@ pub struct Router {
     relays: Relays,
     queries: RouteQueries,
     detector: FailureDetector,
-    /// Who this router is in its reports of unreachable servers.
-    reporter: Option<LeaseHolder>,
-    has_isolation_signal: bool,
+    links: LinkMonitor,
+    failure_reports: Option<FailureReports>,
     /// No later than the first timer of any request. It is exact only after `handle_timeout`, which
     /// spares a scan of the requests for every reply. It has no meaning while none is pending.
     timeout: Option<Instant>,
@@ -80,8 +82,8 @@ impl Router {
             relays: Relays::default(),
             queries: RouteQueries::new(&config),
             detector: FailureDetector::default(),
-            reporter: None,
-            has_isolation_signal: false,
+            links: LinkMonitor::new(config.probes),
+            failure_reports: None,
             config,
             timeout: None,
             pressure: None,
@@ -206,9 +208,14 @@ impl Router {
         id
     }
 
+    fn get_request_timeout(&self) -> Option<Instant> {
+        self.timeout.filter(|_| !self.pending.is_empty())
+    }
+
     fn insert(&mut self, request: PendingRequest) {
         let timeout = request.send_at.min(request.query_at);
-        self.timeout = Some(self.poll_timeout().map_or(timeout, |earliest| earliest.min(timeout)));
+        self.timeout =
+            Some(self.get_request_timeout().map_or(timeout, |earliest| earliest.min(timeout)));
         self.pending.insert(request.message.id.number, request);
     }
 
@@ -309,10 +316,15 @@ impl Endpoint for Router {
             ServerMessage::LeadersChanged(routes) => self.handle_routes(now, from, routes),
             ServerMessage::Path(_) => {}
             ServerMessage::Reply { id, .. } if id.handle != self.handle => {}
+            ServerMessage::Reply { id, .. } if id.number == PROBE_NUMBER => {
+                self.links.record_echo(now, from)
+            }
             ServerMessage::Reply { id, result, .. } if id.number == UNTRACKED_NUMBER => {
                 match result {
                     Ok(Response::Routes(routes)) => self.handle_query_reply(now, from, routes),
-                    Ok(Response::ServerDown(store)) => self.detector.cancel_probes(store),
+                    Ok(Response::ServersDown(stores)) => {
+                        stores.into_iter().for_each(|store| self.ignore_link(now, store))
+                    }
                     _ => {}
                 }
             }
@@ -331,7 +343,7 @@ impl Endpoint for Router {
 
     fn handle_disconnect(&mut self, now: Instant, store: StoreId, channel: Channel) {
         self.abandon_server(now, store);
-        self.report_if_unreachable(now, store);
+        self.record_failed_connection(now, store);
         let is_query_lost = channel == Channel::Interactive && self.queries.cancel_query(store);
         for request in self.pending.values_mut() {
             if request.is_sent_to(store) && request.get_channel() == channel {
@@ -344,11 +356,14 @@ impl Endpoint for Router {
         self.handle_timeout(now);
     }
 
+    fn handle_connection_refusal(&mut self, now: Instant, store: StoreId, _cause: String) {
+        self.ignore_link(now, store);
+    }
+
     fn handle_timeout(&mut self, now: Instant) {
         self.expire_query(now);
         self.abandon_silent_servers(now);
-        self.probe_unreachable_servers(now);
-        self.has_isolation_signal |= self.detector.poll_isolation(&self.config, now);
+        self.handle_link_timeout(now);
         let due_requests: Vec<_> =
             self.pending.extract_if(.., |_, request| request.send_at <= now).collect();
         for (_, mut request) in due_requests {
@@ -370,8 +385,7 @@ impl Endpoint for Router {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        let timeout = self.timeout.filter(|_| !self.pending.is_empty())?;
-        Some(self.detector.poll_timeout().map_or(timeout, |probe_at| probe_at.min(timeout)))
+        self.get_request_timeout().into_iter().chain(self.get_link_timeout()).min()
     }
 
     fn poll_transmit(&mut self) -> Option<Transmit> {

@@ -1,15 +1,17 @@
 //! The health measurements that a server reports, and its own eviction.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::health::{Eviction, EvictionCause, HealthReport, Load, OutageReport};
+use tuplelog_protocol::health::{
+    EvictionCause, HealthReport, LinkQuality, LinkReport, Load, Reporter,
+};
+use tuplelog_protocol::ids::StoreId;
 
-use super::probes::{ProbeConfig, Prober};
 use crate::engine::EngineReport;
 
-/// Further outages are dropped until the next heartbeat; their senders repeat them.
-const MAX_OUTAGE_COUNT: usize = 1 << 12;
+/// Further reports are dropped until the next heartbeat; their senders repeat them.
+const MAX_REPORT_COUNT: usize = 1 << 12;
 /// An eviction outlasts an election of the control shard, but not its outage.
 const EVICTION_LIFETIME: Duration = Duration::from_secs(10);
 /// The least time over which the load is measured.
@@ -17,13 +19,15 @@ const RATE_WINDOW: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct LocalHealth {
-    pub prober: Prober,
     /// The eviction in the last heartbeat reply.
-    eviction: Option<Eviction>,
+    eviction: Option<EvictionCause>,
     eviction_expires_at: Instant,
+    /// Whether no peer answers its probes. The control leader may then be unreachable too, or be this
+    /// server, so the server evicts itself.
+    is_isolated: bool,
     /// What the engines were last told.
     announced_cause: Option<EvictionCause>,
-    outages: BTreeSet<OutageReport>,
+    forwarded_reports: BTreeMap<Reporter, LinkReport>,
     rate_window_start: Instant,
     /// The operations and the bytes since `rate_window_start`.
     operation_count: u64,
@@ -32,13 +36,13 @@ pub(super) struct LocalHealth {
 }
 
 impl LocalHealth {
-    pub fn new(now: Instant, seed: u64) -> Self {
+    pub fn new(now: Instant) -> Self {
         Self {
-            prober: Prober::new(now, ProbeConfig::default(), seed),
             eviction: None,
             eviction_expires_at: now,
+            is_isolated: false,
             announced_cause: None,
-            outages: BTreeSet::new(),
+            forwarded_reports: BTreeMap::new(),
             rate_window_start: now,
             operation_count: 0,
             transferred_bytes: 0,
@@ -46,13 +50,13 @@ impl LocalHealth {
         }
     }
 
-    pub fn set_eviction(&mut self, now: Instant, eviction: Option<Eviction>) {
+    pub fn set_eviction(&mut self, now: Instant, eviction: Option<EvictionCause>) {
         (self.eviction, self.eviction_expires_at) = (eviction, now + EVICTION_LIFETIME);
     }
 
-    pub fn record_outage(&mut self, report: OutageReport) {
-        if self.outages.len() < MAX_OUTAGE_COUNT {
-            self.outages.insert(report);
+    pub fn forward_report(&mut self, reporter: Reporter, report: LinkReport) {
+        if self.forwarded_reports.len() < MAX_REPORT_COUNT {
+            self.forwarded_reports.insert(reporter, report);
         }
     }
 
@@ -65,7 +69,11 @@ impl LocalHealth {
         self.transferred_bytes += current.transferred_bytes - previous.transferred_bytes;
     }
 
-    pub fn take_report(&mut self, now: Instant) -> HealthReport {
+    pub fn take_report(
+        &mut self,
+        now: Instant,
+        links: Vec<(StoreId, LinkQuality)>,
+    ) -> HealthReport {
         let elapsed = now - self.rate_window_start;
         if elapsed >= RATE_WINDOW {
             let take_rate =
@@ -76,10 +84,11 @@ impl LocalHealth {
             };
             self.rate_window_start = now;
         }
+        self.is_isolated =
+            links.iter().map(|(_, quality)| *quality).min() == Some(LinkQuality::Unreachable);
         HealthReport {
-            links: self.prober.list_links(),
-            outages: std::mem::take(&mut self.outages).into_iter().collect(),
-            load: self.load,
+            own_report: LinkReport { links, load: self.load, has_isolated_worker: false },
+            forwarded_reports: std::mem::take(&mut self.forwarded_reports).into_iter().collect(),
             eviction: self.eviction,
         }
     }
@@ -87,8 +96,8 @@ impl LocalHealth {
     /// Returns why this server should not lead, or `Some(None)`, if that has changed.
     pub fn poll_eviction_change(&mut self, now: Instant) -> Option<Option<EvictionCause>> {
         self.eviction.take_if(|_| self.eviction_expires_at <= now);
-        let own_cause = self.prober.is_isolated().then_some(EvictionCause::Unreachable);
-        let cause = own_cause.or(self.eviction.map(|eviction| eviction.cause));
+        let own_cause = self.is_isolated.then_some(EvictionCause::Unreachable);
+        let cause = own_cause.or(self.eviction);
         (std::mem::replace(&mut self.announced_cause, cause) != cause).then_some(cause)
     }
 }

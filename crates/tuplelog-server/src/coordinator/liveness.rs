@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::{LeaseHolder, LivenessReport};
 use tuplelog_protocol::control::ControlRequest;
-use tuplelog_protocol::ids::{ShardId, StoreId};
+use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::message::RequestId;
 use tuplelog_router::Router;
 
@@ -40,7 +40,6 @@ pub(super) struct LivenessReporter {
     config: LivenessConfig,
     /// The number of further reports that list each sender.
     senders: BTreeMap<LeaseHolder, u32>,
-    report_count: u64,
     nonempty_report_count: u32,
     /// `None` after an empty report.
     report_at: Option<Instant>,
@@ -64,12 +63,15 @@ impl LivenessReporter {
         self.report_at
     }
 
-    pub fn handle_timeout(&mut self, now: Instant, router: &mut Router, store: StoreId) {
+    pub fn handle_timeout(&mut self, now: Instant, router: &mut Router) {
         if self.report_at.take_if(|report_at| *report_at <= now).is_none() {
             return;
         }
-        let senders: Vec<_> = self.senders.keys().copied().collect();
-        self.report_at = (!senders.is_empty()).then(|| now + self.config.report_interval);
+        let LivenessConfig { report_interval, listing_report_count, .. } = self.config;
+        let senders: Vec<_> = (self.senders.iter())
+            .map(|(&sender, count)| (sender, report_interval * (listing_report_count - count)))
+            .collect();
+        self.report_at = (!senders.is_empty()).then(|| now + report_interval);
         self.senders.retain(|_, report_count| {
             *report_count -= 1;
             *report_count > 0
@@ -77,10 +79,7 @@ impl LivenessReporter {
         self.nonempty_report_count =
             if senders.is_empty() { 0 } else { self.nonempty_report_count.saturating_add(1) };
         let is_complete = self.nonempty_report_count > self.config.warm_up_report_count;
-        self.report_count += 1;
-        let number = self.report_count;
-        let request =
-            ControlRequest::ReportLiveness(LivenessReport { store, number, senders, is_complete });
+        let request = ControlRequest::ReportLiveness(LivenessReport { senders, is_complete });
         let id = router.send(now, ShardId::CONTROL, request.into());
         if let Some(outdated) = self.pending_report.replace(id) {
             router.cancel(outdated);
@@ -102,11 +101,11 @@ mod tests {
         let resumed_at = heard_at + Duration::from_secs(60);
         let mut now = resumed_at;
         while !reporter.senders.is_empty() {
-            reporter.handle_timeout(now, &mut router, StoreId(1));
+            reporter.handle_timeout(now, &mut router);
             now = reporter.poll_timeout().unwrap();
         }
         assert_eq!(now - resumed_at, Duration::from_secs(1));
-        reporter.handle_timeout(now, &mut router, StoreId(1));
+        reporter.handle_timeout(now, &mut router);
         assert_eq!(reporter.poll_timeout(), None);
     }
 }

@@ -8,7 +8,6 @@ mod directory;
 mod feed;
 mod health;
 mod liveness;
-mod probes;
 mod releases;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -20,19 +19,18 @@ use tuplelog_protocol::cluster::{
     ServerDescriptor, ServerHeartbeat, ShardRoute, WorkerActivity,
 };
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::health::{EvictionCause, OutageReport};
+use tuplelog_protocol::health::{EvictionCause, LinkQuality, LinkReport, Reporter};
 use tuplelog_protocol::ids::{ShardId, ShardKind, StoreId};
 use tuplelog_protocol::limits::MAX_NAME_BYTES;
 use tuplelog_protocol::message::{Channel, RequestId, Response, ServerMessage, ServerRequest};
 use tuplelog_protocol::verification::{LossDeclaration, VerificationReport};
-use tuplelog_router::{Completion, Endpoint, Router, RouterConfig, Transmit};
+use tuplelog_router::{Completion, Endpoint, Router, Transmit};
 use tuplelog_service::Backlog;
 
 use self::directory::RouteDirectory;
 use self::feed::FeedRelay;
 use self::health::LocalHealth;
 use self::liveness::LivenessReporter;
-use self::probes::PROBE_HANDLE;
 use self::releases::ReleaseRelay;
 use crate::engine::{EngineId, EngineReport};
 
@@ -101,12 +99,7 @@ impl Coordinator {
             directory: RouteDirectory::new(server.store),
             server,
             settings,
-            // The probes measure the links between servers.
-            router: Router::with_config(
-                0,
-                seed,
-                RouterConfig { outage_failure_count: None, ..RouterConfig::default() },
-            ),
+            router: Router::new(0, seed),
             map: Arc::default(),
             stores: BTreeSet::new(),
             reports: BTreeMap::new(),
@@ -118,7 +111,7 @@ impl Coordinator {
             fast_heartbeats_until: now + FAST_HEARTBEAT_DURATION,
             next_relay_at: now,
             feed: FeedRelay::default(),
-            health: LocalHealth::new(now, seed),
+            health: LocalHealth::new(now),
             liveness: LivenessReporter::default(),
             releases: ReleaseRelay::default(),
             events: VecDeque::new(),
@@ -139,7 +132,9 @@ impl Coordinator {
                     !self.map.placements.is_empty() || self.reports.values().any(has_replica),
                 )
             }
-            ServerRequest::ReportOutage(report) => self.handle_outage(report),
+            ServerRequest::ReportLinks(reporter, report) => {
+                self.handle_link_report(reporter, report)
+            }
             ServerRequest::Echo(payload) => Response::Payloads(vec![Some(payload)]),
             ServerRequest::GetVerification => {
                 let mut merged = VerificationReport::default();
@@ -173,14 +168,16 @@ impl Coordinator {
         self.reports.contains_key(&engine)
     }
 
-    fn handle_outage(&mut self, report: OutageReport) -> Response {
-        if let OutageReport::Unreachable { store, .. } = report
-            && (self.directory.is_silent(store) || !self.stores.contains(&store))
-        {
-            return Response::ServerDown(store);
-        }
-        self.health.record_outage(report);
-        Response::Done
+    fn handle_link_report(&mut self, reporter: Reporter, report: LinkReport) -> Response {
+        let LinkReport { links, load, has_isolated_worker } = report;
+        let is_down = |store| self.directory.is_silent(store) || !self.stores.contains(&store);
+        let (down, links): (BTreeMap<_, _>, _) =
+            links.into_iter().partition(|(store, _)| is_down(*store));
+        let links = links.into_iter().collect();
+        self.health.forward_report(reporter, LinkReport { links, load, has_isolated_worker });
+        let unreachable =
+            down.into_iter().filter(|(_, quality)| *quality == LinkQuality::Unreachable);
+        Response::ServersDown(unreachable.map(|(store, _)| store).collect())
     }
 
     /// Learns the state of the replicas of one engine.
@@ -264,7 +261,7 @@ impl Coordinator {
             disk_capacity_bytes: disk_used_bytes + available_bytes.unwrap_or(0),
             // A log that is still opening holds up no flush.
             checkpoint_room_bytes: room_bytes.unwrap_or(u64::MAX),
-            health: self.health.take_report(now),
+            health: self.health.take_report(now, self.router.list_links(now)),
             pressure: self.get_pressure(),
         };
         let request = ControlRequest::ServerHeartbeat(heartbeat).into();
@@ -277,11 +274,12 @@ impl Coordinator {
             self.releases.handle_map(&map);
             let members = map.placements.iter().flat_map(|placement| &placement.members);
             self.stores = members.map(|member| member.store).collect();
+            let peers = self.stores.iter().copied().filter(|&store| store != self.server.store);
+            self.router.probe_servers(now, peers.collect());
             self.map = Arc::new(map);
             self.fast_heartbeats_until = now + FAST_HEARTBEAT_DURATION;
             self.events.push_back(CoordinatorEvent::MapChanged(Arc::clone(&self.map)));
         }
-        self.health.prober.select_peers(self.server.store, &self.stores);
         let reserve_bytes = reply.checkpoint_reserve_bytes;
         if std::mem::replace(&mut self.checkpoint_reserve_bytes, reserve_bytes) != reserve_bytes {
             self.events.push_back(CoordinatorEvent::CheckpointReserveChanged(reserve_bytes));
@@ -322,11 +320,6 @@ impl Endpoint for Coordinator {
     }
 
     fn handle_message(&mut self, now: Instant, from: StoreId, message: ServerMessage) {
-        if let ServerMessage::Reply { id, .. } = message
-            && id.handle == PROBE_HANDLE
-        {
-            return self.health.prober.handle_reply(now, from, id.number);
-        }
         self.router.handle_message(now, from, message);
         while let Some(completion) = self.router.poll_completion() {
             self.handle_completion(now, completion);
@@ -337,10 +330,13 @@ impl Endpoint for Coordinator {
         self.router.handle_disconnect(now, store, channel);
     }
 
+    fn handle_connection_refusal(&mut self, now: Instant, store: StoreId, cause: String) {
+        self.router.handle_connection_refusal(now, store, cause);
+    }
+
     fn handle_timeout(&mut self, now: Instant) {
         self.router.handle_timeout(now);
-        self.health.prober.handle_timeout(now);
-        self.liveness.handle_timeout(now, &mut self.router, self.server.store);
+        self.liveness.handle_timeout(now, &mut self.router);
         self.events
             .extend(self.health.poll_eviction_change(now).map(CoordinatorEvent::EvictionChanged));
         if self.get_next_heartbeat_time() <= now {
@@ -355,10 +351,7 @@ impl Endpoint for Coordinator {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        let own_timeout = self
-            .get_next_heartbeat_time()
-            .min(self.next_relay_at)
-            .min(self.health.prober.poll_timeout());
+        let own_timeout = self.get_next_heartbeat_time().min(self.next_relay_at);
         [Some(own_timeout), self.liveness.poll_timeout(), self.router.poll_timeout()]
             .into_iter()
             .flatten()
@@ -366,6 +359,6 @@ impl Endpoint for Coordinator {
     }
 
     fn poll_transmit(&mut self) -> Option<Transmit> {
-        self.router.poll_transmit().or_else(|| self.health.prober.poll_transmit())
+        self.router.poll_transmit()
     }
 }

@@ -5,13 +5,13 @@
 //! leader starts without it and gives everyone a full lease.
 
 mod clock;
-mod evacuation;
 mod flush;
 mod full_servers;
 mod health;
 mod holders;
 mod leases;
 mod long_strings;
+mod penalty;
 mod planner;
 mod polls;
 mod progress;
@@ -28,9 +28,10 @@ mod verifications;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::{HeartbeatReply, LeaseHolder, ServerDescriptor, ServerHeartbeat};
-use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::control::{AgentChange, ControlRequest, ControlResponse};
 use tuplelog_protocol::flush::FlushRequest;
-use tuplelog_protocol::ids::{LogIndex, MapVersion};
+use tuplelog_protocol::health::REPORT_INTERVAL;
+use tuplelog_protocol::ids::{LogIndex, MapVersion, ProcessId};
 use tuplelog_protocol::inspect::ClusterStatus;
 use tuplelog_protocol::job::AgentDescriptor;
 use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
@@ -40,8 +41,8 @@ use tuplelog_state::control::{
 
 use self::clock::{Clock, Uptime};
 use self::flush::{ChunkShares, FlushAdmission, FlushMonitor};
+use self::health::HealthTable;
 use self::holders::Holders;
-use self::leases::Leases;
 use self::long_strings::LongStringCache;
 use self::polls::Polls;
 use self::progress::ProgressMonitor;
@@ -63,8 +64,9 @@ pub struct ControlService {
     clock: Clock,
     next_tick: Instant,
     next_planning: Uptime,
+    next_verdict: Uptime,
     servers: ServerMonitor,
-    leases: Leases,
+    health: HealthTable,
     progress: ProgressMonitor,
     polls: Polls,
     long_strings: LongStringCache,
@@ -92,8 +94,9 @@ impl Service for ControlService {
             clock: Clock::new(now),
             next_tick: now + TICK_INTERVAL,
             next_planning: Uptime::ZERO,
+            next_verdict: Uptime::ZERO,
             servers: ServerMonitor::default(),
-            leases: Leases::default(),
+            health: HealthTable::default(),
             progress: ProgressMonitor::default(),
             polls: Polls::default(),
             long_strings: LongStringCache::default(),
@@ -132,9 +135,9 @@ impl Service for ControlService {
         if let Ok(Response::Control(response)) = &output.result
             && let ControlResponse::Opened(opened) = &**response
         {
-            self.standbys.record_open(leader.state(), opened.process, now);
+            self.record_request(leader.state(), opened.process);
             let holder = LeaseHolder::Process(opened.process, opened.incarnation);
-            self.leases.renew_lease(leader.state(), holder, now);
+            self.health.evidence.record_renewal(leader.state(), holder, now);
             self.flushes.handle_open(opened.process);
             self.flush_monitor.record_open(opened.process, now);
         }
@@ -152,7 +155,7 @@ impl Service for ControlService {
             }
             _ => {}
         }
-        self.scheduler.handle_applied(leader, &output, &self.holders, now);
+        self.schedule_after_commit(leader, &output);
         if let Some(origin) = origin {
             leader.reply(origin, output.result);
         }
@@ -216,17 +219,21 @@ impl Service for ControlService {
         self.polls.answer_expired(leader, now);
         self.flushes.handle_tick(now);
         self.admit_flushes(leader);
+        self.health.take_censuses(leader.state(), now);
         self.check_standbys(leader);
         self.check_leases(leader);
         self.check_suspensions(leader);
         self.verifications.handle_tick(leader, now);
-        for report in self.progress.find_hung_workers(leader.state(), &self.leases, now) {
-            leader.propose(self.scheduler.judge_exit(leader.state(), report), None);
+        for report in self.progress.find_hung_workers(leader.state(), &self.health, now) {
+            leader.propose(self.classify_exit(leader.state(), report), None);
         }
-        self.scheduler.handle_tick(leader, &self.holders, now);
+        if now >= self.next_verdict {
+            self.next_verdict = now + REPORT_INTERVAL;
+            self.health.update_verdicts(leader.state(), leader.store_id(), now);
+        }
+        self.schedule_on_tick(leader);
         if now >= self.next_planning {
             self.plan_placement(leader);
-            self.evacuate_isolated_workers(leader);
         }
     }
 }
@@ -267,11 +274,14 @@ impl ControlService {
             Request::Spawn { header, name, command } => Command::Spawn { header, name, command },
             Request::Finish { process, incarnation } => Command::Finish { process, incarnation },
             Request::ReportExit(report) => {
-                let report = validation::truncate_report(report);
-                self.standbys.record_exit(leader.state(), &report);
-                self.scheduler.judge_exit(leader.state(), report)
+                self.classify_exit(leader.state(), validation::truncate_report(report))
             }
-            Request::ChangeAgent { agent, change } => Command::ChangeAgent { agent, change },
+            Request::ChangeAgent { agent, change } => {
+                if change == AgentChange::Activate {
+                    self.health.forget_agent(agent);
+                }
+                Command::ChangeAgent { agent, change }
+            }
             Request::RestartProcess { process, epoch } => {
                 Command::RestartProcess { process, epoch }
             }
@@ -311,7 +321,7 @@ impl ControlService {
                 return self.handle_flush_request(leader, origin, request);
             }
             Request::ReportLiveness(report) => {
-                self.standbys.record_liveness(report, self.clock.now());
+                self.health.evidence.record_liveness(leader.state(), &report, self.clock.now());
                 return leader.reply(origin, Ok(Response::Done));
             }
             Request::ReportSlowRecovery(report) => {
@@ -336,7 +346,10 @@ impl ControlService {
                     .holders
                     .locate_copies(leader.state(), process, self.clock.now())
                     .map(|mut holders| {
-                        holders.retain(|holder| !self.standbys.is_suspected(holder.agent));
+                        holders.retain(|holder| {
+                            !self.standbys.is_suspected(holder.agent)
+                                && !self.health.is_agent_blamed(holder.agent)
+                        });
                         holders
                     });
                 return leader
@@ -370,16 +383,17 @@ impl ControlService {
             if let Some(activity) = activity {
                 self.progress.record_activity(leader.state(), holder, activity, now);
             }
-            self.leases.renew_lease(leader.state(), holder, now);
+            self.health.evidence.record_renewal(leader.state(), holder, now);
         }
         let cluster = leader.state().cluster();
-        let was_up = self.servers.is_up(heartbeat.server.store, now);
+        let was_up = self.health.is_up(heartbeat.server.store, now);
+        self.health.handle_heartbeat(heartbeat.server.store, &heartbeat.health, now);
         for command in self.servers.handle_heartbeat(cluster, leader.store_id(), &heartbeat, now) {
             self.propose_cluster_command(leader, command, None);
         }
         self.flush_monitor.scan_if_due(leader.state(), &self.holders, now);
         let shares = ChunkShares::new(leader.state().cluster());
-        let capacity = self.servers.measure_capacity(&shares, now);
+        let capacity = self.servers.measure_capacity(&self.health, &shares, now);
         self.flushes.set_capacity(capacity);
         if !was_up && !leader.state().cluster().is_initialized() {
             self.plan_placement(leader);
@@ -393,9 +407,9 @@ impl ControlService {
                 self.flush_monitor.get_max_length(),
             ),
             map: (is_outdated && has_map).then(|| state.build_map()),
-            eviction: self.servers.get_eviction(heartbeat.server.store),
+            eviction: self.servers.get_eviction(&self.health, heartbeat.server.store),
             routes: self.servers.list_routes(state.cluster()),
-            silent_stores: self.servers.list_silent_stores(state.cluster(), now),
+            silent_stores: self.health.list_silent_stores(state.cluster(), now),
         };
         leader.reply(origin, Ok(ControlResponse::Heartbeat(reply).into()));
     }
@@ -408,7 +422,7 @@ impl ControlService {
         known_version: Option<u64>,
     ) {
         let now = self.clock.now();
-        self.leases.renew_agent(agent.id, now);
+        self.health.evidence.record_renewal(leader.state(), LeaseHolder::Agent(agent.id), now);
         let record = leader.state().agents().get(&agent.id);
         if record.is_none_or(|record| record.is_lost || record.descriptor != agent) {
             tracing::info!(agent = ?agent.name, rack = ?agent.rack, "agent registers");
@@ -417,6 +431,7 @@ impl ControlService {
         if known_version.is_some() {
             self.polls.handle_poll(leader, origin, agent.id, known_version, now);
         } else {
+            self.health.evidence.record_request(agent.id, now);
             // The agent has no version by which to recognize the list of a deposed leader, and it
             // would kill the workers that such a list lacks.
             leader.confirm(origin, ControlRequest::PollAssignments { agent, known_version }.into());
@@ -462,46 +477,16 @@ impl ControlService {
         }
         let now = self.clock.now();
         self.next_planning = now + PLANNING_INTERVAL;
-        if let Some(command) = self.servers.plan_command(leader.state().cluster(), now) {
+        if let Some(command) =
+            self.servers.plan_command(leader.state().cluster(), &self.health, now)
+        {
             self.propose_cluster_command(leader, command, None);
         }
     }
 
-    fn check_leases(&mut self, leader: &mut impl Leader<Self>) {
-        if self.is_expiry_unapplied {
-            return;
-        }
-        let now = self.clock.now();
-        for descriptor in self.leases.list_returned_agents(leader.state(), now) {
-            leader.propose(ControlCommand::RegisterAgent(descriptor), None);
-        }
-        if let Some(expiry) = self.leases.find_expired(leader.state(), now) {
-            self.is_expiry_unapplied = true;
-            leader.propose(ControlCommand::ExpireLeases(expiry), None);
-        }
-    }
-
-    fn evacuate_isolated_workers(&mut self, leader: &mut impl Leader<Self>) {
-        let (state, now) = (leader.state(), self.clock.now());
-        let Some(lease) = leases::get_lease(state) else { return };
-        let holders = self.servers.health.list_isolated_holders();
-        let (health, store) = (&self.servers.health, leader.store_id());
-        let timeout = lease * leases::MASS_SILENCE_LEASE_FACTOR;
-        let retirement = holders.iter().find_map(|&holder| match holder {
-            LeaseHolder::Agent(agent) if health.get_outage_duration(holder, store) >= timeout => {
-                evacuation::plan_retirement(state, agent)
-            }
-            _ => None,
-        });
-        let is_expired = |process| self.leases.is_process_expired(process, lease, now);
-        for (agent, processes) in evacuation::plan_evacuations(state, holders, is_expired) {
-            tracing::warn!(%agent, ?processes, "moving workers that cannot reach the servers");
-            let reason = "its workers cannot reach the servers".to_owned();
-            Self::evacuate_processes(leader, agent, processes, reason);
-        }
-        if let Some(expiry) = retirement.filter(|_| !self.is_expiry_unapplied) {
-            self.is_expiry_unapplied = true;
-            leader.propose(ControlCommand::ExpireLeases(expiry), None);
+    fn record_request(&mut self, state: &ControlState, process: ProcessId) {
+        if let Some(agent) = state.get_process(process).and_then(|row| row.agent()) {
+            self.health.evidence.record_request(agent, self.clock.now());
         }
     }
 
@@ -515,16 +500,17 @@ impl ControlService {
 
     fn build_status(&mut self, state: &ControlState) -> Result<ClusterStatus, Refusal> {
         let (cluster, now) = (state.cluster(), self.clock.now());
+        self.health.lift_penalties_of_failed_jobs(state);
         Ok(ClusterStatus {
             settings: cluster.settings().ok_or(Refusal::Busy(BusyCause::Initializing))?.clone(),
             is_initialized: cluster.is_initialized(),
-            servers: self.servers.summarize_servers(cluster, now),
-            broken_links: self.servers.health.list_broken_links(state),
-            idle_time: self.servers.health.get_idle_time(now),
+            servers: self.servers.summarize_servers(cluster, &self.health, now),
+            broken_links: self.health.list_broken_links(state),
+            idle_time: self.health.get_idle_time(now),
             removed_servers: cluster.removed_servers().cloned().collect(),
-            agents: self.leases.summarize_agents(state, now),
+            agents: self.health.summarize_agents(state, now),
             peer_checkpoint_warnings: self.holders.list_warnings(state, now),
-            shards: self.servers.summarize_shards(cluster, now),
+            shards: self.servers.summarize_shards(cluster, &self.health, now),
             flushes: self.flush_monitor.build_status(state, &self.flushes, &self.holders, now),
             feed_version: state.feed_version(),
         })

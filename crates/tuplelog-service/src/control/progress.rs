@@ -11,7 +11,8 @@ use tuplelog_protocol::job::{ExitCause, ExitReport};
 use tuplelog_state::control::ControlState;
 
 use super::clock::Uptime;
-use super::leases::{Leases, get_lease};
+use super::health::HealthTable;
+use super::leases::get_lease;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -31,8 +32,12 @@ pub(super) struct ProgressMonitor {
     next_check: Uptime,
 }
 
+/// A process with a standby makes progress only through that, which renews under the incarnation that
+/// its promotion would start.
 fn get_worker(state: &ControlState, id: ProcessId) -> Option<WorkerId> {
-    state.get_process(id).map(|process| (process.epoch(), process.incarnation()))
+    let process = state.get_process(id)?;
+    let standby = process.get_standby().map(|(_, epoch)| (epoch, process.incarnation().next()));
+    standby.or(Some((process.epoch(), process.incarnation())))
 }
 
 impl ProgressMonitor {
@@ -51,6 +56,15 @@ impl ProgressMonitor {
             self.observations
                 .insert(id, Observation { worker, time: now, activity: Some(activity.clone()) });
         }
+    }
+
+    /// Returns for how long the worker of `id` had been in one call when it last reported.
+    pub fn get_blocked_time(&self, state: &ControlState, id: ProcessId) -> Duration {
+        let observation =
+            self.observations.get(&id).filter(|row| get_worker(state, id) == Some(row.worker));
+        observation
+            .and_then(|row| row.activity.as_ref())
+            .map_or(Duration::ZERO, |row| row.time_in_call)
     }
 
     /// Fills in the `activity` of the open processes in `page`.
@@ -76,7 +90,7 @@ impl ProgressMonitor {
     pub fn find_hung_workers(
         &mut self,
         state: &ControlState,
-        leases: &Leases,
+        health: &HealthTable,
         now: Uptime,
     ) -> Vec<ExitReport> {
         let Some(lease) = get_lease(state).filter(|_| now >= self.next_check) else {
@@ -89,7 +103,9 @@ impl ProgressMonitor {
             let worker = get_worker(state, process).expect("an assigned process exists");
             let unobserved = Observation { worker, time: now, activity: None };
             // While the agent is silent too, the fault is that of the machine or the network.
-            if leases.measure_silence(&state.agents()[&agent], now) >= lease / 2 {
+            let standby = state.get_process(process).and_then(|row| row.get_standby());
+            let agent = standby.map_or(agent, |(host, _)| host);
+            if health.evidence.agents.measure_silence(agent, now) >= lease / 2 {
                 self.observations.entry(process).or_insert(unobserved).time = now;
                 continue;
             }

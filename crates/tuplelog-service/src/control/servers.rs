@@ -7,7 +7,7 @@ use tuplelog_protocol::cluster::{
     ClusterSettings, LeadershipStatus, Member, Pressure, ReplicaStatus, ServerDescriptor,
     ServerHeartbeat, ShardRoute,
 };
-use tuplelog_protocol::health::{Eviction, EvictionCause};
+use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{ReplicaId, ShardId, StoreId, Term};
 use tuplelog_protocol::inspect::{ServerState, ServerSummary, ShardSummary};
 use tuplelog_state::control::{Cluster, ClusterCommand, PlacementRecord, Server};
@@ -15,12 +15,12 @@ use tuplelog_state::control::{Cluster, ClusterCommand, PlacementRecord, Server};
 use super::clock::Uptime;
 use super::flush::{Capacity, ChunkShares};
 use super::full_servers::FullServers;
-use super::health::HealthMonitor;
+use super::health::HealthTable;
 use super::planner::{self, Health, LoadMonitor, MovementConfig, ServerView, ShardView};
 use super::replacements::ReplacementLimiter;
 
-/// A server is up, and its reports are current, for this long after a heartbeat.
-pub(super) const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The report of a shard's leader is current for this long.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct ServerMonitor {
@@ -32,19 +32,12 @@ pub(super) struct ServerMonitor {
     /// Since when each server has had more than its share of the bytes.
     uneven_starts: BTreeMap<StoreId, Uptime>,
     full_servers: FullServers,
-    /// When a server was last heard for the first time in this term. While servers keep arriving,
-    /// the cluster is starting, and the missing ones are presumed to be on their way.
-    last_arrival: Uptime,
-    /// The last time at which most servers were silent. Silence before it does not count.
-    last_mass_silence: Uptime,
     replacements: ReplacementLimiter,
     loads: LoadMonitor,
-    pub health: HealthMonitor,
 }
 
 /// The last heartbeat of a server.
 struct ServerReport {
-    received_at: Uptime,
     copied_bytes: u64,
     disk_used_bytes: u64,
     disk_capacity_bytes: u64,
@@ -61,10 +54,6 @@ struct ShardReport {
 }
 
 impl ServerMonitor {
-    pub fn is_up(&self, store: StoreId, now: Uptime) -> bool {
-        self.servers.get(&store).is_some_and(|report| now - report.received_at < HEARTBEAT_TIMEOUT)
-    }
-
     /// Records `heartbeat`, and returns the commands that log what is new in it.
     pub fn handle_heartbeat(
         &mut self,
@@ -77,7 +66,6 @@ impl ServerMonitor {
         let ServerHeartbeat { disk_used_bytes, disk_capacity_bytes, pressure, .. } = *heartbeat;
         let failed_replicas = heartbeat.failed_replicas.clone();
         let report = ServerReport {
-            received_at: now,
             copied_bytes: heartbeat.copied_bytes,
             disk_used_bytes,
             disk_capacity_bytes,
@@ -85,10 +73,7 @@ impl ServerMonitor {
             pressure,
             failed_replicas,
         };
-        if self.servers.insert(store, report).is_none() {
-            self.last_arrival = now;
-        }
-        self.health.handle_report(store, &heartbeat.health, now);
+        self.servers.insert(store, report);
         let mut converged = Vec::new();
         for status in &heartbeat.replicas {
             let shard = status.route.shard;
@@ -165,9 +150,11 @@ impl ServerMonitor {
     }
 
     /// Returns why `store` should lead no shard, if it should not.
-    pub fn get_eviction(&self, store: StoreId) -> Option<Eviction> {
-        let bypass = Eviction { cause: EvictionCause::Full, hold_time: Duration::ZERO };
-        self.full_servers.is_bypassed(store).then_some(bypass).or(self.health.get_eviction(store))
+    pub fn get_eviction(&self, health: &HealthTable, store: StoreId) -> Option<EvictionCause> {
+        self.full_servers
+            .is_bypassed(store)
+            .then_some(EvictionCause::Full)
+            .or(health.get_eviction(store))
     }
 
     pub fn list_routes(&self, cluster: &Cluster) -> Vec<ShardRoute> {
@@ -184,27 +171,21 @@ impl ServerMonitor {
         cluster.placements().iter().map(build_route).collect()
     }
 
-    pub fn list_silent_stores(&self, cluster: &Cluster, now: Uptime) -> Vec<StoreId> {
-        let is_silent = |store: &StoreId| now - self.get_last_heard(*store) >= HEARTBEAT_TIMEOUT;
-        cluster.servers().keys().copied().filter(is_silent).collect()
-    }
-
-    fn get_last_heard(&self, store: StoreId) -> Uptime {
-        self.servers.get(&store).map_or(self.last_arrival, |last| last.received_at)
-    }
-
     /// Returns the next change of servers or placements, if one is needed.
-    pub fn plan_command(&mut self, cluster: &Cluster, now: Uptime) -> Option<ClusterCommand> {
-        self.health.update_evictions(cluster, now);
+    pub fn plan_command(
+        &mut self,
+        cluster: &Cluster,
+        health: &HealthTable,
+        now: Uptime,
+    ) -> Option<ClusterCommand> {
         let is_obsolete = |server: &&Server| {
-            self.is_replaced(cluster, &server.descriptor, now)
+            is_replaced(cluster, health, &server.descriptor, now)
                 && cluster.count_replicas(server.descriptor.store) == 0
         };
         if let Some(server) = cluster.servers().values().find(is_obsolete) {
             return Some(ClusterCommand::ForgetServer(server.descriptor.store));
         }
-        self.detect_mass_silence(cluster, now);
-        let mut servers = self.view_servers(cluster, now);
+        let mut servers = self.view_servers(cluster, health, now);
         for server in &mut servers {
             server.failed_shards = self.select_failed_shards(cluster, server.descriptor.store, now);
         }
@@ -249,12 +230,17 @@ impl ServerMonitor {
         failed.filter(is_selected).map(|(shard, _)| *shard).collect()
     }
 
-    fn view_servers(&self, cluster: &Cluster, now: Uptime) -> Vec<ServerView> {
+    fn view_servers(
+        &self,
+        cluster: &Cluster,
+        health: &HealthTable,
+        now: Uptime,
+    ) -> Vec<ServerView> {
         let Some(settings) = cluster.settings() else { return Vec::new() };
         let view_server = |(store, server): (&StoreId, &Server)| ServerView {
             descriptor: server.descriptor.clone(),
-            health: self.assess_health(cluster, settings, server, now),
-            is_evicted: self.get_eviction(*store).is_some(),
+            health: self.assess_health(cluster, health, settings, server, now),
+            is_evicted: self.get_eviction(health, *store).is_some(),
             pressure: self.servers.get(store).map_or(Pressure::Normal, |report| report.pressure),
             capacity_bytes: self.servers.get(store).map_or(0, |report| report.disk_capacity_bytes),
             is_lastingly_uneven: (self.uneven_starts.get(store))
@@ -265,43 +251,21 @@ impl ServerMonitor {
         cluster.servers().iter().map(view_server).collect()
     }
 
-    /// Only servers with replicas count: those that died long ago have been repaired.
-    fn detect_mass_silence(&mut self, cluster: &Cluster, now: Uptime) {
-        let mut stores: Vec<StoreId> =
-            cluster.placements().values().flat_map(PlacementRecord::stores).collect();
-        stores.sort_unstable();
-        stores.dedup();
-        let silent_count = stores.iter().filter(|&&store| !self.is_up(store, now)).count();
-        if 2 * silent_count > stores.len() {
-            self.last_mass_silence = now;
-        }
-    }
-
-    /// Returns whether `server` is silent while another store is up under its name. A new leader
-    /// cannot tell before it has given both the time to send a heartbeat.
-    fn is_replaced(&self, cluster: &Cluster, server: &ServerDescriptor, now: Uptime) -> bool {
-        let is_successor = |other: &Server| {
-            other.descriptor.name == server.name && self.is_up(other.descriptor.store, now)
-        };
-        now >= HEARTBEAT_TIMEOUT
-            && !self.is_up(server.store, now)
-            && cluster.servers().values().any(is_successor)
-    }
-
     fn assess_health(
         &self,
         cluster: &Cluster,
+        health: &HealthTable,
         settings: &ClusterSettings,
         server: &Server,
         now: Uptime,
     ) -> Health {
         let store = server.descriptor.store;
-        let silence = now - self.get_last_heard(store).max(self.last_mass_silence);
+        let silence = health.measure_server_silence(store, now);
         match server.state {
             ServerState::Lost => Health::Dead,
-            ServerState::Active if self.is_up(store, now) => Health::Up,
-            ServerState::Draining if self.is_up(store, now) => Health::Draining,
-            _ if self.is_replaced(cluster, &server.descriptor, now) => Health::Dead,
+            ServerState::Active if health.is_up(store, now) => Health::Up,
+            ServerState::Draining if health.is_up(store, now) => Health::Draining,
+            _ if is_replaced(cluster, health, &server.descriptor, now) => Health::Dead,
             _ if silence >= self.compute_repair_delay(cluster, settings, store) => Health::Dead,
             _ => Health::Silent,
         }
@@ -323,14 +287,19 @@ impl ServerMonitor {
         settings.repair_delay.max(HEARTBEAT_TIMEOUT) + Duration::from_secs_f64(bytes as f64 / rate)
     }
 
-    pub fn summarize_servers(&self, cluster: &Cluster, now: Uptime) -> Vec<ServerSummary> {
+    pub fn summarize_servers(
+        &self,
+        cluster: &Cluster,
+        health: &HealthTable,
+        now: Uptime,
+    ) -> Vec<ServerSummary> {
         let summarize = |server: &Server| {
             let report = self.servers.get(&server.descriptor.store);
             ServerSummary {
                 descriptor: server.descriptor.clone(),
                 state: server.state,
-                is_up: self.is_up(server.descriptor.store, now),
-                eviction: self.get_eviction(server.descriptor.store).map(|own| own.cause),
+                is_up: health.is_up(server.descriptor.store, now),
+                eviction: self.get_eviction(health, server.descriptor.store),
                 copied_bytes: report.map_or(0, |report| report.copied_bytes),
                 disk_used_bytes: report.map_or(0, |report| report.disk_used_bytes),
                 disk_capacity_bytes: report.map_or(0, |report| report.disk_capacity_bytes),
@@ -341,8 +310,13 @@ impl ServerMonitor {
     }
 
     /// As in the admission of a leader, a server that is evicted for being full holds up nothing.
-    pub fn measure_capacity(&self, shares: &ChunkShares, now: Uptime) -> Capacity {
-        let reports = self.servers.iter().filter(|(store, _)| self.is_up(**store, now));
+    pub fn measure_capacity(
+        &self,
+        health: &HealthTable,
+        shares: &ChunkShares,
+        now: Uptime,
+    ) -> Capacity {
+        let reports = self.servers.iter().filter(|(store, _)| health.is_up(**store, now));
         let get_room_bytes = |(&store, report): (&StoreId, &ServerReport)| {
             let room_bytes = shares.scale_to_cluster(store, report.checkpoint_room_bytes);
             room_bytes.filter(|_| !self.full_servers.is_bypassed(store))
@@ -353,8 +327,13 @@ impl ServerMonitor {
         }
     }
 
-    pub fn summarize_shards(&self, cluster: &Cluster, now: Uptime) -> Vec<ShardSummary> {
-        let servers = self.view_servers(cluster, now);
+    pub fn summarize_shards(
+        &self,
+        cluster: &Cluster,
+        health: &HealthTable,
+        now: Uptime,
+    ) -> Vec<ShardSummary> {
+        let servers = self.view_servers(cluster, health, now);
         let summarize = |(&shard, record): (&ShardId, &PlacementRecord)| {
             let report = self.get_current_report(shard, now);
             ShardSummary {
@@ -368,4 +347,20 @@ impl ServerMonitor {
         };
         cluster.placements().iter().map(summarize).collect()
     }
+}
+
+/// Returns whether `server` is silent while another store is up under its name. A new leader cannot
+/// tell before it has given both the time to send a heartbeat.
+fn is_replaced(
+    cluster: &Cluster,
+    health: &HealthTable,
+    server: &ServerDescriptor,
+    now: Uptime,
+) -> bool {
+    let is_successor = |other: &Server| {
+        other.descriptor.name == server.name && health.is_up(other.descriptor.store, now)
+    };
+    now >= HEARTBEAT_TIMEOUT
+        && !health.is_up(server.store, now)
+        && cluster.servers().values().any(is_successor)
 }

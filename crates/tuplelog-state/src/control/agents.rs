@@ -29,12 +29,10 @@ pub struct Agent {
     /// Whether an operator has drained it.
     #[serde(with = "AddedIn::<2>")]
     pub is_draining: bool,
-    /// Why it is quarantined for a job, or under `None` for every job.
     #[serde(with = "AddedIn::<2>")]
-    pub quarantine_reasons: BTreeMap<Option<JobId>, String>,
-    /// The number of its recent quarantines, the current one included.
+    _quarantine_reasons: RemovedIn<3, BTreeMap<Option<JobId>, String>>,
     #[serde(with = "AddedIn::<2>")]
-    pub quarantine_count: u32,
+    _quarantine_count: RemovedIn<3, u32>,
 }
 
 /// A kind of slot. An agent fills its ordinary slots first.
@@ -90,11 +88,6 @@ impl Agent {
     pub fn has_free_slot(&self) -> bool {
         self.get_slot_kind(self.count_used_slots()).is_some()
     }
-
-    /// Returns whether its quarantine applies to the processes of `job`.
-    pub fn is_quarantined_for(&self, job: JobId) -> bool {
-        [None, Some(job)].iter().any(|scope| self.quarantine_reasons.contains_key(scope))
-    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -127,8 +120,8 @@ impl Agents {
                 list_bytes: 0,
                 index_in_rack: *rack_size,
                 is_draining: false,
-                quarantine_reasons: BTreeMap::new(),
-                quarantine_count: 0,
+                _quarantine_reasons: RemovedIn::default(),
+                _quarantine_count: RemovedIn::default(),
             };
             *rack_size += 1;
             self.records.insert(id, agent);
@@ -158,46 +151,8 @@ impl Agents {
         if !self.records.contains_key(&id) {
             return Err(Refusal::NotFound(format!("no agent has the id {id}")));
         }
-        self.update_agent(id, |agent| {
-            agent.is_draining = change == AgentChange::Drain;
-            if change == AgentChange::Activate {
-                agent.quarantine_reasons.clear();
-                agent.quarantine_count = 0;
-            }
-        });
+        self.update_agent(id, |agent| agent.is_draining = change == AgentChange::Drain);
         Ok(())
-    }
-
-    pub fn quarantine_agent(&mut self, id: AgentId, job: Option<JobId>, reason: String) {
-        self.update_agent(id, |agent| {
-            // A repeated evacuation counts too, so that its processes then try another agent.
-            agent.quarantine_count +=
-                u32::from(agent.quarantine_reasons.is_empty() || job.is_none());
-            agent.quarantine_reasons.insert(job, reason);
-        });
-    }
-
-    pub fn release_agent(&mut self, id: AgentId, quarantine_count: u32) {
-        self.update_agent(id, |agent| {
-            if agent.quarantine_count == quarantine_count {
-                agent.quarantine_reasons.clear();
-            }
-        });
-    }
-
-    pub fn reset_quarantine_count(&mut self, id: AgentId) {
-        self.update_agent(id, |agent| {
-            agent.quarantine_count = u32::from(!agent.quarantine_reasons.is_empty());
-        });
-    }
-
-    /// Undoes the quarantines for `job`, whose failures have proved to be its own.
-    pub fn lift_quarantines(&mut self, job: JobId) {
-        for agent in self.records.values_mut() {
-            if agent.quarantine_reasons.remove(&Some(job)).is_some() {
-                agent.quarantine_count -= u32::from(agent.quarantine_reasons.is_empty());
-            }
-        }
     }
 
     pub fn add_process(&mut self, id: AgentId, process: ProcessId, assignment_bytes: usize) {

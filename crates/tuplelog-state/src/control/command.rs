@@ -99,15 +99,10 @@ pub enum ControlCommand {
     },
     /// Gives processes to agents.
     AssignProcesses(Vec<ProcessPlacement>),
-    /// Takes processes from an agent, without counting a failure.
-    MoveProcesses(Relocation),
-    /// Ends the quarantine of an agent, if that still has `quarantine_count`.
-    ReleaseAgent {
-        agent: AgentId,
-        quarantine_count: u32,
-    },
-    /// Forgets the past quarantines of an agent.
-    ResetQuarantineCount(AgentId),
+    /// Takes processes from an agent. Only format 2 logged it.
+    ObsoleteMoveProcesses(Relocation),
+    ObsoleteReleaseAgent(AgentId, u32),
+    ObsoleteResetQuarantineCount(AgentId),
     ChangeAgent {
         agent: AgentId,
         change: AgentChange,
@@ -142,7 +137,7 @@ pub enum ControlCommand {
 pub enum FailureAction {
     /// It stays on its agent.
     Restart,
-    /// It waits for another agent, and its agent is quarantined for its job, with this reason.
+    /// It waits for another agent, for this reason.
     Move(String),
     /// Its job fails.
     FailJob,
@@ -151,8 +146,8 @@ pub enum FailureAction {
     FlushAndFailJob(Duration),
 }
 
-/// The agent that the leader chose for a process. It has no effect unless the process is waiting or
-/// on a draining agent, and `agent` has a free slot.
+/// The agent that the leader chose for a process. It has no effect unless the process is waiting, or
+/// on `previous_agent` or a draining one, and `agent` has a free slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProcessPlacement {
     /// The process.
@@ -163,6 +158,9 @@ pub struct ProcessPlacement {
     pub agent: AgentId,
     /// The encoded length of the assignment.
     pub assignment_bytes: usize,
+    /// The agent that the process had when the leader decided.
+    #[serde(with = "AddedIn::<3>")]
+    pub previous_agent: Option<AgentId>,
 }
 
 /// Processes that must leave an agent. They wait for a slot, and may use spare ones.
@@ -172,8 +170,7 @@ pub struct Relocation {
     pub agent: AgentId,
     /// The assignments to end, if they are still current, unfinished and on `agent`.
     pub assignments: Vec<(ProcessId, AssignmentEpoch)>,
-    /// With a reason, the agent is also quarantined for every job.
-    pub quarantine_reason: Option<String>,
+    pub(super) _quarantine_reason: Option<String>,
 }
 
 /// What the leader concluded from the leases in its memory.

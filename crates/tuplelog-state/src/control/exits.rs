@@ -126,13 +126,12 @@ impl ControlState {
         epoch: AssignmentEpoch,
         action: FailureAction,
     ) {
-        let Some(agent) = self.get_assigned_agent(id, epoch) else { return };
+        if self.get_assigned_agent(id, epoch).is_none() {
+            return;
+        }
         match action {
             FailureAction::Restart => self.restart_process(id, epoch),
-            FailureAction::Move(reason) => {
-                self.tables.agents.quarantine_agent(agent, self.tables.processes[&id].job, reason);
-                self.displace_process(id);
-            }
+            FailureAction::Move(_) => self.displace_process(id),
             FailureAction::FailJob => self.fail_job(id),
             FailureAction::FlushAndFailJob(timeout) => self.suspend_failing_job(id, timeout),
         }

@@ -424,7 +424,6 @@ impl ControlState {
     pub(super) fn fail_job(&mut self, id: ProcessId) {
         let Some(job) = self.get_process(id).and_then(|process| process.job) else { return };
         self.stop_job(job, JobState::Failed);
-        self.tables.agents.lift_quarantines(job);
         if let Some(process) = self.tables.processes.get_mut(&id) {
             process.state = ProcessState::Failed;
         }

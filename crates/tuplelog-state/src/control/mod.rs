@@ -1,7 +1,7 @@
 //! The state machine of the control shard: servers, placement, spaces, processes, jobs and agents.
 //!
 //! Everything that depends on time (leases, repair delays, timeouts) or on policy (scheduling,
-//! quarantine, when a job fails) is decided by the leader and arrives here as a command.
+//! blame, when a job fails) is decided by the leader and arrives here as a command.
 //! Commands name the version, incarnation or epoch that they were
 //! decided for, so one that is overtaken by another has no effect.
 
@@ -193,16 +193,11 @@ impl ControlState {
                 placements.into_iter().for_each(|placement| self.place_process(placement));
                 return Ok(Response::Done);
             }
-            Command::MoveProcesses(relocation) => {
+            Command::ObsoleteMoveProcesses(relocation) => {
                 self.move_processes(relocation);
                 return Ok(Response::Done);
             }
-            Command::ReleaseAgent { agent, quarantine_count } => {
-                self.tables.agents.release_agent(agent, quarantine_count);
-                return Ok(Response::Done);
-            }
-            Command::ResetQuarantineCount(agent) => {
-                self.tables.agents.reset_quarantine_count(agent);
+            Command::ObsoleteReleaseAgent(..) | Command::ObsoleteResetQuarantineCount(_) => {
                 return Ok(Response::Done);
             }
             Command::ExpireLeases(expiry) => {

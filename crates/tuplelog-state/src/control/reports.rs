@@ -9,7 +9,7 @@ use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, JobId, ProcessId};
 use tuplelog_protocol::inspect::{
     JobSummary, ProcessFilter, ProcessState, ProcessSummary, ServerState,
 };
-use tuplelog_protocol::job::{AssignmentList, JobSpec};
+use tuplelog_protocol::job::{AssignmentList, JobSpec, JobState};
 use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::space::Space;
 
@@ -85,6 +85,17 @@ impl ControlState {
                 Some((id, self.get_process(id).filter(|row| !row.is_finished())?.agent?, timeout))
             })
         })
+    }
+
+    /// Iterates over the processes of `job` that occupy a slot.
+    pub fn assigned_processes(&self, job: JobId) -> impl Iterator<Item = ProcessId> {
+        let processes = self.tables.jobs.get(job).into_iter().flat_map(|job| &job.remaining);
+        processes.copied().filter(|&id| self.get_process(id).is_some_and(|row| row.agent.is_some()))
+    }
+
+    /// Returns the state of `job`, if it exists.
+    pub fn get_job_state(&self, job: JobId) -> Option<JobState> {
+        self.tables.jobs.get(job).ok().map(|job| job.state)
     }
 
     /// Returns the processes for whose checkpoints the suspension of `job` waits.

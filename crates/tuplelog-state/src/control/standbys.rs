@@ -56,7 +56,7 @@ impl ControlState {
     }
 
     fn start_standby(&mut self, placement: ProcessPlacement) {
-        let ProcessPlacement { process: id, epoch, agent, assignment_bytes } = placement;
+        let ProcessPlacement { process: id, epoch, agent, assignment_bytes, .. } = placement;
         if self.is_eligible_for_standby(id)
             && self.agents().get(&agent).is_some_and(Agent::has_free_slot)
             && let Some(process) = self.tables.processes.get_mut(&id)

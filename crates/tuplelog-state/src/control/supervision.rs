@@ -59,10 +59,11 @@ impl ControlState {
     }
 
     pub(super) fn place_process(&mut self, placement: ProcessPlacement) {
-        let ProcessPlacement { process: id, epoch, agent, assignment_bytes } = placement;
+        let ProcessPlacement { process: id, epoch, agent, assignment_bytes, previous_agent } =
+            placement;
         let Some(process) = self.get_process(id).filter(|row| !row.is_finished()) else { return };
         let needs_agent = match process.agent {
-            Some(current) => self.agents()[&current].is_draining,
+            Some(current) => previous_agent == Some(current) || self.agents()[&current].is_draining,
             None => process.job.is_some_and(|job| self.tables.agents.is_waiting(job, id)),
         };
         let has_slot = self.agents().get(&agent).is_some_and(Agent::has_free_slot);
@@ -88,10 +89,7 @@ impl ControlState {
     }
 
     pub(super) fn move_processes(&mut self, relocation: Relocation) {
-        let Relocation { agent, assignments, quarantine_reason } = relocation;
-        if let Some(reason) = quarantine_reason {
-            self.tables.agents.quarantine_agent(agent, None, reason);
-        }
+        let Relocation { agent, assignments, .. } = relocation;
         for (id, epoch) in assignments {
             if self.get_assigned_agent(id, epoch) == Some(agent) {
                 self.displace_process(id);

@@ -223,7 +223,7 @@ impl<E: Endpoint> Driver<E> {
                 if !mem::replace(&mut self.has_logged_refusal, true) {
                     tracing::warn!(%store, "{cause}");
                 }
-                self.endpoint.handle_connection_refusal(now, cause.to_string());
+                self.endpoint.handle_connection_refusal(now, store, cause.to_string());
             } else if cause.is_permanent() {
                 self.permanent_error = Some(cause);
             }

@@ -241,7 +241,7 @@ impl Cluster {
                 Response::Routes(self.list_routes())
             }
             ClientMessageBody::Server(
-                ServerRequest::ReportOutage(_)
+                ServerRequest::ReportLinks(..)
                 | ServerRequest::Echo(_)
                 | ServerRequest::Heartbeat(_),
             ) => Response::Done,

@@ -1,167 +1,271 @@
-//! Turns what peers and clients report into evictions of servers, and into workers to move.
+//! Keeps the evidence about machines and links, and blames the machines that explain it.
 //!
-//! A fault is charged to the smaller side: to a server if the other servers work for the same
-//! observers, and to a client if most servers fail for it alone. A fault that everyone shares, such
-//! as an overload, is charged to no one.
+//! A blamed server gives up its leaderships, and a blamed worker machine its workers. Blame never
+//! moves data. Standbys and leases are thresholds on the same evidence.
 
 mod config;
-mod evictions;
-mod faults;
-mod outages;
-#[cfg(test)]
-mod tests;
+mod cover;
+mod evidence;
+mod links;
+mod silence;
+mod summary;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tuplelog_protocol::cluster::LeaseHolder;
-use tuplelog_protocol::health::{
-    BrokenLink, Eviction, HealthReport, LinkQuality, Load, OutageReport,
-};
-use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::health::{EvictionCause, HealthReport};
+use tuplelog_protocol::ids::{AgentId, JobId, StoreId};
+use tuplelog_protocol::job::JobState;
 use tuplelog_state::control::{Cluster, ControlState};
 
-use self::config::HealthConfig;
-use self::evictions::Evictions;
-use self::outages::Outages;
+pub use self::config::HealthConfig;
+pub(super) use self::cover::Machine;
+use self::cover::{Link, Topology, WorkerMachine};
+use self::evidence::Evidence;
+use self::links::LinkFault;
+use self::silence::SilenceTable;
 use super::clock::Uptime;
-use super::servers::HEARTBEAT_TIMEOUT;
+use super::leases::get_lease;
+use super::penalty::Penalty;
 
-/// The last heartbeat of a running server.
-struct Observation {
-    /// What it measured of its peers.
-    links: Vec<(StoreId, LinkQuality)>,
-    /// The peer that it cannot reach, and since when, if it reaches all others.
-    sole_unreachable_peer: Option<(StoreId, Uptime)>,
-    load: Load,
-    received_at: Uptime,
-    /// The end of the last gap in its heartbeats, if this leader has seen one.
-    up_since: Option<Uptime>,
-}
+/// A blocked program that renews a timeout makes up to this many operations a second.
+const MAX_IDLE_OPERATIONS_PER_SECOND: u64 = 2;
 
-type Observations = BTreeMap<StoreId, Observation>;
-
-impl Observation {
-    /// Returns whether no crash, pause or full partition explains failed connections to the server.
-    fn is_continuously_up(&self, config: &HealthConfig, now: Uptime) -> bool {
-        now - self.received_at < config.max_heartbeat_gap
-            && self.up_since.is_none_or(|start| now - start >= config.reconnect_time)
-    }
+/// What the decisions have said about one machine.
+#[derive(Default)]
+struct Verdict {
+    /// The time for which they named it, less the time since for which they did not. Loss makes
+    /// links look good at times, so one such decision does not start the confirmation again.
+    suspicion: Duration,
+    /// Set when `suspicion` reaches the confirmation time, until it is zero again.
+    confirmed_at: Option<Uptime>,
+    /// Whether it is confirmed, and the last decision named it.
+    is_blamed: bool,
+    /// Its worst link when it was last blamed.
+    fault: Option<LinkFault>,
+    /// The job of the last process that had to leave it, and a description of the failure.
+    failure: Option<(JobId, String)>,
+    penalty: Penalty,
 }
 
 #[derive(Default)]
-pub(super) struct HealthMonitor {
+pub(super) struct HealthTable {
     config: HealthConfig,
-    servers: Observations,
-    outages: Outages,
-    evictions: Evictions,
+    pub evidence: Evidence,
+    /// The input of the last decision.
+    bad_links: BTreeMap<Link, LinkFault>,
+    decided_at: Uptime,
+    verdicts: BTreeMap<Machine, Verdict>,
+    /// The blamed servers, and those with a penalty that the shards can do without.
+    evicted_servers: BTreeSet<Machine>,
     last_operation_at: Uptime,
 }
 
-impl HealthMonitor {
-    pub fn handle_report(&mut self, store: StoreId, report: &HealthReport, now: Uptime) {
-        let previous = self.servers.get(&store);
-        if let (None, Some(eviction)) = (previous, report.eviction) {
-            self.evictions.adopt_eviction(store, eviction, now);
+impl HealthTable {
+    pub fn handle_heartbeat(&mut self, store: StoreId, report: &HealthReport, now: Uptime) {
+        // An eviction by an earlier leader continues until this one has evidence of its own.
+        if self.evidence.servers.get_silence(store, now).is_none()
+            && let Some(cause @ (EvictionCause::Slow | EvictionCause::Unreachable)) =
+                report.eviction
+        {
+            let verdict = self.verdicts.entry(Machine::Server(store)).or_default();
+            verdict.penalty.record_fault(&self.config.server_penalty, now);
+            verdict.fault = (cause == EvictionCause::Slow).then_some(LinkFault::Slow);
+            self.evicted_servers.insert(Machine::Server(store));
         }
-        // Only a server that an earlier leader has evicted is known to have been running.
-        let up_since = match previous {
-            Some(last) if now - last.received_at < self.config.max_heartbeat_gap => last.up_since,
-            None if report.eviction.is_some() => None,
-            _ => Some(now),
-        };
-        let (links, load) = (report.links.clone(), report.load);
-        let mut broken_links =
-            links.iter().filter(|(_, quality)| *quality == LinkQuality::Unreachable);
-        let sole_unreachable_peer =
-            broken_links.next().filter(|_| broken_links.next().is_none()).map(|&(peer, _)| {
-                let last = previous.and_then(|last| last.sole_unreachable_peer);
-                last.filter(|(last_peer, _)| *last_peer == peer).unwrap_or((peer, now))
-            });
-        let observation =
-            Observation { links, sole_unreachable_peer, load, received_at: now, up_since };
-        self.servers.insert(store, observation);
-        if load.operations_per_second > self.config.max_idle_operations_per_second {
+        if report.own_report.load.operations_per_second > MAX_IDLE_OPERATIONS_PER_SECOND {
             self.last_operation_at = now;
         }
-        for &outage in &report.outages {
-            if !matches!(outage, OutageReport::Unreachable { store, .. } if !self.is_continuously_up(store, now))
-            {
-                self.outages.record_report(outage, now);
+        self.evidence.record_server_report(&self.config, store, report, now);
+    }
+
+    /// Applies the rule for widespread silence. It must precede every use of a silence.
+    pub fn take_censuses(&mut self, state: &ControlState, now: Uptime) {
+        let lease = get_lease(state).unwrap_or_default();
+        self.evidence.take_censuses(&self.config, state, lease, now);
+    }
+
+    /// Decides which machines are blamed.
+    pub fn update_verdicts(&mut self, state: &ControlState, leader_store: StoreId, now: Uptime) {
+        let Some(lease) = get_lease(state) else { return };
+        self.lift_penalties_of_failed_jobs(state);
+        self.evidence.drop_expired_rows(state, lease, now);
+        let topology = self.build_topology(state, now);
+        self.bad_links = links::find_bad_links(
+            &self.config,
+            &self.evidence,
+            state,
+            &topology,
+            leader_store,
+            now,
+        );
+        let links = Vec::from_iter(self.bad_links.keys().copied());
+        let cover =
+            cover::choose_cover(&topology, &links, |machine| self.verdicts.contains_key(&machine));
+        self.confirm_cover(&cover, lease, now);
+        let servers =
+            self.verdicts.iter().filter_map(|(machine, row)| Some((machine.get_store()?, row)));
+        let (blamed, others): (Vec<_>, Vec<_>) = servers.partition(|(_, row)| row.is_blamed);
+        self.evicted_servers =
+            blamed.into_iter().map(|(store, _)| Machine::Server(store)).collect();
+        for (store, _) in others.into_iter().filter(|(_, row)| row.penalty.is_active(now)) {
+            if topology.can_avoid_server(store, &self.evicted_servers) {
+                self.evicted_servers.insert(Machine::Server(store));
             }
         }
     }
 
-    fn is_continuously_up(&self, store: StoreId, now: Uptime) -> bool {
-        self.servers.get(&store).is_some_and(|server| server.is_continuously_up(&self.config, now))
+    fn build_topology<'a>(&self, state: &'a ControlState, now: Uptime) -> Topology<'a> {
+        let stores = state.cluster().servers().keys().copied();
+        let agents =
+            state.agents().iter().filter(|(_, agent)| !agent.is_lost).map(|(&id, agent)| {
+                let has_workers = agent.count_used_slots() > 0;
+                (id, WorkerMachine { rack: &agent.descriptor.rack, has_workers })
+            });
+        let records = state.cluster().placements().values();
+        Topology {
+            servers: stores
+                .filter(|store| {
+                    self.is_up(*store, now) && self.evidence.server_reports.contains_key(store)
+                })
+                .collect(),
+            agents: agents.collect(),
+            shards: records.map(|record| record.stores().collect()).collect(),
+        }
     }
 
-    pub fn update_evictions(&mut self, cluster: &Cluster, now: Uptime) {
-        self.servers.retain(|store, server| {
-            now - server.received_at < HEARTBEAT_TIMEOUT && cluster.servers().contains_key(store)
+    fn confirm_cover(&mut self, cover: &BTreeSet<Machine>, lease: Duration, now: Uptime) {
+        let elapsed = now - std::mem::replace(&mut self.decided_at, now);
+        let mut faults = BTreeMap::new();
+        for (&(source, store), &fault) in &self.bad_links {
+            for end in
+                [source, Machine::Server(store)].into_iter().filter(|end| cover.contains(end))
+            {
+                faults.entry(end).and_modify(|worst| *worst = fault.max(*worst)).or_insert(fault);
+                self.verdicts.entry(end).or_default();
+            }
+        }
+        let config = &self.config;
+        self.verdicts.retain(|&machine, verdict| {
+            let Some(&fault) = faults.get(&machine) else {
+                verdict.suspicion = verdict.suspicion.saturating_sub(elapsed);
+                verdict.confirmed_at.take_if(|_| verdict.suspicion.is_zero());
+                verdict.is_blamed = false;
+                return !verdict.suspicion.is_zero()
+                    || !verdict.penalty.get_duration(now).is_zero();
+            };
+            let (confirmation_time, penalty) = match machine {
+                Machine::Server(_) => (config.confirmation_time, &config.server_penalty),
+                _ => (config.confirmation_time.max(lease / 2), &config.agent_penalty),
+            };
+            verdict.suspicion = confirmation_time.min(verdict.suspicion + elapsed);
+            if verdict.suspicion == confirmation_time && verdict.confirmed_at.is_none() {
+                tracing::warn!(?machine, ?fault, "blaming a machine for its links");
+                verdict.confirmed_at = Some(now);
+            }
+            if verdict.confirmed_at.is_some() {
+                (verdict.is_blamed, verdict.fault) = (true, Some(fault));
+                verdict.failure = None;
+                verdict.penalty.record_fault(penalty, now);
+            }
+            true
         });
-        self.outages.drop_expired_reports(&self.config, now);
-        self.outages.drop_reports_about(|store| !self.servers.contains_key(&store));
-        let faults = faults::find_faults(&self.config, &self.servers, &self.outages, now);
-        self.evictions.cancel_evictions(|store, _| !self.servers.contains_key(&store));
-        let server_count = faults::list_running_servers(&self.servers).len();
-        self.evictions.apply_faults(&self.config, &faults, server_count, now);
     }
 
-    pub fn get_eviction(&self, store: StoreId) -> Option<Eviction> {
-        self.evictions.get_eviction(store)
+    pub fn is_up(&self, store: StoreId, now: Uptime) -> bool {
+        self.evidence.servers.is_heard_within(store, self.config.server_timeout, now)
+    }
+
+    /// Returns for how long `store` has been silent while most servers were not.
+    pub fn measure_server_silence(&self, store: StoreId, now: Uptime) -> Duration {
+        self.measure_total_silence(store, now)
+            .min(self.evidence.servers.measure_own_silence(store, now))
+    }
+
+    /// While servers keep arriving, the cluster is starting, and one that was never heard is presumed
+    /// to be on its way.
+    fn measure_total_silence(&self, store: StoreId, now: Uptime) -> Duration {
+        let silence = self.evidence.servers.get_silence(store, now);
+        silence.unwrap_or(now - self.evidence.last_server_arrival)
+    }
+
+    pub fn list_silent_stores(&self, cluster: &Cluster, now: Uptime) -> Vec<StoreId> {
+        let is_silent =
+            |store: &StoreId| self.measure_total_silence(*store, now) >= self.config.server_timeout;
+        cluster.servers().keys().copied().filter(is_silent).collect()
+    }
+
+    /// Returns why `store` should lead no shard.
+    pub fn get_eviction(&self, store: StoreId) -> Option<EvictionCause> {
+        let verdict = &self.verdicts[self.evicted_servers.get(&Machine::Server(store))?];
+        let is_slow = verdict.fault == Some(LinkFault::Slow);
+        Some(if is_slow { EvictionCause::Slow } else { EvictionCause::Unreachable })
+    }
+
+    /// Iterates over the blamed agents, each with the time at which it was confirmed.
+    pub fn iter_blamed_agents(&self) -> impl Iterator<Item = (AgentId, Uptime)> {
+        self.verdicts.iter().filter_map(|(machine, verdict)| match machine {
+            Machine::Agent(agent) if verdict.is_blamed => Some((*agent, verdict.confirmed_at?)),
+            _ => None,
+        })
+    }
+
+    pub fn is_agent_blamed(&self, agent: AgentId) -> bool {
+        self.verdicts.get(&Machine::Agent(agent)).is_some_and(|verdict| verdict.is_blamed)
+    }
+
+    pub fn get_agent_penalty(&self, agent: AgentId) -> Penalty {
+        self.verdicts.get(&Machine::Agent(agent)).map(|verdict| verdict.penalty).unwrap_or_default()
+    }
+
+    /// Records that a process of `job` has to leave `agent`.
+    pub fn record_failure(&mut self, agent: AgentId, job: JobId, description: String, now: Uptime) {
+        let verdict = self.verdicts.entry(Machine::Agent(agent)).or_default();
+        verdict.penalty.record_fault(&self.config.agent_penalty, now);
+        verdict.failure = Some((job, description));
+    }
+
+    /// Ends the penalties for the failures of failed jobs, which have proved to be their own.
+    pub fn lift_penalties_of_failed_jobs(&mut self, state: &ControlState) {
+        for verdict in self.verdicts.values_mut() {
+            if verdict
+                .failure
+                .take_if(|(job, _)| state.get_job_state(*job) == Some(JobState::Failed))
+                .is_some()
+            {
+                verdict.penalty = Penalty::default();
+            }
+        }
+    }
+
+    /// Forgets the faults of `agent`, which an operator has repaired.
+    pub fn forget_agent(&mut self, agent: AgentId) {
+        self.verdicts.remove(&Machine::Agent(agent));
+    }
+
+    pub fn can_reach_server(&self, source: Machine, store: StoreId) -> bool {
+        self.bad_links.get(&(source, store)) != Some(&LinkFault::Unreachable)
+    }
+
+    /// Returns whether `agent` sends heartbeats, and is not blamed.
+    pub fn is_agent_usable(&self, agent: AgentId, now: Uptime) -> bool {
+        let observed_at = self.evidence.machines_observed_at.unwrap_or(now);
+        self.evidence.agents.is_heard_within(agent, self.config.heartbeat_timeout, observed_at)
+            && !self.is_agent_blamed(agent)
+    }
+
+    /// Returns whether the machine of `agent` has sent a heartbeat within `timeout` beyond the usual one.
+    /// `None` is no verdict: there is no evidence yet, or the machine fell silent together with most.
+    /// The first ones to return from such an outage must not take the processes of the others.
+    pub fn is_machine_heard(&self, agent: AgentId, timeout: Duration, now: Uptime) -> Option<bool> {
+        let (machines, config) = (&self.evidence.machines, &self.config);
+        let observed_at = self.evidence.get_observation_time(config, now)?;
+        let is_heard =
+            machines.is_heard_within(agent, config.heartbeat_timeout + timeout, observed_at);
+        (is_heard || !machines.is_excused(agent, observed_at)).then_some(is_heard)
     }
 
     pub fn get_idle_time(&self, now: Uptime) -> Duration {
         now - self.last_operation_at
     }
-
-    /// See [`Outages::list_isolated_holders`].
-    pub fn list_isolated_holders(&self) -> Vec<LeaseHolder> {
-        self.outages.list_isolated_holders(&self.config, self.servers.len())
-    }
-
-    /// Returns for how long `reporter` has failed to reach `store`.
-    pub fn get_outage_duration(&self, reporter: LeaseHolder, store: StoreId) -> Duration {
-        self.outages.get_duration(OutageReport::Unreachable { reporter: Some(reporter), store })
-    }
-
-    pub fn list_broken_links(&self, state: &ControlState) -> Vec<BrokenLink> {
-        let mut links: BTreeSet<_> = self
-            .outages
-            .iter_reports()
-            .filter_map(|report| describe_outage(state, report))
-            .collect();
-        for (store, server) in state.cluster().servers() {
-            let probed = self.servers.get(store).into_iter().flat_map(|own| &own.links);
-            let broken = probed.filter(|(_, quality)| *quality == LinkQuality::Unreachable);
-            links.extend(broken.map(|&(target, _)| BrokenLink {
-                target: Some(target),
-                source: server.descriptor.name.clone(),
-            }));
-        }
-        links.into_iter().collect()
-    }
-}
-
-/// Returns `None` if the sender of `report` no longer exists.
-fn describe_outage(state: &ControlState, report: OutageReport) -> Option<BrokenLink> {
-    let get_agent_name = |agent| Some(state.agents().get(&agent)?.descriptor.name.clone());
-    let (reporter, store) = match report {
-        OutageReport::IsolatedWorker(agent) => {
-            return Some(BrokenLink {
-                target: None,
-                source: format!("workers of {}", get_agent_name(agent)?),
-            });
-        }
-        OutageReport::Unreachable { reporter, store } => (reporter, store),
-    };
-    let agent = match reporter {
-        Some(LeaseHolder::Agent(agent)) => Some(agent),
-        Some(LeaseHolder::Process(process, _)) => state.get_process(process)?.agent(),
-        None => None,
-    };
-    let source =
-        agent.map_or_else(|| Some("a client without an agent".to_owned()), get_agent_name)?;
-    Some(BrokenLink { target: Some(store), source })
 }

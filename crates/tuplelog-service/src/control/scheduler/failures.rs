@@ -1,15 +1,18 @@
-//! Tells the faults of machines from those of programs: a failure is charged to its agent until it
-//! has repeated on others.
+//! Tells the faults of machines from those of programs. A process restarts in place once, and then
+//! tries other agents. Its job fails when the failure has repeated on them, or when no slot is free
+//! and the job does nothing that could free one.
 
 use std::collections::BTreeSet;
 
-use tuplelog_protocol::ids::{AgentId, ProcessId};
+use tuplelog_protocol::ids::{AgentId, JobId, ProcessId};
 use tuplelog_protocol::job::{ExitCause, ExitReport};
 use tuplelog_state::control::{
     ControlCommand, ControlState, FailureAction, FailureCount, FailureHistory,
 };
 
 use super::SchedulerConfig;
+use crate::control::ControlService;
+use crate::control::leases::get_lease;
 
 /// Returns the agents that may be the cause of the failures in `history`.
 pub(super) fn list_suspects(
@@ -21,25 +24,126 @@ pub(super) fn list_suspects(
     history.counts.iter().filter(|(_, count)| is_suspect(count)).map(|(agent, _)| *agent).collect()
 }
 
-pub(super) fn judge_exit(
-    config: &SchedulerConfig,
-    state: &ControlState,
-    report: &ExitReport,
-) -> FailureAction {
-    let agent = state.get_assigned_agent(report.process, report.epoch);
-    let Some((agent, history)) = agent.zip(state.predict_failure_history(report)) else {
-        return FailureAction::Restart;
-    };
-    // The worker may have made progress, which only the frontier of the next one can show.
-    let is_provisional = !matches!(report.cause, ExitCause::MachineFault(_))
-        && (state.get_failure_history(report.process))
-            .is_some_and(|earlier| earlier.counts.get(&agent) == history.counts.get(&agent));
-    let action = choose_action(config, state, agent, &history);
-    if is_provisional && !is_move_after_kills(&action, &history) {
-        return FailureAction::Restart;
+impl ControlService {
+    pub(super) fn choose_exit_action(
+        &mut self,
+        state: &ControlState,
+        report: &ExitReport,
+    ) -> FailureAction {
+        let agent = state.get_assigned_agent(report.process, report.epoch);
+        let Some((agent, history)) = agent.zip(state.predict_failure_history(report)) else {
+            return FailureAction::Restart;
+        };
+        // The worker may have made progress, which only the frontier of the next one can show.
+        let is_provisional = !matches!(report.cause, ExitCause::MachineFault(_))
+            && (state.get_failure_history(report.process))
+                .is_some_and(|earlier| earlier.counts.get(&agent) == history.counts.get(&agent));
+        let action = self.choose_action(state, report.process, agent, &history);
+        if is_provisional && !is_move_after_kills(&action, &history) {
+            return FailureAction::Restart;
+        }
+        self.penalize_agent(agent, history.job, &action);
+        action
     }
-    log_quarantine(state, agent, &action);
-    action
+
+    /// Acts on the failure that the frontier of a restarted process has just settled.
+    pub(super) fn classify_frontier(
+        &mut self,
+        state: &ControlState,
+        id: ProcessId,
+    ) -> Option<ControlCommand> {
+        let process = state.get_process(id)?;
+        let history = state.get_failure_history(id)?;
+        // The worker has started, so a fault that kept it from starting is over.
+        if matches!(history.last_cause, ExitCause::MachineFault(_) | ExitCause::LaunchFailed(_)) {
+            return None;
+        }
+        let agent = process.get_restarting_agent()?;
+        let action = self.choose_action(state, id, agent, &history);
+        if action == FailureAction::Restart || is_move_after_kills(&action, &history) {
+            return None;
+        }
+        self.penalize_agent(agent, history.job, &action);
+        Some(ControlCommand::HandleFailures { process: id, epoch: process.epoch(), action })
+    }
+
+    fn penalize_agent(&mut self, agent: AgentId, job: JobId, action: &FailureAction) {
+        if let FailureAction::Move(reason) = action {
+            tracing::warn!(%agent, ?reason, "moving a process off its agent");
+            self.health.record_failure(agent, job, reason.clone(), self.clock.now());
+        }
+    }
+
+    fn choose_action(
+        &self,
+        state: &ControlState,
+        id: ProcessId,
+        agent: AgentId,
+        history: &FailureHistory<'_>,
+    ) -> FailureAction {
+        let (config, health, now) = (&self.scheduler.config, &self.health, self.clock.now());
+        let mut suspects = list_suspects(config, history);
+        // A blocked process collects kills on every agent. They do not show that a crash would repeat there.
+        if !history.last_cause.is_external() {
+            suspects.retain(|id| *id == agent || history.counts[id].crash_count > 0);
+        }
+        let is_at_limit = suspects.contains(&agent) && has_reached_limit(history, agent);
+        let is_repeated = suspects.contains(&agent) && {
+            let FailureCount { crash_count, kill_count } = history.counts[&agent];
+            suspects.len() > 1 || crash_count > 1 || kill_count >= config.move_kill_count
+        };
+        if !is_at_limit && !is_repeated && !matches!(history.last_cause, ExitCause::MachineFault(_))
+        {
+            return FailureAction::Restart;
+        }
+        let failing_agents = is_at_limit.then(|| self.find_stall(state, history.job, id)).flatten();
+        let is_stalled = failing_agents.is_some();
+        // A failure on an agent with a penalty proves little, so those are tried last.
+        let may_try_any = failing_agents.is_some_and(|all| all.len() < config.max_suspect_count);
+        let mut untried_agents = (state.agents().iter())
+            .filter(|(id, _)| **id != agent && !suspects.contains(id))
+            .filter(|_| suspects.len() < config.max_suspect_count);
+        let has_slot = untried_agents.clone().any(|(&id, other)| {
+            other.has_free_slot()
+                && !health.is_agent_blamed(id)
+                && (may_try_any || !health.get_agent_penalty(id).is_active(now))
+        });
+        let may_get_slot = untried_agents.any(|(&id, other)| match other.is_lost {
+            true => health.evidence.agents.measure_silence(id, now) < config.agent_return_timeout,
+            false => other.is_usable() && !is_stalled,
+        });
+        if has_slot {
+            let FailureHistory { name, job, last_cause, .. } = history;
+            FailureAction::Move(format!("{name} of job {job} failed there: {last_cause}"))
+        } else if is_at_limit && !may_get_slot {
+            FailureAction::FlushAndFailJob(config.failure_flush_timeout)
+        } else {
+            FailureAction::Restart
+        }
+    }
+
+    /// If every worker of `job` but that of `failing_id` is at its failure limit, or has been blocked in
+    /// a call for the lease, returns the agents of the former.
+    fn find_stall(
+        &self,
+        state: &ControlState,
+        job: JobId,
+        failing_id: ProcessId,
+    ) -> Option<BTreeSet<AgentId>> {
+        let is_at_limit = |history: FailureHistory<'_>| {
+            let crash_count: u64 = history.counts.values().map(|count| count.crash_count).sum();
+            crash_count >= history.max_failure_count.into()
+        };
+        let mut failing_agents = BTreeSet::new();
+        for id in state.assigned_processes(job).filter(|id| *id != failing_id) {
+            if state.get_failure_history(id).is_some_and(is_at_limit) {
+                failing_agents.extend(state.get_process(id)?.agent());
+            } else if self.progress.get_blocked_time(state, id) < get_lease(state)? {
+                return None;
+            }
+        }
+        Some(failing_agents)
+    }
 }
 
 /// Kills from outside may be days apart, and the worker that follows them may be healthy. So they
@@ -48,83 +152,13 @@ fn is_move_after_kills(action: &FailureAction, history: &FailureHistory<'_>) -> 
     matches!(action, FailureAction::Move(_)) && history.last_cause.is_external()
 }
 
-fn log_quarantine(state: &ControlState, agent: AgentId, action: &FailureAction) {
-    if let FailureAction::Move(reason) = action {
-        tracing::warn!(agent = ?state.agents()[&agent].descriptor.name, ?reason, "quarantining an agent");
-    }
-}
-
-/// Judges the failure that the frontier of a restarted process has just settled.
-pub(super) fn judge_frontier(
-    config: &SchedulerConfig,
-    state: &ControlState,
-    id: ProcessId,
-) -> Option<ControlCommand> {
-    let process = state.get_process(id)?;
-    let history = state.get_failure_history(id)?;
-    // The worker has started, so a fault that kept it from starting is over.
-    if matches!(history.last_cause, ExitCause::MachineFault(_) | ExitCause::LaunchFailed(_)) {
-        return None;
-    }
-    let agent = process.get_restarting_agent()?;
-    let action = choose_action(config, state, agent, &history);
-    if action == FailureAction::Restart || is_move_after_kills(&action, &history) {
-        return None;
-    }
-    log_quarantine(state, agent, &action);
-    Some(ControlCommand::HandleFailures { process: id, epoch: process.epoch(), action })
-}
-
-fn choose_action(
-    config: &SchedulerConfig,
-    state: &ControlState,
-    agent: AgentId,
-    history: &FailureHistory<'_>,
-) -> FailureAction {
-    let mut suspects = list_suspects(config, history);
-    // A blocked process collects kills on every agent. They do not show that a crash would repeat there.
-    if !history.last_cause.is_external() {
-        suspects.retain(|id| *id == agent || history.counts[id].crash_count > 0);
-    }
-    let is_machine_fault = matches!(history.last_cause, ExitCause::MachineFault(_));
-    if !suspects.contains(&agent) && !is_machine_fault {
-        return FailureAction::Restart;
-    }
-    let is_at_limit = suspects.contains(&agent)
-        && sum_failures(history, agent).has_reached(history.max_failure_count);
-    let mut alternatives = (state.agents().iter())
-        .filter(|&(id, other)| *id != agent && other.is_usable() && !suspects.contains(id))
-        .map(|(_, other)| other)
-        .peekable();
-    if suspects.len() >= config.max_suspect_count || alternatives.peek().is_none() {
-        return if is_at_limit {
-            FailureAction::FlushAndFailJob(config.failure_flush_timeout)
-        } else {
-            FailureAction::Restart
-        };
-    }
-    let is_move_due = is_machine_fault || suspects.len() > 1 || {
-        let FailureCount { crash_count, kill_count } = history.counts[&agent];
-        crash_count >= config.move_crash_count || kill_count >= config.move_kill_count
-    };
-    // Below the limit, another start on this agent is better than a wait for a slot.
-    if is_at_limit
-        || (is_move_due
-            && alternatives
-                .any(|other| other.has_free_slot() && !other.is_quarantined_for(history.job)))
-    {
-        let reason =
-            format!("{} of job {} failed there: {}", history.name, history.job, history.last_cause);
-        return FailureAction::Move(reason);
-    }
-    FailureAction::Restart
-}
-
 /// Each agent but `agent` adds at most one crash, so that a broken machine cannot use up the limit.
-fn sum_failures(history: &FailureHistory<'_>, agent: AgentId) -> FailureCount {
-    history.counts.iter().fold(FailureCount::default(), |sum, (id, count)| FailureCount {
-        crash_count: sum.crash_count
-            + if *id == agent { count.crash_count } else { count.crash_count.min(1) },
-        kill_count: sum.kill_count + count.kill_count,
-    })
+fn has_reached_limit(history: &FailureHistory<'_>, agent: AgentId) -> bool {
+    let sum =
+        history.counts.iter().fold(FailureCount::default(), |sum, (id, count)| FailureCount {
+            crash_count: sum.crash_count
+                + if *id == agent { count.crash_count } else { count.crash_count.min(1) },
+            kill_count: sum.kill_count + count.kill_count,
+        });
+    sum.has_reached(history.max_failure_count)
 }

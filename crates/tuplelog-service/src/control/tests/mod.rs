@@ -1,6 +1,7 @@
 //! Tests of the control service, in virtual time, on a replica that commits at once.
 
 mod flushes;
+mod health;
 mod holders;
 mod leases;
 mod requests;
@@ -89,6 +90,9 @@ struct Harness {
     failed_replicas: BTreeMap<StoreId, Vec<(ShardId, ReplicaId)>>,
     /// They renew every 2 s, each at its own offset.
     live_holders: BTreeSet<LeaseHolder>,
+    /// Whether the agents among them report the links of `network`, every 500 ms.
+    has_network: bool,
+    network: health::Network,
 }
 
 fn build_agent(id: u64) -> AgentDescriptor {
@@ -143,6 +147,8 @@ impl Harness {
             live_servers: BTreeMap::new(),
             failed_replicas: BTreeMap::new(),
             live_holders: BTreeSet::new(),
+            has_network: false,
+            network: health::Network::default(),
         }
     }
 
@@ -256,11 +262,11 @@ impl Harness {
         ServerHeartbeat {
             replicas: replicas.collect(),
             failed_replicas: self.failed_replicas.get(&server.store).cloned().unwrap_or_default(),
+            health: self.build_health_report(server.store),
             server,
             settings: self.settings.clone(),
             map_version: MapVersion(u64::MAX),
             renewals: Vec::new(),
-            health: Default::default(),
             copied_bytes: 0,
             disk_used_bytes: 0,
             disk_capacity_bytes: 1 << 40,

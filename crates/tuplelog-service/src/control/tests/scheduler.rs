@@ -1,10 +1,10 @@
+use tuplelog_protocol::cluster::WorkerActivity;
 use tuplelog_protocol::control::{AgentChange, JobChange, RecoveryProgress};
 use tuplelog_protocol::ids::{ProcessId, Sequence};
 use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState};
 use tuplelog_protocol::job::{ExitCause, ExitReport, JobState};
 
 use super::*;
-use crate::control::evacuation::{plan_evacuations, plan_retirement};
 
 const CRASH: ExitCause = ExitCause::Code(1);
 const SUCCESS: ExitCause = ExitCause::Code(0);
@@ -202,8 +202,11 @@ fn failures_without_recovery_reports_also_fail_job() {
 fn job_finishes_although_half_of_its_agents_are_broken() {
     for cause in [CRASH, build_machine_fault(), ExitCause::Signal(9)] {
         let mut harness = start_job(40, 1000);
-        let exits = harness.run_workers(|agent| (agent % 2 == 0).then(|| cause.clone()));
-        assert!(exits.len() >= 160);
+        for _ in 0..200 {
+            let workers = harness.list_workers().into_iter().filter(|(agent, _)| agent % 2 == 0);
+            workers.for_each(|(_, worker)| harness.exit_worker(&worker, cause.clone()));
+        }
+        assert_eq!(harness.get_job().state, JobState::Running, "{cause}");
         harness.run_workers(|agent| Some(if agent % 2 == 0 { cause.clone() } else { SUCCESS }));
         assert_eq!(harness.get_job().state, JobState::Finished, "{cause}");
         assert!(harness.list_quarantined_agents().into_iter().eq((0..40).step_by(2)));
@@ -220,9 +223,7 @@ fn broken_program_fails_job_after_few_starts_and_leaves_no_quarantine() {
             let start_count = harness.run_workers(|_| Some(cause.clone())).len();
             assert!(start_count <= max_start_count, "{start_count} starts on {agent_count} agents");
             assert_eq!(harness.get_job().state, JobState::Failed);
-            assert!(
-                harness.leader.state.agents().values().all(|agent| agent.quarantine_count == 0)
-            );
+            assert_eq!(harness.list_quarantined_agents(), []);
         }
     }
 }
@@ -254,23 +255,69 @@ fn fault_of_every_machine_does_not_fail_job_that_has_run() {
 }
 
 #[test]
-fn quarantine_doubles_while_agent_fails_and_is_forgotten_afterward() {
-    let mut harness = start_job(2, 16);
-    for seconds in [30.0, 60.0, 120.0] {
-        harness.run_workers(|agent| (agent == 0).then_some(CRASH));
-        harness.run_for_seconds(seconds - 0.5);
-        assert_eq!(
-            (harness.count_assignments(), harness.list_quarantined_agents()),
-            (vec![0, 9], vec![0])
-        );
-        harness.run_for_seconds(1.0);
-        assert_eq!(
-            (harness.count_assignments(), harness.list_quarantined_agents()),
-            (vec![7, 9], vec![])
-        );
+fn penalty_ranks_an_agent_last_and_keeps_no_process_from_its_slots() {
+    let mut harness = Harness::start_with_network(5, 9, 72);
+    harness.break_links(0, 0..3);
+    harness.run_for_seconds(20.0);
+    assert_eq!(harness.count_assignments(), [0, 9, 9, 9, 9, 9, 9, 9, 9]);
+    harness.heal_network();
+    harness.live_holders.remove(&LeaseHolder::Agent(AgentId(1)));
+    harness.run_for_seconds(10.6);
+    assert_eq!((harness.count_assignments()[0], harness.list_quarantined_agents()), (9, vec![0]));
+    harness.run_for_seconds(20.0);
+    assert_eq!(harness.list_quarantined_agents(), []);
+}
+
+#[test]
+fn failing_process_without_a_free_slot_fails_its_job_once_the_others_are_blocked() {
+    let mut harness = Harness::start(1);
+    for id in 0..2 {
+        harness.register_agent(AgentDescriptor {
+            slot_count: 1,
+            spare_slot_count: 0,
+            ..build_agent(id)
+        });
     }
-    harness.run_for_seconds(3601.0);
-    assert_eq!(harness.leader.state.agents()[&AgentId(0)].quarantine_count, 0);
+    harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(2) });
+    let survivor = harness.list_assignments(1).remove(0);
+    let opened = harness.open_process(&survivor.name, Some(survivor.epoch));
+    for (blocked_seconds, expected_state) in [(9, JobState::Running), (10, JobState::Suspending)] {
+        let (location, time_since_call) = Default::default();
+        let time_in_call = Duration::from_secs(blocked_seconds);
+        let activity = Some(WorkerActivity { location, time_since_call, time_in_call });
+        let renewals = vec![(LeaseHolder::Process(opened.process, opened.incarnation), activity)];
+        let heartbeat = harness.build_heartbeat(harness.live_servers[&StoreId(0)].clone());
+        harness.call_control(ControlRequest::ServerHeartbeat(ServerHeartbeat {
+            renewals,
+            ..heartbeat
+        }));
+        for _ in 0..20 {
+            harness
+                .list_assignments(0)
+                .iter()
+                .for_each(|worker| harness.exit_worker(worker, CRASH));
+        }
+        assert_eq!(harness.get_job().state, expected_state);
+    }
+}
+
+#[test]
+fn job_does_not_fail_on_its_only_usable_agent_while_another_may_return() {
+    for (absence_seconds, expected_state) in [(100.0, JobState::Running), (125.0, JobState::Failed)]
+    {
+        let mut harness = start_job(2, 1);
+        harness.live_holders.remove(&LeaseHolder::Agent(AgentId(1)));
+        harness.run_for_seconds(absence_seconds);
+        for _ in 0..20 {
+            harness
+                .list_assignments(0)
+                .iter()
+                .for_each(|worker| harness.exit_worker(worker, CRASH));
+        }
+        harness.start_agent(1);
+        harness.run_workers(|agent| (agent == 0).then_some(CRASH));
+        assert_eq!(harness.get_job().state, expected_state);
+    }
 }
 
 #[test]
@@ -288,61 +335,27 @@ fn draining_agent_keeps_the_processes_that_have_no_other_slot() {
 }
 
 #[test]
-fn evacuation_moves_only_the_named_processes_and_counts_no_failure() {
-    let mut harness = start_job(2, 4);
-    let process = harness.list_assignments(0)[0].process;
-    ControlService::evacuate_processes(
-        &mut harness.leader,
-        AgentId(0),
-        [process],
-        "cut off".into(),
-    );
-    harness.commit_proposals();
-    assert_eq!(
-        (harness.count_assignments(), harness.list_quarantined_agents()),
-        (vec![1, 3], vec![0])
-    );
-    assert!(harness.leader.state.get_failure_history(process).is_none());
-}
-
-#[test]
-fn isolation_report_does_not_follow_a_process_to_its_next_agent() {
-    let mut harness = start_job(3, 1);
-    let worker = harness.recover_worker(None);
-    let reporter = LeaseHolder::Process(worker.process, worker.incarnation.next());
-    let plan_moves =
-        |harness: &Harness| plan_evacuations(&harness.leader.state, vec![reporter], |_| false);
-    let (agent, processes) = plan_moves(&harness).pop_first().unwrap();
-    ControlService::evacuate_processes(&mut harness.leader, agent, processes, "cut off".into());
-    harness.commit_proposals();
-    assert_ne!(harness.list_workers()[0].0, agent.0);
-    assert!(plan_moves(&harness).is_empty());
-}
-
-#[test]
-fn evacuated_process_prefers_an_agent_on_which_it_has_failed() {
-    let mut harness = start_job(2, 1);
+fn process_leaves_a_blamed_agent_even_for_one_on_which_it_has_failed() {
+    let mut harness = Harness::start_with_network(3, 2, 1);
     let (first_agent, worker) = harness.list_workers().remove(0);
     harness.exit_worker(&worker, build_machine_fault());
-    harness.run_for_seconds(31.0);
-    let agent = AgentId(harness.list_workers()[0].0);
-    assert_ne!(agent.0, first_agent);
-    let reason = "cut off".to_owned();
-    ControlService::evacuate_processes(&mut harness.leader, agent, [worker.process], reason);
-    harness.commit_proposals();
+    let (second_agent, _) = harness.list_workers()[0];
+    assert_ne!(second_agent, first_agent);
+    harness.break_links(second_agent, 0..3);
+    harness.run_for_seconds(6.0);
     assert_eq!(harness.list_workers()[0].0, first_agent);
 }
 
 #[test]
-fn retirement_ends_only_the_finished_processes_of_an_agent() {
-    let mut harness = start_job(1, 2);
+fn agent_that_cannot_reach_the_leader_loses_only_its_finished_processes() {
+    let mut harness = Harness::start_with_network(3, 1, 2);
     let Assignment { process, incarnation, .. } = harness.recover_worker(None);
-    assert_eq!(plan_retirement(&harness.leader.state, AgentId(0)), None);
     harness.call(ControlRequest::Finish { process, incarnation: incarnation.next() }).unwrap();
     let survivor = harness.list_workers().remove(1);
-    let expiry = plan_retirement(&harness.leader.state, AgentId(0)).unwrap();
-    harness.leader.propose(ControlCommand::ExpireLeases(expiry), None);
-    harness.run_for_seconds(1.0);
+    harness.break_links(0, 0..2);
+    harness.run_for_seconds(24.0);
+    assert_eq!(harness.list_workers().len(), 2);
+    harness.run_for_seconds(2.0);
     assert_eq!(harness.list_workers(), [survivor]);
     assert!(harness.get_status().agents[0].is_up);
 }

@@ -133,7 +133,7 @@ fn only_a_server_without_heartbeats_is_reported_as_silent() {
     let mut harness = Harness::start(4);
     let list_silent_stores = |harness: &Harness| {
         let (cluster, now) = (harness.leader.state.cluster(), harness.service.clock.now());
-        harness.service.servers.list_silent_stores(cluster, now)
+        harness.service.health.list_silent_stores(cluster, now)
     };
     harness.live_servers.remove(&StoreId(3));
     harness.run_for_seconds(4.0);

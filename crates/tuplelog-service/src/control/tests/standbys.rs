@@ -5,9 +5,13 @@ use super::*;
 
 /// Returns a cluster whose agents each run `process_count` open processes of a job with standbys.
 fn start_job(agent_count: u64, process_count: u32) -> Harness {
+    start_job_with(agent_count, build_job(process_count * agent_count as u32))
+}
+
+fn start_job_with(agent_count: u64, spec: JobSpec) -> Harness {
     let mut harness = Harness::start(3);
     (0..agent_count).for_each(|agent| harness.start_agent(agent));
-    let spec = JobSpec { uses_standbys: true, ..build_job(process_count * agent_count as u32) };
+    let spec = JobSpec { uses_standbys: true, ..spec };
     harness.call_control(ControlRequest::SubmitJob { token: 1, spec });
     for agent in 0..agent_count {
         for assignment in harness.list_assignments(agent) {
@@ -35,13 +39,16 @@ impl Harness {
         self.live_holders.extend(self.list_senders(agent));
     }
 
-    /// A sender leaves the reports at once, where a server would list it for another second.
+    fn report_liveness(&mut self, senders: Vec<LeaseHolder>, age: Duration, is_complete: bool) {
+        let senders = senders.into_iter().map(|sender| (sender, age)).collect();
+        self.call(ControlRequest::ReportLiveness(LivenessReport { senders, is_complete })).unwrap();
+    }
+
+    /// The live senders are reported with an age of 900 ms, so one that stops is silent at the next tick.
     fn run_with_reports(&mut self, seconds: f64) {
         for _ in 0..(seconds * 10.0).round() as u64 {
             let senders = self.live_holders.iter().copied().collect();
-            let report =
-                LivenessReport { store: StoreId(0), number: 0, senders, is_complete: true };
-            self.call(ControlRequest::ReportLiveness(report)).unwrap();
+            self.report_liveness(senders, Duration::from_millis(900), true);
             self.run_for_seconds(0.1);
         }
     }
@@ -75,13 +82,7 @@ fn machine_gets_no_standby_while_any_server_hears_any_part_of_it() {
     let mut harness = start_job(3, 2);
     harness.disconnect_machine(0);
     for sender in harness.list_senders(0) {
-        let report = LivenessReport {
-            store: StoreId(1),
-            number: 0,
-            senders: vec![sender],
-            is_complete: false,
-        };
-        harness.call(ControlRequest::ReportLiveness(report)).unwrap();
+        harness.report_liveness(vec![sender], Duration::ZERO, false);
         harness.run_with_reports(0.8);
         assert_eq!(harness.list_standbys(), []);
     }
@@ -92,10 +93,12 @@ fn machine_gets_no_standby_while_any_server_hears_any_part_of_it() {
 #[test]
 fn delayed_report_causes_no_suspicion() {
     let mut harness = start_job(3, 2);
-    for number in [2, 1] {
-        let senders = harness.live_holders.iter().copied().collect();
-        let report = LivenessReport { store: StoreId(0), number, senders, is_complete: true };
-        harness.call(ControlRequest::ReportLiveness(report)).unwrap();
+    for _ in 0..2 {
+        harness.report_liveness(
+            harness.live_holders.iter().copied().collect(),
+            Duration::ZERO,
+            true,
+        );
         harness.disconnect_machine(0);
     }
     harness.run_for_seconds(0.5);
@@ -129,29 +132,40 @@ fn standby_ends_when_the_original_is_heard_and_a_flapping_machine_backs_off() {
         tick_count.unwrap()
     };
     assert_eq!([(); 4].map(|()| count_ticks_until_standby(&mut harness)), [0, 5, 10, 20]);
-    harness.run_with_reports(300.0);
+    harness.run_with_reports(305.0);
     assert_eq!(count_ticks_until_standby(&mut harness), 0);
     assert_eq!(harness.list_assignments(0)[0].epoch, AssignmentEpoch(1));
 }
 
 #[test]
-fn lease_expiry_reassigns_a_process_only_when_its_standby_stops_renewing() {
-    let mut harness = start_job(3, 2);
+fn standby_outlasts_the_lease_until_it_exceeds_the_progress_timeout() {
+    for progress_timeout in [None, Some(Duration::from_secs(90))] {
+        let mut harness = start_job_with(3, JobSpec { progress_timeout, ..build_job(3) });
+        harness.disconnect_machine(0);
+        harness.run_with_reports(0.1);
+        let standbys = harness.list_standbys();
+        let process = standbys[0].1.process;
+
+        harness.run_with_reports(85.0);
+        assert_eq!((harness.list_assignments(0).len(), harness.list_standbys()), (1, standbys));
+        harness.run_with_reports(10.0);
+        assert_eq!(harness.list_standbys().is_empty(), progress_timeout.is_some());
+        assert_eq!(harness.list_assignments(0).is_empty(), progress_timeout.is_some());
+        assert!(harness.leader.state.get_failure_history(process).is_none());
+    }
+}
+
+#[test]
+fn standby_avoids_and_leaves_a_machine_that_misses_servers() {
+    let mut harness = start_job(5, 1);
+    harness.has_network = true;
     harness.disconnect_machine(0);
-    harness.run_with_reports(0.1);
-    let (_, standby) = harness.list_standbys().remove(0);
-    let renewal = LeaseHolder::Process(standby.process, Incarnation(2));
-    harness.live_holders.insert(renewal);
-
-    harness.run_with_reports(10.0);
-    assert_eq!(harness.list_assignments(0).len(), 1);
-    harness.run_with_reports(60.0);
-    assert_eq!(harness.list_standbys()[0].1, standby);
-
-    harness.live_holders.remove(&renewal);
-    harness.run_with_reports(5.1);
-    assert_eq!((harness.list_assignments(0), harness.list_standbys()), (vec![], vec![]));
-    assert!(harness.leader.state.get_process(standby.process).unwrap().epoch() > standby.epoch);
+    harness.run_with_reports(1.5);
+    let (first_host, _) = harness.list_standbys()[0];
+    harness.break_links(first_host, 1..3);
+    harness.run_with_reports(6.0);
+    let [(second_host, _)] = harness.list_standbys()[..] else { panic!("expected one standby") };
+    assert_ne!(second_host, first_host);
 }
 
 #[test]

@@ -65,19 +65,13 @@ fn build_command((kind, first, second, third): (u8, u64, u64, u64)) -> ControlCo
             ControlCommand::ReportRecovery { process, incarnation, progress }
         }
         17..20 => ControlCommand::HandleFailures { process, epoch, action },
-        20 => ControlCommand::AssignProcesses(vec![ProcessPlacement {
+        20..24 => ControlCommand::AssignProcesses(vec![ProcessPlacement {
             process,
             epoch,
             agent,
             assignment_bytes: 1,
+            previous_agent: Some(AgentId(third)),
         }]),
-        21 => ControlCommand::MoveProcesses(Relocation {
-            agent,
-            assignments: vec![(process, epoch)],
-            quarantine_reason: Some(name),
-        }),
-        22 => ControlCommand::ReleaseAgent { agent, quarantine_count: second as u32 },
-        23 => ControlCommand::ResetQuarantineCount(agent),
         24 => ControlCommand::ChangeAgent { agent, change: AgentChange::Drain },
         25 => ControlCommand::ChangeAgent { agent, change: AgentChange::Activate },
         26 => ControlCommand::RestartProcess { process, epoch },

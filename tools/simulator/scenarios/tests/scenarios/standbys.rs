@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tuplelog_protocol::cluster::{LeaseHolder, LivenessReport};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::ids::{AgentId, Incarnation, LogIndex, ProcessId, ShardId, StoreId};
+use tuplelog_protocol::ids::{AgentId, Incarnation, LogIndex, ProcessId, ShardId};
 use tuplelog_protocol::inspect::{ProcessFilter, ProcessState, ProcessSummary};
 use tuplelog_protocol::job::{AssignmentId, ExitCause, ExitReport, JobSpec};
 use tuplelog_scenarios::{Client, Cluster, Message, SPACE_NAME};
@@ -41,9 +41,12 @@ fn start_job() -> (Cluster, Client) {
     (cluster, original)
 }
 
+/// An agent that the next report omits has then been silent for more than 1 s.
+const HEARTBEAT_AGE: Duration = Duration::from_millis(700);
+
 fn report_heard_agents(cluster: &mut Cluster, agents: &[AgentId]) {
-    let senders = agents.iter().copied().map(LeaseHolder::Agent).collect();
-    let report = LivenessReport { store: StoreId(1), number: 0, senders, is_complete: true };
+    let senders = agents.iter().map(|&agent| (LeaseHolder::Agent(agent), HEARTBEAT_AGE)).collect();
+    let report = LivenessReport { senders, is_complete: true };
     cluster.send_request(ShardId::CONTROL, ControlRequest::ReportLiveness(report).into()).unwrap();
     cluster.advance_time(Duration::from_millis(400));
 }

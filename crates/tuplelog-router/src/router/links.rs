@@ -1,0 +1,106 @@
+//! Sends the probes of the [`LinkMonitor`](crate::links::LinkMonitor), and reports their results.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use tuplelog_protocol::codec::Payload;
+use tuplelog_protocol::health::{LinkQuality, LinkReport, REPORT_INTERVAL, Reporter};
+use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::message::{
+    Channel, ClientMessage, ClientMessageBody, RequestId, ServerRequest,
+};
+
+use super::Router;
+use crate::endpoint::Transmit;
+
+/// The request number of every probe.
+pub(super) const PROBE_NUMBER: u64 = u64::MAX;
+
+/// The reports of a client, which sends none while its links work.
+#[derive(Debug)]
+pub(super) struct FailureReports {
+    reporter: Reporter,
+    /// `None` while no link is in doubt.
+    due_at: Option<Instant>,
+    /// Reports continue until then, so that one without the fault reaches the control leader.
+    end: Option<Instant>,
+    has_isolation_signal: bool,
+}
+
+impl Router {
+    /// Probes `stores` in turn from now on, for [`Self::list_links`].
+    pub fn probe_servers(&mut self, now: Instant, stores: Vec<StoreId>) {
+        self.links.set_rotation(now, stores, &mut self.random);
+    }
+
+    /// Probes each server to which a connection fails, and reports it while it stays unreachable.
+    pub fn report_failures_as(&mut self, reporter: Reporter) {
+        self.failure_reports =
+            Some(FailureReports { reporter, due_at: None, end: None, has_isolation_signal: false });
+    }
+
+    /// Returns the state of the links that were probed recently.
+    pub fn list_links(&self, now: Instant) -> Vec<(StoreId, LinkQuality)> {
+        self.links.list_links(now)
+    }
+
+    /// Sends `report` once, to the next server in turn.
+    pub fn send_link_report(&mut self, now: Instant, reporter: Reporter, report: LinkReport) {
+        if let Some(receiver) = self.routes.choose_server(&self.detector, now) {
+            self.send_untracked(receiver, ServerRequest::ReportLinks(reporter, report));
+        }
+    }
+
+    /// After [`Self::report_failures_as`], returns `true` once per report while no server is reachable.
+    pub fn poll_isolation(&mut self) -> bool {
+        (self.failure_reports.as_mut())
+            .is_some_and(|reports| std::mem::take(&mut reports.has_isolation_signal))
+    }
+
+    pub(super) fn record_failed_connection(&mut self, now: Instant, store: StoreId) {
+        if let Some(reports) = &mut self.failure_reports {
+            reports.due_at.get_or_insert(now + REPORT_INTERVAL);
+            self.links.record_disconnect(now, store);
+        } else if self.links.has_rotation() {
+            self.links.record_disconnect(now, store);
+        }
+    }
+
+    /// The failures of a server that is down, or that names why it refuses, are no link fault.
+    pub(super) fn ignore_link(&mut self, now: Instant, store: StoreId) {
+        self.links.ignore_server(store, now + self.config.suspicion_duration);
+    }
+
+    pub(super) fn get_link_timeout(&self) -> Option<Instant> {
+        let report_at = self.failure_reports.as_ref().and_then(|reports| reports.due_at);
+        report_at.into_iter().chain(self.links.poll_timeout()).min()
+    }
+
+    pub(super) fn handle_link_timeout(&mut self, now: Instant) {
+        while let Some(store) = self.links.poll_probe(now, &mut self.random) {
+            let id = RequestId { handle: self.handle, number: PROBE_NUMBER };
+            let payload = Payload(vec![0; self.config.probes.payload_bytes].into());
+            let body = ClientMessageBody::Server(ServerRequest::Echo(payload));
+            let message = Arc::new(ClientMessage { id, body });
+            self.transmits.push_back(Transmit { store, channel: Channel::Interactive, message });
+        }
+        let Some(reports) = &mut self.failure_reports else { return };
+        if reports.due_at.take_if(|time| *time <= now).is_none() {
+            return;
+        }
+        let links = self.links.list_links(now);
+        if !links.is_empty() {
+            // The answer to an earlier report would have ended the isolation.
+            let has_reported = reports.end.replace(now + self.config.probes.window).is_some();
+            reports.has_isolation_signal |=
+                has_reported && self.detector.is_isolated(&self.config, now);
+        }
+        reports.end.take_if(|end| *end <= now);
+        if reports.end.is_some() || self.links.poll_timeout().is_some() {
+            reports.due_at = Some(now + REPORT_INTERVAL);
+        }
+        if let Some(reporter) = reports.end.map(|_| reports.reporter) {
+            self.send_link_report(now, reporter, LinkReport { links, ..LinkReport::default() });
+        }
+    }
+}

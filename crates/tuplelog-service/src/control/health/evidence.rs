@@ -1,0 +1,165 @@
+//! The table of evidence: when each machine was last heard, and the state of each directed link.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tuplelog_protocol::cluster::{LeaseHolder, LivenessReport};
+use tuplelog_protocol::health::{HealthReport, LinkQuality, LinkReport, Reporter};
+use tuplelog_protocol::ids::{AgentId, ProcessId, StoreId};
+use tuplelog_state::control::{ControlState, PlacementRecord};
+
+use super::cover::Machine;
+use super::{HealthConfig, SilenceTable};
+use crate::control::clock::Uptime;
+
+#[derive(Default)]
+pub(in crate::control) struct Evidence {
+    /// The heartbeats of the servers.
+    pub servers: SilenceTable<StoreId>,
+    /// Any message of an agent.
+    pub agents: SilenceTable<AgentId>,
+    /// The lease renewals of the current incarnations.
+    pub processes: SilenceTable<ProcessId>,
+    /// The frequent heartbeats of agents and of the workers of jobs with standbys, by machine.
+    pub(super) machines: SilenceTable<AgentId>,
+    /// The last report of a server that would have heard every running machine. The silence of
+    /// `machines` is known only up to then.
+    pub(super) machines_observed_at: Option<Uptime>,
+    /// When a server was last heard for the first time in this term.
+    pub(super) last_server_arrival: Uptime,
+    /// The last report of each server, and the end of its last silence.
+    pub(super) server_reports: BTreeMap<StoreId, (Uptime, LinkReport)>,
+    /// The last report of each agent and client, and its arrival.
+    reports: BTreeMap<Reporter, (Uptime, LinkReport)>,
+}
+
+impl Evidence {
+    pub(super) fn record_server_report(
+        &mut self,
+        config: &HealthConfig,
+        store: StoreId,
+        report: &HealthReport,
+        now: Uptime,
+    ) {
+        let silence = self.servers.get_silence(store, now);
+        if silence.is_none() {
+            self.last_server_arrival = now;
+        }
+        self.servers.record_message(store, Duration::ZERO, now);
+        let (up_since, own_report) = self.server_reports.entry(store).or_default();
+        own_report.clone_from(&report.own_report);
+        if silence.is_some_and(|silence| silence >= config.server_timeout) {
+            *up_since = now;
+        }
+        for (reporter, report) in &report.forwarded_reports {
+            if let Reporter::Agent(agent) = *reporter {
+                self.agents.record_message(agent, Duration::ZERO, now);
+            }
+            self.reports.insert(*reporter, (now, report.clone()));
+        }
+    }
+
+    pub fn record_renewal(&mut self, state: &ControlState, holder: LeaseHolder, now: Uptime) {
+        match holder {
+            LeaseHolder::Agent(agent) => self.agents.record_message(agent, Duration::ZERO, now),
+            LeaseHolder::Process(id, incarnation) => {
+                if state.get_process(id).is_some_and(|row| row.incarnation() == incarnation) {
+                    self.processes.record_message(id, Duration::ZERO, now);
+                }
+            }
+        }
+    }
+
+    /// Records a request from the machine of `agent`, which may precede the first report of its heartbeats.
+    pub fn record_request(&mut self, agent: AgentId, now: Uptime) {
+        self.machines.record_message(agent, Duration::ZERO, now);
+    }
+
+    pub fn record_liveness(&mut self, state: &ControlState, report: &LivenessReport, now: Uptime) {
+        for &(sender, age) in &report.senders {
+            let machine = match sender {
+                LeaseHolder::Agent(agent) => {
+                    self.agents.record_message(agent, age, now);
+                    Some(agent)
+                }
+                LeaseHolder::Process(id, incarnation) => (state.get_process(id))
+                    .filter(|row| row.incarnation() == incarnation && row.is_open())
+                    .and_then(|row| row.agent()),
+            };
+            machine.into_iter().for_each(|agent| self.machines.record_message(agent, age, now));
+        }
+        if report.is_complete {
+            self.machines_observed_at = Some(now);
+        }
+    }
+
+    /// Only servers with replicas and agents that are not lost count: the others have been replaced.
+    pub(super) fn take_censuses(
+        &mut self,
+        config: &HealthConfig,
+        state: &ControlState,
+        lease: Duration,
+        now: Uptime,
+    ) {
+        let stores = state.cluster().placements().values().flat_map(PlacementRecord::stores);
+        self.servers.take_census(
+            BTreeSet::from_iter(stores).into_iter(),
+            config.server_timeout,
+            now,
+        );
+        let agents = state.agents().iter().filter(|(_, agent)| !agent.is_lost).map(|(id, _)| *id);
+        self.agents.take_census(agents.clone(), lease / 2, now);
+        if let Some(observed_at) = self.get_observation_time(config, now) {
+            self.machines.take_census(agents, config.heartbeat_timeout, observed_at);
+        }
+    }
+
+    /// Returns up to when the silence of `machines` is known, once every server has had the time to report.
+    pub(super) fn get_observation_time(
+        &self,
+        config: &HealthConfig,
+        now: Uptime,
+    ) -> Option<Uptime> {
+        self.machines_observed_at.filter(|_| now >= config.heartbeat_timeout / 4)
+    }
+
+    /// A report that no newer one contradicts counts for a lease, because a machine that loses most of
+    /// its packets gets few of them through.
+    pub(super) fn drop_expired_rows(&mut self, state: &ControlState, lease: Duration, now: Uptime) {
+        let is_registered = |agent| state.agents().contains_key(&agent);
+        self.agents.drop_silent_senders(lease, is_registered, now);
+        self.machines.drop_silent_senders(lease, is_registered, now);
+        self.processes.drop_silent_senders(lease, |_| false, now);
+        self.reports.retain(|_, (time, _)| now - *time < lease);
+        self.server_reports.retain(|store, _| state.cluster().servers().contains_key(store));
+    }
+
+    /// Iterates over the reports of agents and clients, each with the machine on which its sender runs.
+    pub(super) fn iter_client_reports(
+        &self,
+        state: &ControlState,
+    ) -> impl Iterator<Item = (Machine, Reporter, &LinkReport)> {
+        self.reports.iter().filter_map(|(&reporter, (_, report))| {
+            let machine = match reporter {
+                Reporter::Agent(agent) => Machine::Agent(agent),
+                Reporter::Worker(id) => Machine::Agent(
+                    (state.get_assigned_agent(id.process, id.epoch))
+                        .or_else(|| state.get_standby_agent(id))?,
+                ),
+                Reporter::Client(_) => Machine::Clients,
+            };
+            Some((machine, reporter, report))
+        })
+    }
+
+    /// Returns whether a server in `running_stores` gets echoes from `store`.
+    pub(super) fn is_reached_by_peer(
+        &self,
+        store: StoreId,
+        running_stores: &BTreeSet<StoreId>,
+    ) -> bool {
+        let reports = running_stores.iter().map(|peer| &self.server_reports[peer].1);
+        (reports.flat_map(|report| &report.links))
+            .any(|&(target, quality)| target == store && quality != LinkQuality::Unreachable)
+    }
+}

@@ -1,0 +1,114 @@
+//! Finds the links that are unreachable, or slow for another reason than load.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tuplelog_protocol::health::{LinkQuality, Load, MIN_SLOW_DELAY, Reporter};
+use tuplelog_protocol::ids::StoreId;
+use tuplelog_state::control::ControlState;
+
+use super::HealthConfig;
+use super::cover::{Link, Machine, Topology};
+use super::evidence::Evidence;
+use crate::control::clock::Uptime;
+
+/// What is wrong with a link. A worse fault compares as greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum LinkFault {
+    Slow,
+    /// A worker of the source reaches no server, although its agent may.
+    IsolatedWorker,
+    Unreachable,
+}
+
+pub(super) fn find_bad_links(
+    config: &HealthConfig,
+    evidence: &Evidence,
+    state: &ControlState,
+    topology: &Topology<'_>,
+    leader_store: StoreId,
+    now: Uptime,
+) -> BTreeMap<Link, LinkFault> {
+    let is_target = |source, store| match topology.servers.contains(&store) {
+        // The failures that a restart has caused are reported for a while longer.
+        true => {
+            let up_since = evidence.server_reports[&store].0;
+            up_since.is_zero() || now - up_since >= config.server_timeout
+        }
+        // A server that is silent only toward the leader is running too.
+        false => {
+            source == Machine::Server(leader_store)
+                && evidence.is_reached_by_peer(store, &topology.servers)
+        }
+    };
+    let server_reports = (topology.servers.iter())
+        .map(|&store| (Machine::Server(store), true, &evidence.server_reports[&store].1));
+    let client_reports = (evidence.iter_client_reports(state))
+        .filter(|(machine, ..)| !matches!(machine, Machine::Agent(id) if !topology.agents.contains_key(id)))
+        .map(|(machine, reporter, report)| (machine, matches!(reporter, Reporter::Agent(_)), report));
+    let (mut faults, mut delays, mut loads) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
+    let mut record_fault = |link, fault: LinkFault| {
+        faults.entry(link).and_modify(|worst| *worst = fault.max(*worst)).or_insert(fault);
+    };
+    for (source, has_load, report) in server_reports.chain(client_reports) {
+        loads.extend(has_load.then_some((source, report.load)));
+        for &(store, quality) in report.links.iter().filter(|(store, _)| is_target(source, *store))
+        {
+            match quality {
+                LinkQuality::Delay(delay) => delays.push(((source, store), delay)),
+                LinkQuality::Unreachable => record_fault((source, store), LinkFault::Unreachable),
+            }
+        }
+        for &store in topology.servers.iter().filter(|_| report.has_isolated_worker) {
+            record_fault((source, store), LinkFault::IsolatedWorker);
+        }
+    }
+    find_slow_links(config, &delays, &loads).for_each(|link| record_fault(link, LinkFault::Slow));
+    faults
+}
+
+fn find_slow_links(
+    config: &HealthConfig,
+    delays: &[(Link, Duration)],
+    loads: &BTreeMap<Machine, Load>,
+) -> impl Iterator<Item = Link> {
+    let median_delay = find_lower_median(delays.iter().map(|(_, delay)| *delay));
+    let min_delay = MIN_SLOW_DELAY.max(config.slowness_ratio * median_delay);
+    let busy_machines = find_busy_machines(config, loads, min_delay > MIN_SLOW_DELAY);
+    let is_explained = move |(source, store): &Link| {
+        busy_machines.contains(source) || busy_machines.contains(&Machine::Server(*store))
+    };
+    let slow_links = delays.iter().filter(move |(_, delay)| *delay >= min_delay);
+    slow_links.map(|(link, _)| *link).filter(move |link| !is_explained(link))
+}
+
+/// Returns the machines whose delay would follow their work to any other. One has a hot key or a
+/// download. Or all have queues, and the longest forms at the weakest, whose capacity is needed too.
+fn find_busy_machines(
+    config: &HealthConfig,
+    loads: &BTreeMap<Machine, Load>,
+    is_saturated: bool,
+) -> BTreeSet<Machine> {
+    let rates: [fn(Load) -> u64; 2] =
+        [|load| load.operations_per_second, |load| load.bytes_per_second];
+    let (servers, agents): (Vec<_>, Vec<_>) =
+        loads.iter().partition(|(machine, _)| machine.get_store().is_some());
+    let mut busy_machines = BTreeSet::new();
+    for (machines, get_rate) in
+        [servers, agents].iter().flat_map(|kind| rates.map(|rate| (kind, rate)))
+    {
+        let median = find_lower_median(machines.iter().map(|(_, load)| get_rate(**load)));
+        let min_outlier_rate =
+            if is_saturated { 0 } else { (config.load_ratio * median as f64) as u64 };
+        let min_rate = get_rate(config.min_busy_load).max(min_outlier_rate);
+        let busy = machines.iter().filter(|(_, load)| get_rate(**load) >= min_rate);
+        busy_machines.extend(busy.map(|(machine, _)| **machine));
+    }
+    busy_machines
+}
+
+fn find_lower_median<T: Ord + Copy + Default>(values: impl Iterator<Item = T>) -> T {
+    let mut values = Vec::from_iter(values);
+    let index = values.len().checked_sub(1).map(|last| last / 2);
+    index.map(|index| *values.select_nth_unstable(index).1).unwrap_or_default()
+}

@@ -1,0 +1,61 @@
+//! Describes the evidence and the verdicts for `status`.
+
+use std::collections::BTreeSet;
+
+use tuplelog_protocol::health::BrokenLink;
+use tuplelog_protocol::ids::AgentId;
+use tuplelog_protocol::inspect::AgentSummary;
+use tuplelog_state::control::{Agent, ControlState};
+
+use super::{HealthTable, LinkFault, Machine};
+use crate::control::clock::Uptime;
+use crate::control::leases::get_lease;
+
+impl HealthTable {
+    pub fn list_broken_links(&self, state: &ControlState) -> Vec<BrokenLink> {
+        let describe_link = |(&(source, store), &fault): (&(Machine, _), &LinkFault)| {
+            let name = match source {
+                Machine::Server(store) => &state.cluster().servers().get(&store)?.descriptor.name,
+                Machine::Agent(agent) => &state.agents().get(&agent)?.descriptor.name,
+                Machine::Clients => "a client without an agent",
+            };
+            match fault {
+                LinkFault::Slow => None,
+                LinkFault::IsolatedWorker => {
+                    Some(BrokenLink { target: None, source: format!("workers of {name}") })
+                }
+                LinkFault::Unreachable => {
+                    Some(BrokenLink { target: Some(store), source: name.to_owned() })
+                }
+            }
+        };
+        BTreeSet::from_iter(self.bad_links.iter().filter_map(describe_link)).into_iter().collect()
+    }
+
+    pub fn summarize_agents(&self, state: &ControlState, now: Uptime) -> Vec<AgentSummary> {
+        let lease = get_lease(state).unwrap_or_default();
+        let summarize = |(&id, agent): (&AgentId, &Agent)| AgentSummary {
+            descriptor: agent.descriptor.clone(),
+            is_up: !agent.is_lost && self.evidence.agents.measure_silence(id, now) < lease,
+            process_count: agent.processes().len() as u32,
+            is_draining: agent.is_draining,
+            is_blamed: self.is_agent_blamed(id),
+            quarantine_reason: self.describe_penalty(id, now),
+        };
+        state.agents().iter().map(summarize).collect()
+    }
+
+    fn describe_penalty(&self, agent: AgentId, now: Uptime) -> Option<String> {
+        let verdict = self.verdicts.get(&Machine::Agent(agent));
+        let verdict = verdict.filter(|verdict| verdict.penalty.is_active(now))?;
+        if let Some((_, description)) = &verdict.failure {
+            return Some(description.clone());
+        }
+        let reason = match verdict.fault? {
+            LinkFault::Slow => "its links to the servers are slow or lose packets, or it pauses",
+            LinkFault::IsolatedWorker => "its workers cannot reach the servers",
+            LinkFault::Unreachable => "full-size packets do not pass its links to the servers",
+        };
+        Some(reason.to_owned())
+    }
+}

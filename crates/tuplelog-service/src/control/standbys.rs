@@ -1,0 +1,118 @@
+//! Starts standbys for the processes of silent machines, and ends those that are no longer of use.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tuplelog_protocol::ids::{AgentId, ProcessId};
+use tuplelog_protocol::job::{AssignmentId, ExitReport};
+use tuplelog_state::control::{ControlCommand, ControlState};
+
+use super::ControlService;
+use super::clock::Uptime;
+use super::health::HealthTable;
+use super::penalty::{Penalty, PenaltyConfig};
+use crate::Leader;
+
+/// The further silence that a machine is allowed after a false suspicion.
+const BACKOFF: PenaltyConfig = PenaltyConfig {
+    min_duration: Duration::from_millis(500),
+    max_duration: Duration::from_secs(16),
+};
+
+#[derive(Default)]
+pub(super) struct Standbys {
+    /// The suspected machines, each with its processes whose standby has exited. Those wait for the
+    /// lease, because only a fenced incarnation can report why a replay fails (R21).
+    suspects: BTreeMap<AgentId, BTreeSet<ProcessId>>,
+    backoffs: BTreeMap<AgentId, Penalty>,
+    pub is_change_unapplied: bool,
+}
+
+impl Standbys {
+    /// Returns whether a recovery should not wait for `agent`.
+    pub fn is_suspected(&self, agent: AgentId) -> bool {
+        self.suspects.contains_key(&agent)
+    }
+
+    pub fn record_exit(&mut self, state: &ControlState, report: &ExitReport) {
+        let ExitReport { process, epoch, ref cause, ref output_tail } = *report;
+        if state.get_standby_agent(AssignmentId { process, epoch }).is_some()
+            && let Some(agent) = state.get_process(process).and_then(|row| row.agent())
+            && let Some(failed_processes) = self.suspects.get_mut(&agent)
+        {
+            tracing::warn!(%process, ?cause, ?output_tail, "a standby exited before its promotion");
+            failed_processes.insert(process);
+        }
+    }
+
+    fn update_suspects(&mut self, state: &ControlState, health: &HealthTable, now: Uptime) {
+        self.backoffs.retain(|_, backoff| !backoff.get_duration(now).is_zero());
+        let mut old_suspects = std::mem::take(&mut self.suspects);
+        for &agent in state.agents().keys() {
+            let failed_processes = old_suspects.remove(&agent);
+            let backoff = self.backoffs.get(&agent).filter(|_| failed_processes.is_none());
+            let timeout = backoff.map_or(Duration::ZERO, |backoff| backoff.get_duration(now));
+            match health.is_machine_heard(agent, timeout, now) {
+                Some(false) => {
+                    _ = self.suspects.insert(agent, failed_processes.unwrap_or_default())
+                }
+                Some(true) if failed_processes.is_some() => {
+                    self.backoffs.entry(agent).or_default().record_fault(&BACKOFF, now);
+                }
+                Some(true) | None => {}
+            }
+        }
+    }
+
+    /// Lists the standbys whose original has been heard, or whose own machine has failed.
+    fn list_obsolete_standbys(
+        &self,
+        state: &ControlState,
+        health: &HealthTable,
+        now: Uptime,
+    ) -> Vec<AssignmentId> {
+        let check_standby = |id| {
+            let process = state.get_process(id)?;
+            let (host, epoch) = process.get_standby()?;
+            let is_original_heard = health.is_machine_heard(process.agent()?, Duration::ZERO, now);
+            let has_host_failed = self.is_suspected(host)
+                || health.is_agent_blamed(host)
+                || state.agents()[&host].is_lost;
+            (is_original_heard == Some(true) || has_host_failed)
+                .then_some(AssignmentId { process: id, epoch })
+        };
+        let standbys = state.agents().values().flat_map(|agent| agent.standbys());
+        standbys.filter_map(check_standby).collect()
+    }
+
+    /// Lists the processes that need a standby.
+    fn list_unprotected_processes(&self, state: &ControlState) -> Vec<ProcessId> {
+        let processes = self.suspects.iter().flat_map(|(agent, failed_processes)| {
+            state.agents()[agent].processes().filter(|id| !failed_processes.contains(id))
+        });
+        let has_standby = |id| state.get_process(id).and_then(|row| row.get_standby()).is_some();
+        processes.filter(|&id| state.is_eligible_for_standby(id) && !has_standby(id)).collect()
+    }
+}
+
+impl ControlService {
+    pub(super) fn check_standbys(&mut self, leader: &mut impl Leader<Self>) {
+        let (standbys, state, now) = (&mut self.standbys, leader.state(), self.clock.now());
+        standbys.update_suspects(state, &self.health, now);
+        if standbys.is_change_unapplied {
+            return;
+        }
+        let ended = standbys.list_obsolete_standbys(state, &self.health, now);
+        let processes = standbys.list_unprotected_processes(state);
+        let started = self.create_planner(state).place_standbys(processes);
+        if !ended.is_empty() || !started.is_empty() {
+            tracing::info!(
+                ended_count = ended.len(),
+                started_count = started.len(),
+                "standbys change"
+            );
+            self.standbys.is_change_unapplied = true;
+            leader.propose(ControlCommand::ChangeStandbys { ended, started }, None);
+        }
+    }
+}

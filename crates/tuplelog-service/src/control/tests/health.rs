@@ -1,0 +1,333 @@
+//! Blame, from the reports of a modelled network.
+
+use tuplelog_protocol::health::{
+    EvictionCause, HealthReport, LinkQuality, LinkReport, Load, Reporter,
+};
+use tuplelog_protocol::ids::ProcessId;
+
+use super::*;
+use crate::control::health::Machine;
+
+/// The links and the loads that the live servers and agents of a [`Harness`] report.
+#[derive(Default)]
+pub(super) struct Network {
+    /// A link is as bad as the worse of its ends.
+    machine_qualities: BTreeMap<Machine, LinkQuality>,
+    broken_links: BTreeSet<(Machine, Machine)>,
+    loads: BTreeMap<Machine, Load>,
+    client_reports: Vec<(Reporter, LinkReport)>,
+    evictions: BTreeMap<StoreId, EvictionCause>,
+}
+
+const fn get_server(number: u64) -> Machine {
+    Machine::Server(StoreId(number))
+}
+
+const fn get_agent(number: u64) -> Machine {
+    Machine::Agent(AgentId(number))
+}
+
+fn build_delay(milliseconds: u64) -> LinkQuality {
+    LinkQuality::Delay(Duration::from_millis(milliseconds))
+}
+
+fn build_outage_report(stores: impl IntoIterator<Item = u64>) -> LinkReport {
+    let links = stores.into_iter().map(|store| (StoreId(store), LinkQuality::Unreachable));
+    LinkReport { links: links.collect(), ..LinkReport::default() }
+}
+
+impl Harness {
+    fn build_link_report(&self, source: Machine) -> LinkReport {
+        let Network { machine_qualities, broken_links, loads, .. } = &self.network;
+        let measure_link = |store: StoreId| {
+            let ends = [source, Machine::Server(store)];
+            let is_broken = broken_links.contains(&(ends[0], ends[1]))
+                || broken_links.contains(&(ends[1], ends[0]));
+            let qualities = ends.iter().filter_map(|end| machine_qualities.get(end).copied());
+            let quality = qualities.chain(is_broken.then_some(LinkQuality::Unreachable)).max();
+            (store, quality.unwrap_or(build_delay(1)))
+        };
+        let stores = self.leader.state.cluster().servers().keys().copied();
+        LinkReport {
+            links: stores
+                .filter(|&store| source != Machine::Server(store))
+                .map(measure_link)
+                .collect(),
+            load: loads.get(&source).copied().unwrap_or_default(),
+            has_isolated_worker: false,
+        }
+    }
+
+    pub(super) fn build_health_report(&self, store: StoreId) -> HealthReport {
+        let agents = self.live_holders.iter().filter_map(|holder| match *holder {
+            LeaseHolder::Agent(agent) => {
+                Some((Reporter::Agent(agent), self.build_link_report(Machine::Agent(agent))))
+            }
+            LeaseHolder::Process(..) => None,
+        });
+        let reports = agents.chain(self.network.client_reports.iter().cloned());
+        HealthReport {
+            own_report: self.build_link_report(Machine::Server(store)),
+            forwarded_reports: if self.has_network && store == StoreId(0) {
+                reports.collect()
+            } else {
+                Vec::new()
+            },
+            eviction: self.network.evictions.get(&store).copied(),
+        }
+    }
+
+    /// Returns a cluster with 20 racks, whose agents have 8 slots and run `process_count` processes in all.
+    pub(super) fn start_with_network(
+        server_count: u32,
+        agent_count: u64,
+        process_count: u32,
+    ) -> Self {
+        let mut harness = Self { has_network: true, ..Self::start(server_count) };
+        (0..agent_count).for_each(|agent| harness.start_agent(agent));
+        harness
+            .call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(process_count) });
+        assert_eq!(harness.run_and_list_blamed(5.0), []);
+        harness
+    }
+
+    pub(super) fn break_links(&mut self, agent: u64, stores: impl IntoIterator<Item = u64>) {
+        let links = stores.into_iter().map(|store| (get_agent(agent), get_server(store)));
+        self.network.broken_links.extend(links);
+    }
+
+    pub(super) fn heal_network(&mut self) {
+        self.network = Network::default();
+    }
+
+    /// Returns the evicted servers and the blamed agents after `seconds`.
+    fn run_and_list_blamed(&mut self, seconds: f64) -> Vec<Machine> {
+        self.run_for_seconds(seconds);
+        let status = self.get_status();
+        let servers = status.servers.iter().filter(|server| server.eviction.is_some());
+        let agents = status.agents.iter().filter(|agent| agent.is_blamed);
+        (servers.map(|server| Machine::Server(server.descriptor.store)))
+            .chain(agents.map(|agent| Machine::Agent(agent.descriptor.id)))
+            .collect()
+    }
+
+    fn list_members(&self) -> Vec<Vec<StoreId>> {
+        let records = self.leader.state.cluster().placements().values();
+        records.map(|record| record.stores().collect()).collect()
+    }
+
+    fn list_moved_processes(&self) -> Vec<ProcessId> {
+        let processes = self.leader.state.unfinished_processes();
+        processes.filter(|(_, row)| row.epoch() > AssignmentEpoch(1)).map(|(id, _)| id).collect()
+    }
+}
+
+#[test]
+fn slow_server_is_evicted_for_twice_as_long_after_each_relapse() {
+    let mut harness = Harness::start_with_network(5, 3, 3);
+    for hold_seconds in [10.0, 20.0, 40.0] {
+        harness.network.machine_qualities.insert(get_server(2), build_delay(50));
+        assert_eq!(harness.run_and_list_blamed(2.0), []);
+        assert_eq!(harness.run_and_list_blamed(2.0), [get_server(2)]);
+        harness.heal_network();
+        assert_eq!(harness.run_and_list_blamed(hold_seconds - 1.0), [get_server(2)]);
+        assert_eq!(harness.run_and_list_blamed(2.0), []);
+    }
+}
+
+#[test]
+fn faulty_worker_machine_loses_its_workers_and_no_server_is_evicted() {
+    for (server_count, quality) in [(3, build_delay(50)), (20, LinkQuality::Unreachable)] {
+        let mut harness = Harness::start_with_network(server_count, 80, 640);
+        let processes = Vec::from_iter(harness.list_assignments(7).iter().map(|row| row.process));
+        harness.network.machine_qualities.insert(get_agent(7), quality);
+        assert_eq!(harness.run_and_list_blamed(4.5), []);
+        assert_eq!(harness.run_and_list_blamed(1.5), [get_agent(7)]);
+        assert_eq!(harness.run_and_list_blamed(60.0), [get_agent(7)]);
+        assert_eq!(harness.list_moved_processes(), processes);
+        assert!(harness.leader.state.get_failure_history(processes[0]).is_none());
+    }
+}
+
+#[test]
+fn brief_outage_of_a_worker_machine_moves_nothing() {
+    let mut harness = Harness::start_with_network(20, 80, 640);
+    for healed_count in 0..20 {
+        harness.heal_network();
+        harness.break_links(7, healed_count..20);
+        assert_eq!(harness.run_and_list_blamed(0.2), []);
+    }
+    harness.heal_network();
+    assert_eq!(
+        (harness.run_and_list_blamed(30.0), harness.list_moved_processes()),
+        (vec![], vec![])
+    );
+}
+
+#[test]
+fn word_of_one_machine_evicts_at_most_one_server() {
+    let mut harness = Harness::start_with_network(20, 10, 10);
+    harness.break_links(1, [4]);
+    assert_eq!(harness.run_and_list_blamed(6.0), [get_server(4)]);
+    harness.break_links(1, [5]);
+    assert_eq!(harness.run_and_list_blamed(6.0), [get_server(4), get_agent(1)]);
+    assert_eq!(harness.run_and_list_blamed(6.0), [get_agent(1)]);
+}
+
+#[test]
+fn idle_machine_with_one_bad_link_is_blamed_itself() {
+    let mut harness = Harness::start_with_network(5, 3, 1);
+    harness.break_links(2, [4]);
+    assert_eq!(harness.run_and_list_blamed(6.0), [get_agent(2)]);
+}
+
+#[test]
+fn rack_with_a_bad_switch_evicts_no_server() {
+    let mut harness = Harness::start_with_network(20, 800, 6400);
+    let agents = Vec::from_iter((0..800).step_by(20));
+    agents.iter().for_each(|&agent| harness.break_links(agent, 0..3));
+    let blamed = harness.run_and_list_blamed(6.0);
+    assert!(blamed.into_iter().eq(agents.into_iter().map(get_agent)));
+    assert_eq!(harness.list_moved_processes().len(), 320);
+}
+
+#[test]
+fn machines_that_each_lose_another_server_leave_no_bad_link_in_use_and_move_no_replica() {
+    let mut harness = Harness::start_with_network(5, 6, 6);
+    let members = harness.list_members();
+    (0..3).for_each(|agent| harness.break_links(agent, [agent + 2]));
+    assert_eq!(harness.run_and_list_blamed(6.0), [get_server(3), get_server(4), get_agent(0)]);
+    assert_eq!(harness.run_and_list_blamed(60.0), [get_server(3), get_server(4), get_agent(0)]);
+    assert_eq!(harness.list_members(), members);
+}
+
+#[test]
+fn servers_that_no_worker_machine_reaches_are_evicted_even_if_all_share_a_rack() {
+    let mut harness = Harness { has_network: true, ..Harness::start(5) };
+    for agent in [0, 20, 40] {
+        harness.start_agent(agent);
+        harness.break_links(agent, [1, 2]);
+    }
+    assert_eq!(harness.run_and_list_blamed(6.0), [get_server(1), get_server(2)]);
+}
+
+#[test]
+fn fault_that_most_machines_share_moves_nothing() {
+    for agent_count in [0, 40] {
+        let mut harness = Harness::start_with_network(5, agent_count, 40);
+        for qualities in [[80, 100, 300, 150, 90].map(build_delay), [LinkQuality::Unreachable; 5]] {
+            harness.network.machine_qualities = (0..).map(get_server).zip(qualities).collect();
+            assert_eq!(harness.run_and_list_blamed(30.0), []);
+        }
+    }
+}
+
+#[test]
+fn machine_whose_load_explains_its_delay_is_not_blamed() {
+    let mut harness = Harness::start_with_network(7, 9, 9);
+    let load = Load { operations_per_second: 5_000, bytes_per_second: 15 << 20 };
+    let Network { loads, machine_qualities, .. } = &mut harness.network;
+    loads
+        .extend((0..7).map(get_server).chain((0..9).map(get_agent)).map(|machine| (machine, load)));
+    loads.insert(get_server(2), Load { operations_per_second: 40_000, ..load });
+    for machine in [get_server(3), get_agent(3)] {
+        loads.insert(machine, Load { bytes_per_second: 120 << 20, ..load });
+    }
+    let slow_machines = [get_server(2), get_server(3), get_agent(3)];
+    machine_qualities.extend(slow_machines.map(|machine| (machine, build_delay(200))));
+    assert_eq!(harness.run_and_list_blamed(30.0), []);
+    harness.network.loads.clear();
+    assert_eq!(harness.run_and_list_blamed(6.0), slow_machines);
+}
+
+#[test]
+fn weakest_server_of_a_saturated_cluster_is_not_evicted() {
+    for (operations_per_second, median_ms, delay_ms, expected_count) in
+        [(10_000, 10, 150, 0), (10_000, 10, 300, 0), (10_000, 3, 150, 1), (100, 10, 150, 1)]
+    {
+        let mut harness = Harness::start_with_network(5, 3, 3);
+        let Network { loads, machine_qualities, .. } = &mut harness.network;
+        for server in (0..5).map(get_server) {
+            loads.insert(server, Load { operations_per_second, bytes_per_second: 0 });
+            machine_qualities.insert(server, build_delay(median_ms));
+        }
+        machine_qualities.insert(get_server(2), build_delay(delay_ms));
+        assert_eq!(harness.run_and_list_blamed(30.0).len(), expected_count, "{delay_ms} ms");
+    }
+}
+
+#[test]
+fn agent_that_misses_the_only_replica_of_a_shard_is_blamed_itself() {
+    let mut harness = Harness::new(2);
+    (harness.settings.replica_count, harness.has_network) = (1, true);
+    (0..2).for_each(|store| harness.start_server(store, store));
+    (0..2).for_each(|agent| harness.start_agent(agent));
+    harness.run_for_seconds(1.0);
+    harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(2) });
+    harness.break_links(1, [0]);
+    assert_eq!(harness.run_and_list_blamed(30.0), [get_agent(1)]);
+    assert_eq!((harness.list_moved_processes().len(), harness.list_assignments(0).len()), (1, 2));
+}
+
+#[test]
+fn one_end_of_a_broken_link_between_servers_is_evicted() {
+    let mut harness = Harness::start_with_network(20, 3, 3);
+    harness.network.broken_links.insert((get_server(1), get_server(13)));
+    assert_eq!(harness.run_and_list_blamed(2.0), []);
+    assert_eq!(harness.run_and_list_blamed(30.0), [get_server(13)]);
+    harness.heal_network();
+    assert_eq!(harness.run_and_list_blamed(11.0), []);
+}
+
+#[test]
+fn control_leader_is_evicted_if_it_alone_cannot_reach_a_server() {
+    let mut harness = Harness::start_with_network(3, 3, 3);
+    harness.network.broken_links.insert((get_server(0), get_server(2)));
+    harness.live_servers.remove(&StoreId(2));
+    assert_eq!(harness.run_and_list_blamed(20.0), [get_server(0)]);
+}
+
+#[test]
+fn failed_connections_to_a_restarting_server_blame_nobody() {
+    let mut harness = Harness::start_with_network(5, 3, 3);
+    harness.live_servers.remove(&StoreId(1));
+    harness.run_for_seconds(2.0);
+    harness.network.machine_qualities.insert(get_server(1), LinkQuality::Unreachable);
+    assert_eq!(harness.run_and_list_blamed(10.0), []);
+    harness.heal_network();
+    (0..3).for_each(|agent| harness.break_links(agent, [1]));
+    harness.start_server(1, 1);
+    assert_eq!(harness.run_and_list_blamed(5.0), []);
+}
+
+#[test]
+fn report_of_a_worker_counts_for_its_machine_and_does_not_follow_its_process() {
+    let mut harness = Harness::start_with_network(5, 3, 1);
+    let worker = harness.list_assignments(0)[0].get_id();
+    harness.network.client_reports.push((Reporter::Worker(worker), build_outage_report(0..3)));
+    assert_eq!(harness.run_and_list_blamed(30.0), []);
+    assert_eq!(
+        harness.leader.state.get_process(worker.process).unwrap().epoch(),
+        worker.epoch.next()
+    );
+    assert!(harness.get_status().agents[0].quarantine_reason.is_some());
+}
+
+#[test]
+fn clients_without_an_agent_count_as_one_machine() {
+    let mut harness = Harness::start_with_network(20, 3, 3);
+    let build_report = |client| (Reporter::Client(client), build_outage_report([client % 9]));
+    harness.network.client_reports = (0..6400).map(build_report).collect();
+    assert_eq!(harness.run_and_list_blamed(6.0), []);
+    harness.network.client_reports.truncate(1);
+    assert_eq!(harness.run_and_list_blamed(15.0), [get_server(0)]);
+}
+
+#[test]
+fn new_control_leader_continues_an_eviction() {
+    let mut harness = Harness::start_with_network(5, 3, 3);
+    harness.network.evictions.insert(StoreId(3), EvictionCause::Slow);
+    harness.change_leader();
+    assert_eq!(harness.run_and_list_blamed(9.0), [get_server(3)]);
+    assert_eq!(harness.run_and_list_blamed(2.0), []);
+}
