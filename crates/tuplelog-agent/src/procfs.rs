@@ -68,6 +68,16 @@ pub fn is_reading_pipe(pid: u32) -> bool {
     target.is_ok_and(|target| target.to_string_lossy().starts_with("pipe:"))
 }
 
+/// Returns the bytes that the network interfaces other than loopback have received and sent.
+pub fn read_network_bytes() -> io::Result<u64> {
+    let text = fs::read_to_string("/proc/net/dev")?;
+    let interfaces = text.lines().filter_map(|line| line.split_once(':'));
+    // Each direction has eight counters, of which the first counts bytes.
+    let counters = (interfaces.filter(|(name, _)| name.trim() != "lo"))
+        .flat_map(|(_, counters)| counters.split_whitespace().step_by(8));
+    Ok(counters.filter_map(|counter| counter.parse::<u64>().ok()).sum())
+}
+
 pub fn read_boot_id() -> io::Result<String> {
     Ok(fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim_end().to_owned())
 }

@@ -13,6 +13,7 @@ use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState, Proces
 use tuplelog_protocol::job::{ExitCause, JobState};
 
 use crate::GlobalOptions;
+use crate::finished_peers::FinishedPeerCheck;
 use crate::report::print_notice;
 use crate::report::{escape_lines, report_pending_shards};
 use crate::worker_output::{OutputReader, Progress, Sink};
@@ -168,6 +169,7 @@ fn report_failure(process: &ProcessSummary) {
 /// Returns the job once it is neither running nor suspending, and that is in effect on every shard.
 pub async fn wait_until_stopped(admin: &Admin, id: JobId) -> anyhow::Result<JobSummary> {
     let mut slot_warning_time = Some(Instant::now() + WARNING_DELAY);
+    let mut finished_peers = FinishedPeerCheck::default();
     loop {
         let job = warn_if_slow(admin.get_job(id)).await?;
         if !matches!(job.state, JobState::Running | JobState::Suspending) {
@@ -184,6 +186,7 @@ pub async fn wait_until_stopped(admin: &Admin, id: JobId) -> anyhow::Result<JobS
                 job.process_count
             );
         }
+        finished_peers.check_job(admin, &job).await?;
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

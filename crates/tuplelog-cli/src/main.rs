@@ -2,6 +2,7 @@
 
 mod commands;
 mod fields;
+mod finished_peers;
 mod history;
 mod job_branch;
 mod job_comparison;

@@ -1,12 +1,13 @@
 //! Connects an [`Agent`] to sockets, signals and shims. It makes no decisions.
 
 mod launch;
+mod machine;
 mod options;
 mod store;
 
 use std::collections::HashMap;
 use std::future::poll_fn;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -21,6 +22,7 @@ use tuplelog_protocol::message::Role;
 use tuplelog_transport::{ClusterFile, Dialer, Driver, RequestError};
 
 use self::launch::Launcher;
+use self::machine::watch_machine;
 pub use self::options::AgentOptions;
 use self::store::StoreRuntime;
 use crate::core::{Action, Agent, AgentConfig, StopSignal, WorkerExit};
@@ -28,7 +30,6 @@ use crate::directory::{DataDirectory, WorkerMetadata, list_workers};
 use crate::error::AgentError;
 use crate::shim::{collect_exit, spawn_shim, wait_for_shim};
 
-const ISOLATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A test cluster has hundreds of agents on one machine, and each thread counts against `pid_max`.
 const MAX_BLOCKING_THREAD_COUNT: usize = 4;
 const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(20);
@@ -90,11 +91,8 @@ impl Runtime<'_> {
     async fn run_event_loop(mut self) -> Result<(), AgentError> {
         let mut terminate = signal(SignalKind::terminate()).map_err(AgentError::Runtime)?;
         let mut interrupt = signal(SignalKind::interrupt()).map_err(AgentError::Runtime)?;
-        let (isolation_sender, mut isolations) = mpsc::channel(1);
-        tokio::spawn(watch_isolation_file(
-            self.launcher.directory.get_isolation_path(),
-            isolation_sender,
-        ));
+        let (sample_sender, mut samples) = mpsc::channel(1);
+        tokio::spawn(watch_machine(self.launcher.directory.get_isolation_path(), sample_sender));
         loop {
             tokio::select! {
                 biased;
@@ -105,8 +103,12 @@ impl Runtime<'_> {
                     self.signal_senders.remove(&worker.process);
                     self.driver.endpoint_mut().handle_worker_exit(Instant::now(), worker, exit);
                 }
-                Some(()) = isolations.recv() => {
-                    self.driver.endpoint_mut().handle_isolated_worker(Instant::now());
+                Some(sample) = samples.recv() => {
+                    let agent = self.driver.endpoint_mut();
+                    agent.set_network_rate(sample.network_bytes_per_second);
+                    if sample.has_isolated_worker {
+                        agent.handle_isolated_worker(Instant::now());
+                    }
                 }
                 Some((purpose, request)) = self.store.requests.recv() => {
                     self.driver.endpoint_mut().set_store_request(Instant::now(), purpose, request);
@@ -182,17 +184,6 @@ impl Runtime<'_> {
             info!(space, name, epoch = epoch.0, cause = ?exit.cause, "a worker exited");
             (worker, exit)
         });
-    }
-}
-
-/// Removes the file at `path` whenever a worker has created it, and then notifies `sender`.
-async fn watch_isolation_file(path: PathBuf, sender: mpsc::Sender<()>) {
-    loop {
-        tokio::time::sleep(ISOLATION_POLL_INTERVAL).await;
-        let path = path.clone();
-        if matches!(spawn_blocking(|| std::fs::remove_file(path)).await, Ok(Ok(()))) {
-            let _ = sender.try_send(());
-        }
     }
 }
 

@@ -59,7 +59,7 @@ fn count_steps() -> u64 {
 
 /// Returns the mean time of a step.
 #[track_caller]
-fn wait_for_steps(description: &str) -> Duration {
+pub fn wait_for_steps(description: &str) -> Duration {
     let (start, target) = (Instant::now(), count_steps() + STEP_COUNT);
     wait_until(description, || (count_steps() >= target).then_some(()));
     println!("{description}: {STEP_COUNT} steps in {:.2?}", start.elapsed());
@@ -67,21 +67,24 @@ fn wait_for_steps(description: &str) -> Duration {
 }
 
 /// Three agents with one worker each.
-struct RingJob {
+pub struct RingJob {
     _run: Background,
-    cluster: TestCluster,
-    victim: Node,
+    pub cluster: TestCluster,
+    pub victim: Node,
+    /// The servers of each shard before the fault.
+    placement: Vec<Vec<String>>,
     normal_step_time: Duration,
     worker_pids: BTreeSet<u32>,
 }
 
 impl RingJob {
-    fn start() -> Self {
-        Self::start_on(start_cluster(5))
+    pub fn start() -> Self {
+        Self::start_with(start_cluster(5), "")
     }
 
-    fn start_on(cluster: TestCluster) -> Self {
-        let mut command = cluster.build_command(&format!("run --space test -n {WORKER_COUNT} --"));
+    pub fn start_with(cluster: TestCluster, options: &str) -> Self {
+        let mut command =
+            cluster.build_command(&format!("run --space test -n {WORKER_COUNT} {options} --"));
         command.arg(std::env::current_exe().unwrap());
         let run =
             Background::spawn(command.args(["--exact", "health::run_ring_worker", "--ignored"]));
@@ -94,6 +97,7 @@ impl RingJob {
         Self {
             _run: run,
             normal_step_time,
+            placement: list_shard_servers(&status),
             victim,
             worker_pids: list_worker_pids(&cluster),
             cluster,
@@ -104,20 +108,28 @@ impl RingJob {
         self.cluster.0.get_node("agent-1").unwrap().ip
     }
 
+    /// Returns the addresses of `agent` and its workers, as the elements of an nftables set.
+    pub fn get_machine_ips(&self, agent: &str) -> String {
+        let ip = self.cluster.0.get_node(agent).unwrap().ip;
+        format!("{ip},{}", get_worker_ip(ip))
+    }
+
+    #[track_caller]
+    pub fn assert_replicas_have_not_moved(&self) {
+        let status = wait_for_status(&self.cluster, "status answers", |status| status.serving);
+        assert_eq!(list_shard_servers(&status), self.placement);
+    }
+
     /// Waits until the victim leads nothing and the job runs, and `status` has reported `problem`.
     #[track_caller]
     fn expect_eviction(&self, problem: &str) {
-        let (start, first_step) = (Instant::now(), count_steps());
-        wait_for_status(&self.cluster, problem, |status| {
-            let mut leaders = status.shards.iter().map(|shard| shard.leader.as_ref());
-            has_problem(status, problem)
-                && leaders.all(|leader| leader.is_some_and(|name| *name != self.victim.name))
+        measure_recovery(self, || {
+            wait_for_status(&self.cluster, problem, |status| {
+                let mut leaders = status.shards.iter().map(|shard| shard.leader.as_ref());
+                has_problem(status, problem)
+                    && leaders.all(|leader| leader.is_some_and(|name| *name != self.victim.name))
+            })
         });
-        println!("status shows the eviction after {:.2?}", start.elapsed());
-        wait_for_steps("the job finds the new leaders");
-        let useful_time = self.normal_step_time * (count_steps() - first_step) as u32;
-        println!("the job lost {:.2?}", start.elapsed().saturating_sub(useful_time));
-        wait_for_steps("the job runs during the fault");
         assert_eq!(list_worker_pids(&self.cluster), self.worker_pids);
     }
 
@@ -130,6 +142,23 @@ impl RingJob {
     }
 }
 
+/// Waits for the reaction to a fault that has just started, and then for the job.
+#[track_caller]
+pub fn measure_recovery<T>(job: &RingJob, wait_for_reaction: impl FnOnce() -> T) -> T {
+    let (start, first_step) = (Instant::now(), count_steps());
+    let reaction = wait_for_reaction();
+    println!("status shows the reaction after {:.2?}", start.elapsed());
+    wait_for_steps("the job resumes");
+    let useful_time = job.normal_step_time * (count_steps() - first_step) as u32;
+    println!("the job lost {:.2?}", start.elapsed().saturating_sub(useful_time));
+    wait_for_steps("the job runs during the fault");
+    reaction
+}
+
+fn list_shard_servers(status: &StatusReport) -> Vec<Vec<String>> {
+    status.shards.iter().map(|shard| shard.servers.clone()).collect()
+}
+
 fn start_cluster(server_count: u32) -> TestCluster {
     let agent_count = WORKER_COUNT as u32;
     TestCluster::start_with(LocalOptions { server_count, agent_count, ..Default::default() })
@@ -140,7 +169,7 @@ fn list_worker_pids(cluster: &TestCluster) -> BTreeSet<u32> {
 }
 
 /// Calls `inject_fault` with pauses of 50 ms until `test` ends.
-fn repeat_during(mut inject_fault: impl FnMut() + Send, test: impl FnOnce()) {
+pub fn repeat_during(mut inject_fault: impl FnMut() + Send, test: impl FnOnce()) {
     thread::scope(|scope| {
         let (_stop_sender, stop) = mpsc::channel::<()>();
         scope.spawn(move || {
@@ -192,6 +221,28 @@ fn leaders_leave_a_server_that_drops_large_packets() {
 }
 
 #[test]
+fn leaders_leave_a_server_whose_links_to_all_workers_drop_large_packets() {
+    run_in_private_network(|network| {
+        let job = RingJob::start();
+        let machines = ["agent-0", "agent-1", "agent-2"].map(|agent| job.get_machine_ips(agent));
+        let (machines, ip) = (machines.join(","), job.victim.ip);
+        network.drop_packets(&format!("ip saddr {{ {machines} }} ip daddr {ip} ip length > 1400"));
+        network.drop_packets(&format!("ip daddr {{ {machines} }} ip saddr {ip} ip length > 1400"));
+        job.expect_eviction(&format!("agent-2 cannot reach {}", job.victim.name));
+    });
+}
+
+#[test]
+fn leaders_leave_a_server_with_a_throttled_link() {
+    run_in_private_network(|network| {
+        let job = RingJob::start();
+        network.limit_rate(job.victim.ip, "2mbit");
+        job.expect_eviction(&format!("{} is evicted as a leader", job.victim.name));
+        job.assert_replicas_have_not_moved();
+    });
+}
+
+#[test]
 fn leaders_leave_a_server_that_is_stopped_most_of_the_time() {
     run_in_private_network(|_| {
         let job = RingJob::start();
@@ -220,7 +271,7 @@ fn run_job_with_full_disk(server_count: u32, check_job: fn(&RingJob)) {
             network.run_tool("cp", &format!("-aT {directory}.copy {directory}"));
         }
         cluster.0.start_stopped_nodes().unwrap();
-        let job = RingJob::start_on(cluster);
+        let job = RingJob::start_with(cluster, "");
         let filler_path = job.victim.data_dir.join("filler");
         let mut filler = std::fs::File::create(&filler_path).unwrap();
         let fill_disk = || {

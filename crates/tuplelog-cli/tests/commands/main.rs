@@ -40,3 +40,4 @@ mod template_shapes;
 mod upgrade;
 mod user_quota;
 mod withdrawal;
+mod worker_machines;

@@ -70,6 +70,20 @@ impl PrivateNetwork {
         }
     }
 
+    /// Queues what `ip` sends, and what it receives, at `rate` each, in the notation of `tc`.
+    pub fn limit_rate(&self, ip: Ipv4Addr, rate: &str) {
+        self.run_tool("tc", "qdisc add dev lo root handle 1: htb direct_qlen 100000");
+        // The traffic within the machine is in no class.
+        self.run_tool("tc", &format!("filter add dev lo parent 1: prio 1 u32 match ip src {ip} match ip dst {ip} flowid 1:0"));
+        for (class, direction) in [("1:1", "src"), ("1:2", "dst")] {
+            self.run_tool(
+                "tc",
+                &format!("class add dev lo parent 1: classid {class} htb rate {rate}"),
+            );
+            self.run_tool("tc", &format!("filter add dev lo parent 1: prio 2 u32 match ip {direction} {ip} flowid {class}"));
+        }
+    }
+
     pub fn heal_links(&self) {
         self.run_tool("nft", "flush chain ip faults input");
     }

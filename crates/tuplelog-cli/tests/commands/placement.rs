@@ -3,6 +3,8 @@
 use std::os::unix::fs::symlink;
 
 use serde_json::Value;
+use tuplelog::{template, tuple};
+use tuplelog_local::LocalOptions;
 
 use crate::support::{Background, TestCluster, build_command, get_worker_arguments, wait_until};
 
@@ -96,4 +98,57 @@ fn drained_agent_hands_over_its_workers_and_takes_new_ones_once_activated() {
     assert_agent(&cluster, "agent-0", "active", 2);
     cluster.finish_workers(2);
     job.expect_exit(0);
+}
+
+#[test]
+fn job_fails_when_a_failing_rank_has_no_slot_to_try_and_the_others_are_blocked() {
+    let options =
+        LocalOptions { agent_count: 2, slot_count: 1, spare_slot_count: 0, ..Default::default() };
+    let cluster = TestCluster::start_with(options);
+    let repair_path = cluster.0.directory().join("repaired");
+    let script = r#"test $TUPLELOG_RANK = 0 -o -e "$0" || { echo no input; exit 3; }; exec "$@""#;
+    let mut command = cluster.build_command("run --space test -n 2 -- sh -c");
+    command.arg(script).arg(&repair_path).args(get_pair_arguments());
+
+    let (_, notices) = Background::spawn(&mut command).expect_exit(1);
+
+    assert!(
+        notices.contains("worker-1 failed repeatedly without progress: exit code 3"),
+        "{notices}"
+    );
+    assert!(notices.contains("no input"), "{notices}");
+    std::fs::write(repair_path, "").unwrap();
+    cluster.get_json("job resume 1");
+    cluster.expect_exit("job attach 1", 0);
+}
+
+/// Each of two ranks waits for the other. With `SKIP_SECOND_ROUND`, rank 1 finishes early.
+#[test]
+#[ignore = "this is the worker of other tests"]
+fn run_pair_worker() {
+    let mut process = tuplelog::open().unwrap();
+    let rank = process.rank().unwrap();
+    let round_count =
+        if rank == 1 && std::env::var_os("SKIP_SECOND_ROUND").is_some() { 1 } else { 2 };
+    for round in 0..round_count {
+        process.put(tuple!["round", rank, round]).unwrap();
+        process.take(&template!["round", 1 - rank, round]).unwrap();
+    }
+    process.finish().unwrap();
+}
+
+fn get_pair_arguments() -> Vec<String> {
+    let program = std::env::current_exe().unwrap().into_os_string().into_string().unwrap();
+    [&program, "--exact", "placement::run_pair_worker", "--ignored"].map(String::from).into()
+}
+
+#[test]
+fn run_names_the_finished_rank_for_which_the_others_wait() {
+    let cluster = TestCluster::start(1);
+    let mut command = cluster.build_command("run --space test -n 2 -- env SKIP_SECOND_ROUND=1");
+    let mut job = Background::spawn(command.args(get_pair_arguments()));
+    let notice = wait_until("run prints a notice", || {
+        Some(job.read_error_line()).filter(|line| line.contains("blocked"))
+    });
+    assert!(notice.contains("may wait for a finished rank: worker-1;"), "{notice}");
 }

@@ -1,5 +1,6 @@
 //! Standbys race the workers of a silent machine. The lease is too long to play any part.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -86,6 +87,35 @@ fn only_the_worker_that_is_ready_first_continues_and_shows_output() {
         assert_eq!(output.contains("early output"), is_standby_first, "{output}");
         assert_eq!(notices.contains("restarted"), is_standby_first, "{notices}");
     }
+}
+
+/// Computes for longer than the lease between its open and its first call.
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_slow_worker() {
+    let mut process = tuplelog::open().unwrap();
+    let starts =
+        std::fs::File::options().append(true).create(true).open(std::env::var("STARTS").unwrap());
+    starts.unwrap().write_all(b".").unwrap();
+    std::thread::sleep(Duration::from_secs(20));
+    process.put(tuplelog::tuple!["result"]).unwrap();
+    process.finish().unwrap();
+}
+
+#[test]
+fn standby_that_computes_for_longer_than_the_lease_takes_over() {
+    let cluster = TestCluster::start(3);
+    let starts_path = cluster.0.directory().join("starts");
+    let mut command = cluster.build_command("run --space test --standby -- env");
+    command.arg(format!("STARTS={}", starts_path.display())).arg(std::env::current_exe().unwrap());
+    let job =
+        Background::spawn(command.args(["--exact", "standbys::run_slow_worker", "--ignored"]));
+    wait_until("the worker has opened", || starts_path.exists().then_some(()));
+
+    cluster.0.kill_machine(&find_agent(&cluster)).unwrap();
+
+    job.expect_exit(0);
+    assert_eq!(std::fs::read_to_string(starts_path).unwrap(), "..");
 }
 
 #[test]

@@ -102,6 +102,9 @@ impl HealthTable {
         let links = Vec::from_iter(self.bad_links.keys().copied());
         let cover =
             cover::choose_cover(&topology, &links, |machine| self.verdicts.contains_key(&machine));
+        if !links.is_empty() {
+            tracing::debug!(bad_links = ?self.bad_links, ?cover);
+        }
         self.confirm_cover(&cover, lease, now);
         let servers =
             self.verdicts.iter().filter_map(|(machine, row)| Some((machine.get_store()?, row)));

@@ -130,14 +130,11 @@ impl ControlService {
         job: JobId,
         failing_id: ProcessId,
     ) -> Option<BTreeSet<AgentId>> {
-        let is_at_limit = |history: FailureHistory<'_>| {
-            let crash_count: u64 = history.counts.values().map(|count| count.crash_count).sum();
-            crash_count >= history.max_failure_count.into()
-        };
         let mut failing_agents = BTreeSet::new();
         for id in state.assigned_processes(job).filter(|id| *id != failing_id) {
-            if state.get_failure_history(id).is_some_and(is_at_limit) {
-                failing_agents.extend(state.get_process(id)?.agent());
+            let (agent, history) = (state.get_process(id)?.agent()?, state.get_failure_history(id));
+            if history.is_some_and(|history| has_reached_limit(&history, agent)) {
+                failing_agents.insert(agent);
             } else if self.progress.get_blocked_time(state, id) < get_lease(state)? {
                 return None;
             }
@@ -160,5 +157,5 @@ fn has_reached_limit(history: &FailureHistory<'_>, agent: AgentId) -> bool {
                 + if *id == agent { count.crash_count } else { count.crash_count.min(1) },
             kill_count: sum.kill_count + count.kill_count,
         });
-    sum.has_reached(history.max_failure_count)
+    history.counts.contains_key(&agent) && sum.has_reached(history.max_failure_count)
 }

@@ -1,0 +1,196 @@
+//! A coupled job on worker machines whose links are bad. `--nocapture` shows the times and the speeds.
+
+use std::thread;
+use std::time::Duration;
+
+use tuplelog_admin::status::StatusReport;
+use tuplelog_local::{LocalOptions, Signal};
+
+use crate::backlog::wait_for_status;
+use crate::health::{RingJob, measure_recovery, repeat_during, wait_for_steps};
+use crate::network::{PrivateNetwork, run_in_private_network};
+use crate::support::TestCluster;
+
+fn list_evicted_servers(status: &StatusReport) -> Vec<&str> {
+    let evicted = status.servers.iter().filter(|server| server.eviction.is_some());
+    evicted.map(|server| server.name.as_str()).collect()
+}
+
+fn count_processes(status: &StatusReport, agent: &str) -> u32 {
+    status.agents.iter().find(|row| row.name == agent).unwrap().process_count
+}
+
+impl RingJob {
+    /// Drops the packets between the machine `agent` and `servers` that match `expression`.
+    fn drop_packets(
+        &self,
+        network: &PrivateNetwork,
+        agent: &str,
+        servers: &[u32],
+        expression: &str,
+    ) {
+        let get_ip =
+            |index| self.cluster.0.get_node(&format!("server-{index}")).unwrap().ip.to_string();
+        let (machine, servers) =
+            (self.get_machine_ips(agent), Vec::from_iter(servers.iter().map(get_ip)).join(","));
+        for (source, destination) in [(&machine, &servers), (&servers, &machine)] {
+            let rule = format!("ip saddr {{ {source} }} ip daddr {{ {destination} }} {expression}");
+            network.drop_packets(rule.trim_end());
+        }
+    }
+
+    /// Waits until `status` names `agent-1` and the job runs without it. Only its worker may restart.
+    #[track_caller]
+    fn expect_move(&self) {
+        let status = measure_recovery(self, || {
+            wait_for_status(&self.cluster, "status names the machine", |status| {
+                assert!(list_evicted_servers(status).len() <= 1, "{:?}", status.problems);
+                status.agents.iter().any(|row| row.name == "agent-1" && row.process_count == 0)
+                    && status
+                        .agents
+                        .iter()
+                        .any(|row| row.name == "agent-1" && (!row.up || row.state == "quarantined"))
+            })
+        });
+        println!("{:?}", status.problems);
+        self.assert_replicas_have_not_moved();
+        assert_eq!(self.cluster.get_json("job list")[0]["restart_count"], 1);
+    }
+}
+
+fn check_link_fault(servers: &[u32], expression: &str) {
+    run_in_private_network(|network| {
+        let job = RingJob::start();
+        job.drop_packets(network, "agent-1", servers, expression);
+        job.expect_move();
+    });
+}
+
+const ALL_SERVERS: [u32; 5] = [0, 1, 2, 3, 4];
+
+#[test]
+fn workers_leave_a_machine_that_loses_most_packets() {
+    check_link_fault(&ALL_SERVERS, "numgen random mod 100 < 60");
+}
+
+#[test]
+fn workers_leave_a_machine_that_loses_some_packets() {
+    check_link_fault(&ALL_SERVERS, "numgen random mod 100 < 15");
+}
+
+#[test]
+fn workers_leave_a_machine_that_drops_large_packets() {
+    check_link_fault(&ALL_SERVERS, "ip length > 1400");
+}
+
+#[test]
+fn workers_leave_a_machine_that_misses_two_servers() {
+    check_link_fault(&[1, 3], "");
+}
+
+#[test]
+fn workers_leave_a_machine_with_a_long_delay() {
+    run_in_private_network(|network| {
+        let job = RingJob::start();
+        let ip = job.cluster.0.get_node("agent-1").unwrap().ip;
+        network.delay_connections(ip, Duration::from_millis(50));
+        job.expect_move();
+    });
+}
+
+#[test]
+fn workers_leave_a_machine_that_is_stopped_most_of_the_time() {
+    run_in_private_network(|_| {
+        let job = RingJob::start();
+        let (cluster, worker) =
+            (&job.cluster.0, job.cluster.0.list_workers("agent-1").unwrap().remove(0));
+        let stop_machine = || {
+            cluster.pause_node("agent-1").unwrap();
+            worker.handle.send_signal(Signal::STOP);
+            thread::sleep(Duration::from_millis(450));
+            worker.handle.send_signal(Signal::CONT);
+            cluster.resume_node("agent-1").unwrap();
+        };
+        repeat_during(stop_machine, || job.expect_move());
+    });
+}
+
+#[test]
+fn brief_outage_of_a_machine_restarts_no_worker_and_evicts_no_server() {
+    run_in_private_network(|network| {
+        let job = RingJob::start();
+        job.drop_packets(network, "agent-1", &ALL_SERVERS, "");
+        thread::sleep(Duration::from_secs(6));
+        network.heal_links();
+        for _ in 0..4 {
+            wait_for_steps("the job runs after the outage");
+            let status = wait_for_status(&job.cluster, "status answers", |status| status.serving);
+            assert_eq!(list_evicted_servers(&status), [""; 0]);
+        }
+        assert_eq!(job.cluster.get_json("job list")[0]["restart_count"], 0);
+    });
+}
+
+#[test]
+fn job_continues_while_three_machines_each_miss_another_server() {
+    run_in_private_network(|network| {
+        let job = RingJob::start();
+        (0..3).for_each(|index| job.drop_packets(network, &format!("agent-{index}"), &[index], ""));
+        measure_recovery(&job, || {
+            wait_for_status(&job.cluster, "no bad link is in use", |status| {
+                list_evicted_servers(status).len() == 2
+                    && status.agents.iter().any(|row| row.process_count == 0)
+            })
+        });
+        job.assert_replicas_have_not_moved();
+    });
+}
+
+#[test]
+fn standby_does_not_wait_on_an_idle_machine_that_misses_most_servers() {
+    run_in_private_network(|network| {
+        let options = LocalOptions { server_count: 5, agent_count: 4, ..Default::default() };
+        let job = RingJob::start_with(TestCluster::start_with(options), "--standby");
+        let status = wait_for_status(&job.cluster, "status answers", |status| status.healthy);
+        let find_agent =
+            |count| &status.agents.iter().find(|row| row.process_count == count).unwrap().name;
+        let (idle_agent, lost_agent) = (find_agent(0), find_agent(1));
+        let followers =
+            ALL_SERVERS.into_iter().filter(|index| job.victim.name != format!("server-{index}"));
+        job.drop_packets(network, idle_agent, &Vec::from_iter(followers.take(3)), "");
+        job.cluster.0.kill_machine(lost_agent).unwrap();
+        let status = measure_recovery(&job, || {
+            wait_for_status(&job.cluster, "the process has moved", |status| {
+                status.serving && count_processes(status, lost_agent) == 0
+            })
+        });
+        assert_eq!(
+            (count_processes(&status, idle_agent), list_evicted_servers(&status).len()),
+            (0, 0)
+        );
+    });
+}
+
+#[test]
+fn healed_machine_takes_the_processes_that_have_no_other_slot() {
+    run_in_private_network(|network| {
+        let options =
+            LocalOptions { server_count: 5, agent_count: 3, slot_count: 1, ..Default::default() };
+        let job = RingJob::start_with(TestCluster::start_with(options), "");
+        job.drop_packets(network, "agent-1", &[0, 1, 2], "");
+        job.expect_move();
+        network.heal_links();
+        let status = wait_for_status(&job.cluster, "the links work", |status| status.healthy);
+        let crowded = status.agents.iter().find(|row| row.process_count == 2).unwrap();
+        job.cluster.0.kill_machine(&crowded.name).unwrap();
+        let status = measure_recovery(&job, || {
+            wait_for_status(&job.cluster, "the lease has expired", |status| {
+                status.serving && count_processes(status, &crowded.name) == 0
+            })
+        });
+        assert!(
+            status.agents.iter().any(|row| row.name == "agent-1" && row.state == "quarantined")
+        );
+        assert_eq!(job.cluster.get_json("job list")[0]["pending_count"], 0);
+    });
+}
