@@ -78,25 +78,28 @@ impl LinkMonitor {
     }
 
     /// Probes `stores` in turn from now on.
-    pub fn set_rotation(
-        &mut self,
-        now: Instant,
-        mut stores: Vec<StoreId>,
-        random: &mut fastrand::Rng,
-    ) {
+    pub fn set_rotation(&mut self, now: Instant, stores: Vec<StoreId>, random: &mut fastrand::Rng) {
         self.links.retain(|store, _| stores.contains(store));
-        random.shuffle(&mut stores);
         let rotation = self.rotation.get_or_insert_with(|| Rotation {
             stores: VecDeque::new(),
             turn_at: now,
             follow_up_at: None,
             pauses: vec![Duration::ZERO; self.config.pause_sample_count].into(),
         });
-        rotation.stores = stores.into();
+        rotation.stores.retain(|store| stores.contains(store));
+        for store in stores {
+            if !rotation.stores.contains(&store) {
+                rotation.stores.insert(random.usize(..=rotation.stores.len()), store);
+            }
+        }
     }
 
     pub fn has_rotation(&self) -> bool {
         self.rotation.is_some()
+    }
+
+    pub fn is_in_rotation(&self, store: StoreId) -> bool {
+        self.rotation.as_ref().is_some_and(|rotation| rotation.stores.contains(&store))
     }
 
     pub fn record_echo(&mut self, now: Instant, store: StoreId) {

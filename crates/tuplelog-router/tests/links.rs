@@ -24,7 +24,7 @@ struct Fixture {
     now: Instant,
     router: Router,
     faults: BTreeMap<StoreId, Fault>,
-    down_stores: Vec<StoreId>,
+    running_stores: Vec<StoreId>,
     replies: Vec<(Instant, StoreId, ServerMessage)>,
     probe_count: usize,
     reports: Vec<LinkReport>,
@@ -36,12 +36,13 @@ impl Fixture {
         let (now, mut router) = (Instant::now(), Router::new(0, 0));
         router.handle_servers(now, (0..server_count).map(StoreId).collect());
         router.report_failures_as(Reporter::Client(0));
-        let (faults, down_stores, replies, reports) = Default::default();
+        let running_stores = (0..server_count).map(StoreId).collect();
+        let (faults, replies, reports) = Default::default();
         Self {
             now,
             router,
             faults,
-            down_stores,
+            running_stores,
             replies,
             probe_count: 0,
             reports,
@@ -50,8 +51,11 @@ impl Fixture {
     }
 
     fn start_agent(server_count: u64) -> Self {
-        let mut fixture = Self { router: Router::new(0, 0), ..Self::start_worker(0) };
-        fixture.router.probe_servers(fixture.now, (0..server_count).map(StoreId).collect());
+        let mut fixture = Self { router: Router::new(0, 0), ..Self::start_worker(server_count) };
+        // Discovery has found only the first server.
+        fixture.router.handle_servers(fixture.now, vec![StoreId(0)]);
+        fixture.router.probe_servers(fixture.now, Vec::new());
+        fixture.router.send_link_report(fixture.now, Reporter::Client(0), LinkReport::default());
         fixture.run_for(5_000);
         fixture
     }
@@ -88,7 +92,7 @@ impl Fixture {
                 self.reports.push(report.clone());
             }
             let (id, pressure) = (transmit.message.id, Default::default());
-            let result = Ok(Response::ServersDown(self.down_stores.clone()));
+            let result = Ok(Response::RunningServers(self.running_stores.clone()));
             self.replies.push((
                 self.now + delay,
                 store,
@@ -138,7 +142,7 @@ fn worker_sends_nothing_about_a_server_that_answers_is_down_or_names_its_limit()
     fixture.inject_fault(1, Fault::RefusesConnections);
     fixture.run_for(10_000);
     assert_eq!((fixture.probe_count, fixture.reports.len()), (1, 0));
-    fixture.down_stores.push(StoreId(2));
+    fixture.running_stores.pop();
     fixture.faults.remove(&StoreId(1));
     fixture.inject_fault(2, Fault::Disconnects);
     fixture.run_for(10_000);

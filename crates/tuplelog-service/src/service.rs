@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use crate::control::ControlConfig;
 use bytes::Bytes;
 use tuplelog_protocol::cluster::{Pressure, ServerDescriptor};
 use tuplelog_protocol::ids::{FeedVersion, LogIndex, PayloadId, StoreId};
@@ -85,6 +86,9 @@ pub trait Service: Send + Sized + 'static {
 
     /// Starts a term of leadership. `seed` is the only source of randomness.
     fn new(now: Instant, seed: u64) -> Self;
+
+    /// Replaces the default tuning, before any other call.
+    fn set_config(&mut self, _config: &ControlConfig) {}
 
     /// Handles a request that the role of its sender allows. Nothing else about it is checked.
     fn handle_request(&mut self, leader: &mut impl Leader<Self>, origin: Origin, request: Request);

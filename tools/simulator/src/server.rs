@@ -31,6 +31,7 @@ use self::superseded::SupersededProcess;
 use crate::disk::{DamageKind, Disk};
 use crate::disk_faults::select_declarations;
 use crate::environment::{Address, EndpointEvent, Environment, Event, Node, ServerEvent};
+use crate::stability::StabilityPlan;
 use crate::{Violation, ensure};
 
 struct EngineSlot {
@@ -229,6 +230,9 @@ impl Server {
                     store,
                     host,
                     tuple_limits: environment.scenario.tuple_limits,
+                    control: (environment.scenario.stability.as_ref())
+                        .map(StabilityPlan::build_control_config)
+                        .unwrap_or_default(),
                     seed: environment.random.u64(..),
                 },
             )?;

@@ -247,7 +247,6 @@ impl Agent {
 
 impl Endpoint for Agent {
     fn handle_servers(&mut self, now: Instant, servers: Vec<StoreId>) {
-        self.context.router.probe_servers(now, servers.clone());
         self.context.router.handle_servers(now, servers);
         self.advance_state(now);
     }

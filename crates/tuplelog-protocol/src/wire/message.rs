@@ -101,7 +101,7 @@ pub enum ServerRequest {
     GetRoutes(Vec<ShardId>),
     /// The response is `HasJoined`.
     HasJoined,
-    /// The server forwards this to the control leader. The response is `ServersDown`.
+    /// The server forwards this to the control leader. The response is `RunningServers`.
     ReportLinks(Reporter, LinkReport),
     /// Returns `Payloads` with this payload, to measure the link.
     Echo(Payload),
@@ -333,8 +333,8 @@ pub enum Response {
     Routes(Vec<ShardRoute>),
     /// Whether the data directory of the server has ever been part of a running cluster.
     HasJoined(bool),
-    /// These servers, which were reported as unreachable, are down for the control shard too.
-    ServersDown(Vec<StoreId>),
+    /// The servers with replicas that the control leader hears. Only links to them matter.
+    RunningServers(Vec<StoreId>),
     /// What the replicas of the server wait for.
     Verification(Box<VerificationReport>),
     /// The renewal will be forwarded.

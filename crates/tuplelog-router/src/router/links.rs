@@ -28,7 +28,8 @@ pub(super) struct FailureReports {
 }
 
 impl Router {
-    /// Probes `stores` in turn from now on, for [`Self::list_links`].
+    /// Probes `stores` in turn from now on, for [`Self::list_links`]. The answer to each report
+    /// replaces them by the running servers.
     pub fn probe_servers(&mut self, now: Instant, stores: Vec<StoreId>) {
         self.links.set_rotation(now, stores, &mut self.random);
     }
@@ -61,8 +62,22 @@ impl Router {
         if let Some(reports) = &mut self.failure_reports {
             reports.due_at.get_or_insert(now + REPORT_INTERVAL);
             self.links.record_disconnect(now, store);
-        } else if self.links.has_rotation() {
+        } else if self.links.is_in_rotation(store) {
             self.links.record_disconnect(now, store);
+        }
+    }
+
+    /// Discovery may not know every server, and knows dead ones. A server that has just started knows none.
+    pub(super) fn handle_running_servers(&mut self, now: Instant, stores: Vec<StoreId>) {
+        if stores.is_empty() {
+            return;
+        }
+        if self.links.has_rotation() {
+            return self.probe_servers(now, stores);
+        }
+        let links = self.links.list_links(now).into_iter();
+        for (store, _) in links.filter(|(store, _)| !stores.contains(store)) {
+            self.ignore_link(now, store);
         }
     }
 

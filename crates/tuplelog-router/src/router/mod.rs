@@ -322,8 +322,8 @@ impl Endpoint for Router {
             ServerMessage::Reply { id, result, .. } if id.number == UNTRACKED_NUMBER => {
                 match result {
                     Ok(Response::Routes(routes)) => self.handle_query_reply(now, from, routes),
-                    Ok(Response::ServersDown(stores)) => {
-                        stores.into_iter().for_each(|store| self.ignore_link(now, store))
+                    Ok(Response::RunningServers(stores)) => {
+                        self.handle_running_servers(now, stores)
                     }
                     _ => {}
                 }

@@ -19,7 +19,7 @@ use tuplelog_protocol::cluster::{
     ServerDescriptor, ServerHeartbeat, ShardRoute, WorkerActivity,
 };
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::health::{EvictionCause, LinkQuality, LinkReport, Reporter};
+use tuplelog_protocol::health::{EvictionCause, LinkReport, Reporter};
 use tuplelog_protocol::ids::{ShardId, ShardKind, StoreId};
 use tuplelog_protocol::limits::MAX_NAME_BYTES;
 use tuplelog_protocol::message::{Channel, RequestId, Response, ServerMessage, ServerRequest};
@@ -168,16 +168,12 @@ impl Coordinator {
         self.reports.contains_key(&engine)
     }
 
-    fn handle_link_report(&mut self, reporter: Reporter, report: LinkReport) -> Response {
-        let LinkReport { links, load, has_isolated_worker } = report;
-        let is_down = |store| self.directory.is_silent(store) || !self.stores.contains(&store);
-        let (down, links): (BTreeMap<_, _>, _) =
-            links.into_iter().partition(|(store, _)| is_down(*store));
-        let links = links.into_iter().collect();
-        self.health.forward_report(reporter, LinkReport { links, load, has_isolated_worker });
-        let unreachable =
-            down.into_iter().filter(|(_, quality)| *quality == LinkQuality::Unreachable);
-        Response::ServersDown(unreachable.map(|(store, _)| store).collect())
+    fn handle_link_report(&mut self, reporter: Reporter, mut report: LinkReport) -> Response {
+        report.links.retain(|(store, _)| self.stores.contains(store));
+        report.links.truncate(self.stores.len());
+        self.health.forward_report(reporter, report);
+        let stores = self.stores.iter().copied();
+        Response::RunningServers(stores.filter(|&store| !self.directory.is_silent(store)).collect())
     }
 
     /// Learns the state of the replicas of one engine.

@@ -22,6 +22,7 @@ use tuplelog_replication::{DiskCompletion, DiskJob};
 use tuplelog_replication::{HostConfig, PeerMessage, StoreFailure};
 use tuplelog_service::chunk::ChunkService;
 use tuplelog_service::control::ControlService;
+pub use tuplelog_service::control::{ControlConfig, HealthConfig};
 use tuplelog_service::tuple::TupleService;
 use tuplelog_service::{Backlog, ConnectionId, Origin};
 pub use tuplelog_state::tuple::TupleLimits;
@@ -144,6 +145,8 @@ pub struct EngineConfig {
     pub host: HostConfig,
     /// The limits that it gives to the tuple shards that it leads.
     pub tuple_limits: TupleLimits,
+    /// Its tuning when it leads the control shard.
+    pub control: ControlConfig,
     /// The only source of randomness.
     pub seed: u64,
 }

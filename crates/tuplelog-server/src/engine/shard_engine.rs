@@ -18,7 +18,8 @@ use tuplelog_storage::FileSystem;
 use super::flush_queue::FlushQueue;
 use super::leader::{Continuation, LedShard, Replicas};
 use super::{
-    Engine, EngineConfig, EngineId, EngineInput, EngineLayout, EngineOutput, EngineReport,
+    ControlConfig, Engine, EngineConfig, EngineId, EngineInput, EngineLayout, EngineOutput,
+    EngineReport,
 };
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -37,6 +38,7 @@ pub(super) struct ShardEngine<S: Service> {
     layout: EngineLayout,
     replicas: Replicas<S>,
     /// One for each shard that this engine leads.
+    control: ControlConfig,
     services: BTreeMap<ShardId, S>,
     flushes: FlushQueue,
     fetches: BTreeMap<u64, PendingFetch>,
@@ -54,13 +56,14 @@ impl<S: Service> ShardEngine<S> {
         file_system: &dyn FileSystem,
         config: EngineConfig,
     ) -> Result<Self, StoreFailure> {
-        let EngineConfig { id, layout, store, host, tuple_limits, seed } = config;
+        let EngineConfig { id, layout, store, host, tuple_limits, control, seed } = config;
         let mut random = fastrand::Rng::with_seed(seed);
         let host = HostConfig { waits_for_followers: id.kind == ShardKind::Chunk, ..host };
         let host = ReplicaHost::open(file_system, store, host, random.u64(..), now)?;
         Ok(Self {
             id,
             layout,
+            control,
             replicas: Replicas { store, tuple_limits, host, outputs: Vec::new() },
             services: BTreeMap::new(),
             flushes: FlushQueue::default(),
@@ -182,7 +185,9 @@ impl<S: Service> ShardEngine<S> {
             }
             Event::LeadershipStarted { shard, term } => {
                 tracing::debug!(%shard, %term, "leadership started");
-                self.services.insert(shard, S::new(now, self.random.u64(..)));
+                let mut service = S::new(now, self.random.u64(..));
+                service.set_config(&self.control);
+                self.services.insert(shard, service);
                 self.next_report_at = now;
             }
             Event::LeadershipEnded { shard } => {

@@ -53,7 +53,7 @@ pub use self::options::{ServerOptions, get_memory_bytes};
 use self::pacing::PacingConfig;
 use self::thread_layout::ThreadLayout;
 use self::threads::spawn_async_thread;
-use crate::engine::{Engine, EngineConfig, EngineId, TupleLimits, open_engine};
+use crate::engine::{ControlConfig, Engine, EngineConfig, EngineId, TupleLimits, open_engine};
 
 /// Why a server cannot start or continue.
 #[derive(Debug, thiserror::Error)]
@@ -235,6 +235,7 @@ fn open_engines(
             store,
             host,
             tuple_limits: TupleLimits::PRODUCTION,
+            control: ControlConfig::default(),
             seed: fastrand::u64(..),
         };
         let engine = open_engine(Instant::now(), &*file_system, engine_config)

@@ -41,9 +41,11 @@ use tuplelog_state::control::{
 
 use self::clock::{Clock, Uptime};
 use self::flush::{ChunkShares, FlushAdmission, FlushMonitor};
+pub use self::health::HealthConfig;
 use self::health::HealthTable;
 use self::holders::Holders;
 use self::long_strings::LongStringCache;
+pub use self::penalty::PenaltyConfig;
 use self::polls::Polls;
 use self::progress::ProgressMonitor;
 use self::scheduler::Scheduler;
@@ -58,6 +60,13 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How often the placement is planned when no event asks for it.
 const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The tuning of the control leader that simulations vary.
+#[derive(Clone, Debug, Default)]
+pub struct ControlConfig {
+    /// When machines are blamed.
+    pub health: HealthConfig,
+}
 
 /// The request handling of the control shard, for one term of leadership.
 pub struct ControlService {
@@ -110,6 +119,10 @@ impl Service for ControlService {
             unapplied_cluster_command_count: 0,
             is_expiry_unapplied: false,
         }
+    }
+
+    fn set_config(&mut self, config: &ControlConfig) {
+        self.health.config = config.health;
     }
 
     fn handle_request(&mut self, leader: &mut impl Leader<Self>, origin: Origin, request: Request) {

@@ -8,7 +8,7 @@ use tuplelog_datagram::{MAX_DATAGRAM_BYTES, PathConfig};
 use tuplelog_protocol::cluster::ClusterSettings;
 use tuplelog_protocol::space::SpaceLimits;
 use tuplelog_replication::HostConfig;
-use tuplelog_server::engine::TupleLimits;
+use tuplelog_server::engine::{ControlConfig, TupleLimits};
 use tuplelog_storage::Options;
 
 use super::impairments::{Host, Impairment, ImpairmentKind};
@@ -41,6 +41,13 @@ pub(crate) struct StabilityPlan {
 }
 
 impl StabilityPlan {
+    /// Scales the load of a busy machine down with the links. The default is an eighth of 1 Gbit/s.
+    pub fn build_control_config(&self) -> ControlConfig {
+        let mut config = ControlConfig::default();
+        config.health.min_busy_load.bytes_per_second = self.link_bytes_per_second / 8;
+        config
+    }
+
     fn draw(random: &mut Rng) -> Self {
         // Logs, checkpoints and garbage add about a quarter of the quota.
         let live_bytes =

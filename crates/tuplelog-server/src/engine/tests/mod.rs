@@ -24,6 +24,7 @@ fn build_config(id: EngineId, host: HostConfig) -> EngineConfig {
         store: STORE,
         host,
         tuple_limits: super::TupleLimits::default(),
+        control: super::ControlConfig::default(),
         seed: fastrand::u64(..),
     }
 }

@@ -74,6 +74,7 @@ fn find_slow_links(
 ) -> impl Iterator<Item = Link> {
     let median_delay = find_lower_median(delays.iter().map(|(_, delay)| *delay));
     let min_delay = MIN_SLOW_DELAY.max(config.slowness_ratio * median_delay);
+    tracing::trace!(?median_delay, ?loads);
     let busy_machines = find_busy_machines(config, loads, min_delay > MIN_SLOW_DELAY);
     let is_explained = move |(source, store): &Link| {
         busy_machines.contains(source) || busy_machines.contains(&Machine::Server(*store))

@@ -50,7 +50,7 @@ struct Verdict {
 
 #[derive(Default)]
 pub(super) struct HealthTable {
-    config: HealthConfig,
+    pub config: HealthConfig,
     pub evidence: Evidence,
     /// The input of the last decision.
     bad_links: BTreeMap<Link, LinkFault>,
