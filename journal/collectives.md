@@ -103,12 +103,16 @@ reaches every member, which the next section needs, and the tuples are the same.
 | Agree on the layout, then send | Two commits for every allreduce, and the layout itself would be in the hash chain. |
 | Leave operands out of the hash chain | A ring of allreduces with unrecorded noise would no longer be detected. |
 | Require `--accept-divergence` | It accepts every other difference too, and another operation is not a difference in contents. |
-| Abort (built) | Each member logs a record whose hash is that of the chain before the collective. A replay that finds it skips the calls between. |
+| Abort (built) | Each member logs a record whose hash follows from the chain before the collective. A replay that finds it skips the calls between. |
 
 An abort is safe only if every member has failed and has taken all its messages. So all collectives that wait for
 every member share one message pattern, and a message of another pattern or group size forbids the abort. A wrong
 `broadcast` has completed at its root, and a wrong call that is still blocked is the frontier of its log. Neither can
 be undone without rolling a survivor back.
+
+The record first had exactly the hash of the start. Under an accepted divergence only 32 bits of that are compared, and
+each replayed collective searches 256 calls, so a resumed job of 6,400 ranks with 1,000 logged collectives would have
+mistaken some call for an abort in about one run of three. The other 32 bits now come from the sequence number.
 
 The first design attempted the collective again in each incarnation. An unchanged program would then advance its
 sequence number at each restart, and never count as failing. The job revision was no good trigger either: it changes

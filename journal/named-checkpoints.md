@@ -42,6 +42,10 @@ and byte order, and two variables can be views of one array. Refusing those woul
 strides are restored, in one zeroed allocation per set of overlapping arrays, whose gaps are never touched. Strided
 elements go through a 256 KiB piece into the checkpoint, without a copy of the whole array.
 
+The calling thread needs 11 to 14 ms of processor time for a contiguous array of 100 MB, where it needed 64 to 83, and
+14 to 23 ms for its interior, where it needed 82 to 92 (and once 492). The first checkpoint of a handle maps the buffer, and took
+126 ms. These are five calls each, in a development build on a busy machine.
+
 The property test failed for all 8 seeds on the old code. On the first version of the new code it found that an empty
 big-endian array came back little-endian.
 

@@ -11,6 +11,7 @@ use tuplelog_protocol::message::Response;
 use tuplelog_protocol::space::Space;
 use tuplelog_protocol::tuple::Tuple;
 
+use crate::abort::{compute_abort_hash, create_abort_record, get_start_hash};
 use crate::call::{Call, CallOutput};
 use crate::checkpoint::Checkpointer;
 use crate::context::{Context, StepRequest};
@@ -20,7 +21,7 @@ use crate::fetch::Fetcher;
 use crate::gather::GatheredLog;
 use crate::live::LiveStep;
 use crate::options::OpenMode;
-use crate::plan::{OutputShape, Planner};
+use crate::plan::{OutputShape, Planner, plan_record};
 use crate::replay::{ReplayAction, ReplayLog};
 use crate::step::{Expectation, Routed, Step};
 use crate::watches::Watches;
@@ -50,7 +51,7 @@ pub(crate) struct Executor {
     last_call: LastCall,
     /// The hash chain at the last `BeginAttempt`.
     attempt_hash: CallHash,
-    /// Whether the remaining step is the record of an abort, whose hash is `attempt_hash`.
+    /// Whether the remaining step is the record of an abort.
     is_aborting: bool,
     current: Option<CurrentStep>,
     later_steps: VecDeque<Step>,
@@ -117,18 +118,25 @@ impl Executor {
     }
 
     pub fn start_call(&mut self, call: Call) -> Result<(), Error> {
-        let is_begin = matches!(call, Call::BeginAttempt);
-        self.is_aborting = matches!(call, Call::AbortAttempt(_));
-        self.output_shape = self.planner.plan_call(call, &mut self.later_steps)?;
-        if is_begin {
-            self.begin_attempt();
+        self.is_aborting = false;
+        match call {
+            Call::BeginAttempt => self.begin_attempt(),
+            Call::AbortAttempt(value) => {
+                self.plan_abort(plan_record(create_abort_record(value, self.attempt_hash))?);
+            }
+            call => self.output_shape = self.planner.plan_call(call, &mut self.later_steps)?,
         }
         Ok(())
     }
 
+    fn plan_abort(&mut self, record: Step) {
+        self.later_steps.push_back(record);
+        (self.is_aborting, self.output_shape) = (true, OutputShape::Value);
+    }
+
     /// If the log has an aborted attempt that starts here, drops its matches and repeats its abort.
     fn begin_attempt(&mut self) {
-        self.attempt_hash = self.last_call.call_hash;
+        (self.attempt_hash, self.output_shape) = (self.last_call.call_hash, OutputShape::Done);
         let Some((sequence, unfetched_count)) = self.log.skip_aborted_calls(self.last_call) else {
             return;
         };
@@ -136,8 +144,7 @@ impl Executor {
         let expectation = Expectation::default();
         self.current =
             Some(CurrentStep { call, expectation, held: None, live: None, unfetched_count });
-        self.later_steps.push_back(Step::Record(Bytes::new()));
-        (self.is_aborting, self.output_shape) = (true, OutputShape::Value);
+        self.plan_abort(Step::Record(Bytes::new()));
     }
 
     /// A process that finished before the frontier would drop calls that others have seen (R9).
@@ -183,6 +190,12 @@ impl Executor {
                 return Ok(None);
             }
             let Some(step) = self.later_steps.front() else {
+                if self.is_aborting
+                    && let Some(logged_hash) = self.tuples.first().and_then(get_start_hash)
+                {
+                    let mut start = LastCall { call_hash: self.attempt_hash, ..self.last_call };
+                    self.log.compare_hash(context, &mut start, logged_hash)?;
+                }
                 return Ok(Some(self.output_shape.build_output(&mut self.tuples)));
             };
             let expectation = step.get_expectation();
@@ -209,7 +222,7 @@ impl Executor {
         let is_format_2 = self.log.is_format_2_call(self.last_call.sequence.next());
         let mut call = step.extend_chain(self.last_call, is_format_2, &mut self.hash_buffer);
         if self.is_aborting {
-            call.call_hash = self.attempt_hash;
+            call.call_hash = compute_abort_hash(self.attempt_hash, call.sequence);
         }
         let action = if self.has_completed_frontier() {
             ReplayAction::Execute(None)

@@ -6,6 +6,7 @@
 //!
 //! This crate depends on `tuplelog-protocol` and `tuplelog-router`.
 
+mod abort;
 mod agent;
 mod assembly;
 mod backpressure;

@@ -13,7 +13,6 @@ use tuplelog_protocol::key::{TemplateKey, TupleKey};
 use tuplelog_protocol::limits::{MAX_CALL_PART_COUNT, MAX_INLINE_BYTES, MAX_RECORD_BYTES};
 use tuplelog_protocol::space::{Candidates, KeyRouting, Space};
 use tuplelog_protocol::tuple::{ArgumentError, Template, Tuple, validate_name};
-use tuplelog_protocol::value::Value;
 
 use crate::call::{Call, CallOutput};
 use crate::step::{PlannedTuple, Routed, Step};
@@ -90,9 +89,8 @@ impl Planner {
                 let (selector, candidates) = self.route(&template, Access::Read, max_count)?;
                 (Step::ReadAll { selector, candidates }, OutputShape::Tuples)
             }
-            Call::Record(value) => (plan_record(value)?, OutputShape::Value),
-            Call::BeginAttempt => return Ok(OutputShape::Done),
-            Call::AbortAttempt(value) => (plan_record(value)?, OutputShape::Value),
+            Call::Record(value) => (plan_record(Tuple(vec![value]))?, OutputShape::Value),
+            Call::BeginAttempt | Call::AbortAttempt(_) => unreachable!("the executor plans it"),
             Call::Spawn { name, command } => (plan_spawn(name, command)?, OutputShape::Done),
         };
         steps.push_back(step);
@@ -220,8 +218,7 @@ impl Planner {
     }
 }
 
-fn plan_record(value: Value) -> Result<Step, ArgumentError> {
-    let tuple = Tuple(vec![value]);
+pub(crate) fn plan_record(tuple: Tuple) -> Result<Step, ArgumentError> {
     check_length("recorded value", codec::measure_encoded_length(&tuple), MAX_RECORD_BYTES as u64)?;
     tuple.validate()?;
     Ok(Step::Record(tuple.encode()))

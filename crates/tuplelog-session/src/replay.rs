@@ -5,15 +5,12 @@ use std::collections::VecDeque;
 use tuplelog_protocol::call::{Determinant, LastCall};
 use tuplelog_protocol::ids::{CallHash, Sequence, ShardId};
 
+use crate::abort::{MAX_ATTEMPT_CALL_COUNT, compute_abort_hash};
 use crate::context::Context;
 use crate::error::{DivergenceCause, Error};
 use crate::fetch::Fetcher;
 use crate::gather::GatheredLog;
 use crate::step::Step;
-
-/// No attempt has more calls than this, which bounds the search for its abort. The longest is a
-/// collective of the largest group.
-const MAX_ATTEMPT_CALL_COUNT: u64 = 256;
 
 /// One logged take, read or `record` that has not been replayed yet.
 struct LoggedOutcome {
@@ -101,12 +98,12 @@ impl ReplayLog {
 
     /// Drops the calls between `start` and the abort of an attempt that began there, if the log has
     /// one. Returns the sequence number of the abort, and the number of matches of those calls.
-    ///
-    /// Only an abort repeats an earlier hash of the chain.
     pub fn skip_aborted_calls(&mut self, start: LastCall) -> Option<(Sequence, u64)> {
         let index = (self.outcomes.iter())
             .take_while(|outcome| outcome.sequence.0 <= start.sequence.0 + MAX_ATTEMPT_CALL_COUNT)
-            .position(|outcome| self.matches_hash(start, outcome.call_hash))?;
+            .position(|outcome| {
+                outcome.call_hash == compute_abort_hash(start.call_hash, outcome.sequence)
+            })?;
         let sequence = self.outcomes[index].sequence;
         self.rows.retain(|(_, row)| row.sequence >= sequence);
         Some((sequence, self.outcomes.drain(..index).map(|outcome| outcome.match_count).sum()))
@@ -164,7 +161,7 @@ impl ReplayLog {
         Ok(ReplayAction::Execute(Some(reached_shards)))
     }
 
-    fn compare_hash(
+    pub fn compare_hash(
         &mut self,
         context: &Context,
         call: &mut LastCall,

@@ -103,6 +103,22 @@ fn replay_skips_aborted_attempts_and_checks_the_calls_around_them() {
 }
 
 #[test]
+fn replay_detects_other_contents_in_a_put_before_an_aborted_attempt() {
+    let mut cluster = Cluster::default();
+    let worker = cluster.open_process("worker");
+    cluster.put_tuple(worker, &tuplelog_protocol::tuple!["height", 0.5]);
+    cluster.run_call(worker, Call::BeginAttempt).unwrap();
+    cluster.put_tuple(worker, &tuplelog_protocol::tuple!["height", 2.5]);
+    cluster.run_call(worker, Call::AbortAttempt(Value::Int(0))).unwrap();
+
+    let worker = cluster.open_process("worker");
+    cluster.put_tuple(worker, &tuplelog_protocol::tuple!["height", 1.5]);
+
+    let result = cluster.run_call(worker, Call::BeginAttempt);
+    assert!(matches!(result, Err(Error::Divergence { .. })), "{result:?}");
+}
+
+#[test]
 fn put_is_dropped_when_repeated_to_a_new_leader() {
     let mut cluster = Cluster::default();
     let worker = cluster.open_process("worker");
