@@ -36,9 +36,17 @@ pub fn open_marker_directory(parent: &Path, data_path: &Path) -> io::Result<Path
         .prefix(NAME_PREFIX)
         .permissions(Permissions::from_mode(0o700))
         .tempdir_in(parent)?;
-    symlink(data_path, directory.path().join(LINK_NAME))?;
+    link_marker_directory(directory.path(), data_path)?;
     fs::File::open(parent)?.sync_all()?;
     Ok(directory.keep())
+}
+
+/// Makes the private `directory` the marker directory of `data_path`, unless it already is one.
+pub fn link_marker_directory(directory: &Path, data_path: &Path) -> io::Result<()> {
+    match symlink(data_path, directory.join(LINK_NAME)) {
+        Err(cause) if cause.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        result => result,
+    }
 }
 
 /// Removes this user's marker directories in `parent` whose data directory `is_selected` accepts.

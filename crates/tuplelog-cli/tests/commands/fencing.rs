@@ -68,3 +68,19 @@ fn connected_client_leaves_frozen_servers_for_their_successors() {
     producer.finish().unwrap();
     take_items(&cluster, 200, |_| PAYLOAD_BYTES);
 }
+
+#[test]
+fn servers_take_over_directories_whose_locks_a_dead_machine_keeps() {
+    let mut cluster = start_cluster("");
+    let mut producer = open_process(&cluster, "producer");
+    put_items(&mut producer, 0..100);
+    producer.finish().unwrap();
+    cluster.0.kill_all().unwrap();
+    let _stale_locks = SERVERS.map(|name| {
+        let lock = fs::File::open(cluster.0.get_node(name).unwrap().data_dir.join("lock")).unwrap();
+        lock.lock().unwrap();
+        lock
+    });
+    cluster.0.start_stopped_nodes().unwrap();
+    take_items(&cluster, 100, |_| PAYLOAD_BYTES);
+}

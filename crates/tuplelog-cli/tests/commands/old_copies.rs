@@ -62,21 +62,17 @@ fn read_identities(cluster: &TestCluster) -> [Vec<u8>; 3] {
 
 #[test]
 fn machine_restored_with_its_whole_disk_blocks_until_the_current_server_is_up() {
-    let [disk, disk_backup] =
-        [(); 2].map(|()| tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
-    let mut cluster = start_with_items(&format!("--witness-dir {}", disk.path().display()));
+    let mut cluster = start_with_items("");
     cluster.0.kill_node("server-2").unwrap();
     // Every shard has a leader without server-2 once this has found no match.
     assert_eq!(open_process(&cluster, "probe").try_take(&template![ANY]).unwrap(), None);
     back_up_server(&cluster, "server-0");
-    copy_directory(disk.path(), disk_backup.path());
     // Within one boot a majority suffices.
     spawn_servers(&mut cluster, &["server-0"]);
     take_items(&cluster, ITEM_COUNT, get_item_length);
 
     cut_power(&cluster);
     restore_server(&cluster, "server-0");
-    restore_directory(disk_backup.path(), disk.path());
     spawn_servers(&mut cluster, &["server-0", "server-2"]);
     wait_for_log(&cluster, "server-0", "start its server");
     let status = wait_for_status(&cluster, "the status names the cause", |status| {
@@ -218,6 +214,40 @@ fn unreplicated_server_refuses_an_old_copy_by_a_marker_that_survives_a_reboot() 
     assert!(error.contains("delete its rollback markers"), "{error}");
     cluster.0.remove_rollback_markers("server-0").unwrap();
     cluster.0.start_stopped_nodes().unwrap();
+}
+
+#[test]
+fn running_server_recreates_removed_rollback_markers_which_then_detect_an_old_copy() {
+    let mut cluster = start_with_items("");
+    back_up_server(&cluster, "server-0");
+    cluster.0.start_stopped_nodes().unwrap();
+    let directory = get_data_directory(&cluster, "server-0");
+    let count_markers = || Some(fs::read_dir(find_markers(&directory)?).ok()?.count());
+    let marker_count = count_markers();
+    // A check of the server between two removals would make one of them fail.
+    cluster.0.pause_node("server-0").unwrap();
+    cluster.0.remove_rollback_markers("server-0").unwrap();
+    cluster.0.resume_node("server-0").unwrap();
+    wait_until("the markers exist again", || (count_markers() == marker_count).then_some(()));
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+    cluster.0.kill_node("server-0").unwrap();
+    restore_server(&cluster, "server-0");
+
+    spawn_servers(&mut cluster, &["server-0"]);
+
+    wait_for_log(&cluster, "server-0", "is an old copy");
+}
+
+#[test]
+fn replicated_server_refuses_rollback_markers_on_a_disk() {
+    let cluster = TestCluster::start(0);
+    let disk = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut command = build_command(
+        "server --cluster server.toml --data-dir new --listen 127.0.0.1 --rollback-marker-dir",
+    );
+    let server = Background::spawn(command.arg(disk.path()).current_dir(cluster.0.directory()));
+    let (_, error) = server.expect_exit(1);
+    assert!(error.contains("a directory outside it on a tmpfs"), "{error}");
 }
 
 #[test]

@@ -28,6 +28,9 @@ use crate::job::{DiskCompletion, DiskJob, Job};
 use crate::message::{Body, PeerMessage};
 use crate::replica::{Activity, Replica, SavedReplica};
 
+/// Decoding a snapshot of this length takes long enough to be logged as progress.
+const MIN_REPORTED_STATE_BYTES: usize = 32 << 20;
+
 /// The replicas that share one log, all running the state machine `M`. `T` is the token with which
 /// the caller recognizes the event that ends a request.
 ///
@@ -96,7 +99,11 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         let thread_count = context.resources.config.storage.recovery_thread_count;
         let decode = |recovered: RecoveredReplica| {
             let shard = recovered.shard;
+            let length = recovered.snapshot.as_ref().map_or(0, |snapshot| snapshot.state.len());
             let saved = SavedReplica::decode(recovered);
+            if length >= MIN_REPORTED_STATE_BYTES {
+                tracing::info!(%shard, "decoded a state of {} MB", length / 1_000_000);
+            }
             saved
                 .map(|saved| (shard, saved))
                 .map_err(|cause| StoreFailure::Undecodable { shard, cause })

@@ -1,14 +1,14 @@
 //! The data directory of a server.
 //!
 //! ```text
-//! lock                   held while a server runs, so that a second one does not supersede it
+//! lock, lock-probe       held while a server runs, so that a second one does not supersede it
 //! EPOCH.fence            empty while the server that created it owns the directory
 //! store.json             the identity of the current store
 //! store-ID/ENGINE/       one log; other ids are retired stores that the cluster still lists
 //! ```
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,13 +19,14 @@ use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_storage::fs::{FenceDirectory, RealFileSystem};
 use tuplelog_storage::marker_directory::{
-    MEMORY_PARENT, PERSISTENT_PARENT, is_on_memory_file_system, open_marker_directory,
-    remove_marker_directories,
+    MEMORY_PARENT, PERSISTENT_PARENT, is_on_memory_file_system, link_marker_directory,
+    open_marker_directory,
 };
 use tuplelog_storage::{Fence, is_log_file_name};
 use tuplelog_transport::{ClusterFile, create_trusted_directory};
 
 use super::ServerError;
+use super::directory_lock::{DirectoryLock, PROBE_TIMEOUT};
 use super::options::ServerConfig;
 use crate::engine::{EngineId, EngineLayout};
 
@@ -53,21 +54,23 @@ pub(super) struct DataDirectory {
     /// that is missing later is known to be lost.
     is_committed: AtomicBool,
     fence: Arc<Fence>,
-    _lock: File,
+    _lock: DirectoryLock,
 }
 
 impl DataDirectory {
     pub fn open(cluster: &ClusterFile, config: &ServerConfig) -> Result<Self, ServerError> {
         let path = create_private_directory(&config.data_directory)?;
-        let refuse = |problem: String| ServerError::DataDirectory { path: path.clone(), problem };
-        let lock = File::create(path.join("lock")).map_err(describe_io("lock", &path))?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => refuse("is in use by another server".into()),
-            TryLockError::Error(cause) => describe_io("lock", &path)(cause),
-        })?;
         let cluster_id = cluster.cluster_id().to_owned();
         // A server with the wrong cluster file must not supersede the owner.
-        read_compatible_identity(&path, &cluster_id)?;
+        let identity = read_compatible_identity(&path, &cluster_id)?;
+        // A server of format 1 has no epoch, and would not notice a takeover.
+        let is_fenced = identity.is_none_or(|identity| identity.format_version > 1);
+        let lock = DirectoryLock::acquire(&path, is_fenced.then_some(PROBE_TIMEOUT))
+            .map_err(describe_io("lock", &path))?
+            .ok_or_else(|| ServerError::DataDirectory {
+                path: path.clone(),
+                problem: "is in use by another server".into(),
+            })?;
         let rollback_marker_directory = open_rollback_markers(config, &path)?;
         let fence =
             Arc::new(Fence::acquire(&path.as_path()).map_err(describe_io("take over", &path))?);
@@ -155,6 +158,23 @@ impl DataDirectory {
         })
     }
 
+    /// Recreates the rollback marker of the open `log` of `engine` if another program has removed it.
+    pub fn restore_rollback_marker(
+        &self,
+        engine: EngineId,
+        log: &RealFileSystem,
+    ) -> Result<(), ServerError> {
+        let directory = &self.rollback_marker_directory;
+        if log.is_rollback_marker_removed().map_err(describe_io("inspect", directory))? {
+            // A successor replaces the marker too.
+            self.check_ownership()?;
+            let path = self.prepare_rollback_marker_path(engine)?;
+            log.restore_rollback_marker(&self.fence).map_err(describe_io("recreate", &path))?;
+            tracing::warn!("another program removed the rollback marker {path:?}; recreated it");
+        }
+        Ok(())
+    }
+
     /// Switches to a new and empty store. Until [`Self::commit_store`], the next start opens the old
     /// store again.
     pub fn retire_store(&mut self) {
@@ -188,6 +208,8 @@ impl DataDirectory {
     /// users know its name by then.
     fn prepare_rollback_marker_path(&self, engine: EngineId) -> Result<PathBuf, ServerError> {
         let directory = create_private_directory(&self.rollback_marker_directory)?;
+        link_marker_directory(&directory, &self.path)
+            .map_err(describe_io("write to", &directory))?;
         Ok(directory.join(format!("{}-{engine}", self.store())))
     }
 
@@ -202,35 +224,20 @@ impl DataDirectory {
 fn open_rollback_markers(config: &ServerConfig, data_path: &Path) -> Result<PathBuf, ServerError> {
     let is_replicated = config.settings.replica_count > 1;
     let default_parent = Path::new(if is_replicated { MEMORY_PARENT } else { PERSISTENT_PARENT });
-    let is_usable = |parent: &Path| {
-        let is_in_memory =
-            is_on_memory_file_system(parent).map_err(describe_io("inspect", parent))?;
-        Ok::<_, ServerError>((is_in_memory || !is_replicated) && !parent.starts_with(data_path))
-    };
-    let requested_parent = config.rollback_marker_directory.as_deref();
-    let parent = match requested_parent.map(create_private_directory).transpose()? {
-        Some(parent) if is_usable(&parent)? => parent,
-        _ if !is_usable(default_parent)? => {
-            let problem = format!(
-                "could be restored together with {default_parent:?}; give --rollback-marker-dir \
-                 a directory outside it on a tmpfs"
-            );
-            return Err(ServerError::DataDirectory { path: data_path.to_owned(), problem });
-        }
-        Some(parent) => {
-            tracing::warn!(
-                "--rollback-marker-dir {parent:?} is on a disk or in the data directory, so it \
-                 could be restored with the data; using {default_parent:?} instead"
-            );
-            default_parent.to_owned()
-        }
+    let parent = match &config.rollback_marker_directory {
+        Some(requested_parent) => create_private_directory(requested_parent)?,
         None => default_parent.to_owned(),
     };
-    // While a data directory is being restored, it is missing but its parent is not.
-    let is_deleted =
-        |path: &Path| path.parent().is_some_and(|parent| matches!(parent.try_exists(), Ok(false)));
-    remove_marker_directories(&parent, is_deleted)
-        .and_then(|()| open_marker_directory(&parent, data_path))
+    let is_in_memory =
+        is_on_memory_file_system(&parent).map_err(describe_io("inspect", &parent))?;
+    if (is_replicated && !is_in_memory) || parent.starts_with(data_path) {
+        let problem = format!(
+            "could be restored together with its rollback markers in {parent:?}; give \
+             --rollback-marker-dir a directory outside it on a tmpfs, such as {MEMORY_PARENT}"
+        );
+        return Err(ServerError::DataDirectory { path: data_path.to_owned(), problem });
+    }
+    open_marker_directory(&parent, data_path)
         .map_err(describe_io("keep rollback markers in", &parent))
 }
 
@@ -336,7 +343,7 @@ mod tests {
             identity: read_identity(&identity_directory).unwrap().unwrap(),
             is_committed: false.into(),
             fence: Arc::new(Fence::acquire(&data.path()).unwrap()),
-            _lock: tempfile::tempfile().unwrap(),
+            _lock: DirectoryLock::acquire(data.path(), None).unwrap().unwrap(),
         };
         let open_log =
             || directory.open_log(directory.layout().engines().next().unwrap()).map(drop);

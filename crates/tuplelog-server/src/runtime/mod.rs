@@ -10,6 +10,7 @@ mod busy_poll;
 mod clients;
 mod coordination;
 mod data_directory;
+mod directory_lock;
 mod disk;
 mod engine_driver;
 mod event_loop;
@@ -27,7 +28,7 @@ mod upload;
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -54,6 +55,10 @@ use self::pacing::PacingConfig;
 use self::thread_layout::ThreadLayout;
 use self::threads::spawn_async_thread;
 use crate::engine::{ControlConfig, Engine, EngineConfig, EngineId, TupleLimits, open_engine};
+
+const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval between the log messages of a slow start.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Why a server cannot start or continue.
 #[derive(Debug, thiserror::Error)]
@@ -151,6 +156,10 @@ fn run_store(
             let event_loop = EventLoop::new(clients, engine, pacing, None);
             spawn_async_thread(scope, &mailboxes, name, move || event_loop.run());
         };
+        let logs = engines.iter().map(|(id, _, log)| (*id, Arc::clone(log))).collect();
+        spawn_async_thread(scope, &mailboxes, "markers".into(), move || {
+            keep_rollback_markers(directory, logs)
+        });
         let mut tuple_engines = Vec::new();
         for ((id, engine, file_system), inbox) in engines.into_iter().zip(inboxes.engines) {
             let disk = disk_pools.attach_log(scope, &mailboxes, id, inbox.index, file_system);
@@ -203,6 +212,24 @@ fn run_store(
     mailboxes.take_result()
 }
 
+/// Recreates the rollback markers of `logs` whenever another program removes them.
+async fn keep_rollback_markers(
+    directory: &DataDirectory,
+    logs: Vec<(EngineId, Arc<RealFileSystem>)>,
+) -> Result<(), ServerError> {
+    let mut has_failed = false;
+    loop {
+        tokio::time::sleep(MARKER_CHECK_INTERVAL).await;
+        let result =
+            logs.iter().try_for_each(|(id, log)| directory.restore_rollback_marker(*id, log));
+        // Without a marker the log still serves, and its peers verify it at the next start.
+        if let Some(error) = result.as_ref().err().filter(|_| !has_failed) {
+            tracing::warn!("{error}");
+        }
+        has_failed = result.is_err();
+    }
+}
+
 type OpenedEngine = (EngineId, Box<dyn Engine>, Arc<RealFileSystem>);
 
 /// Recovers all logs in parallel.
@@ -243,10 +270,36 @@ fn open_engines(
         Ok((id, engine, file_system))
     };
     thread::scope(|scope| {
-        let threads: Vec<_> = layout.engines().map(|id| scope.spawn(move || open(id))).collect();
+        let (sender, receiver) = mpsc::channel();
+        let spawn = |id| {
+            let sender = sender.clone();
+            scope.spawn(move || open(id).inspect(|_| _ = sender.send(id)))
+        };
+        let threads: Vec<_> = layout.engines().map(spawn).collect();
+        drop(sender);
+        report_progress(layout.engines().collect(), &receiver);
         let join = |thread: thread::ScopedJoinHandle<'_, _>| {
             thread.join().unwrap_or_else(|_| Err(ServerError::Panic("recovery".into())))
         };
         threads.into_iter().map(join).collect()
     })
+}
+
+/// Logs which of `loading_engines` have yet to arrive in `opened_engines`, until that disconnects.
+fn report_progress(mut loading_engines: Vec<EngineId>, opened_engines: &mpsc::Receiver<EngineId>) {
+    let (started_at, total_count) = (Instant::now(), loading_engines.len());
+    loop {
+        match opened_engines.recv_timeout(PROGRESS_INTERVAL) {
+            Ok(opened) => loading_engines.retain(|engine| *engine != opened),
+            Err(mpsc::RecvTimeoutError::Disconnected) => return,
+            Err(mpsc::RecvTimeoutError::Timeout) => {
+                let names: Vec<_> = loading_engines.iter().map(EngineId::to_string).collect();
+                let (open_count, elapsed) = (total_count - names.len(), started_at.elapsed());
+                let names = names.join(", ");
+                tracing::info!(
+                    "{open_count} of {total_count} logs are open after {elapsed:.0?}; loading {names}"
+                );
+            }
+        }
+    }
 }

@@ -47,7 +47,7 @@ pub struct ServerOptions {
     pub metrics_listen: Option<SocketAddr>,
     /// A directory on a memory file system, for the files that show that the data directory has
     /// not been restored from a copy since this machine booted [default: /dev/shm]
-    #[arg(long = "rollback-marker-dir", alias = "witness-dir", value_name = "DIR")]
+    #[arg(long = "rollback-marker-dir", value_name = "DIR")]
     pub rollback_marker_directory: Option<PathBuf>,
     /// The most disk space for tuples and chunks, such as 750GB [default: the free space]
     #[arg(long, value_name = "SIZE")]

@@ -41,6 +41,7 @@ struct State {
     used_bytes_by_log: BTreeMap<PathBuf, u64>,
     /// The space that the directory occupied when the quota was last exceeded, and that time.
     limit: Option<(u64, Instant)>,
+    /// `fallocate` fails, or allocates nothing as on ZFS.
     lacks_fallocate: bool,
 }
 
@@ -48,6 +49,13 @@ impl Ballast {
     /// `directory` has the logs. The ballast counts against `quota_bytes` as they do.
     pub fn new(directory: PathBuf, quota_bytes: Option<u64>) -> Self {
         let configured_quota_bytes = quota_bytes.unwrap_or(u64::MAX);
+        // A sparse ballast reserves nothing, and its length would count as free space.
+        let path = directory.join(FILE_NAME);
+        if fs::metadata(&path).is_ok_and(|metadata| is_sparse(&metadata))
+            && let Err(error) = fs::remove_file(&path)
+        {
+            tracing::warn!(?path, %error, "cannot remove the sparse ballast");
+        }
         Self { directory, configured_quota_bytes, state: Mutex::default() }
     }
 
@@ -104,15 +112,16 @@ impl Ballast {
             return file.set_len(target_length);
         }
         let growth_bytes = MAX_GROWTH_BYTES.min(target_length - length);
-        match rustix::fs::fallocate(&file, FallocateFlags::empty(), length, growth_bytes) {
-            Err(Errno::OPNOTSUPP) => state.lacks_fallocate = true,
-            result => return Ok(result?),
+        state.lacks_fallocate = state.lacks_fallocate || !allocate(&file, length, growth_bytes)?;
+        if !state.lacks_fallocate {
+            return Ok(());
         }
-        // A compressing file system would store no zeros.
+        // A file system may compress zeros, and store equal blocks once.
         let mut unit = vec![0; UNIT_BYTES as usize];
-        fastrand::fill(&mut unit);
-        let mut offsets = (length..length + growth_bytes).step_by(unit.len());
-        offsets.try_for_each(|offset| file.write_all_at(&unit, offset))?;
+        for offset in (length..length + growth_bytes).step_by(unit.len()) {
+            fastrand::fill(&mut unit);
+            file.write_all_at(&unit, offset)?;
+        }
         file.sync_data()
     }
 }
@@ -134,6 +143,24 @@ impl State {
     }
 }
 
+/// Extends `file` from `length` by `growth_bytes`. Returns false, with the length unchanged, if the
+/// file system cannot reserve blocks without a write.
+fn allocate(file: &fs::File, length: u64, growth_bytes: u64) -> io::Result<bool> {
+    match rustix::fs::fallocate(file, FallocateFlags::empty(), length, growth_bytes) {
+        Err(Errno::OPNOTSUPP) => return Ok(false),
+        result => result?,
+    }
+    let is_allocated = !is_sparse(&file.metadata()?);
+    if !is_allocated {
+        file.set_len(length)?;
+    }
+    Ok(is_allocated)
+}
+
+fn is_sparse(metadata: &fs::Metadata) -> bool {
+    metadata.blocks() * 512 + UNIT_BYTES / 2 < metadata.len()
+}
+
 /// Returns the space of the files under `path`, which the logs may be changing.
 fn sum_allocated_bytes(path: &Path) -> io::Result<u64> {
     match fs::metadata(path) {
@@ -142,5 +169,32 @@ fn sum_allocated_bytes(path: &Path) -> io::Result<u64> {
         }
         Err(error) if is_not_found(&error) => Ok(0),
         metadata => Ok(metadata?.blocks() * 512),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sparse_ballast_is_replaced_by_one_with_blocks_with_or_without_fallocate() {
+        for lacks_fallocate in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join(FILE_NAME);
+            fs::File::create(&path).unwrap().set_len(2 * UNIT_BYTES).unwrap();
+            let ballast = Ballast::new(directory.path().to_owned(), None);
+            ballast.state.lock().lacks_fallocate = lacks_fallocate;
+            let usage = LogUsage { used_bytes: 6 * UNIT_BYTES, has_exceeded_quota: false };
+            ballast.measure_free_bytes(Path::new("log"), usage, || Ok(1 << 30)).unwrap();
+            assert!(sum_allocated_bytes(&path).unwrap() >= 2 * UNIT_BYTES);
+        }
+    }
+
+    #[test]
+    fn allocation_that_leaves_the_file_sparse_is_undone() {
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(UNIT_BYTES).unwrap();
+        assert!(!allocate(&file, UNIT_BYTES, UNIT_BYTES).unwrap());
+        assert_eq!(file.metadata().unwrap().len(), UNIT_BYTES);
     }
 }

@@ -91,6 +91,36 @@ impl RealFileSystem {
         self.parent_fence = Some(fence);
     }
 
+    /// Returns whether the rollback marker of the open log has lost its name, as to systemd's
+    /// `RemoveIPC`.
+    pub fn is_rollback_marker_removed(&self) -> io::Result<bool> {
+        let file = self.rollback_marker_file.lock();
+        Ok(file.as_ref().expect(MARKER_IS_DETACHED).metadata()?.nlink() == 0)
+    }
+
+    /// Stores the rollback marker of the open log under its name again. `fence` must be revoked
+    /// before any successor opens the log.
+    pub fn restore_rollback_marker(&self, fence: &Fence) -> io::Result<()> {
+        // The log writer waits meanwhile, so the new file misses no mark.
+        let mut mapping = self.rollback_marker.lock();
+        let content = mapping.as_ref().expect(MARKER_IS_DETACHED).to_vec();
+        *mapping = Some(self.create_rollback_marker(fence, &content)?);
+        Ok(())
+    }
+
+    /// Replaces the rollback marker by a new file with `content`, and maps that.
+    fn create_rollback_marker(&self, fence: &Fence, content: &[u8]) -> io::Result<MmapMut> {
+        assert_eq!(content.len(), ROLLBACK_MARKER_BYTES);
+        let file = fence.replace_file(&self.rollback_marker_path, content)?;
+        // SAFETY: the file is `ROLLBACK_MARKER_BYTES` long. No other server changes it: each writes
+        // only the copy that it has created.
+        let mapping = unsafe { MmapOptions::new().len(ROLLBACK_MARKER_BYTES).map_mut(&file) };
+        // A marker that receives no further mark would vouch for an old copy.
+        let mapping = mapping.inspect_err(|_| drop(file.set_len(0)))?;
+        *self.rollback_marker_file.lock() = Some(file);
+        Ok(mapping)
+    }
+
     /// Shortens `file` in steps if it has no name left. A file system that is mounted with
     /// `discard` otherwise sends one request for the whole file, and every commit waits behind it.
     fn free_blocks_in_steps(&self, file: &fs::File) -> io::Result<()> {
@@ -226,13 +256,10 @@ impl FileSystem for RealFileSystem {
 
     fn detach_rollback_marker(&self, fence: &Fence) -> io::Result<()> {
         let path = &self.rollback_marker_path;
-        let file = copy_rollback_marker(path, fence).map_err(add_path(path))?;
-        // SAFETY: the file is `ROLLBACK_MARKER_BYTES` long. No other server changes it: each writes
-        // only the copy that it has created.
-        let mapping = unsafe { MmapOptions::new().len(ROLLBACK_MARKER_BYTES).map_mut(&file) }?;
-        *self.rollback_marker.lock() = Some(mapping);
-        *self.rollback_marker_file.lock() = Some(file);
-        Ok(())
+        let mapping = read_marker_file(path, fence)
+            .and_then(|content| self.create_rollback_marker(fence, &content));
+        *self.rollback_marker.lock() = Some(mapping.map_err(add_path(path))?);
+        open_parent_directory(path)?.sync_all()
     }
 
     fn read_rollback_marker(&self) -> [u8; ROLLBACK_MARKER_BYTES] {
@@ -252,8 +279,8 @@ impl FileSystem for RealFileSystem {
     }
 }
 
-/// Replaces the rollback marker at `path` by a new file with the same content, or with zeros.
-fn copy_rollback_marker(path: &Path, fence: &Fence) -> io::Result<fs::File> {
+/// Returns the content of the rollback marker at `path`, or zeros if there is none.
+fn read_marker_file(path: &Path, fence: &Fence) -> io::Result<Vec<u8>> {
     fence.cancel_replacements(path)?;
     let mut content = match fs::read(path) {
         Err(error) if is_not_found(&error) => Vec::new(),
@@ -261,9 +288,7 @@ fn copy_rollback_marker(path: &Path, fence: &Fence) -> io::Result<fs::File> {
     };
     // The write allocates the block, so a store through the mapping cannot run out of space.
     content.resize(ROLLBACK_MARKER_BYTES, 0);
-    let file = fence.replace_file(path, &content)?;
-    open_parent_directory(path)?.sync_all()?;
-    Ok(file)
+    Ok(content)
 }
 
 impl File for fs::File {
