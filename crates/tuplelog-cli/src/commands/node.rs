@@ -1,5 +1,6 @@
 //! `tuplelog node`.
 
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -9,20 +10,22 @@ use tuplelog_admin::Admin;
 use tuplelog_admin::status::{AgentRow, ServerRow, describe_agents, describe_servers};
 use tuplelog_protocol::cluster::ServerDescriptor;
 use tuplelog_protocol::control::{AgentChange, ControlRequest, ServerChange};
-use tuplelog_protocol::ids::AgentId;
-use tuplelog_protocol::inspect::ClusterStatus;
+use tuplelog_protocol::ids::{AgentId, StoreId};
+use tuplelog_protocol::inspect::{ClusterStatus, ServerState, ShardSummary};
 use tuplelog_protocol::verification::LossScope;
 
 use crate::GlobalOptions;
 use crate::report::{format_table, print_notice};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A drain says that it waits for room when it has moved nothing in this many polls.
+const MAX_IDLE_POLL_COUNT: u32 = 20;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Arguments {
     /// List the servers and agents
     List,
-    /// Move the replicas of a server, or the processes of an agent, to the others
+    /// Move the replicas of a server, the processes of an agent, or both of a rack, to the others
     Drain {
         #[command(flatten)]
         reference: NodeReference,
@@ -58,10 +61,19 @@ pub struct ServerReference {
 #[derive(Debug, clap::Args)]
 pub struct NodeReference {
     /// The name of a server or an agent, or a store id
-    node: String,
-    /// Select the agent, if a server has the same name
+    #[arg(required_unless_present = "rack")]
+    node: Option<String>,
+    /// Select every server and agent in this rack instead
+    #[arg(long, conflicts_with = "node")]
+    rack: Option<String>,
+    /// Select only agents, as when a server has the same name
     #[arg(long)]
     agent: bool,
+}
+
+struct Selection {
+    stores: Vec<StoreId>,
+    agents: Vec<AgentId>,
 }
 
 /// One element of the JSON of `node list`.
@@ -75,15 +87,16 @@ enum NodeRow {
 #[tokio::main(flavor = "current_thread")]
 pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Result<ExitCode> {
     let admin = Admin::connect(&global.get_cluster_path()?)?;
-    if let Arguments::Drain { reference, .. } | Arguments::Activate(reference) = &arguments
-        && let Some(agents) = reference.find_agents(&admin.get_cluster_status().await?)?
-    {
-        return change_agents(global, &admin, &agents, &arguments).await;
-    }
-    let (reference, change) = match &arguments {
+    let (selection, change) = match &arguments {
         Arguments::List => return list_nodes(global, &admin.get_cluster_status().await?),
-        Arguments::Drain { reference, .. } => (&reference.node, ServerChange::Drain),
-        Arguments::Activate(reference) => (&reference.node, ServerChange::Activate),
+        Arguments::Drain { reference, .. } => {
+            let change = ServerChange::Drain;
+            (reference.select_nodes(&admin.get_cluster_status().await?, change)?, change)
+        }
+        Arguments::Activate(reference) => {
+            let change = ServerChange::Activate;
+            (reference.select_nodes(&admin.get_cluster_status().await?, change)?, change)
+        }
         Arguments::DeclareLost { reference, damaged_replicas, accept_data_loss } => {
             let scope =
                 if *damaged_replicas { LossScope::DamagedReplicas } else { LossScope::Store };
@@ -91,20 +104,30 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             global.print_rows(&describe_servers(&admin.get_cluster_status().await?))?;
             return Ok(ExitCode::SUCCESS);
         }
-        Arguments::Remove(reference) => (&reference.server, ServerChange::Remove),
-    };
-    let store = find_server(&admin.get_cluster_status().await?, reference, change)?.store;
-    admin.request_control(ControlRequest::ChangeServer { store, change }).await?;
-    loop {
-        let servers = describe_servers(&admin.get_cluster_status().await?);
-        let is_empty =
-            servers.iter().all(|row| row.store != store.to_string() || row.replica_count == 0);
-        if is_empty || !matches!(arguments, Arguments::Drain { wait: true, .. }) {
-            global.print_rows(&servers)?;
-            return Ok(ExitCode::SUCCESS);
+        Arguments::Remove(reference) => {
+            let (cluster, change) = (admin.get_cluster_status().await?, ServerChange::Remove);
+            let stores = vec![find_server(&cluster, &reference.server, change)?.store];
+            (Selection { stores, agents: Vec::new() }, change)
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
+    };
+    for &store in &selection.stores {
+        admin.request_control(ControlRequest::ChangeServer { store, change }).await?;
     }
+    for &agent in &selection.agents {
+        let is_drain = change == ServerChange::Drain;
+        let change = if is_drain { AgentChange::Drain } else { AgentChange::Activate };
+        admin.request_control(ControlRequest::ChangeAgent { agent, change }).await?;
+    }
+    if matches!(arguments, Arguments::Drain { wait: true, .. }) {
+        wait_until_empty(&admin, &selection).await?;
+    }
+    let cluster = admin.get_cluster_status().await?;
+    match (selection.stores.is_empty(), selection.agents.is_empty()) {
+        (false, false) => return list_nodes(global, &cluster),
+        (false, true) => global.print_rows(&describe_servers(&cluster))?,
+        (true, _) => global.print_rows(&describe_agents(&cluster))?,
+    }
+    Ok(ExitCode::SUCCESS)
 }
 
 fn list_nodes(global: &GlobalOptions, cluster: &ClusterStatus) -> anyhow::Result<ExitCode> {
@@ -116,34 +139,47 @@ fn list_nodes(global: &GlobalOptions, cluster: &ClusterStatus) -> anyhow::Result
     Ok(ExitCode::SUCCESS)
 }
 
-async fn change_agents(
-    global: &GlobalOptions,
-    admin: &Admin,
-    agents: &[AgentId],
-    arguments: &Arguments,
-) -> anyhow::Result<ExitCode> {
-    let (change, should_wait) = match arguments {
-        Arguments::Drain { wait, .. } => (AgentChange::Drain, *wait),
-        _ => (AgentChange::Activate, false),
-    };
-    for &agent in agents {
-        admin.request_control(ControlRequest::ChangeAgent { agent, change }).await?;
-    }
+async fn wait_until_empty(admin: &Admin, selection: &Selection) -> anyhow::Result<()> {
+    let mut idle_poll_count = 0;
     loop {
         let cluster = admin.get_cluster_status().await?;
-        let mut changed = cluster.agents.iter().filter(|row| agents.contains(&row.descriptor.id));
-        if !should_wait || changed.all(|row| row.process_count == 0) {
-            global.print_rows(&describe_agents(&cluster))?;
-            return Ok(ExitCode::SUCCESS);
+        let is_on_selected_server = |shard: &&ShardSummary| {
+            let mut members = shard.placement.members.iter().chain(&shard.placement.retiring);
+            members.any(|member| selection.stores.contains(&member.store))
+        };
+        let shards: Vec<_> = cluster.shards.iter().filter(is_on_selected_server).collect();
+        let mut agents =
+            cluster.agents.iter().filter(|row| selection.agents.contains(&row.descriptor.id));
+        if shards.is_empty() && agents.all(|row| row.process_count == 0) {
+            return Ok(());
+        }
+        let is_moving = |shard: &&ShardSummary| {
+            shard.placement.members.len() + shard.placement.retiring.len()
+                > shard.target_replica_count as usize
+        };
+        let is_idle = !shards.is_empty() && !shards.iter().any(is_moving);
+        idle_poll_count = if is_idle { idle_poll_count + 1 } else { 0 };
+        if idle_poll_count == MAX_IDLE_POLL_COUNT {
+            print_notice!(
+                "tuplelog: {} shards wait for a leader, or for a server with room; see `tuplelog \
+                 status`, take tuples or add servers",
+                shards.len()
+            );
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
 impl NodeReference {
-    /// Returns every agent of that name, or `None` if the reference is to a server.
-    fn find_agents(&self, cluster: &ClusterStatus) -> anyhow::Result<Option<Vec<AgentId>>> {
-        let name = &self.node;
+    fn select_nodes(
+        &self,
+        cluster: &ClusterStatus,
+        change: ServerChange,
+    ) -> anyhow::Result<Selection> {
+        let Some(name) = &self.node else {
+            let rack = self.rack.as_deref().expect("clap requires a node or a rack");
+            return self.select_rack(cluster, rack, change);
+        };
         let agents = cluster.agents.iter().map(|row| &row.descriptor);
         let agents: Vec<_> = agents.filter(|row| row.name == *name).map(|row| row.id).collect();
         let mut servers =
@@ -151,12 +187,45 @@ impl NodeReference {
         if self.agent || !servers.any(|server| is_server_named(server, name)) {
             let role = if self.agent { "agent" } else { "server or agent" };
             ensure!(!agents.is_empty(), "there is no {role} {name:?}; see `tuplelog node list`");
-            return Ok(Some(agents));
+            return Ok(Selection { stores: Vec::new(), agents });
         }
         if !agents.is_empty() {
             print_notice!("tuplelog: this changes the server {name:?}; pass --agent for the agent");
         }
-        Ok(None)
+        Ok(Selection {
+            stores: vec![find_server(cluster, name, change)?.store],
+            agents: Vec::new(),
+        })
+    }
+
+    /// Leaves out the servers that are removed or declared lost. The control shard checks each drain
+    /// by itself, so the whole is checked here, before any server has changed.
+    fn select_rack(
+        &self,
+        cluster: &ClusterStatus,
+        rack: &str,
+        change: ServerChange,
+    ) -> anyhow::Result<Selection> {
+        let (selected, others): (Vec<_>, Vec<_>) = (cluster.servers.iter())
+            .filter(|row| row.state != ServerState::Lost)
+            .partition(|row| row.descriptor.rack == rack && !self.agent);
+        let agents = cluster.agents.iter().map(|row| &row.descriptor);
+        let agents: Vec<_> = agents.filter(|row| row.rack == rack).map(|row| row.id).collect();
+        ensure!(
+            !selected.is_empty() || !agents.is_empty(),
+            "there is no such node in rack {rack:?}; see `tuplelog node list`"
+        );
+        let active = others.iter().filter(|row| row.state == ServerState::Active);
+        let remaining_count = BTreeSet::from_iter(active.map(|row| &row.descriptor.name)).len();
+        let replica_count = cluster.settings.replica_count as usize;
+        ensure!(
+            change != ServerChange::Drain
+                || selected.is_empty()
+                || remaining_count >= replica_count,
+            "draining rack {rack:?} would leave {remaining_count} active servers, and each shard \
+             needs {replica_count}; add a server first, or pass --agent for its agents alone"
+        );
+        Ok(Selection { stores: selected.iter().map(|row| row.descriptor.store).collect(), agents })
     }
 }
 

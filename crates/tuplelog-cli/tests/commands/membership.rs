@@ -148,3 +148,25 @@ fn every_original_disk_is_replaced_under_load_without_losing_a_tuple() {
         keys.iter().all(|key| status[key] == 0).then_some(())
     });
 }
+
+#[test]
+fn rack_is_drained_and_activated_as_a_whole_or_not_at_all() {
+    let options =
+        LocalOptions { server_count: 6, agent_count: 3, rack_count: Some(3), ..Default::default() };
+    let cluster = TestCluster::start_with(options);
+    let count_draining_nodes = || {
+        let rows = cluster.get_json("node list");
+        rows.as_array().unwrap().iter().filter(|row| row["state"] == "draining").count()
+    };
+
+    Background::spawn(&mut cluster.build_command("node drain --rack rack-0 --wait")).expect_exit(0);
+    wait_for_replicas_on(&cluster, &["server-1", "server-2", "server-4", "server-5"]);
+    let (_, error) = cluster.expect_exit("node drain --rack rack-1", 1);
+    assert!(error.contains("would leave 2 active servers"), "{error}");
+    let (_, error) = cluster.expect_exit("node drain --rack rack-9", 1);
+    assert!(error.contains("rack-9"), "{error}");
+    assert_eq!(count_draining_nodes(), 3);
+
+    cluster.expect_exit("node activate --rack rack-0", 0);
+    assert_eq!(count_draining_nodes(), 0);
+}
