@@ -42,7 +42,8 @@ pub enum LossError {
     #[error(
         "store {store} may have the only current copy of shard {shard}; start every server whose \
          data still exists, or pass --accept-data-loss to continue without the writes that only \
-         this store has"
+         this store has. If the servers were stopped in turn and no remaining data directory has \
+         been restored from a copy, there are none"
     )]
     OnlyCurrentCopy { store: StoreId, shard: ShardId },
     #[error("shard {shard} still waits for store {store}; see the server logs")]
