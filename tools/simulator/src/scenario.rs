@@ -9,7 +9,7 @@ use tuplelog_datagram::{MAX_DATAGRAM_BYTES, PathConfig};
 use tuplelog_protocol::cluster::ClusterSettings;
 use tuplelog_protocol::space::SpaceLimits;
 use tuplelog_replication::HostConfig;
-use tuplelog_server::engine::TupleLimits;
+use tuplelog_server::engine::{ControlConfig, TupleLimits};
 use tuplelog_storage::Options;
 
 use crate::checkpoint_format::CheckpointFormat;
@@ -71,6 +71,7 @@ pub struct Scenario {
     /// The disk quota of a server, divided by the number of its tuple and chunk logs.
     pub(crate) quota_bytes_per_log: Option<u64>,
     pub(crate) tuple_limits: TupleLimits,
+    pub(crate) control: ControlConfig,
     /// With 0, workers are started by hand, and restarted at once.
     pub(crate) agent_count: usize,
     pub(crate) agent: AgentConfig,
@@ -136,6 +137,7 @@ impl Scenario {
             has_cooperative_stops: random.u8(..3) == 0,
             has_noisy_payloads: self.agent_count > 0 && !has_program_changes && random.bool(),
         };
+        self.control = draw_control_config(random);
         let suspension_count =
             self.fault_kinds.len() / if has_program_changes { 4 } else { 16 } + 1;
         self.fault_kinds.extend(vec![FaultKind::SuspendJob; suspension_count]);
@@ -214,6 +216,7 @@ impl Scenario {
             round_count: random.u32(10..=40),
             workload: Workload::default(),
             stability: None,
+            control: ControlConfig::default(),
             compute_time: Duration::from_millis(choose(random, [5, 40, 150])),
             checkpoint_probability: choose(random, [0.0, 0.03, 0.2, 0.8]),
             has_large_values,
@@ -244,6 +247,25 @@ impl Scenario {
             uses_standbys: agent_count > 1 && random.u8(..3) > 0,
         }
     }
+}
+
+/// Half of the seeds have the default tuning of the control leader. The others have a hastier one,
+/// so that no promise depends on one choice of the thresholds.
+pub(crate) fn draw_control_config(random: &mut Rng) -> ControlConfig {
+    let mut config = ControlConfig::default();
+    if random.bool() {
+        let health = &mut config.health;
+        health.slowness_ratio = random.u32(3..=8);
+        for (duration, min_fraction) in [
+            (&mut health.server_timeout, 0.6),
+            (&mut health.confirmation_time, 0.5),
+            (&mut health.server_penalty.min_duration, 0.2),
+            (&mut health.agent_penalty.min_duration, 0.2),
+        ] {
+            *duration = duration.mul_f64(min_fraction + (1.0 - min_fraction) * random.f64());
+        }
+    }
+    config
 }
 
 pub(crate) fn choose<T, const N: usize>(random: &mut Rng, options: [T; N]) -> T {

@@ -31,7 +31,6 @@ use self::superseded::SupersededProcess;
 use crate::disk::{DamageKind, Disk};
 use crate::disk_faults::select_declarations;
 use crate::environment::{Address, EndpointEvent, Environment, Event, Node, ServerEvent};
-use crate::stability::StabilityPlan;
 use crate::{Violation, ensure};
 
 struct EngineSlot {
@@ -230,9 +229,7 @@ impl Server {
                     store,
                     host,
                     tuple_limits: environment.scenario.tuple_limits,
-                    control: (environment.scenario.stability.as_ref())
-                        .map(StabilityPlan::build_control_config)
-                        .unwrap_or_default(),
+                    control: environment.scenario.control.clone(),
                     seed: environment.random.u64(..),
                 },
             )?;

@@ -82,7 +82,8 @@ impl ActionLog {
             (previous.placements != self.snapshot.placements, "a change of a placement"),
         ];
         if let Some((_, action)) = changes.into_iter().find(|(has_changed, _)| *has_changed) {
-            tracing::debug!(action, ?blamed_hosts, time = ?environment.now - world.started_at);
+            let call_count = world.job.count_slowest_calls();
+            tracing::debug!(action, ?blamed_hosts, call_count, time = ?environment.now - world.started_at);
             self.last_action = (environment.now, action);
         }
         for (host, cause) in blamed_hosts {

@@ -12,7 +12,7 @@ use tuplelog_server::engine::{ControlConfig, TupleLimits};
 use tuplelog_storage::Options;
 
 use super::impairments::{Host, Impairment, ImpairmentKind};
-use crate::scenario::{Scenario, Workload, choose};
+use crate::scenario::{Scenario, Workload, choose, draw_control_config};
 use crate::script::BALLAST_BYTES;
 
 const SERVER_COUNT: usize = 20;
@@ -41,13 +41,6 @@ pub(crate) struct StabilityPlan {
 }
 
 impl StabilityPlan {
-    /// Scales the load of a busy machine down with the links. The default is an eighth of 1 Gbit/s.
-    pub fn build_control_config(&self) -> ControlConfig {
-        let mut config = ControlConfig::default();
-        config.health.min_busy_load.bytes_per_second = self.link_bytes_per_second / 8;
-        config
-    }
-
     fn draw(random: &mut Rng) -> Self {
         // Logs, checkpoints and garbage add about a quarter of the quota.
         let live_bytes =
@@ -84,7 +77,7 @@ fn draw_disturbance(random: &mut Rng) -> Disturbance {
 
 impl Scenario {
     pub(crate) fn draw_large_cluster(seed: u64, random: &mut Rng) -> Self {
-        Self {
+        let mut scenario = Self {
             seed,
             settings: ClusterSettings {
                 lease: Duration::from_secs(choose(random, [5, 10, 10])),
@@ -109,6 +102,7 @@ impl Scenario {
             // Each server has one tuple log and one chunk log.
             quota_bytes_per_log: Some(QUOTA_BYTES / 2),
             tuple_limits: TupleLimits::PRODUCTION,
+            control: ControlConfig::default(),
             agent_count: AGENT_COUNT,
             agent: AgentConfig::default(),
             slot_count: 1,
@@ -143,6 +137,11 @@ impl Scenario {
             lasting_fault: None,
             fault_interval: Duration::ZERO,
             fault_phase_duration: Duration::ZERO,
-        }
+        };
+        scenario.control = draw_control_config(random);
+        // The load of a busy machine scales down with its link. The default is an eighth of 1 Gbit/s.
+        let link_rate = scenario.stability.as_ref().map_or(0, |plan| plan.link_bytes_per_second);
+        scenario.control.health.min_busy_load.bytes_per_second = link_rate / 8;
+        scenario
     }
 }
