@@ -168,3 +168,56 @@ fn suspension_flushes_the_held_checkpoint_but_awaits_a_newer_one() {
     start_checkpoint(&mut script);
     assert!(matches!(commit_flush(&mut script), ControlRequest::CommitCheckpoint { .. }));
 }
+
+/// Saves a checkpoint, and returns its id and a reference to its buffer.
+fn lend_checkpoint(script: &mut Script) -> (CheckpointId, Bytes) {
+    let buffer = Bytes::from(vec![7; 100]);
+    script.session.start_checkpoint(script.now, buffer.clone(), Durability::Eventual).unwrap();
+    (accept_save(script), buffer)
+}
+
+/// Returns whether the next checkpoint would be written into `buffer`.
+fn try_overwrite(script: &mut Script, buffer: &Bytes) -> bool {
+    script.session.release_checkpoint(script.now);
+    buffer.is_unique()
+}
+
+#[test]
+fn r27_buffer_is_overwritten_only_once_a_holder_has_it_and_no_transfer_reads_it() {
+    let mut script = open_with_agent();
+    let [(first_id, first), (second_id, second)] = [(); 2].map(|()| lend_checkpoint(&mut script));
+    assert!(!try_overwrite(&mut script, &first));
+    report_held(&mut script, first_id, Duration::ZERO);
+    assert!(try_overwrite(&mut script, &first));
+
+    script.session.handle_agent_event(script.now, AgentEvent::Disconnected);
+    assert!(!try_overwrite(&mut script, &second), "no other machine has it");
+    script.advance_time(Duration::from_secs(1));
+    report_held_after_save(&mut script, second_id);
+    script.session.handle_agent_event(script.now, AgentEvent::CopyLost(second_id));
+    assert!(!try_overwrite(&mut script, &second), "it is being sent again");
+    report_held_after_save(&mut script, second_id);
+    assert!(!script.session.is_checkpoint_due(script.now));
+
+    assert!(try_overwrite(&mut script, &second));
+
+    assert!(script.session.is_checkpoint_due(script.now), "nothing is left to flush");
+}
+
+fn report_held_after_save(script: &mut Script, id: CheckpointId) {
+    assert_eq!(accept_save(script), id);
+    report_held(script, id, Duration::ZERO);
+}
+
+#[test]
+fn r27_buffer_is_not_overwritten_during_its_flush() {
+    let mut script = open_with_agent();
+    let (id, buffer) = lend_checkpoint(&mut script);
+    report_held(&mut script, id, Duration::ZERO);
+    let renewal = script.lease_renewals.pop().unwrap();
+    script.deliver(renewal, Ok(Response::LeaseRenewed { suspension_revision: Some(1) }));
+
+    assert!(!try_overwrite(&mut script, &buffer));
+    commit_flush(&mut script);
+    assert!(try_overwrite(&mut script, &buffer));
+}

@@ -110,6 +110,16 @@ fn r19_damaged_copy_gives_way_to_an_older_one_and_then_to_the_durable_checkpoint
 }
 
 #[test]
+fn r28_copy_that_a_worker_has_overwritten_gives_way_to_the_same_checkpoint_on_a_holder() {
+    let mut cluster = crash_after_peer_checkpoints();
+    let mut local_copy = cluster.peer_copies_mut()[2].clone();
+    local_copy.data = "step 4".into();
+    cluster.peer_copies_mut().push(local_copy);
+
+    assert_eq!(cluster.recover_process("worker").1.unwrap(), "step 3");
+}
+
+#[test]
 fn r19_copy_older_than_the_durable_checkpoint_is_not_restored() {
     let mut cluster = crash_after_peer_checkpoints();
     let worker = cluster.open_process("worker");
