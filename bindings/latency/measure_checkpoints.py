@@ -114,9 +114,11 @@ def main() -> None:
         for language, compiler, suffix in [("c", "cc", "c"), ("fortran", "gfortran", "f90")]:
             programs[language] = [str(directory / language)]
             source = SOURCE_DIRECTORY / f"pause.{suffix}"
-            subprocess.check_call([compiler, "-O2", source, "-o", language, *flags.split()], cwd=name)
+            subprocess.check_call(
+                [compiler, "-O2", source, "-o", language, *flags.split()], cwd=name
+            )
         local = [arguments.prefix / "bin/tuplelog", "local"]
-        cluster = ["--dir", directory / "cluster"]
+        cluster = ["--dir", str(directory / "cluster")]
         os.environ["TUPLELOG_CLUSTER"] = str(directory / "cluster/client.toml")
         subprocess.check_output([*local, "start", *cluster, "--agents", "3"])
         try:

@@ -32,7 +32,7 @@ program pause
     call system_clock(start, ticks_per_second)
     select case (arguments(1))
     case ("bytes")
-      call tuplelog_checkpoint(process, bytes)
+      call tuplelog_checkpoint(process, bytes, is_plain_data=.true.)
     case ("variables")
       call tuplelog_add_variable(process, "elements", elements)
       call tuplelog_checkpoint_variables(process)

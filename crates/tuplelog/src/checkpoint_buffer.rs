@@ -1,7 +1,7 @@
 //! The memory into which a checkpoint is copied, once.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::{fmt, io, mem};
+use std::{fmt, io, mem, thread};
 
 use bytes::Bytes;
 use tuplelog_protocol::limits::MAX_CHECKPOINT_BYTES;
@@ -40,7 +40,11 @@ impl CheckpointPool {
         let mut buffers = self.lock_buffers();
         let (mut buffer, spares) =
             (buffers.take_buffer(expected_length)?, buffers.remove_spares(0));
-        drop((buffers, spares));
+        drop(buffers);
+        if spares.sum_capacity() > 0 {
+            // Freeing takes longer than the copy. If no thread starts, this one does it.
+            let _ = thread::Builder::new().spawn(|| drop(spares));
+        }
         buffer.get_prefix_mut(data.len())?.copy_from_slice(data);
         Ok(buffer)
     }

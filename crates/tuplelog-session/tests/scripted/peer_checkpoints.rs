@@ -214,6 +214,7 @@ fn r27_buffer_is_not_overwritten_during_its_flush() {
     let mut script = open_with_agent();
     let (id, buffer) = lend_checkpoint(&mut script);
     report_held(&mut script, id, Duration::ZERO);
+    script.assert_no_request();
     let renewal = script.lease_renewals.pop().unwrap();
     script.deliver(renewal, Ok(Response::LeaseRenewed { suspension_revision: Some(1) }));
 

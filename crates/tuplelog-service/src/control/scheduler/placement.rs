@@ -119,19 +119,37 @@ impl<'a> Planner<'a> {
         mut processes: Vec<ProcessId>,
         list_suspects: impl Fn(&Self, ProcessId) -> BTreeSet<AgentId>,
     ) {
-        processes.retain(|&id| !self.occupy_slot(id, self.choose_holder(id)));
+        let max_process_count = self.find_even_process_count(processes.len());
+        processes.retain(|&id| !self.occupy_slot(id, self.choose_holder(id, max_process_count)));
         processes
             .into_iter()
             .all(|id| self.occupy_slot(id, self.choose_slot(&list_suspects(self, id))));
     }
 
-    /// Saves the download of a checkpoint, but never takes a spare slot while an ordinary one is free:
-    /// a crowded machine would slow the process for the rest of its run.
-    fn choose_holder(&self, id: ProcessId) -> Option<FreeSlot> {
+    /// Returns the most processes that an agent would run if `added_count` were spread evenly.
+    fn find_even_process_count(&self, added_count: usize) -> usize {
+        let mut slots = self.free_slots.clone();
+        let process_counts = (0..added_count).map_while(|_| {
+            let slot = slots.pop_first()?;
+            let process_count = slot.process_count + 1;
+            let kind = self.state.agents()[&slot.agent].get_slot_kind(process_count);
+            slots.extend(kind.map(|kind| FreeSlot { kind, process_count, ..slot }));
+            Some(process_count)
+        });
+        process_counts.max().unwrap_or(0)
+    }
+
+    /// Saves the download of a checkpoint, but never takes a spare slot while an ordinary one is free,
+    /// nor more spare slots than `max_process_count` allows. The most crowded machine sets the step of
+    /// a coupled job for the rest of its run.
+    fn choose_holder(&self, id: ProcessId, max_process_count: usize) -> Option<FreeSlot> {
         let get_rank = |slot: &FreeSlot| (slot.is_blamed, slot.active_penalty, slot.kind);
         let best_rank = get_rank(self.free_slots.first()?);
         (self.service.holders.list_holders(self.state, id, self.service.clock.now()).iter())
             .filter_map(|holder| self.get_free_slot(self.state.agents().get(holder)?))
+            .filter(|slot| {
+                slot.kind == SlotKind::Ordinary || slot.process_count < max_process_count
+            })
             .find(|slot| get_rank(slot) == best_rank && self.free_slots.contains(slot))
     }
 

@@ -220,3 +220,27 @@ fn copy_on_a_former_holder_is_obsolete_once_a_holder_has_one_as_new() {
     harness.exchange_plans(&plans, [holders[0].0].into_iter());
     assert_eq!(harness.send_report(report).unwrap().obsolete_copies, [(process, header.label.id)]);
 }
+
+#[test]
+fn holder_of_every_newest_copy_gets_only_its_share_of_the_displaced_processes() {
+    let mut harness = Harness::start(3);
+    for id in 0..5 {
+        let agent = AgentDescriptor { spare_slot_count: 8, ..build_agent(id) };
+        harness.call_control(ControlRequest::PollAssignments { agent, known_version: None });
+    }
+    harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(40) });
+    let mut report = build_report(1);
+    for assignment in harness.list_assignments(0) {
+        harness.open_process(&assignment.name, Some(assignment.epoch));
+        report.copies.push(build_header(assignment.process, 1));
+    }
+
+    harness.live_holders = (1..5).map(|id| LeaseHolder::Agent(AgentId(id))).collect();
+    for _ in 0..6 {
+        assert_eq!(harness.send_report(report.clone()).unwrap().obsolete_copies, []);
+        harness.run_for_seconds(2.0);
+    }
+
+    let process_counts = [0, 1, 2, 3, 4].map(|agent| harness.list_assignments(agent).len());
+    assert_eq!(process_counts, [0, 10, 10, 10, 10]);
+}
