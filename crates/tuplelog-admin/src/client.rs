@@ -6,6 +6,7 @@ use std::time::Duration;
 use tuplelog_protocol::control::{
     Branch, ControlRequest, ControlResponse, JobChange, Opened, SpaceTableVersion,
 };
+use tuplelog_protocol::event::JobEvent;
 use tuplelog_protocol::ids::{JobId, ProcessId, ShardId, SpaceId};
 use tuplelog_protocol::inspect::{
     ClusterStatus, Inspection, JobSummary, ProcessFilter, ProcessSummary, Report,
@@ -184,6 +185,20 @@ impl Admin {
     /// Returns every job.
     pub async fn list_jobs(&self) -> Result<Vec<JobSummary>> {
         request_variant!(self, ControlRequest::ListJobs => Jobs)
+    }
+
+    /// Returns the kept events of `job` from the number `start` on, each with its number.
+    pub async fn list_job_events(&self, job: JobId, start: u64) -> Result<Vec<(u64, JobEvent)>> {
+        let mut events: Vec<(u64, JobEvent)> = Vec::new();
+        loop {
+            let start = events.last().map_or(start, |(number, _)| number + 1);
+            let page =
+                request_variant!(self, ControlRequest::ListJobEvents { job, start } => Events)?;
+            if page.is_empty() {
+                return Ok(events);
+            }
+            events.extend(page);
+        }
     }
 
     /// Returns the job `id`.

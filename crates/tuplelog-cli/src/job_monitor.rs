@@ -1,8 +1,10 @@
 //! Follows a job until it stops: its output, its state, and the exit status that these lead to.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::io;
 use std::process::ExitCode;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
@@ -14,6 +16,7 @@ use tuplelog_protocol::job::{ExitCause, JobState};
 
 use crate::GlobalOptions;
 use crate::finished_peers::FinishedPeerCheck;
+use crate::job_events::{build_rows, summarize_rows};
 use crate::report::print_notice;
 use crate::report::{escape_lines, report_pending_shards};
 use crate::worker_output::{OutputReader, Progress, Sink};
@@ -60,6 +63,8 @@ pub struct JobMonitor {
     pub output: OutputReader,
     sink: Sink,
     has_copy_failed: bool,
+    /// The number of the first event that has not been shown.
+    next_event: Rc<Cell<u64>>,
 }
 
 impl JobMonitor {
@@ -76,6 +81,7 @@ impl JobMonitor {
             admin: admin.with_timeout(Duration::MAX),
             job: job.id,
             has_copy_failed: false,
+            next_event: Rc::new(Cell::new(job.event_count)),
             output: OutputReader::new(directory.into(), names),
             sink: if global.json { Sink::new(io::stderr()) } else { Sink::new(io::stdout()) },
         }
@@ -84,8 +90,17 @@ impl JobMonitor {
     /// Copies the output until the job has stopped, through any outage of the cluster. It is safe to
     /// cancel.
     pub async fn follow_job(&mut self) -> anyhow::Result<JobSummary> {
-        let admin = self.admin.clone();
-        let stopped = wait_until_stopped(&admin, self.job);
+        let (admin, next_event) = (self.admin.clone(), Rc::clone(&self.next_event));
+        let stopped = wait_until_stopped(&admin, self.job, async |job| {
+            if job.event_count > next_event.get() {
+                let events = admin.list_job_events(job.id, next_event.get()).await?;
+                next_event.set(events.last().map_or(job.event_count, |(number, _)| number + 1));
+                for row in build_rows(&events).iter().filter(|row| row.is_interruption()) {
+                    print_notice!("tuplelog: {}", escape_lines(&row.to_string()));
+                }
+            }
+            Ok(())
+        });
         tokio::pin!(stopped);
         loop {
             let start_time = Instant::now();
@@ -130,6 +145,11 @@ impl JobMonitor {
         let JobSummary { id, process_count, finished_count, restart_count, .. } = job;
         let processes = self.admin.list_processes(ProcessFilter::Job(*id)).await?;
         processes.iter().for_each(report_failure);
+        if let Some(summary) =
+            summarize_rows(&build_rows(&self.admin.list_job_events(*id, 0).await?))
+        {
+            print_notice!("tuplelog: {summary}; see `tuplelog job events {id}`");
+        }
         // A finished process is never started again, so its failure is final.
         let has_failed = |process: &ProcessSummary| match &process.last_failure {
             Some((cause, _)) => matches!(cause, ExitCause::Code(_)) || !cause.is_external(),
@@ -167,11 +187,17 @@ fn report_failure(process: &ProcessSummary) {
 }
 
 /// Returns the job once it is neither running nor suspending, and that is in effect on every shard.
-pub async fn wait_until_stopped(admin: &Admin, id: JobId) -> anyhow::Result<JobSummary> {
+/// `observe` sees each state of the job on the way.
+pub async fn wait_until_stopped(
+    admin: &Admin,
+    id: JobId,
+    observe: impl AsyncFn(&JobSummary) -> anyhow::Result<()>,
+) -> anyhow::Result<JobSummary> {
     let mut slot_warning_time = Some(Instant::now() + WARNING_DELAY);
     let mut finished_peers = FinishedPeerCheck::default();
     loop {
         let job = warn_if_slow(admin.get_job(id)).await?;
+        observe(&job).await?;
         if !matches!(job.state, JobState::Running | JobState::Suspending) {
             admin.propagate_job_stop(&job, report_pending_shards).await?;
             return Ok(job);

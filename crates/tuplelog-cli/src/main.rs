@@ -6,6 +6,7 @@ mod finished_peers;
 mod history;
 mod job_branch;
 mod job_comparison;
+mod job_events;
 mod job_file;
 mod job_monitor;
 mod job_reference;

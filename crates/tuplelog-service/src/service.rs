@@ -1,6 +1,6 @@
 //! The interface between a service and the replica that it runs on.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crate::control::ControlConfig;
 use bytes::Bytes;
@@ -37,6 +37,11 @@ pub struct Backlog {
 pub trait Leader<S: Service> {
     /// Returns the current time.
     fn now(&self) -> Instant;
+
+    /// Returns the time since the Unix epoch. It is for display only.
+    fn get_unix_time(&self) -> Duration {
+        Duration::ZERO
+    }
 
     /// Returns the store that holds the replica.
     fn store_id(&self) -> StoreId;

@@ -224,6 +224,7 @@ impl Server {
                 now,
                 log,
                 EngineConfig {
+                    unix_time: Default::default(),
                     id,
                     layout,
                     store,

@@ -13,10 +13,11 @@ use tuplelog_transport::config_value::parse_duration;
 
 use crate::GlobalOptions;
 use crate::job_branch::branch_job;
+use crate::job_events::build_rows;
 use crate::job_monitor::{JobMonitor, JobRow, wait_until_stopped};
 use crate::job_reference::JobReference;
 use crate::job_update::JobUpdate;
-use crate::report::report_pending_shards;
+use crate::report::{print_notice, report_pending_shards};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Arguments {
@@ -35,6 +36,8 @@ pub enum Arguments {
         #[arg(short, long, conflicts_with = "json")]
         follow: bool,
     },
+    /// List the failures, moves and recoveries of a job, and its changes of state
+    Events(JobReference),
     /// Make checkpoints due, wait for them, and stop the workers
     Suspend {
         #[command(flatten)]
@@ -98,9 +101,18 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
                 print_logs(global, &job, &mut monitor)?;
             }
         }
+        Arguments::Events(reference) => {
+            let events = admin.list_job_events(reference.find_job(&admin).await?.id, 0).await?;
+            if let Some((dropped_count @ 1.., _)) = events.first() {
+                print_notice!("tuplelog: the oldest {dropped_count} events are no longer kept");
+            }
+            global.print_rows(&build_rows(&events))?;
+        }
         Arguments::Suspend { reference, timeout } => {
             let job = reference.change_job(&admin, JobChange::Suspend { timeout }).await?;
-            global.print_record(&JobRow::from(&wait_until_stopped(&admin, job.id).await?))?;
+            global.print_record(&JobRow::from(
+                &wait_until_stopped(&admin, job.id, async |_| Ok(())).await?,
+            ))?;
         }
         Arguments::Resume { reference, accept_divergence } => {
             let change = if accept_divergence {

@@ -11,6 +11,7 @@ mod descriptors;
 mod discovery;
 mod disks;
 mod draining;
+mod events;
 mod exits;
 mod fencing;
 mod flushes;

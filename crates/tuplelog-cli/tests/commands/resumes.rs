@@ -1,4 +1,4 @@
-//! Resumes stopped jobs, with the same program and with changed ones.
+//! Continues jobs after stops and crashes, with the same program and with changed ones.
 
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
@@ -7,7 +7,12 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tuplelog::{ANY, Array, FieldType, Group, OpenOptions, Reduction, template, tuple};
+use tuplelog_admin::Admin;
 use tuplelog_local::Signal;
+use tuplelog_protocol::call::CheckpointMark;
+use tuplelog_protocol::chunk::CheckpointManifest;
+use tuplelog_protocol::control::ControlRequest;
+use tuplelog_protocol::ids::{CheckpointId, Digest, Sequence};
 
 use crate::support::{Background, TestCluster, wait_until};
 
@@ -212,6 +217,7 @@ fn noisy_ring_stops_at_its_first_recovery_and_finishes_once_that_is_accepted() {
     cluster.expect_exit("job resume test --accept-divergence", 0);
 
     fixture.attach_job(0);
+    assert!(cluster.expect_exit("job events test", 0).0.contains("divergence accepted"));
     let mut reader = cluster.open_process("reader");
     let reports = reader.read_all(&template!["received", ANY, ANY, ANY], None).unwrap();
     let mut keys: Vec<_> =
@@ -384,4 +390,59 @@ fn branch_keeps_a_generation_from_which_several_jobs_continue() {
         let queue = reader.read_all(&template!["queue", ANY], None).unwrap();
         assert!(queue.into_iter().eq((0..3000).map(|index| tuple!["queue", index])));
     }
+}
+
+/// Takes 8 tuples of 100 kB, and saves no checkpoint. A standby waits for a file after the first 4.
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_retaining_worker() {
+    let mut process = tuplelog::open().unwrap();
+    for index in 0..8 {
+        if index == 4 && process.is_standby() {
+            std::fs::write("standby-replayed", "").unwrap();
+            wait_for_worker_file("standby-continues");
+        }
+        process.take(&template!["input", index, ANY]).unwrap();
+        process.put(tuple!["output", index]).unwrap();
+    }
+    process.finish().unwrap();
+}
+
+#[test]
+fn standby_counts_retention_from_a_checkpoint_that_committed_after_its_gather() {
+    let fixture = Fixture { cluster: TestCluster::start(3), directory: TempDir::new().unwrap() };
+    let cluster = &fixture.cluster;
+    fixture
+        .submit_job("--standby --retention-limit 450000 --max-failures 1", "run_retaining_worker");
+    let mut producer = cluster.open_process("producer");
+    let mut run_step = |index: i64| {
+        producer.put(tuple!["input", index, vec![0u8; 100_000]]).unwrap();
+        producer
+            .take_timeout(&template!["output", index], Duration::from_secs(60))
+            .unwrap()
+            .unwrap();
+    };
+    (0..4).for_each(&mut run_step);
+    let agent = cluster.get_json("process inspect worker-0")["agent"].take();
+    cluster.0.kill_machine(agent.as_str().unwrap()).unwrap();
+    fixture.wait_for_file("standby-replayed");
+
+    // This stands for a commit of the original that was delayed. Nothing restores the checkpoint.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let admin = Admin::connect(&cluster.0.cluster_file()).unwrap();
+        let opened = admin.describe_process("test", "worker-0").await.unwrap();
+        let id = CheckpointId { incarnation: opened.incarnation, counter: 1 };
+        let manifest = CheckpointManifest {
+            mark: CheckpointMark { id, sequence: Sequence(7) },
+            call_hash: Default::default(),
+            length: 0,
+            digest: Digest::compute(&[]),
+        };
+        let request = ControlRequest::CommitCheckpoint { process: opened.process, manifest };
+        admin.request_control(request).await.unwrap();
+    });
+    fixture.write_file("standby-continues", "");
+
+    (4..8).for_each(run_step);
+    fixture.attach_job(0);
 }

@@ -9,6 +9,7 @@ pub mod chunk;
 pub mod cluster;
 pub mod control;
 pub mod control_format;
+pub mod event;
 pub mod ids;
 pub mod job;
 pub mod key;

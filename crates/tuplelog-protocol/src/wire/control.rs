@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::call::{CallHeader, LastCall};
 use crate::chunk::CheckpointManifest;
 use crate::cluster::{HeartbeatReply, LivenessReport, ServerHeartbeat};
+use crate::event::JobEvent;
 use crate::flush::FlushRequest;
 use crate::ids::{
     AgentId, AssignmentEpoch, CheckpointId, FeedVersion, Incarnation, JobId, ProcessId, Sequence,
@@ -88,6 +89,8 @@ pub enum ControlRequest {
     ListJobs,
     /// The response is `Strings`, for at most `MAX_PAGE_LENGTH` digests.
     ResolveDigests(Vec<StringDigest>),
+    /// The response is `Events`: one page, from the event with the number `start` or the oldest one.
+    ListJobEvents { job: JobId, start: u64 },
     /// The response is `JobSpec`.
     GetJobSpec { job: JobId },
     /// The response is `Processes`: one page, in order of id, starting after `after`.
@@ -134,6 +137,8 @@ pub enum ControlResponse {
     Jobs(Vec<JobSummary>),
     /// What a job was submitted with, and the current settings of its space.
     JobSpec(JobSpec),
+    /// One page of the events of a job, each with its number. An empty page is the last.
+    Events(Vec<(u64, JobEvent)>),
     /// Those of the requested strings that clients have reported to this leader.
     Strings(StringTable),
     /// One page of processes. An empty page is the last.

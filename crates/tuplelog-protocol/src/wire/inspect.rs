@@ -119,6 +119,8 @@ pub struct JobSummary {
     pub pending_count: u64,
     /// The number of incarnations after the first, over all its processes.
     pub restart_count: u64,
+    /// The number of its events, which is that of the next one.
+    pub event_count: u64,
     /// The number of processes that have yet to check their logs after a resume. The others wait for
     /// them (R26).
     pub unverified_count: u64,

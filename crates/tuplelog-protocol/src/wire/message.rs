@@ -257,6 +257,7 @@ impl ControlRequest {
             | Self::BranchJob(_)
             | Self::UpdateJob { .. }
             | Self::ListJobs
+            | Self::ListJobEvents { .. }
             | Self::GetJobSpec { .. }
             | Self::ReportStrings(_)
             | Self::ReportSlowRecovery(_)

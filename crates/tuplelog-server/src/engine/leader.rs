@@ -1,6 +1,6 @@
 //! What a service sees of the replica that it runs on.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_protocol::cluster::Pressure;
@@ -24,6 +24,8 @@ pub(super) enum Continuation {
 pub(super) struct Replicas<S: Service> {
     pub store: StoreId,
     pub tuple_limits: TupleLimits,
+    /// When the engine was opened, also as a time since the Unix epoch.
+    pub opened_at: (Instant, Duration),
     pub host: ReplicaHost<S::Machine, Continuation>,
     pub outputs: Vec<EngineOutput>,
 }
@@ -50,6 +52,11 @@ pub(super) struct LedShard<'a, S: Service> {
 impl<S: Service> Leader<S> for LedShard<'_, S> {
     fn now(&self) -> Instant {
         self.now
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        let (instant, unix_time) = self.replicas.opened_at;
+        unix_time + (self.now - instant)
     }
 
     fn store_id(&self) -> StoreId {

@@ -9,7 +9,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tuplelog_bulk::Share;
 use tuplelog_protocol::cluster::{ClusterMap, Member, Pressure, ReplicaStatus, ShardPlacement};
@@ -147,6 +147,8 @@ pub struct EngineConfig {
     pub tuple_limits: TupleLimits,
     /// Its tuning when it leads the control shard.
     pub control: ControlConfig,
+    /// The time since the Unix epoch when the engine is opened.
+    pub unix_time: Duration,
     /// The only source of randomness.
     pub seed: u64,
 }

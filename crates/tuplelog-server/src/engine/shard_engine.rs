@@ -56,7 +56,8 @@ impl<S: Service> ShardEngine<S> {
         file_system: &dyn FileSystem,
         config: EngineConfig,
     ) -> Result<Self, StoreFailure> {
-        let EngineConfig { id, layout, store, host, tuple_limits, control, seed } = config;
+        let EngineConfig { id, layout, store, host, tuple_limits, control, unix_time, seed } =
+            config;
         let mut random = fastrand::Rng::with_seed(seed);
         let host = HostConfig { waits_for_followers: id.kind == ShardKind::Chunk, ..host };
         let host = ReplicaHost::open(file_system, store, host, random.u64(..), now)?;
@@ -64,7 +65,13 @@ impl<S: Service> ShardEngine<S> {
             id,
             layout,
             control,
-            replicas: Replicas { store, tuple_limits, host, outputs: Vec::new() },
+            replicas: Replicas {
+                store,
+                tuple_limits,
+                opened_at: (now, unix_time),
+                host,
+                outputs: Vec::new(),
+            },
             services: BTreeMap::new(),
             flushes: FlushQueue::default(),
             fetches: BTreeMap::new(),

@@ -263,6 +263,7 @@ fn open_engines(
             host,
             tuple_limits: TupleLimits::PRODUCTION,
             control: ControlConfig::default(),
+            unix_time: std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
             seed: fastrand::u64(..),
         };
         let engine = open_engine(Instant::now(), &*file_system, engine_config)

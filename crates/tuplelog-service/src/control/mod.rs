@@ -25,10 +25,12 @@ mod tests;
 mod validation;
 mod verifications;
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::{HeartbeatReply, LeaseHolder, ServerDescriptor, ServerHeartbeat};
 use tuplelog_protocol::control::{AgentChange, ControlRequest, ControlResponse};
+use tuplelog_protocol::event::EventTimes;
 use tuplelog_protocol::flush::FlushRequest;
 use tuplelog_protocol::health::REPORT_INTERVAL;
 use tuplelog_protocol::ids::{LogIndex, MapVersion, ProcessId};
@@ -211,6 +213,9 @@ impl Service for ControlService {
             ControlRequest::GetJobSpec { job } => {
                 state.get_job_spec(job).map(ControlResponse::JobSpec)
             }
+            ControlRequest::ListJobEvents { job, start } => state
+                .list_job_events(job, start, leader.get_unix_time())
+                .map(ControlResponse::Events),
             ControlRequest::ListSpaces => Ok(ControlResponse::Spaces(state.list_spaces())),
             ControlRequest::GetStatus => self.build_status(state).map(ControlResponse::Status),
             request => unreachable!("{request:?} is never passed to `confirm`"),
@@ -237,6 +242,7 @@ impl Service for ControlService {
         self.check_leases(leader);
         self.check_suspensions(leader);
         self.verifications.handle_tick(leader, now);
+        self.set_event_times(leader);
         for report in self.progress.find_hung_workers(leader.state(), &self.health, now) {
             leader.propose(self.classify_exit(leader.state(), report), None);
         }
@@ -376,6 +382,7 @@ impl ControlService {
             Request::Describe { .. }
             | Request::DescribeForStandby { .. }
             | Request::ListJobs
+            | Request::ListJobEvents { .. }
             | Request::GetJobSpec { .. }
             | Request::ListProcesses { .. }
             | Request::ListSpaces
@@ -501,6 +508,15 @@ impl ControlService {
         if let Some(agent) = state.get_process(process).and_then(|row| row.agent()) {
             self.health.evidence.record_request(agent, self.clock.now());
         }
+    }
+
+    fn set_event_times(&mut self, leader: &mut impl Leader<Self>) {
+        let Some(agents) = leader.state().list_untimed_silences() else { return };
+        let measure_silence =
+            |agent| (agent, self.health.evidence.agents.measure_silence(agent, self.clock.now()));
+        let silences = BTreeSet::from_iter(agents).into_iter().map(measure_silence).collect();
+        let times = EventTimes { time: leader.get_unix_time(), silences };
+        leader.propose(ControlCommand::SetEventTimes(times), None);
     }
 
     fn check_suspensions(&mut self, leader: &mut impl Leader<Self>) {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tuplelog_protocol::control::Branch;
+use tuplelog_protocol::event::JobEventKind;
 use tuplelog_protocol::ids::{JobId, ProcessId, SpaceId};
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::message::Refusal;
@@ -30,6 +31,7 @@ impl ControlState {
             ..Job::new(space)
         });
         self.tables.jobs.ids_by_token.insert(token, job);
+        self.record_event(job, JobEventKind::StateChanged(JobState::Suspended));
         let mut finished = Vec::new();
         for original in iterate_ids(&source.process_ids, ProcessId(0)) {
             let name = self.get_process_name(original).expect("a job lists existing processes");

@@ -11,6 +11,7 @@ use tuplelog_protocol::control::{
     ServerChange, SpaceTableVersion,
 };
 use tuplelog_protocol::control_format::AddedIn;
+use tuplelog_protocol::event::EventTimes;
 use tuplelog_protocol::ids::{
     AgentId, AssignmentEpoch, Incarnation, JobId, PlacementVersion, ProcessId, ShardId, SpaceId,
     StoreId,
@@ -125,6 +126,8 @@ pub enum ControlCommand {
     /// Lets a resumed job continue without the processes that get no slot (R26).
     EndVerification(JobRun),
     BranchJob(Branch),
+    /// Gives the time of the leader to the newest events.
+    SetEventTimes(EventTimes),
     UpdateJob {
         job: JobId,
         revision: u64,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tuplelog_protocol::event::InterruptionCause;
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, JobId, ProcessId};
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause, ExitReport};
@@ -114,6 +115,7 @@ impl ControlState {
             self.retire_process(id, has_failed.then_some((cause, output_tail)));
             return None;
         };
+        self.record_interruption(id, InterruptionCause::Exit(cause.clone()));
         failures.last_failure = Some(Box::new((cause, output_tail)));
         self.tables.processes.get_mut(&id)?.failures = failures;
         self.handle_failures(id, epoch, action);

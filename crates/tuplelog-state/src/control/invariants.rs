@@ -59,6 +59,12 @@ impl ControlState {
         if let Some(job) = process.job {
             assert!(self.tables.jobs.records[&job].remaining.contains(&id), "process {id}");
         }
+        if let Some(job) =
+            process.job.filter(|job| self.tables.jobs.records[job].state == JobState::Running)
+            && matches!(process.state, ProcessState::Pending | ProcessState::Failed)
+        {
+            assert!(self.tables.agents.is_waiting(job, id), "nothing will start process {id}");
+        }
         if let Some(agent) = process.agent {
             assert!(self.agents()[&agent].processes.contains_key(&id), "process {id}");
         }

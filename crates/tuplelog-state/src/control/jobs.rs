@@ -8,12 +8,14 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::JobChange;
 use tuplelog_protocol::control_format::AddedIn;
+use tuplelog_protocol::event::JobEventKind;
 use tuplelog_protocol::ids::{JobId, ProcessId, SpaceId};
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::{JobSpec, JobState, ProcessGroup};
 use tuplelog_protocol::message::Refusal;
 
 use super::ControlState;
+use super::events::EventLog;
 use super::feed::get_id_range;
 
 /// The `max_failure_count` of a job that `spawn` created.
@@ -26,6 +28,8 @@ pub(super) struct Jobs {
     /// Outlives the jobs, so that a delayed submission cannot bring back a deleted one.
     pub(super) ids_by_token: BTreeMap<u64, JobId>,
     pub suspensions: BTreeMap<JobId, Suspension>,
+    #[serde(with = "AddedIn::<3>")]
+    pub with_untimed_events: BTreeSet<JobId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +56,8 @@ pub(super) struct Job {
     /// The processes that have yet to check their logs after the last resume (R26).
     #[serde(with = "AddedIn::<3>")]
     pub unverified: BTreeSet<ProcessId>,
+    #[serde(with = "AddedIn::<3>")]
+    pub events: EventLog,
 }
 
 /// The progress of a job in the state `Suspending`.
@@ -111,6 +117,7 @@ impl Job {
             restart_count: 0,
             resume_count: 0,
             unverified: BTreeSet::new(),
+            events: EventLog::default(),
         }
     }
 
@@ -170,6 +177,7 @@ impl ControlState {
             ..Job::new(space)
         });
         self.tables.jobs.ids_by_token.insert(token, job);
+        self.record_event(job, JobEventKind::StateChanged(JobState::Running));
         for (name, launch) in iterate_members(&groups) {
             let process = self.create_process(space, &name, Some(job))?;
             self.add_to_job(job, process, Some(launch));
@@ -261,6 +269,7 @@ impl ControlState {
         }
         if accepts_divergence {
             self.accept_divergence(job);
+            self.record_event(job, JobEventKind::DivergenceAccepted);
         }
         if let Some(record) = self.tables.jobs.get_mut(job) {
             record.revision += 1;
@@ -294,6 +303,7 @@ impl ControlState {
                 job.progress_timeout = spec.progress_timeout;
                 job.uses_standbys = spec.uses_standbys;
                 job.revision += 1;
+                self.record_event(id, JobEventKind::Updated);
                 return Ok(());
             }
         };
@@ -304,6 +314,7 @@ impl ControlState {
         if let Some(record) = self.tables.jobs.get_mut(job) {
             record.state = state;
         }
+        self.record_event(job, JobEventKind::StateChanged(state));
         if self.tables.jobs.suspensions.remove(&job).is_some() {
             self.tables.cluster.advance_map_version();
         }
@@ -395,7 +406,8 @@ impl ControlState {
         self.set_job_state(job, state);
         for id in self.tables.jobs.list_remaining(job) {
             if let Some(process) = self.tables.processes.get_mut(&id) {
-                process.stopped_incarnation = process.incarnation;
+                (process.stopped_incarnation, process.is_interrupted) =
+                    (process.incarnation, false);
             }
             self.requeue_process(id);
         }

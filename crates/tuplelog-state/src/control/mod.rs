@@ -9,6 +9,7 @@ mod agents;
 mod branches;
 mod cluster;
 mod command;
+mod events;
 mod exits;
 mod failures;
 mod feed;
@@ -32,6 +33,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::codec::DecodeError;
 use tuplelog_protocol::control::{ControlResponse, FeedUpdate};
+use tuplelog_protocol::event::InterruptionCause;
 use tuplelog_protocol::ids::{FeedVersion, ProcessId, SpaceId};
 use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_protocol::version::CONTROL_FORMAT_VERSION;
@@ -156,6 +158,10 @@ impl ControlState {
             Command::CommitFinalCheckpoint { process, manifest } => {
                 return respond_with_done(self.suspend_process(process, manifest));
             }
+            Command::SetEventTimes(times) => {
+                self.set_event_times(times);
+                return Ok(Response::Done);
+            }
             Command::EndVerification(run) => {
                 self.end_verification(run);
                 return Ok(Response::Done);
@@ -182,6 +188,9 @@ impl ControlState {
                 return respond_with_done(self.tables.agents.change_agent(agent, change));
             }
             Command::RestartProcess { process, epoch } => {
+                if self.get_assigned_agent(process, epoch).is_some() {
+                    self.record_interruption(process, InterruptionCause::Restart);
+                }
                 self.restart_process(process, epoch);
                 return Ok(Response::Done);
             }

@@ -63,6 +63,9 @@ pub struct Process {
     pub(super) restarted_epoch: Option<AssignmentEpoch>,
     /// Whether it has lost an agent, which entitles it to a spare slot.
     pub(super) is_displaced: bool,
+    /// Whether the history of its job has an interruption of it, and no recovery since.
+    #[serde(with = "AddedIn::<3>")]
+    pub(super) is_interrupted: bool,
     #[serde(with = "AddedIn::<2>")]
     pub(super) standby_agent: Option<AgentId>,
     /// The epoch of the newest standby, which may have ended.
@@ -179,6 +182,7 @@ impl ControlState {
             epoch: AssignmentEpoch(0),
             restarted_epoch: None,
             is_displaced: false,
+            is_interrupted: false,
             standby_agent: None,
             standby_epoch: AssignmentEpoch(0),
             failures: FailureCounter::default(),
@@ -268,6 +272,9 @@ impl ControlState {
         if let Some(job) = process.job.and_then(|job| self.tables.jobs.get_mut(job)) {
             job.restart_count += u64::from(is_restart);
         }
+        if !is_restart {
+            self.record_recovery(id);
+        }
         Ok(())
     }
 
@@ -303,7 +310,9 @@ impl ControlState {
             is_held: owner.is_some_and(|(_, job)| job.is_active() && !job.unverified.is_empty()),
             group_job: process.group_job,
             accepts_divergence: process.accepted_incarnation.is_some(),
-            last_format_2_call: process.last_format_2_call,
+            last_format_2_call: process
+                .open_token
+                .map_or(Some(Sequence(0)), |_| process.last_format_2_call),
             is_format_2_space: !space.is_of_format_3,
         })
     }
@@ -331,6 +340,7 @@ impl ControlState {
                 if incarnation > process.stopped_incarnation {
                     self.stop_awaiting_verification(id);
                 }
+                self.record_recovery(id);
             }
             RecoveryProgress::Replaying { frontier, restore_point, .. } => {
                 process.lineage.record_frontier(frontier, restore_point);
@@ -447,6 +457,8 @@ impl ControlState {
         if incarnation != current || current == Incarnation(0) {
             return Err(Refusal::Fenced { current });
         }
+        // The report of the frontier call may still be on its way.
+        self.record_recovery(id);
         self.finish_process(id);
         Ok(())
     }

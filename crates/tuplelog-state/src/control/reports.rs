@@ -147,6 +147,7 @@ impl ControlState {
             finished_count: job.finished_count,
             pending_count: job.pending_count,
             restart_count: job.restart_count,
+            event_count: job.events.count_events(),
             unverified_count: unverified.clone().count() as u64,
             unverified_names: (unverified.take(MAX_NAMED_PROCESS_COUNT))
                 .map(|id| self.tables.processes[id].name.to_string())

@@ -5,6 +5,7 @@
 //! has happened since it started (R22).
 
 use tuplelog_protocol::control::{ControlResponse, Promotion, Takeover};
+use tuplelog_protocol::event::InterruptionCause;
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, Incarnation, ProcessId};
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::{Assignment, AssignmentId};
@@ -136,6 +137,7 @@ impl ControlState {
         let Some(agent) = self.get_standby_agent(standby) else { return };
         let id = standby.process;
         let assignment_bytes = self.agents()[&agent].standbys[&id];
+        self.record_interruption(id, InterruptionCause::Promotion);
         self.unassign_process(id);
         let process = self.tables.processes.get_mut(&id).expect("a standby has a process");
         assert!(standby.epoch > process.epoch, "a new assignment ends the standby");

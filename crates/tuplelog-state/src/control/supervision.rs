@@ -1,5 +1,6 @@
 //! Assigns processes to agents, and ends assignments.
 
+use tuplelog_protocol::event::InterruptionCause;
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::Assignment;
@@ -68,6 +69,10 @@ impl ControlState {
         };
         let has_slot = self.agents().get(&agent).is_some_and(Agent::has_free_slot);
         if needs_agent && has_slot && process.get_next_epoch() == epoch {
+            let is_drain = process.agent.is_some_and(|current| self.agents()[&current].is_draining);
+            let cause =
+                if is_drain { InterruptionCause::Drain } else { InterruptionCause::Evacuation };
+            self.record_interruption(id, cause);
             self.assign_process(id, agent, assignment_bytes);
         }
     }
@@ -116,6 +121,7 @@ impl ControlState {
             if process.is_finished() {
                 self.retire_process(id, None);
             } else {
+                self.record_interruption(id, InterruptionCause::LeaseExpiry);
                 self.displace_process(id);
             }
         }

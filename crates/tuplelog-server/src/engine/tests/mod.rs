@@ -25,6 +25,7 @@ fn build_config(id: EngineId, host: HostConfig) -> EngineConfig {
         host,
         tuple_limits: super::TupleLimits::default(),
         control: super::ControlConfig::default(),
+        unix_time: Duration::ZERO,
         seed: fastrand::u64(..),
     }
 }

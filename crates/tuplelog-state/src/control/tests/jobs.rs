@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use tuplelog_protocol::control::Branch;
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::JobState;
 
@@ -130,4 +131,46 @@ fn cancelled_job_finishes_its_processes_and_cannot_resume() {
     );
     assert!(state.read_feed(FeedVersion(0)).finished.into_iter().flatten().eq([1, 2]));
     assert!(matches!(state.change_first_job(JobChange::Resume), Err(Refusal::Invalid(_))));
+}
+
+#[test]
+fn history_keeps_its_newest_events_with_their_numbers() {
+    let mut state = create_state();
+    state.add_agent(1, 1, 1);
+    state.submit_spec(1, build_job("worker", 1)).unwrap();
+    let mut assignment = state.list_assignments(1).remove(0);
+    for _ in 0..events::MAX_EVENT_COUNT + 9 {
+        assignment = state.exit_worker(&assignment, ExitCause::Signal(9)).unwrap();
+    }
+
+    let page = state.list_job_events(JOB, 0, Duration::ZERO).unwrap();
+
+    assert_eq!((page[0].0, state.get_job().event_count), (10, events::MAX_EVENT_COUNT as u64 + 10));
+    assert_eq!(state.list_job_events(JOB, 12, Duration::ZERO).unwrap()[0], page[2]);
+}
+
+#[test]
+fn branch_is_refused_if_its_source_changed_during_the_copy_and_is_created_once() {
+    let mut state = create_state();
+    state.submit_spec(1, build_job("worker", 2)).unwrap();
+    let (settings, version) = (SpaceSettings::default(), SpaceTableVersion::default());
+    state
+        .run_command(ControlCommand::CreateSpace { name: "copy".into(), settings, version })
+        .unwrap();
+    let branch_job = |state: &mut ControlState, token, revision| {
+        let branch =
+            Branch { token, source: JOB, revision, space: SpaceId(2), output_directory: None };
+        let result = state.run_command(ControlCommand::BranchJob(branch));
+        state.assert_invariants();
+        result.map(drop).map_err(|refusal| refusal.to_string())
+    };
+    assert!(branch_job(&mut state, 2, 0).unwrap_err().contains("not stopped"));
+    state.change_first_job(JobChange::Suspend { timeout: Duration::ZERO }).unwrap();
+    assert!(branch_job(&mut state, 2, 0).unwrap_err().contains("during the copy"));
+
+    (0..2).for_each(|_| branch_job(&mut state, 2, 1).unwrap());
+
+    assert!(branch_job(&mut state, 3, 1).unwrap_err().contains("in use"));
+    let jobs: Vec<_> = state.list_jobs().iter().map(|job| (job.state, job.process_count)).collect();
+    assert_eq!(jobs, [(JobState::Suspended, 2); 2]);
 }

@@ -3,6 +3,7 @@
 mod cluster;
 mod feed;
 mod jobs;
+mod lifecycles;
 mod processes;
 mod properties;
 mod spaces;

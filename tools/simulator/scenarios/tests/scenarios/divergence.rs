@@ -6,7 +6,7 @@ use tuplelog_protocol::tuple::{ANY, Tuple};
 use tuplelog_protocol::value::{Array, Value};
 use tuplelog_protocol::{template, tuple};
 use tuplelog_scenarios::{Client, Cluster, Message};
-use tuplelog_session::{Call, CallOutput, DivergenceCause, Error};
+use tuplelog_session::{Call, CallOutput, DivergenceCause, Error, OpenMode};
 
 use crate::jobs::*;
 use crate::support::*;
@@ -203,4 +203,20 @@ fn r25_crashes_at_each_stage_of_a_frontier_put_leak_no_chunk() {
 
     consume_task(&mut cluster, "second", &tasks[1]);
     assert_eq!((count_tuples(&mut cluster), count_chunks(&mut cluster)), (0, 0));
+}
+
+#[test]
+fn read_only_replay_that_began_before_the_first_open_uses_the_current_hash() {
+    let mut cluster = Cluster::default();
+    submit_job(&mut cluster, build_job_spec(1));
+    cluster.hold_messages(|message| matches!(message.as_request(), Some(Request::Gather { .. })));
+    let replay =
+        cluster.start_open_with("worker-0", |options| options.mode = OpenMode::ReadOnlyReplay);
+    let gathers = cluster.stop_holding();
+    let [worker] = start_workers(&mut cluster);
+    cluster.put_tuple(worker, &make_item(1));
+
+    cluster.deliver_messages(&gathers);
+
+    cluster.put_tuple(replay, &make_item(1));
 }

@@ -246,14 +246,10 @@ fn newest_checkpoint_of_a_blocked_process_is_flushed_within_the_replay_budget() 
     assert_eq!(cluster.poll_event(worker), Some(Event::CheckpointCommitted(newest)));
 }
 
-fn is_frontier_report(message: &Message) -> bool {
-    matches!(message.as_control_request(), Some(ControlRequest::ReportRecovery { .. }))
-}
-
 #[test]
 fn r19_crashes_before_the_frontier_report_keep_the_peer_checkpoint_usable() {
     let mut cluster = crash_after_peer_checkpoints();
-    for is_lost in [is_fence, is_frontier_report].repeat(10) {
+    for is_lost in [is_fence, is_recovery_report].repeat(10) {
         cluster.hold_messages(is_lost);
         let worker = cluster.start_open("worker");
         cluster.crash_client(worker);
@@ -281,7 +277,7 @@ fn r19_copy_at_the_frontier_stays_usable_after_a_crash_of_the_incarnation_that_r
 #[test]
 fn r19_incarnation_cannot_extend_the_log_before_its_frontier_report_has_committed() {
     let mut cluster = crash_after_peer_checkpoints();
-    cluster.hold_messages(is_frontier_report);
+    cluster.hold_messages(is_recovery_report);
 
     let worker = cluster.start_open("worker");
 

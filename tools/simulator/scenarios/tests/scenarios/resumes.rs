@@ -203,3 +203,33 @@ fn r26_frontier_take_that_now_has_a_timeout_logs_no_outcome_during_the_wait() {
     open_worker(&mut cluster, &assignments[1]);
     assert_eq!(cluster.poll_output(first), Some(NO_MATCH));
 }
+
+#[test]
+fn r26_handle_that_a_worker_opens_is_held_with_it_and_another_is_not() {
+    let mut cluster = resume_job();
+    let [first, second] = start_workers(&mut cluster);
+    let worker = Some(cluster.get_session(first).process_id());
+    let child = cluster.start_open_with("child", |options| options.worker = worker);
+    let outsider = cluster.open_process("outsider");
+
+    start_held_put(&mut cluster, child);
+    cluster.put_tuple(outsider, &make_item(3));
+
+    cluster.put_tuple(second, &make_item(1));
+    assert_eq!(cluster.poll_output(child), Some(Ok(CallOutput::Done)));
+}
+
+#[test]
+fn r26_delayed_report_of_the_stopped_incarnation_verifies_nothing() {
+    let mut cluster = Cluster::default();
+    submit_job(&mut cluster, build_job_spec(1));
+    start_workers::<1>(&mut cluster);
+    let [worker] = start_workers(&mut cluster);
+    let reports = cluster.list_sent_requests(worker, is_recovery_report);
+    stop_job(&mut cluster, &[worker]);
+    change_job(&mut cluster, JobChange::Resume);
+
+    cluster.deliver_messages(&reports);
+
+    assert_eq!(get_job(&mut cluster).unverified_names, ["worker-0"]);
+}

@@ -122,6 +122,10 @@ pub fn is_checkpoint_commit(message: &Message) -> bool {
     matches!(message.as_control_request(), Some(ControlRequest::CommitCheckpoint { .. }))
 }
 
+pub fn is_recovery_report(message: &Message) -> bool {
+    matches!(message.as_control_request(), Some(ControlRequest::ReportRecovery { .. }))
+}
+
 pub fn is_reply(message: &Message) -> bool {
     message.as_reply().is_some()
 }
