@@ -96,6 +96,10 @@ Full NumPy broadcasting was rejected: shapes `(3, 1)` and `(3,)` would give `(3,
 value moves, and stores under 32 MiB. `reduce` is an allreduce whose result the other members drop: a failure then
 reaches every member, which the next section needs, and the tuples are the same.
 
+After an accepted divergence, a replaying member combined its new operand with the logged ones, and so got another sum
+than the members that had not replayed. Values that every rank must share, such as a time step, would then differ for
+good. A member now sends its operand or its result to itself too, in the same call, and continues with what it takes.
+
 ### Resuming after a mismatch
 
 | Option | Judgement |

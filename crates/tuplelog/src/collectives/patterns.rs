@@ -59,10 +59,14 @@ impl<S: TupleSpace> Collective<'_, S> {
         combine: impl Fn(Outcome<RankedValues>) -> Outcome,
     ) -> Result<Outcome> {
         let is_deferred = self.envelope.scope != Scope::Version1 && is_shared(&subtotal, peers);
-        let own_body = Body::from(subtotal);
+        let mut own_body = Body::from(subtotal);
         let sent_body = if is_deferred { &Body::Deferred } else { &own_body };
-        let bodies = self.exchange_messages(sent_body, peers, peers).await?;
-        let is_any_deferred = is_deferred || bodies.iter().any(|it| matches!(it, Body::Deferred));
+        let ranks = [peers, self.list_own_rank(peers).as_slice()].concat();
+        let mut bodies = self.exchange_messages(sent_body, &ranks, &ranks).await?;
+        let is_any_deferred = bodies.iter().any(|body| matches!(body, Body::Deferred));
+        if let Some(logged_body) = bodies.drain(peers.len()..).next().filter(|_| !is_deferred) {
+            own_body = logged_body;
+        }
         let has_failed = matches!(own_body, Body::Failure(_)) || find_failure(&bodies).is_some();
         if has_failed || !is_any_deferred {
             return Ok(combine(self.list_values(own_body, peers, bodies)));
@@ -109,8 +113,10 @@ impl<S: TupleSpace> Collective<'_, S> {
     ) -> Result<Outcome> {
         let body = Body::from(outcome.clone());
         if !is_shared(&outcome, recipients) {
-            self.exchange_messages(&body, recipients, &[]).await?;
-            return Ok(outcome);
+            let own_rank = self.list_own_rank(recipients);
+            let ranks = [recipients, own_rank.as_slice()].concat();
+            let mut logged = self.exchange_messages(&body, &ranks, own_rank.as_slice()).await?;
+            return Ok(logged.pop().map_or(outcome, Body::into_outcome));
         }
         let own_rank = [self.envelope.group.rank()];
         self.exchange_messages(&body, &own_rank, &[]).await?;
@@ -118,8 +124,14 @@ impl<S: TupleSpace> Collective<'_, S> {
         if let Some(failure) = replies.into_iter().find_map(|reply| reply.into_outcome().err()) {
             return Ok(Err(failure));
         }
-        self.exchange_messages(&body, &[], &own_rank).await?;
-        Ok(outcome)
+        Ok(self.exchange_messages(&body, &[], &own_rank).await?.remove(0).into_outcome())
+    }
+
+    /// A member that sends to `recipients` also sends to itself, and continues with the value that
+    /// it takes. After an accepted divergence that is still the value that the others got (R25).
+    fn list_own_rank(&self, recipients: &[u32]) -> Option<u32> {
+        let Envelope { group, scope, .. } = &self.envelope;
+        (*scope != Scope::Version1 && !recipients.is_empty()).then(|| group.rank())
     }
 
     /// Puts `messages`, and returns the value that `sender` sends or shares.

@@ -11,6 +11,9 @@ use tuplelog_protocol::limits::MAX_CALL_PART_COUNT;
 use super::*;
 use crate::{Array, AsyncProcess};
 
+/// The space has 1.0 in its place, as after an accepted divergence.
+const DIVERGED_OPERAND: f64 = 1.25;
+
 #[derive(Default)]
 struct Queue {
     /// Each tuple with the number of sequential commits after which it is visible.
@@ -61,7 +64,10 @@ impl TupleSpace for MemorySpace {
         let hash =
             encoded.iter().fold(0, |hash, &byte| (hash * 257 + u64::from(byte)) % 0xffff_fffb);
         self.store.borrow_mut().call_digest += hash;
-        for tuple in tuples {
+        for mut tuple in tuples {
+            if tuple.0[6] == Value::Float(DIVERGED_OPERAND) {
+                tuple.0[6] = 1.0.into();
+            }
             let mut store = self.store.borrow_mut();
             store.tuple_count += 1;
             store.byte_count += tuple.0.iter().map(Value::content_length).sum::<usize>();
@@ -129,11 +135,11 @@ fn allreduce_has_a_fixed_order_and_bounded_commits_and_tuples() {
     let get_operand = |rank: u32| 1.0 / f64::from(rank + 3);
     for (size, block_length, commit_count, tuple_count) in [
         (1, 1, 0, 0),
-        (2, 1, 1, 2),
-        (16, 1, 1, 240),
-        (17, 17, 2, 32),
-        (129, 65, 3, 256),
-        (6400, 400, 3, 13_008),
+        (2, 1, 1, 4),
+        (16, 1, 1, 256),
+        (17, 17, 2, 33),
+        (129, 65, 3, 260),
+        (6400, 400, 3, 13_040),
     ] {
         let operands: Vec<_> = (0..size).map(get_operand).collect();
         let expected = operands.chunks(block_length).map(|block| block.iter().sum::<f64>()).sum();
@@ -266,6 +272,18 @@ fn scalar_combines_with_large_arrays_on_any_rank() {
             let value = if rank == empty_rank { 0.into() } else { create_array(0.5).into() };
             let sum = process.join_group().allreduce(value, Reduction::Sum).await;
             assert_eq!(sum, Ok(create_array((size - 1) as f32 / 2.0).into()));
+        });
+    }
+}
+
+#[test]
+fn members_agree_when_the_messages_of_an_earlier_execution_stand() {
+    for size in [2, 16, 17, 300] {
+        run_group(size, async move |process, rank| {
+            let value = Value::from(if rank == 0 { DIVERGED_OPERAND } else { 0.0 });
+            let sum = process.join_group().allreduce(value.clone(), Reduction::Sum).await;
+            assert_eq!(sum, Ok(1.0.into()));
+            assert_eq!(process.join_group().broadcast(Some(value), 0).await, Ok(1.0.into()));
         });
     }
 }
