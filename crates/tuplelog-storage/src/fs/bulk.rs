@@ -112,7 +112,7 @@ impl BulkQueue {
     }
 
     /// With the whole limit, the device works on one piece while the next is submitted.
-    fn get_piece_bytes(&self) -> usize {
+    pub(super) fn get_piece_bytes(&self) -> usize {
         let (state, now) = (self.state.lock(), Instant::now());
         let share = state.controller.get_share(now);
         let window_bytes = state.scheduler.get_window_bytes(now, share, get_deadline(now));

@@ -21,10 +21,9 @@ use super::{
 };
 use crate::fence::Fence;
 
-/// The blocks of a removed file are freed this many bytes at a time.
+/// The blocks of a removed file are freed this many bytes at a time. That occupies a device for
+/// about as long as one piece of a write.
 const DISCARD_STEP_BYTES: u64 = 4 << 20;
-/// The length of a write that occupies a device for about as long as one such step.
-const DISCARD_STEP_CHARGE_BYTES: usize = 1 << 20;
 const MARKER_IS_DETACHED: &str = "a log detaches its rollback marker when it opens";
 
 /// A directory on disk and a memory-mapped rollback marker.
@@ -129,7 +128,7 @@ impl RealFileSystem {
             return Ok(());
         };
         (1..metadata.len().div_ceil(DISCARD_STEP_BYTES)).rev().try_for_each(|step| {
-            queue.run_request(DISCARD_STEP_CHARGE_BYTES, || file.set_len(step * DISCARD_STEP_BYTES))
+            queue.run_request(queue.get_piece_bytes(), || file.set_len(step * DISCARD_STEP_BYTES))
         })
     }
 }

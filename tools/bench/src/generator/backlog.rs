@@ -6,7 +6,7 @@ use std::ops::Range;
 use anyhow::Result;
 use fastrand::Rng;
 
-use super::checkpoint::{Padding, State};
+use super::checkpoint::{State, generate_checkpoint};
 use crate::data::{self, Selector};
 use crate::history::RecordedProcess;
 use crate::plan::Group;
@@ -48,7 +48,7 @@ pub(super) async fn take_backlog(
     process: &mut RecordedProcess,
     state: &mut State,
 ) -> Result<()> {
-    let encode_checkpoint = |state| Padding::new(0).encode_checkpoint(state);
+    let encode_checkpoint = |state| generate_checkpoint(state, 0, Default::default());
     for (number, (key, ids)) in iter_batches(group, index).enumerate() {
         match state.taken_batch_count {
             Some(count) if number < count => continue,

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tuplelog::Bytes;
+use tuplelog::{Bytes, CheckpointBuffer};
 
 use crate::data::{self, Ledger};
 
@@ -46,12 +46,37 @@ impl Padding {
         data::fill_bytes(seed, &mut self.bytes);
     }
 
-    /// Returns a checkpoint of `state` and a copy of the bytes.
-    pub fn encode_checkpoint(&self, state: State) -> Result<Bytes> {
-        let (padding_seed, padding_length) = (self.seed, self.bytes.len());
-        let header = Header { state, time: SystemTime::now(), padding_seed, padding_length };
-        Ok([&serde_json::to_vec(&header)?[..], b"\n", &self.bytes].concat().into())
+    /// Writes a checkpoint of `state` and a copy of the bytes into `buffer`.
+    pub fn encode_checkpoint(&self, state: State, mut buffer: CheckpointBuffer) -> Result<Bytes> {
+        append_header(&mut buffer, state, self.seed, self.bytes.len())?;
+        buffer.append_bytes(&self.bytes)?;
+        Ok(buffer.into())
     }
+}
+
+/// Writes a checkpoint of `state` and `padding_length` new bytes into `buffer`.
+pub fn generate_checkpoint(
+    state: State,
+    padding_length: usize,
+    mut buffer: CheckpointBuffer,
+) -> Result<Bytes> {
+    let seed = fastrand::u64(..);
+    append_header(&mut buffer, state, seed, padding_length)?;
+    buffer.append_with(padding_length, |bytes| {
+        data::fill_bytes(seed, bytes);
+        Ok(())
+    })?;
+    Ok(buffer.into())
+}
+
+fn append_header(
+    buffer: &mut CheckpointBuffer,
+    state: State,
+    padding_seed: u64,
+    padding_length: usize,
+) -> Result<()> {
+    let header = Header { state, time: SystemTime::now(), padding_seed, padding_length };
+    Ok(buffer.append_bytes(format!("{}\n", serde_json::to_string(&header)?).as_bytes())?)
 }
 
 /// Checks `checkpoint`, and returns its state and the time at which it was written.
@@ -72,7 +97,8 @@ mod tests {
     #[test]
     fn only_an_intact_checkpoint_is_restored() {
         let state = State { step: 7, ledger: Ledger::new(3), taken_batch_count: None };
-        let mut checkpoint = Padding::new(1000).encode_checkpoint(state).unwrap().to_vec();
+        let mut checkpoint =
+            Padding::new(1000).encode_checkpoint(state, Default::default()).unwrap().to_vec();
         assert_eq!(decode_checkpoint(&checkpoint).unwrap().0, state);
         assert!(decode_checkpoint(&checkpoint[..1000]).is_err());
         checkpoint[900] ^= 1;

@@ -56,7 +56,8 @@ impl Worker {
             }
             // The client times the serialization from the last answer, as a model would get it.
             if is_checkpoint_due && self.process.is_checkpoint_due() {
-                self.process.checkpoint(model_state.encode_checkpoint(self.state)?).await?;
+                let buffer = self.process.create_checkpoint_buffer();
+                self.process.checkpoint(model_state.encode_checkpoint(self.state, buffer)?).await?;
             }
         }
     }

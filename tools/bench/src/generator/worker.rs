@@ -12,7 +12,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use tuplelog::{Bytes, OpenMode, OpenOptions, Tuple};
 
 use super::backlog::{put_backlog, take_backlog};
-use super::checkpoint::{Padding, State, decode_checkpoint};
+use super::checkpoint::{State, decode_checkpoint, generate_checkpoint};
 use super::meter::{Interval, Meter, Pacer, Replay, Transfer};
 use super::timer::{Timer, consume_processor_time};
 use crate::channel::Recovery;
@@ -105,7 +105,8 @@ impl OpenWorker {
         }
         put_backlog(group, self.index, &mut self.process, &mut self.state).await?;
         if group.checkpoint_policy == CheckpointPolicy::InitiallyAndWhenDue {
-            let checkpoint = Padding::new(group.checkpoint_bytes).encode_checkpoint(self.state)?;
+            let buffer = self.process.create_checkpoint_buffer();
+            let checkpoint = generate_checkpoint(self.state, group.checkpoint_bytes, buffer)?;
             self.process.checkpoint_and_wait(checkpoint).await?;
         }
         Ok(())
@@ -315,7 +316,8 @@ impl Worker {
             None if self.process.is_checkpoint_due() => {
                 let padding_length =
                     storm_checkpoint.map_or(self.setup.group.checkpoint_bytes, |_| 0);
-                let checkpoint = Padding::new(padding_length).encode_checkpoint(self.state)?;
+                let buffer = self.process.create_checkpoint_buffer();
+                let checkpoint = generate_checkpoint(self.state, padding_length, buffer)?;
                 self.process.checkpoint(checkpoint).await?;
             }
             _ => {}
