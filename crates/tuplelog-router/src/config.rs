@@ -51,6 +51,8 @@ pub struct RouterConfig {
     pub min_congestion_delay: Duration,
     /// That delay must also be this many times the median of the other servers.
     pub congestion_ratio: u32,
+    /// The number of servers among which the clients of one leader choose their relays.
+    pub relay_candidate_count: usize,
     /// The number of relays that a call tries before it is sent directly.
     pub max_forward_count: u32,
     /// The mean time for which a client keeps a relay.
@@ -91,6 +93,7 @@ impl Default for RouterConfig {
             probes: ProbeConfig::default(),
             min_congestion_delay: Duration::from_millis(20),
             congestion_ratio: 2,
+            relay_candidate_count: 8,
             max_forward_count: 2,
             relay_duration: Duration::from_secs(5),
             relay_renewal_latency: Duration::from_millis(100),

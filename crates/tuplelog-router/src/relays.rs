@@ -6,8 +6,10 @@
 //! as many use relays as keep the queue short.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
 
+use rustc_hash::FxBuildHasher;
 use tuplelog_protocol::ids::StoreId;
 
 use crate::config::RouterConfig;
@@ -97,7 +99,7 @@ impl Relays {
         let delay = server.network_delays.get_minimum();
         if delay >= config.min_congestion_delay
             && server.get_relay(now).is_none()
-            && let Some((relay, median_delay)) = self.draw_relay(now, store, random)
+            && let Some((relay, median_delay)) = self.draw_relay(config, now, store, random)
             && delay >= config.congestion_ratio * median_delay
         {
             let end = draw_relay_end(config, now, random);
@@ -109,13 +111,14 @@ impl Relays {
     /// replaced, since after a stall of `leader` all clients would otherwise return to it at once.
     pub fn select_relay(
         &mut self,
+        config: &RouterConfig,
         now: Instant,
         leader: StoreId,
         random: &mut fastrand::Rng,
     ) -> Option<StoreId> {
         let (mut relay, end) = self.0.get(&leader)?.get_relay(now)?;
         if !self.0[&relay].is_usable_as_relay(now) {
-            (relay, _) = self.draw_relay(now, leader, random)?;
+            (relay, _) = self.draw_relay(config, now, leader, random)?;
             self.0.get_mut(&leader)?.relay = Some((relay, end));
         }
         Some(relay)
@@ -128,10 +131,12 @@ impl Relays {
         }
     }
 
-    /// Draws from the half of the other servers with the lower delay, so that clients spread. Also
-    /// returns the median delay.
+    /// Draws from the faster half of a few servers that all clients rank alike for `leader`. With
+    /// more relays, each batch would have too few calls to save a packet. Also returns the median
+    /// delay of all the other servers.
     fn draw_relay(
         &self,
+        config: &RouterConfig,
         now: Instant,
         leader: StoreId,
         random: &mut fastrand::Rng,
@@ -141,8 +146,11 @@ impl Relays {
             .map(|(&store, server)| (server.network_delays.get_latest(), store))
             .collect();
         others.sort_unstable();
+        let &(median_delay, _) = others.get(others.len().saturating_sub(1) / 2)?;
+        others.sort_by_key(|&(_, store)| FxBuildHasher.hash_one((leader, store)));
+        others.truncate(config.relay_candidate_count);
+        others.sort_unstable();
         others.truncate(others.len().div_ceil(2));
-        let &(median_delay, _) = others.last()?;
         random.choice(others).map(|(_, relay)| (relay, median_delay))
     }
 }

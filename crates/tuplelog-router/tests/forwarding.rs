@@ -1,5 +1,6 @@
 //! When a router sends calls through a relay, and what the relay does with them.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::{Call, CallHeader, Operation};
@@ -90,6 +91,22 @@ fn calls_to_a_much_slower_server_go_through_a_fast_one_for_a_while() {
     client.router.cancel(transmit.message.id);
     client.now += Duration::from_secs(30);
     assert_eq!(client.send_put().store, SLOW);
+}
+
+#[test]
+fn clients_of_a_large_cluster_share_a_few_relays() {
+    let choose_relay = |seed| {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut client = Client::new(&[], 5);
+        for store in 2..64 {
+            let delay = Duration::from_micros(random.u64(3000..6000));
+            client.router.handle_network_delay(client.now, StoreId(store), delay);
+        }
+        (0..2).for_each(|_| client.complete_call(0, Operation::Put(Default::default()), 100));
+        client.send_put().store
+    };
+    let relays: BTreeSet<_> = (0..200).map(choose_relay).collect();
+    assert!(!relays.contains(&SLOW) && (4..=8).contains(&relays.len()), "{relays:?}");
 }
 
 #[test]

@@ -20,7 +20,7 @@ impl Router {
             return None;
         }
         let target @ (leader, _) = self.routes.get_leader(request.get_shard()?)?;
-        let relay = self.relays.select_relay(now, leader, &mut self.random)?;
+        let relay = self.relays.select_relay(&self.config, now, leader, &mut self.random)?;
         let message = request.create_forward_message(leader)?;
         (request.target, request.relay) = (Some(target), Some(relay));
         request.forward_count += 1;

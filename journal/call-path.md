@@ -1,0 +1,50 @@
+# Batched system calls, deleted mechanisms, and the number of relays
+
+The targets were 2.2 times Valkey for `put-take` on one machine, and 300,000 Zipf operations/s through a rack loss on separate machines.
+
+## One machine
+
+An idle 32-core VM, `put-take --processes 6400`, 12 s after 5 s, three alternated rounds, all verified. The host was contended in the first
+round and quiet in the last, so compare within a column.
+
+| Variant | Thousand calls/s | p99, ms | Processor µs for each call in the last round: load; servers |
+|---|---|---|---|
+| 7501a6a | 350, 423, 446 | 34, 30, 29 | 29; 28 |
+| `recvmmsg` and `sendmmsg`, the deletions below, and indexes by tag | 327, 398, 448 | 34, 28, 25 | 30; 27 |
+| the same, profile-guided | 372, 454, 466 | 31, 26, 45 | 24; 24 |
+| the same, with an allocator that never purges | 416, 458, 480 | 30, 26, 24 | 30; 25 |
+| the same, with `--max-round 2ms` | 414, 454, 469 | 31, 29, 27 | 30; 27 |
+
+- **Batching** saves at most 1 µs of 57, and about pays for the third set of [indexes by tag](indexes-by-tag.md). We had expected 5. The time
+  of a datagram is in the UDP path and in waking its receiver, not in entering the kernel. It stays because it also frees each handle of a buffer.
+- **A profile-guided build** is the only clear gain: 15% less processor time. It had 500,000 to 546,000 for nine seconds of its last run, and then
+  two at 215,000, which we did not explain. It needs an `llvm-profdata` of the version of the compiler and a training run, so it is a recipe in the manual and not the default.
+  Continuous profiles (`%c`) came out truncated; the servers must exit cleanly.
+- The last two rows ran later in each round than the second, on a host that was speeding up. They are hints, and neither was adopted. An allocator
+  that never purges would also keep the peak memory of a server.
+- A profile of the load shows nothing above 4%: it is the first touch of the state of a handle that was last used 15 ms earlier. In an engine the
+  top symbol, with 8%, is the same first touch of the determinants of a process.
+
+Deleted, with the evidence of [rounds.md](rounds.md): the inline write with its standby thread (11% for one process, and a loss of 7 to 10% for 64), and time
+slices of 200 µs (below the noise). Busy polling is off by default.
+
+## Separate machines
+
+`mixed`, 1 KiB, 6,400 processes, 4-core servers, 2-core worker machines, a closed loop of 10 s after 12 s. One run each, all verified.
+
+| Servers; worker machines | Variant | Thousand calls/s | p50; p99, ms |
+|---|---|---|---|
+| 40; 80 | 300,000/s offered in an open loop, through a rack loss | 246 | |
+| 40; 80 | one tuple shard for each server, as in all rows below | 265 | 16; 94 |
+| 40; 80 | 160 operating system processes instead of 6,400 | 279 | 15; 100 |
+| 64; 80 | | 300 | 14; 80 |
+| 64; 80 | forwarding from 8 ms of delay, for 15 s | 305 | 17; 61 |
+| 64; 80 | the same without rounds, twice | 296, 300 | 16; 71, 62 |
+| 64; 160 | the hottest shard may have had another leader | 258 | 12; 116 |
+
+No server used more than one of its four cores, and neither rounds nor the worker machines were the limit: those were our first two guesses.
+With every step the median fell and the p99 did not, so the calls to the hottest key held the processes.
+
+Each client drew its relay from the faster half of all servers, and a relay sends a batch every 2 ms. With 63 relays that is 31,000 batches a second for
+the 22,000 calls of the hottest server, so forwarding saved it no packet. It had been tuned with 20 servers. All clients now rank the servers by a hash with the
+leader, and choose among the first 8.
