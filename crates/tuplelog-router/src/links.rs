@@ -16,7 +16,7 @@ use tuplelog_protocol::ids::StoreId;
 pub struct ProbeConfig {
     /// More than a jumbo frame, so that a link that drops full-size packets fails the probe.
     pub payload_bytes: usize,
-    /// The mean time between two probes of the rotation. Slow links share four times that rate.
+    /// The mean time between two turns. Each probes the next server, and one slow link again.
     pub interval: Duration,
     /// A sample counts for this long, and a link is unreachable after this long without an echo.
     pub window: Duration,
@@ -59,8 +59,6 @@ struct Link {
 struct Rotation {
     stores: VecDeque<StoreId>,
     turn_at: Instant,
-    /// When to probe a slow link again. `None` while no link is slow.
-    follow_up_at: Option<Instant>,
     /// How late the last turns were. A machine that is paused sees prompt echoes whenever it runs.
     pauses: VecDeque<Duration>,
 }
@@ -83,7 +81,6 @@ impl LinkMonitor {
         let rotation = self.rotation.get_or_insert_with(|| Rotation {
             stores: VecDeque::new(),
             turn_at: now,
-            follow_up_at: None,
             pauses: vec![Duration::ZERO; self.config.pause_sample_count].into(),
         });
         rotation.stores.retain(|store| stores.contains(store));
@@ -105,15 +102,10 @@ impl LinkMonitor {
     pub fn record_echo(&mut self, now: Instant, store: StoreId) {
         let Some(link) = self.links.get_mut(&store) else { return };
         let probe = link.probe.take();
-        let Some(rotation) = &mut self.rotation else {
+        if self.rotation.is_none() {
             self.links.remove(&store);
-            return;
-        };
-        if let Some(probe) = probe.filter(|probe| !probe.is_repeated) {
+        } else if let Some(probe) = probe.filter(|probe| !probe.is_repeated) {
             link.samples.push_back((now, (now - probe.started_at).min(self.config.max_sample)));
-            if link.has_slow_sample() {
-                rotation.follow_up_at.get_or_insert(now);
-            }
         }
     }
 
@@ -134,22 +126,33 @@ impl LinkMonitor {
         self.links.insert(store, Link { ignored_until: Some(end), ..Link::default() });
     }
 
-    /// Returns the next server to which a probe is due.
-    pub fn poll_probe(&mut self, now: Instant, random: &mut fastrand::Rng) -> Option<StoreId> {
-        let repeat_at = now + 2 * self.config.window;
+    /// Returns the probes that are due, each with its server and the length of its payload.
+    pub fn take_probes(
+        &mut self,
+        now: Instant,
+        random: &mut fastrand::Rng,
+    ) -> Vec<(StoreId, usize)> {
+        let ProbeConfig { payload_bytes, window, .. } = self.config;
+        let (mut probes, repeat_at) = (Vec::new(), now + 2 * window);
         for (&store, link) in &mut self.links {
-            while link.samples.pop_front_if(|(time, _)| now - *time >= self.config.window).is_some()
-            {
-            }
+            while link.samples.pop_front_if(|(time, _)| now - *time >= window).is_some() {}
             if let Some(probe) = link.probe.as_mut().filter(|probe| probe.repeat_at <= now) {
                 (probe.repeat_at, probe.is_repeated) = (repeat_at, true);
-                return Some(store);
+                probes.push((store, payload_bytes));
             }
         }
-        let store = self.take_turn(now, random).or_else(|| self.take_follow_up(now))?;
-        self.links.entry(store).or_default().probe =
-            Some(PendingProbe { started_at: now, repeat_at, is_repeated: false });
-        Some(store)
+        if let Some(next_store) = self.take_turn(now, random) {
+            let slow_store = self.find_slow_link(now).filter(|store| *store != next_store);
+            // Full-size probes of all machines would keep the link of a slow server saturated.
+            for (store, length) in
+                slow_store.map(|store| (store, 0)).into_iter().chain([(next_store, payload_bytes)])
+            {
+                let probe = PendingProbe { started_at: now, repeat_at, is_repeated: false };
+                self.links.entry(store).or_default().probe = Some(probe);
+                probes.push((store, length));
+            }
+        }
+        probes
     }
 
     /// The interval varies, so that a periodic stall is sampled in every phase.
@@ -165,22 +168,19 @@ impl LinkMonitor {
         Some(store)
     }
 
-    /// Further samples tell one stall from a lasting fault.
-    fn take_follow_up(&mut self, now: Instant) -> Option<StoreId> {
-        let follow_up_at = &mut self.rotation.as_mut()?.follow_up_at;
-        follow_up_at.take_if(|time| *time <= now)?;
-        let mut slow_links =
-            self.links.iter().filter(|(_, link)| link.has_slow_sample()).peekable();
-        *follow_up_at = slow_links.peek().map(|_| now + self.config.interval / 4);
-        let idle_links = slow_links.filter(|(_, link)| link.is_idle(now));
-        idle_links.min_by_key(|(_, link)| link.samples.back().copied()).map(|(store, _)| *store)
+    /// Among many servers, a slow link would leave the window before its next turn.
+    fn find_slow_link(&self, now: Instant) -> Option<StoreId> {
+        let slow_links =
+            self.links.iter().filter(|(_, link)| link.is_idle(now) && link.has_slow_sample());
+        let (echo_at, store) =
+            slow_links.filter_map(|(store, link)| Some((link.samples.back()?.0, *store))).min()?;
+        (now - echo_at >= self.config.window / 4).then_some(store)
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         let repetitions =
             self.links.values().filter_map(|link| Some(link.probe.as_ref()?.repeat_at));
-        let turns = self.rotation.iter().flat_map(|own| [Some(own.turn_at), own.follow_up_at]);
-        repetitions.chain(turns.flatten()).min()
+        repetitions.chain(self.rotation.as_ref().map(|rotation| rotation.turn_at)).min()
     }
 
     /// Returns the links that are unreachable or have a recent sample.

@@ -26,6 +26,7 @@ struct Fixture {
     faults: BTreeMap<StoreId, Fault>,
     running_stores: Vec<StoreId>,
     replies: Vec<(Instant, StoreId, ServerMessage)>,
+    /// Counts only full-size probes.
     probe_count: usize,
     reports: Vec<LinkReport>,
     isolation_count: usize,
@@ -77,7 +78,7 @@ impl Fixture {
     fn answer_transmits(&mut self) {
         while let Some(transmit) = self.router.poll_transmit() {
             let (store, body) = (transmit.store, &transmit.message.body);
-            let is_probe = matches!(body, ClientMessageBody::Server(ServerRequest::Echo(_)));
+            let is_probe = matches!(body, ClientMessageBody::Server(ServerRequest::Echo(payload)) if !payload.0.is_empty());
             self.probe_count += usize::from(is_probe);
             let delay = match self.faults.get(&store) {
                 Some(Fault::Delay(delay)) => *delay,
@@ -170,7 +171,7 @@ fn slow_link_among_many_stays_measured_at_a_bounded_rate() {
     fixture.faults.extend((0..20).map(|store| (StoreId(store), Fault::Delay(MIN_SLOW_DELAY))));
     fixture.probe_count = 0;
     fixture.run_for(10_000);
-    assert!(fixture.probe_count <= 260, "{} probes", fixture.probe_count);
+    assert!(fixture.probe_count <= 55, "{} probes", fixture.probe_count);
 }
 
 #[test]

@@ -92,9 +92,9 @@ impl Router {
     }
 
     pub(super) fn handle_link_timeout(&mut self, now: Instant) {
-        while let Some(store) = self.links.poll_probe(now, &mut self.random) {
+        for (store, length) in self.links.take_probes(now, &mut self.random) {
             let id = RequestId { handle: self.handle, number: PROBE_NUMBER };
-            let payload = Payload(vec![0; self.config.probes.payload_bytes].into());
+            let payload = Payload(vec![0; length].into());
             let body = ClientMessageBody::Server(ServerRequest::Echo(payload));
             let message = Arc::new(ClientMessage { id, body });
             self.transmits.push_back(Transmit { store, channel: Channel::Interactive, message });
