@@ -128,7 +128,7 @@ fn list_blamed_hosts(
     });
     let machines = status.agents.iter().filter_map(|agent| {
         let index = agent.descriptor.name.strip_prefix("agent-")?.parse().ok()?;
-        Some((Host::Machine(index), agent.quarantine_reason.clone()?))
+        Some((Host::Machine(index), agent.quarantine_reason.clone().filter(|_| agent.is_blamed)?))
     });
     servers.chain(machines).collect()
 }

@@ -46,7 +46,8 @@ impl StabilityPlan {
         let live_bytes =
             (0.17 + 0.25 * random.f64()) * (QUOTA_BYTES * SERVER_COUNT as u64 / 3) as f64;
         Self {
-            link_bytes_per_second: choose(random, [4 << 20, 32 << 20]),
+            // Heartbeats, routes and probes are not scaled down, and need up to 4 MiB/s.
+            link_bytes_per_second: choose(random, [16 << 20, 64 << 20]),
             disk_bytes_per_second: choose(random, [4 << 20, 16 << 20]),
             ballast_count: (live_bytes as usize / BALLAST_BYTES / AGENT_COUNT) as u32,
             disturbance: draw_disturbance(random),
