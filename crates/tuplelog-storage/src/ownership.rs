@@ -1,6 +1,6 @@
 //! Keeps a log safe from its earlier owners, which may resume at any operation.
 //!
-//! A store checks its [`Fence`] before it uses the result of any job. So a superseded store
+//! A store checks its [`OwnershipEpoch`] before it uses the result of any job. So a superseded store
 //! acknowledges nothing new, and can only finish jobs that it derived from a state that its
 //! successors recover too. Those jobs are harmless:
 //!
@@ -15,12 +15,12 @@ use std::io;
 
 use crate::disk::sync_directory;
 use crate::error::{IoError, Operation};
-use crate::fence::Fence;
 use crate::format::names::{FileName, Seal};
 use crate::format::{FileId, Location};
 use crate::fs::{
     FenceDirectory, File, FileSystem, LogUsage, ROLLBACK_MARKER_BYTES, ignore_not_found,
 };
+use crate::ownership_epoch::OwnershipEpoch;
 
 const DIRECTORY_DESCRIPTION: &str = "the log directory";
 
@@ -32,7 +32,7 @@ struct InheritedFile {
 
 /// The epoch of an open log, and the files that it took over.
 pub(crate) struct Ownership {
-    fence: Fence,
+    epoch: OwnershipEpoch,
     inherited_files: BTreeMap<FileId, InheritedFile>,
     /// The seal with the highest epoch at the takeover.
     inherited_seal: Option<Seal>,
@@ -48,17 +48,18 @@ impl Ownership {
             FileName::parse(name).map(|name| name.epoch).or_else(seal_epoch)
         };
         let take_over = || {
-            let fence = Fence::acquire_above(file_system.as_fence_directory(), parse_epoch)?;
+            let epoch =
+                OwnershipEpoch::acquire_above(file_system.as_fence_directory(), parse_epoch)?;
             // If a successor has cancelled this, the check gives the cause.
             file_system
-                .detach_rollback_marker(&fence)
-                .or_else(|error| fence.check().and(Err(error)))?;
-            Ok(Self::from_listing(fence, &file_system.list_files()?))
+                .detach_rollback_marker(&epoch)
+                .or_else(|error| epoch.check().and(Err(error)))?;
+            Ok(Self::from_listing(epoch, &file_system.list_files()?))
         };
         take_over().map_err(Operation::Acquire.on(DIRECTORY_DESCRIPTION))
     }
 
-    fn from_listing(fence: Fence, listing: &[(String, u64)]) -> Self {
+    fn from_listing(epoch: OwnershipEpoch, listing: &[(String, u64)]) -> Self {
         let seals = listing.iter().filter_map(|(name, _)| Seal::parse(name));
         let inherited_seal = seals.clone().max_by_key(|seal| seal.epoch);
         let parse = |(name, length): &(String, u64)| Some((FileName::parse(name)?, *length));
@@ -75,12 +76,12 @@ impl Ownership {
             }
         }
         obsolete_names.extend(seals.map(|seal| seal.to_string()));
-        Self { fence, inherited_files, inherited_seal, obsolete_names }
+        Self { epoch, inherited_files, inherited_seal, obsolete_names }
     }
 
     /// Fails if the log has a later owner.
     pub(crate) fn check(&self) -> Result<(), IoError> {
-        self.fence.check().map_err(Operation::Write.on(DIRECTORY_DESCRIPTION))
+        self.epoch.check().map_err(Operation::Write.on(DIRECTORY_DESCRIPTION))
     }
 
     /// Returns where an earlier owner has ended the log of its predecessors.
@@ -96,7 +97,7 @@ impl Ownership {
         file_system: &dyn FileSystem,
         end: Location,
     ) -> Result<(), IoError> {
-        let seal = Seal { epoch: self.fence.epoch(), end };
+        let seal = Seal { epoch: self.epoch.number(), end };
         file_system.create_file(&seal.to_string()).map_err(Operation::Write.on(seal))?;
         sync_directory(file_system)?;
         self.check()?;
@@ -130,9 +131,10 @@ pub(crate) struct EpochView<'a> {
 
 impl EpochView<'_> {
     fn resolve_name(&self, name: &str) -> String {
-        let Ownership { fence, inherited_files, .. } = self.ownership;
+        let Ownership { epoch: own_epoch, inherited_files, .. } = self.ownership;
         let file = FileId::parse_name(name).expect("a store names its files by their ids");
-        let epoch = inherited_files.get(&file).map_or(fence.epoch(), |inherited| inherited.epoch);
+        let epoch =
+            inherited_files.get(&file).map_or(own_epoch.number(), |inherited| inherited.epoch);
         FileName { file, epoch }.to_string()
     }
 }
@@ -171,8 +173,8 @@ impl FileSystem for EpochView<'_> {
         self.file_system.as_fence_directory()
     }
 
-    fn detach_rollback_marker(&self, fence: &Fence) -> io::Result<()> {
-        self.file_system.detach_rollback_marker(fence)
+    fn detach_rollback_marker(&self, epoch: &OwnershipEpoch) -> io::Result<()> {
+        self.file_system.detach_rollback_marker(epoch)
     }
 
     fn read_rollback_marker(&self) -> [u8; ROLLBACK_MARKER_BYTES] {

@@ -22,7 +22,7 @@ use tuplelog_storage::marker_directory::{
     MEMORY_PARENT, PERSISTENT_PARENT, is_on_memory_file_system, link_marker_directory,
     open_marker_directory,
 };
-use tuplelog_storage::{Fence, is_log_file_name};
+use tuplelog_storage::{OwnershipEpoch, is_log_file_name};
 use tuplelog_transport::{ClusterFile, create_trusted_directory};
 
 use super::ServerError;
@@ -53,7 +53,7 @@ pub(super) struct DataDirectory {
     /// Whether `store.json` names the store. It is written after every log exists, so that a log
     /// that is missing later is known to be lost.
     is_committed: AtomicBool,
-    fence: Arc<Fence>,
+    epoch: Arc<OwnershipEpoch>,
     _lock: DirectoryLock,
 }
 
@@ -72,9 +72,10 @@ impl DataDirectory {
                 problem: "is in use by another server".into(),
             })?;
         let rollback_marker_directory = open_rollback_markers(config, &path)?;
-        let fence =
-            Arc::new(Fence::acquire(&path.as_path()).map_err(describe_io("take over", &path))?);
-        fence
+        let epoch = Arc::new(
+            OwnershipEpoch::acquire(&path.as_path()).map_err(describe_io("take over", &path))?,
+        );
+        epoch
             .cancel_replacements(&path.join(IDENTITY_FILE_NAME))
             .map_err(describe_io("take over", &path))?;
         let stored_identity = read_compatible_identity(&path, &cluster_id)?;
@@ -86,7 +87,7 @@ impl DataDirectory {
             layout: config.initial_layout,
         });
         let mut directory =
-            Self { path, rollback_marker_directory, identity, is_committed, fence, _lock: lock };
+            Self { path, rollback_marker_directory, identity, is_committed, epoch, _lock: lock };
         if std::mem::replace(&mut directory.identity.format_version, FORMAT_VERSION)
             < FORMAT_VERSION
         {
@@ -97,7 +98,7 @@ impl DataDirectory {
 
     /// Fails if another server has taken over the directory.
     pub fn check_ownership(&self) -> Result<(), ServerError> {
-        self.fence.check().map_err(describe_io("use the data directory", &self.path))
+        self.epoch.check().map_err(describe_io("use the data directory", &self.path))
     }
 
     pub fn store(&self) -> StoreId {
@@ -122,7 +123,7 @@ impl DataDirectory {
         let mut file_system =
             RealFileSystem::open(&log_path, &self.prepare_rollback_marker_path(engine)?)
                 .map_err(describe_io("open", &log_path))?;
-        file_system.set_parent_fence(Arc::clone(&self.fence));
+        file_system.set_parent_epoch(Arc::clone(&self.epoch));
         Ok(file_system)
     }
 
@@ -154,7 +155,7 @@ impl DataDirectory {
     pub fn discard_rollback_markers(&self) -> Result<(), ServerError> {
         self.layout().engines().try_for_each(|engine| {
             let path = self.prepare_rollback_marker_path(engine)?;
-            self.fence.replace_file(&path, &[]).map(drop).map_err(describe_io("replace", &path))
+            self.epoch.replace_file(&path, &[]).map(drop).map_err(describe_io("replace", &path))
         })
     }
 
@@ -169,7 +170,7 @@ impl DataDirectory {
             // A successor replaces the marker too.
             self.check_ownership()?;
             let path = self.prepare_rollback_marker_path(engine)?;
-            log.restore_rollback_marker(&self.fence).map_err(describe_io("recreate", &path))?;
+            log.restore_rollback_marker(&self.epoch).map_err(describe_io("recreate", &path))?;
             tracing::warn!("another program removed the rollback marker {path:?}; recreated it");
         }
         Ok(())
@@ -196,8 +197,8 @@ impl DataDirectory {
             members.map(|member| member.store).chain([self.store()]).collect();
         let (data_path, rollback_marker_directory) =
             (self.path.clone(), self.rollback_marker_directory.clone());
-        let fence = Arc::clone(&self.fence);
-        move || delete_other_stores(&fence, &data_path, &rollback_marker_directory, &kept_stores)
+        let epoch = Arc::clone(&self.epoch);
+        move || delete_other_stores(&epoch, &data_path, &rollback_marker_directory, &kept_stores)
     }
 
     pub fn get_store_path(&self) -> PathBuf {
@@ -215,7 +216,7 @@ impl DataDirectory {
 
     fn write_identity(&self) -> io::Result<()> {
         let content = serde_json::to_vec_pretty(&self.identity)?;
-        self.fence.replace_file(&self.path.join(IDENTITY_FILE_NAME), &content)?;
+        self.epoch.replace_file(&self.path.join(IDENTITY_FILE_NAME), &content)?;
         self.path.ancestors().take(2).try_for_each(|directory| File::open(directory)?.sync_all())
     }
 }
@@ -277,14 +278,14 @@ fn read_identity(directory: &Path) -> Result<Option<Identity>, ServerError> {
 
 /// Deletes the stores in `data_path` other than `kept_stores`, with their rollback markers.
 fn delete_other_stores(
-    fence: &Fence,
+    epoch: &OwnershipEpoch,
     data_path: &Path,
     rollback_marker_directory: &Path,
     kept_stores: &BTreeSet<StoreId>,
 ) -> io::Result<()> {
     let names = data_path.list_names()?;
     // The listing has no store that a successor has created.
-    fence.check()?;
+    epoch.check()?;
     for store_path in names.iter().map(|name| data_path.join(name)) {
         let Some(store) = parse_store_id(&store_path).filter(|store| !kept_stores.contains(store))
         else {
@@ -342,7 +343,7 @@ mod tests {
             rollback_marker_directory: marker_directory.clone(),
             identity: read_identity(&identity_directory).unwrap().unwrap(),
             is_committed: false.into(),
-            fence: Arc::new(Fence::acquire(&data.path()).unwrap()),
+            epoch: Arc::new(OwnershipEpoch::acquire(&data.path()).unwrap()),
             _lock: DirectoryLock::acquire(data.path(), None).unwrap().unwrap(),
         };
         let open_log =
@@ -369,9 +370,9 @@ mod tests {
         for store in stores {
             fs::write(get_rollback_marker_path(store), "").unwrap();
         }
-        let [superseded, owner] = [(); 2].map(|()| Fence::acquire(&data.path()).unwrap());
-        let delete_all_but = |fence, kept_store| {
-            delete_other_stores(fence, data.path(), rollback_markers.path(), &[kept_store].into())
+        let [superseded, owner] = [(); 2].map(|()| OwnershipEpoch::acquire(&data.path()).unwrap());
+        let delete_all_but = |epoch, kept_store| {
+            delete_other_stores(epoch, data.path(), rollback_markers.path(), &[kept_store].into())
         };
         delete_all_but(&superseded, retired).unwrap_err();
         delete_all_but(&owner, current).unwrap();

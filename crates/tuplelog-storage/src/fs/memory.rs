@@ -10,7 +10,7 @@ use super::{
     BLOCK_BYTES, FenceDirectory, FenceFile, File, FileSystem, LogUsage, ROLLBACK_MARKER_BYTES,
     paused,
 };
-use crate::fence::Fence;
+use crate::ownership_epoch::OwnershipEpoch;
 
 /// The unit in which a write is torn.
 const SECTOR_BYTES: usize = 512;
@@ -334,15 +334,15 @@ impl FileSystem for MemoryFileSystem {
         self
     }
 
-    fn detach_rollback_marker(&self, fence: &Fence) -> io::Result<()> {
+    fn detach_rollback_marker(&self, epoch: &OwnershipEpoch) -> io::Result<()> {
         let replaced_inode = self.get_marker_inode();
-        fence.check()?;
+        epoch.check()?;
         let mut machine = self.begin_operation()?;
         // A successor that has detached the marker since the check has cancelled this replacement.
-        if machine.marker_inode != replaced_inode && machine.marker_epoch > fence.epoch() {
+        if machine.marker_inode != replaced_inode && machine.marker_epoch > epoch.number() {
             return Err(io::ErrorKind::NotFound.into());
         }
-        (machine.marker_inode, machine.marker_epoch) = (machine.marker_inode + 1, fence.epoch());
+        (machine.marker_inode, machine.marker_epoch) = (machine.marker_inode + 1, epoch.number());
         paused::map_marker(machine.marker_inode);
         Ok(())
     }

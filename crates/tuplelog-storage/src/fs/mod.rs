@@ -15,7 +15,7 @@ pub use memory::{Fault, MemoryFileSystem};
 pub use paused::PausedTask;
 pub use real::{LogTraffic, RealFileSystem};
 
-use crate::fence::Fence;
+use crate::ownership_epoch::OwnershipEpoch;
 
 /// The alignment of every file offset, transfer length and buffer address, as direct I/O requires.
 pub const BLOCK_BYTES: usize = 4096;
@@ -52,8 +52,8 @@ pub trait FileSystem: Send + Sync {
     fn measure_free_bytes(&self, usage: LogUsage) -> io::Result<u64>;
     /// Returns the operations on the fence files of the directory.
     fn as_fence_directory(&self) -> &dyn FenceDirectory;
-    /// Replaces the rollback marker by a copy that no owner before `fence` can write.
-    fn detach_rollback_marker(&self, fence: &Fence) -> io::Result<()>;
+    /// Replaces the rollback marker by a copy that no owner before `epoch` can write.
+    fn detach_rollback_marker(&self, epoch: &OwnershipEpoch) -> io::Result<()>;
     /// Returns the rollback marker. A missing one reads as zeros.
     fn read_rollback_marker(&self) -> [u8; ROLLBACK_MARKER_BYTES];
     /// Overwrites a part of the rollback marker. This survives a crash of the process, but not of
@@ -63,7 +63,7 @@ pub trait FileSystem: Send + Sync {
     fn sync_rollback_marker(&self) -> io::Result<()>;
 }
 
-/// A directory that a [`Fence`] can own.
+/// A directory that a [`OwnershipEpoch`] can own.
 pub trait FenceDirectory {
     /// Returns the name of each file.
     fn list_names(&self) -> io::Result<Vec<String>>;

@@ -19,7 +19,7 @@ use super::{
     Ballast, FenceDirectory, FenceFile, File, FileSystem, LogUsage, ROLLBACK_MARKER_BYTES,
     is_not_found,
 };
-use crate::fence::Fence;
+use crate::ownership_epoch::OwnershipEpoch;
 
 /// The blocks of a removed file are freed this many bytes at a time. That occupies a device for
 /// about as long as one piece of a write.
@@ -35,7 +35,7 @@ pub struct RealFileSystem {
     rollback_marker_file: Mutex<Option<fs::File>>,
     rollback_marker: Mutex<Option<MmapMut>>,
     bulk_queue: Option<(Arc<BulkQueue>, LogTraffic)>,
-    parent_fence: Option<Arc<Fence>>,
+    parent_epoch: Option<Arc<OwnershipEpoch>>,
     ballast: Option<Arc<Ballast>>,
 }
 
@@ -64,7 +64,7 @@ impl RealFileSystem {
             rollback_marker_file: Mutex::default(),
             rollback_marker: Mutex::default(),
             bulk_queue: None,
-            parent_fence: None,
+            parent_epoch: None,
             ballast: None,
         })
     }
@@ -85,9 +85,9 @@ impl RealFileSystem {
         self.ballast = Some(ballast);
     }
 
-    /// Lets the log be opened only while the process holds `fence`, that of its data directory.
-    pub fn set_parent_fence(&mut self, fence: Arc<Fence>) {
-        self.parent_fence = Some(fence);
+    /// Lets the log be opened only while the process holds `epoch`, that of its data directory.
+    pub fn set_parent_epoch(&mut self, epoch: Arc<OwnershipEpoch>) {
+        self.parent_epoch = Some(epoch);
     }
 
     /// Returns whether the rollback marker of the open log has lost its name, as to systemd's
@@ -97,20 +97,24 @@ impl RealFileSystem {
         Ok(file.as_ref().expect(MARKER_IS_DETACHED).metadata()?.nlink() == 0)
     }
 
-    /// Stores the rollback marker of the open log under its name again. `fence` must be revoked
+    /// Stores the rollback marker of the open log under its name again. `epoch` must be revoked
     /// before any successor opens the log.
-    pub fn restore_rollback_marker(&self, fence: &Fence) -> io::Result<()> {
+    pub fn restore_rollback_marker(&self, epoch: &OwnershipEpoch) -> io::Result<()> {
         // The log writer waits meanwhile, so the new file misses no mark.
         let mut mapping = self.rollback_marker.lock();
         let content = mapping.as_ref().expect(MARKER_IS_DETACHED).to_vec();
-        *mapping = Some(self.create_rollback_marker(fence, &content)?);
+        *mapping = Some(self.create_rollback_marker(epoch, &content)?);
         Ok(())
     }
 
     /// Replaces the rollback marker by a new file with `content`, and maps that.
-    fn create_rollback_marker(&self, fence: &Fence, content: &[u8]) -> io::Result<MmapMut> {
+    fn create_rollback_marker(
+        &self,
+        epoch: &OwnershipEpoch,
+        content: &[u8],
+    ) -> io::Result<MmapMut> {
         assert_eq!(content.len(), ROLLBACK_MARKER_BYTES);
-        let file = fence.replace_file(&self.rollback_marker_path, content)?;
+        let file = epoch.replace_file(&self.rollback_marker_path, content)?;
         // SAFETY: the file is `ROLLBACK_MARKER_BYTES` long. No other server changes it: each writes
         // only the copy that it has created.
         let mapping = unsafe { MmapOptions::new().len(ROLLBACK_MARKER_BYTES).map_mut(&file) };
@@ -176,7 +180,7 @@ impl FenceDirectory for RealFileSystem {
     fn create_fence(&self, name: &str) -> io::Result<Box<dyn FenceFile>> {
         // If this passes, the epoch in `name` was chosen before a successor in the data directory
         // opened the log, so it cannot supersede that successor.
-        self.parent_fence.as_deref().map_or(Ok(()), Fence::check)?;
+        self.parent_epoch.as_deref().map_or(Ok(()), OwnershipEpoch::check)?;
         self.directory_path.as_path().create_fence(name)
     }
 
@@ -253,10 +257,10 @@ impl FileSystem for RealFileSystem {
         self
     }
 
-    fn detach_rollback_marker(&self, fence: &Fence) -> io::Result<()> {
+    fn detach_rollback_marker(&self, epoch: &OwnershipEpoch) -> io::Result<()> {
         let path = &self.rollback_marker_path;
-        let mapping = read_marker_file(path, fence)
-            .and_then(|content| self.create_rollback_marker(fence, &content));
+        let mapping = read_marker_file(path, epoch)
+            .and_then(|content| self.create_rollback_marker(epoch, &content));
         *self.rollback_marker.lock() = Some(mapping.map_err(add_path(path))?);
         open_parent_directory(path)?.sync_all()
     }
@@ -279,8 +283,8 @@ impl FileSystem for RealFileSystem {
 }
 
 /// Returns the content of the rollback marker at `path`, or zeros if there is none.
-fn read_marker_file(path: &Path, fence: &Fence) -> io::Result<Vec<u8>> {
-    fence.cancel_replacements(path)?;
+fn read_marker_file(path: &Path, epoch: &OwnershipEpoch) -> io::Result<Vec<u8>> {
+    epoch.cancel_replacements(path)?;
     let mut content = match fs::read(path) {
         Err(error) if is_not_found(&error) => Vec::new(),
         result => result?,

@@ -2,7 +2,7 @@
 //!
 //! Each owner has an epoch, and keeps the empty file `EPOCH.fence` open. A successor creates the
 //! next one, and revokes the earlier ones by making them nonempty, before it reads anything else.
-//! So if [`Fence::check`] succeeds, every successor sees all that the owner did before the check.
+//! So if [`OwnershipEpoch::check`] succeeds, every successor sees all that the owner did before the check.
 //!
 //! A check says nothing about the operation after it, which may run arbitrarily late. Each such
 //! operation must be harmless by construction.
@@ -19,12 +19,12 @@ const RETAINED_FENCE_COUNT: u64 = 16;
 const FENCE_SUFFIX: &str = ".fence";
 
 /// The ownership of a directory, until another process acquires it.
-pub struct Fence {
-    epoch: u64,
+pub struct OwnershipEpoch {
+    number: u64,
     file: Box<dyn FenceFile>,
 }
 
-impl Fence {
+impl OwnershipEpoch {
     /// Takes over `directory`. On success, every later check of an earlier owner fails.
     pub fn acquire(directory: &dyn FenceDirectory) -> io::Result<Self> {
         Self::acquire_above(directory, |_| None)
@@ -39,31 +39,31 @@ impl Fence {
             let parse = |name: &String| parse_fence_name(name).or_else(|| parse_epoch(name));
             names.iter().filter_map(parse).max().unwrap_or(0)
         };
-        let fence = loop {
+        let acquired = loop {
             let epoch = find_last_epoch(&directory.list_names()?).checked_add(1);
             let epoch = epoch.ok_or_else(|| io::Error::other("a file name has the last epoch"))?;
             match directory.create_fence(&format_fence_name(epoch)) {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-                result => break Self { epoch, file: result? },
+                result => break Self { number: epoch, file: result? },
             }
         };
         let names = directory.list_names()?;
-        if find_last_epoch(&names) > fence.epoch {
+        if find_last_epoch(&names) > acquired.number {
             return Err(create_superseded_error());
         }
         let epochs = names.iter().filter_map(|name| parse_fence_name(name));
-        for epoch in epochs.filter(|epoch| *epoch < fence.epoch) {
+        for epoch in epochs.filter(|epoch| *epoch < acquired.number) {
             let name = format_fence_name(epoch);
             ignore_not_found(directory.revoke_fence(&name))?;
-            if fence.epoch - epoch > RETAINED_FENCE_COUNT {
+            if acquired.number - epoch > RETAINED_FENCE_COUNT {
                 ignore_not_found(directory.remove_fence(&name))?;
             }
         }
-        Ok(fence)
+        Ok(acquired)
     }
 
-    pub(crate) fn epoch(&self) -> u64 {
-        self.epoch
+    pub(crate) fn number(&self) -> u64 {
+        self.number
     }
 
     /// Fails if another process has acquired the directory.
@@ -94,9 +94,12 @@ impl Fence {
     }
 }
 
-impl fmt::Debug for Fence {
+impl fmt::Debug for OwnershipEpoch {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Fence").field("epoch", &self.epoch).finish_non_exhaustive()
+        formatter
+            .debug_struct("OwnershipEpoch")
+            .field("number", &self.number)
+            .finish_non_exhaustive()
     }
 }
 
@@ -127,7 +130,7 @@ mod tests {
 
     impl FenceFile for SupersededAfterCheck {
         fn is_revoked(&self) -> io::Result<bool> {
-            let successor = Fence::acquire(&self.0.parent().unwrap())?;
+            let successor = OwnershipEpoch::acquire(&self.0.parent().unwrap())?;
             successor.cancel_replacements(&self.0)?;
             successor.replace_file(&self.0, b"successor").map(|_| false)
         }
@@ -137,18 +140,19 @@ mod tests {
     fn replacement_that_passed_its_check_does_not_overwrite_the_file_of_a_successor() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("store.json");
-        let fence = Fence { epoch: 0, file: Box::new(SupersededAfterCheck(path.clone())) };
-        assert!(fence.replace_file(&path, b"superseded").is_err());
+        let epoch =
+            OwnershipEpoch { number: 0, file: Box::new(SupersededAfterCheck(path.clone())) };
+        assert!(epoch.replace_file(&path, b"superseded").is_err());
         assert_eq!(fs::read(path).unwrap(), b"successor");
     }
 
     #[test]
     fn only_the_last_owner_passes_the_check_and_old_fences_are_removed() {
         let directory = tempfile::tempdir().unwrap();
-        let mut fences: Vec<_> =
-            (0..40).map(|_| Fence::acquire(&directory.path()).unwrap()).collect();
-        fences.pop().unwrap().check().unwrap();
-        assert!(fences.iter().all(|fence| fence.check().is_err()));
+        let mut epochs: Vec<_> =
+            (0..40).map(|_| OwnershipEpoch::acquire(&directory.path()).unwrap()).collect();
+        epochs.pop().unwrap().check().unwrap();
+        assert!(epochs.iter().all(|epoch| epoch.check().is_err()));
         assert_eq!(directory.path().list_names().unwrap().len() as u64, RETAINED_FENCE_COUNT + 1);
     }
 }
