@@ -185,7 +185,8 @@ impl ServerConfig {
         if kind == ShardKind::Control {
             return host;
         }
-        host.storage.recovery_thread_count = self.thread_count.get() as usize;
+        // With one thread for each core, a last replica would load alone while the others idle.
+        host.storage.recovery_thread_count = 4 * self.thread_count.get() as usize;
         let data_engine_count = layout.engines().count() as u64 - 1;
         host.state_memory_limit_bytes =
             self.memory_limit.0 / u64::from(layout.tuple_engine_count.get());
