@@ -19,6 +19,11 @@ impl FailureDetector {
         self.suspected_until.get(&store).is_some_and(|end| now < *end)
     }
 
+    /// Returns whether `store` has sent nothing since it failed, however long ago that was.
+    pub fn is_silent_since_failure(&self, store: StoreId) -> bool {
+        self.suspected_until.contains_key(&store)
+    }
+
     pub fn record_message(&mut self, store: StoreId) {
         self.suspected_until.remove(&store);
         self.first_failure_at = None;

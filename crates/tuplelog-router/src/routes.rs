@@ -68,6 +68,21 @@ impl Routes {
         Self::choose_among(detector, now, &self.shards.get(&shard)?.replicas, self.replica_rotation)
     }
 
+    /// Chooses in turn among the replicas of `shard` that have no unresolved failure. A route lists a
+    /// dead follower until its leader changes, and each attempt at it would cost a call its timeout.
+    pub fn choose_responsive_replica(
+        &mut self,
+        detector: &FailureDetector,
+        shard: ShardId,
+    ) -> Option<StoreId> {
+        let replicas = self.shards.get(&shard)?.replicas.iter().copied();
+        let mut responsive = replicas.filter(|store| !detector.is_silent_since_failure(*store));
+        let index =
+            self.replica_rotation.wrapping_add(1).checked_rem(responsive.clone().count())?;
+        self.replica_rotation = self.replica_rotation.wrapping_add(1);
+        responsive.nth(index)
+    }
+
     /// Chooses the discovered servers in turn.
     pub fn choose_server(&mut self, detector: &FailureDetector, now: Instant) -> Option<StoreId> {
         self.server_rotation = self.server_rotation.wrapping_add(1);

@@ -359,3 +359,20 @@ fn chunk_fetch_leaves_a_server_on_which_another_request_timed_out() {
     assert_eq!(later_receivers.len(), 1);
     assert_ne!(later_receivers[0], silent_store);
 }
+
+#[test]
+fn dead_follower_that_a_route_still_lists_delays_only_one_fetch() {
+    let mut fixture = Fixture::new();
+    (fixture.route.shard, fixture.silent_store) = (ShardId::chunk(0), Some(STORES[2]));
+    fixture.router.handle_routes(fixture.now, STORES[0], vec![fixture.route.clone()]);
+    let owner = ChunkOwner::Checkpoint(CheckpointId::default());
+    let request = Request::FetchChunk(ChunkId { process: ProcessId(1), owner, part: 0 });
+    let mut delayed_count = 0;
+    for _ in 0..30 {
+        let id = fixture.router.send(fixture.now, fixture.route.shard, request.clone());
+        let receivers = fixture.advance(2000);
+        delayed_count += usize::from(receivers[0] == STORES[2]);
+        fixture.reply(receivers[receivers.len() - 1], id, Ok(Response::Done));
+    }
+    assert_eq!(delayed_count, 1);
+}

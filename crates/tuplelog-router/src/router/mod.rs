@@ -226,7 +226,12 @@ impl Router {
         request.target = match request.get_shard() {
             Some(shard) if request.needs_leader() => self.routes.get_leader(shard),
             Some(shard) => {
-                self.routes.choose_replica(&self.detector, now, shard).zip(Some(Term(0)))
+                let is_first_attempt = request.failure_count == 0 && request.timeout_count == 0;
+                (is_first_attempt
+                    .then(|| self.routes.choose_responsive_replica(&self.detector, shard))
+                    .flatten())
+                .or_else(|| self.routes.choose_replica(&self.detector, now, shard))
+                .zip(Some(Term(0)))
             }
             None => self.routes.choose_server(&self.detector, now).zip(Some(Term(0))),
         };
