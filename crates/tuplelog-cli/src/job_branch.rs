@@ -15,6 +15,7 @@ use tuplelog_protocol::space::Space;
 use crate::job_file::convert_path;
 use crate::output_directory::generate_default_directory;
 use crate::payloads::{list_tuple_page, load_whole_tuple};
+use crate::report::report_pending_shards;
 
 /// Each copy of a process has its checkpoint in memory, and each copy of a shard one batch.
 const MAX_CONCURRENT_COPY_COUNT: usize = 8;
@@ -41,6 +42,8 @@ pub async fn branch_job(
         Err(AdminError::NoSpace(_)) => {}
         result => bail!("space {:?} exists; choose another name", result?.name),
     }
+    // A worker that is cut off from its agent could otherwise still make calls during the copy.
+    admin.propagate_job_stop(job, report_pending_shards).await?;
     let output_directory = Some(convert_path(&generate_default_directory(cluster_path, name))?);
     let source = admin.find_space(&job.space).await?;
     let target = admin.create_space(name, source.settings.clone()).await?;

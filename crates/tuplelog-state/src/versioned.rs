@@ -8,7 +8,7 @@ use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tuplelog_protocol::codec::{self, DecodeError};
-use tuplelog_protocol::control_format::with_format;
+use tuplelog_protocol::format::with_format;
 
 use crate::StateSnapshot;
 

@@ -141,7 +141,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         name: "trim-before-commit",
         class: Protocol,
         substitutions: &[Substitution {
-            path: "crates/tuplelog-state/src/control/processes.rs",
+            path: "crates/tuplelog-state/src/control/recoveries.rs",
             original: "let mark = manifest.mark;",
             replacement: "let mark = manifest.mark;
                 if self.get_unfinished(id)?.checkpoint.is_none_or(|old| old.mark.id < mark.id) {

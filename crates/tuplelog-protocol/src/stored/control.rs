@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::control_format::AddedIn;
+use crate::format::AddedIn;
 use crate::ids::{AssignmentEpoch, FeedVersion, Incarnation, JobId, ProcessId, Sequence, SpaceId};
 use crate::space::SpaceSettings;
 use crate::stored::call::CheckpointMark;

@@ -138,7 +138,8 @@ pub struct LivenessReport {
 pub struct ServerHeartbeat {
     /// The sender.
     pub server: ServerDescriptor,
-    /// The settings in the cluster file of the sender. The control shard adopts its founder's.
+    /// The settings in the cluster file of the sender. The control shard adopts those of
+    /// the server that bootstraps it.
     pub settings: ClusterSettings,
     /// The version of the map that the sender has.
     pub map_version: MapVersion,

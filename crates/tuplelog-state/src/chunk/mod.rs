@@ -7,7 +7,7 @@ use tuplelog_protocol::call::{CallHeader, Fence};
 use tuplelog_protocol::chunk::{ChunkId, ChunkOwner, DiscardChunks, PutOwner, StoreChunk};
 use tuplelog_protocol::codec::DecodeError;
 use tuplelog_protocol::control::FeedUpdate;
-use tuplelog_protocol::control_format::AddedIn;
+use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{
     CheckpointId, Digest, Incarnation, PayloadId, ProcessId, Sequence, SpaceId,
 };

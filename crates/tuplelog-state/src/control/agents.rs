@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::AgentChange;
-use tuplelog_protocol::control_format::{AddedIn, RemovedIn};
+use tuplelog_protocol::format::{AddedIn, RemovedIn};
 use tuplelog_protocol::ids::{AgentId, JobId, ProcessId};
 use tuplelog_protocol::job::AgentDescriptor;
 use tuplelog_protocol::message::Refusal;

@@ -50,15 +50,15 @@ impl PlacementRecord {
         self.placement.members.iter().map(|member| member.store)
     }
 
-    /// Returns whether the members may change. The founders of a group must all see the same list,
-    /// or they could form two groups, so version 1 stays until it has converged.
+    /// Returns whether the members may change. The first members of a group must all bootstrap with the same
+    /// list, or they could form two groups, so version 1 stays until it has converged.
     pub fn is_changeable(&self) -> bool {
         self.is_converged || self.placement.version > PlacementVersion(1)
     }
 }
 
 impl Cluster {
-    /// Returns the settings, once the founder has sent them.
+    /// Returns the settings, once the control shard is bootstrapped.
     pub fn settings(&self) -> Option<&ClusterSettings> {
         self.settings.as_ref()
     }

@@ -10,8 +10,8 @@ use tuplelog_protocol::control::{
     AgentChange, Branch, JobChange, JobRun, Open, OpenGuard, Promotion, RecoveryProgress,
     ServerChange, SpaceTableVersion,
 };
-use tuplelog_protocol::control_format::AddedIn;
 use tuplelog_protocol::event::EventTimes;
+use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{
     AgentId, AssignmentEpoch, Incarnation, JobId, PlacementVersion, ProcessId, ShardId, SpaceId,
     StoreId,

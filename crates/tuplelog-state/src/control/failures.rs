@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tuplelog_protocol::control_format::AddedIn;
+use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{AgentId, Sequence};
 use tuplelog_protocol::job::ExitCause;
 

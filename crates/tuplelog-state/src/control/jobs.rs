@@ -1,4 +1,4 @@
-//! Jobs: submission, suspension, resumption and cancellation.
+//! Jobs: their submission, and the changes that operators make.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,8 +7,8 @@ use std::time::Duration;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::JobChange;
-use tuplelog_protocol::control_format::AddedIn;
 use tuplelog_protocol::event::JobEventKind;
+use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{JobId, ProcessId, SpaceId};
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::{JobSpec, JobState, ProcessGroup};
@@ -147,7 +147,7 @@ impl Jobs {
         self.last_id
     }
 
-    fn list_remaining(&self, job: JobId) -> Vec<ProcessId> {
+    pub fn list_remaining(&self, job: JobId) -> Vec<ProcessId> {
         self.records.get(&job).into_iter().flat_map(|job| &job.remaining).copied().collect()
     }
 }
@@ -310,7 +310,7 @@ impl ControlState {
         Err(Refusal::Invalid(format!("cannot update job {id}: {cause}")))
     }
 
-    fn set_job_state(&mut self, job: JobId, state: JobState) {
+    pub(super) fn set_job_state(&mut self, job: JobId, state: JobState) {
         if let Some(record) = self.tables.jobs.get_mut(job) {
             record.state = state;
         }
@@ -320,94 +320,14 @@ impl ControlState {
         }
     }
 
-    fn begin_suspension(&mut self, job: JobId, timeout: Duration) {
-        let mut awaited = self.tables.jobs.list_remaining(job);
-        awaited.retain(|&id| self.get_process(id).is_some_and(|process| process.is_open()));
-        // Until the verification has ended, no process has saved a checkpoint or extended its log.
-        if awaited.is_empty() || !self.tables.jobs.records[&job].unverified.is_empty() {
-            return self.complete_suspension(job);
-        }
-        self.set_job_state(job, JobState::Suspending);
-        let suspension = Suspension { timeout, awaited: awaited.into_iter().collect() };
-        self.tables.jobs.suspensions.insert(job, suspension);
-        self.tables.cluster.advance_map_version();
-    }
-
-    pub(super) fn stop_awaiting_checkpoint(&mut self, job: Option<JobId>, process: ProcessId) {
-        let Some(job) = job else { return };
-        let Some(suspension) = self.tables.jobs.suspensions.get_mut(&job) else { return };
-        suspension.awaited.remove(&process);
-        if suspension.awaited.is_empty() {
-            self.complete_suspension(job);
-        }
-    }
-
-    /// Ends the assignment of a process for the rest of a suspension, if it has called `suspend`.
-    /// Returns whether it did.
-    pub(super) fn stop_suspended_process(&mut self, id: ProcessId) -> bool {
-        let process = &self.tables.processes[&id];
-        let job = process.job.filter(|job| self.tables.jobs.suspensions.contains_key(job));
-        let is_stopped = job.is_some() && process.state == ProcessState::Suspended;
-        if is_stopped {
-            self.unassign_process(id);
-            self.stop_awaiting_checkpoint(job, id);
-        }
-        is_stopped
-    }
-
-    pub(super) fn end_suspension(&mut self, job: JobId, revision: u64) {
-        let is_due = |job: &Job| job.state == JobState::Suspending && job.revision == revision;
-        if self.tables.jobs.get(job).is_ok_and(is_due) {
-            self.complete_suspension(job);
-        }
-    }
-
-    fn complete_suspension(&mut self, job: JobId) {
-        match self.list_processes_in(job, &[ProcessState::Failed]).first() {
-            Some(&id) => self.fail_job(id),
-            None => self.stop_job(job, JobState::Suspended),
-        }
-    }
-
-    fn list_processes_in(&self, job: JobId, states: &[ProcessState]) -> Vec<ProcessId> {
-        let mut processes = self.tables.jobs.list_remaining(job);
-        processes.retain(|&id| self.get_process(id).is_some_and(|row| states.contains(&row.state)));
-        processes
-    }
-
-    /// Returns the processes that `job` still waits for, if it fails when its suspension ends.
-    pub fn get_awaited_survivors(&self, job: JobId) -> Option<&BTreeSet<ProcessId>> {
-        let suspension = self.tables.jobs.suspensions.get(&job)?;
-        (!self.list_processes_in(job, &[ProcessState::Failed]).is_empty())
-            .then_some(&suspension.awaited)
-    }
-
-    /// Stops process `id`, which has failed too often, and suspends the others. A resumed job uses no
-    /// peer checkpoint, so they flush theirs first (R19).
-    pub(super) fn suspend_failing_job(&mut self, id: ProcessId, timeout: Duration) {
-        let Some(job) = self.get_process(id).and_then(|process| process.job) else { return };
-        self.unassign_process(id);
-        if let Some(process) = self.tables.processes.get_mut(&id) {
-            process.state = ProcessState::Failed;
-        }
-        if self.tables.jobs.suspensions.contains_key(&job) {
-            return self.stop_awaiting_checkpoint(Some(job), id);
-        }
-        self.begin_suspension(job, timeout);
-        // Workers tell suspensions apart by the revision.
-        if let Some(record) = self.tables.jobs.get_mut(job).filter(|record| record.is_active()) {
-            record.revision += 1;
-        }
-    }
-
     /// Takes the unfinished processes from their agents, which kill the workers. The worker of a
     /// finished process may be writing its results, and would never be started again, so it stays.
     pub(super) fn stop_job(&mut self, job: JobId, state: JobState) {
         self.set_job_state(job, state);
         for id in self.tables.jobs.list_remaining(job) {
             if let Some(process) = self.tables.processes.get_mut(&id) {
-                (process.stopped_incarnation, process.is_interrupted) =
-                    (process.incarnation, false);
+                process.stopped_incarnation = process.incarnation;
+                process.is_interrupted = false;
             }
             self.requeue_process(id);
         }

@@ -18,10 +18,12 @@ mod formats;
 mod invariants;
 mod jobs;
 mod processes;
+mod recoveries;
 mod reports;
 mod spaces;
 mod standbys;
 mod supervision;
+mod suspensions;
 #[cfg(test)]
 mod tests;
 mod verification;

@@ -1,4 +1,4 @@
-//! The life of a logical process: open, recovery, checkpoints and finish.
+//! The life of a logical process: open, spawn and finish.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::control::{
     ControlResponse, JobRun, Open, OpenGuard, Opened, RecoveryProgress,
 };
-use tuplelog_protocol::control_format::{AddedIn, RemovedIn};
+use tuplelog_protocol::format::{AddedIn, RemovedIn};
 use tuplelog_protocol::ids::{
     AgentId, AssignmentEpoch, CheckpointId, Incarnation, JobId, ProcessId, Sequence, SpaceId,
 };
@@ -42,10 +42,10 @@ pub struct Process {
     pub(super) lineage: Lineage,
     /// The incarnation at which an operator accepted a divergence, until that log is trimmed (R25).
     #[serde(with = "AddedIn::<3>")]
-    accepted_incarnation: Option<Incarnation>,
+    pub(super) accepted_incarnation: Option<Incarnation>,
     /// See [`Opened::last_format_2_call`].
     #[serde(with = "AddedIn::<3>")]
-    last_format_2_call: Option<Sequence>,
+    pub(super) last_format_2_call: Option<Sequence>,
     pub(super) last_call: LastCall,
     pub(super) replay: Option<RecoveryProgress>,
     pub(super) job: Option<JobId>,
@@ -54,7 +54,7 @@ pub struct Process {
     pub(super) group_job: Option<JobId>,
     /// The job of the worker that last opened it.
     #[serde(with = "AddedIn::<3>")]
-    worker_job: Option<JobId>,
+    pub(super) worker_job: Option<JobId>,
     /// `None` for a process that only an outside launcher can start.
     pub(super) launch: Option<LaunchSource>,
     pub(super) agent: Option<AgentId>,
@@ -120,12 +120,6 @@ impl Process {
     /// Returns whether its current worker has opened it.
     pub fn is_open(&self) -> bool {
         matches!(self.state, ProcessState::Recovering | ProcessState::Running)
-    }
-
-    fn mark_live(&mut self) {
-        if self.state == ProcessState::Recovering {
-            self.state = ProcessState::Running;
-        }
     }
 
     /// Returns whether the call of `header` is new, rather than a repetition of the last one (R1).
@@ -197,7 +191,7 @@ impl ControlState {
     }
 
     /// Returns an unfinished process if `incarnation` is its current one.
-    fn get_incarnation(
+    pub(super) fn get_incarnation(
         &mut self,
         id: ProcessId,
         incarnation: Incarnation,
@@ -315,107 +309,6 @@ impl ControlState {
                 .map_or(Some(Sequence(0)), |_| process.last_format_2_call),
             is_format_2_space: !space.is_of_format_3,
         })
-    }
-
-    /// Applies to the processes of `job`, and to those that its workers have opened.
-    pub(super) fn accept_divergence(&mut self, job: JobId) {
-        for process in self.tables.processes.values_mut() {
-            if process.job.or(process.worker_job) == Some(job) {
-                process.accepted_incarnation = Some(process.incarnation);
-            }
-        }
-    }
-
-    pub(super) fn report_recovery(
-        &mut self,
-        id: ProcessId,
-        incarnation: Incarnation,
-        progress: RecoveryProgress,
-    ) -> Result<(), Refusal> {
-        let process = self.get_incarnation(id, incarnation)?;
-        match progress {
-            RecoveryProgress::Live => {
-                process.mark_live();
-                // A delayed report from before the stop says nothing about the resumed program.
-                if incarnation > process.stopped_incarnation {
-                    self.stop_awaiting_verification(id);
-                }
-                self.record_recovery(id);
-            }
-            RecoveryProgress::Replaying { frontier, restore_point, .. } => {
-                process.lineage.record_frontier(frontier, restore_point);
-                process.last_format_2_call.get_or_insert(frontier);
-                // A report that arrives after the exit says nothing about that exit.
-                if process.replay.replace(progress).is_none() && process.is_open() {
-                    process.failures.record_frontier(frontier);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns whether `manifest` has other contents than the committed checkpoint of process `id`.
-    pub fn is_new_state(&self, id: ProcessId, manifest: &CheckpointManifest) -> bool {
-        let current = self.get_process(id).and_then(|process| process.checkpoint);
-        current.is_none_or(|current| current.digest != manifest.digest)
-    }
-
-    pub(super) fn commit_checkpoint(
-        &mut self,
-        id: ProcessId,
-        manifest: CheckpointManifest,
-        is_progress: bool,
-    ) -> Result<(), Refusal> {
-        if self.replace_checkpoint(id, manifest, is_progress)? {
-            self.stop_awaiting_checkpoint(self.tables.processes[&id].job, id);
-        }
-        Ok(())
-    }
-
-    /// A suspension keeps waiting for the exit of the worker, which may be closing its files.
-    pub(super) fn suspend_process(
-        &mut self,
-        id: ProcessId,
-        manifest: CheckpointManifest,
-    ) -> Result<(), Refusal> {
-        if self.replace_checkpoint(id, manifest, true)? && self.tables.processes[&id].is_open() {
-            self.end_standby(id);
-            self.get_unfinished(id)?.state = ProcessState::Suspended;
-        }
-        Ok(())
-    }
-
-    /// Returns whether `manifest` is new. Shards trim up to a committed checkpoint, so it is never
-    /// replaced by an older one (R3).
-    pub(super) fn replace_checkpoint(
-        &mut self,
-        id: ProcessId,
-        manifest: CheckpointManifest,
-        is_progress: bool,
-    ) -> Result<bool, Refusal> {
-        let mark = manifest.mark;
-        let process = self.get_incarnation(id, mark.id.incarnation)?;
-        if let Some(current) = process.checkpoint {
-            if current == manifest {
-                return Ok(false);
-            }
-            if mark.id <= current.mark.id || mark.sequence < current.mark.sequence {
-                return Err(Refusal::StaleSequence { current: current.mark.sequence });
-            }
-        }
-        process.checkpoint = Some(manifest);
-        // A restored checkpoint, or one of the replay, leaves calls of earlier incarnations in the log.
-        if !matches!(process.replay, Some(RecoveryProgress::Replaying { frontier, .. }) if frontier > mark.sequence)
-        {
-            process.accepted_incarnation.take_if(|accepted| *accepted < mark.id.incarnation);
-        }
-        process.failures.record_progress(mark.sequence);
-        if is_progress {
-            process.failures.reset_weight();
-        }
-        process.mark_live();
-        self.tables.feed.publish_checkpoint(id, mark);
-        Ok(true)
     }
 
     /// Adds the child and advances the last call of the parent in one step, so that a recovery

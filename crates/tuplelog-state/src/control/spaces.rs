@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::SpaceTableVersion;
-use tuplelog_protocol::control_format::AddedIn;
+use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{ProcessId, SpaceId};
 use tuplelog_protocol::message::{BusyCause, Refusal};
 use tuplelog_protocol::space::{Space, SpaceLimits, SpaceSettings};

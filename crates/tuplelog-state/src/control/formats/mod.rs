@@ -11,7 +11,7 @@ mod format1;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tuplelog_protocol::codec;
-use tuplelog_protocol::control_format::with_format;
+use tuplelog_protocol::format::with_format;
 use tuplelog_protocol::version::CONTROL_FORMAT_VERSION;
 
 use self::format1::Format1Command;

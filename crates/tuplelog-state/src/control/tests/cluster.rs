@@ -35,7 +35,7 @@ fn build_member(replica: u64, store: u64) -> Member {
 }
 
 #[test]
-fn founder_is_replica_one_and_later_founders_are_ignored() {
+fn first_bootstrap_creates_replica_one_and_later_ones_are_ignored() {
     let mut cluster = create_cluster(3);
     cluster.apply(ClusterCommand::Bootstrap(ClusterSettings::new(9), StoreId(2))).unwrap();
     assert_eq!(cluster.settings(), Some(&ClusterSettings::new(3)));

@@ -1,0 +1,128 @@
+//! What a recovery of a process starts from, and how far it has got: checkpoints, reports and accepted
+//! divergences.
+
+use tuplelog_protocol::chunk::CheckpointManifest;
+use tuplelog_protocol::control::RecoveryProgress;
+use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId, Sequence};
+use tuplelog_protocol::inspect::ProcessState;
+use tuplelog_protocol::message::Refusal;
+
+use super::{ControlState, Process};
+
+impl Process {
+    fn mark_live(&mut self) {
+        if self.state == ProcessState::Recovering {
+            self.state = ProcessState::Running;
+        }
+    }
+
+    /// A first incarnation reports nothing, and has the frontier 0.
+    fn get_reported_frontier(&self) -> Sequence {
+        match self.replay {
+            Some(RecoveryProgress::Replaying { frontier, .. }) => frontier,
+            _ => Sequence(0),
+        }
+    }
+}
+
+impl ControlState {
+    /// Applies to the processes of `job`, and to those that its workers have opened.
+    pub(super) fn accept_divergence(&mut self, job: JobId) {
+        for process in self.tables.processes.values_mut() {
+            if process.job.or(process.worker_job) == Some(job) {
+                process.accepted_incarnation = Some(process.incarnation);
+            }
+        }
+    }
+
+    pub(super) fn report_recovery(
+        &mut self,
+        id: ProcessId,
+        incarnation: Incarnation,
+        progress: RecoveryProgress,
+    ) -> Result<(), Refusal> {
+        let process = self.get_incarnation(id, incarnation)?;
+        match progress {
+            RecoveryProgress::Live => {
+                process.mark_live();
+                // A delayed report from before the stop says nothing about the resumed program.
+                if incarnation > process.stopped_incarnation {
+                    self.stop_awaiting_verification(id);
+                }
+                self.record_recovery(id);
+            }
+            RecoveryProgress::Replaying { frontier, restore_point, .. } => {
+                process.lineage.record_frontier(frontier, restore_point);
+                process.last_format_2_call.get_or_insert(frontier);
+                // A report that arrives after the exit says nothing about that exit.
+                if process.replay.replace(progress).is_none() && process.is_open() {
+                    process.failures.record_frontier(frontier);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether `manifest` has other contents than the committed checkpoint of process `id`.
+    pub fn is_new_state(&self, id: ProcessId, manifest: &CheckpointManifest) -> bool {
+        let current = self.get_process(id).and_then(|process| process.checkpoint);
+        current.is_none_or(|current| current.digest != manifest.digest)
+    }
+
+    pub(super) fn commit_checkpoint(
+        &mut self,
+        id: ProcessId,
+        manifest: CheckpointManifest,
+        is_progress: bool,
+    ) -> Result<(), Refusal> {
+        if self.replace_checkpoint(id, manifest, is_progress)? {
+            self.stop_awaiting_checkpoint(self.tables.processes[&id].job, id);
+        }
+        Ok(())
+    }
+
+    /// A suspension keeps waiting for the exit of the worker, which may be closing its files.
+    pub(super) fn suspend_process(
+        &mut self,
+        id: ProcessId,
+        manifest: CheckpointManifest,
+    ) -> Result<(), Refusal> {
+        if self.replace_checkpoint(id, manifest, true)? && self.tables.processes[&id].is_open() {
+            self.end_standby(id);
+            self.get_unfinished(id)?.state = ProcessState::Suspended;
+        }
+        Ok(())
+    }
+
+    /// Returns whether `manifest` is new. Shards trim up to a committed checkpoint, so it is never
+    /// replaced by an older one (R3).
+    pub(super) fn replace_checkpoint(
+        &mut self,
+        id: ProcessId,
+        manifest: CheckpointManifest,
+        is_progress: bool,
+    ) -> Result<bool, Refusal> {
+        let mark = manifest.mark;
+        let process = self.get_incarnation(id, mark.id.incarnation)?;
+        if let Some(current) = process.checkpoint {
+            if current == manifest {
+                return Ok(false);
+            }
+            if mark.id <= current.mark.id || mark.sequence < current.mark.sequence {
+                return Err(Refusal::StaleSequence { current: current.mark.sequence });
+            }
+        }
+        process.checkpoint = Some(manifest);
+        // A restored checkpoint, or one of the replay, leaves calls of earlier incarnations in the log.
+        if mark.sequence >= process.get_reported_frontier() {
+            process.accepted_incarnation.take_if(|accepted| *accepted < mark.id.incarnation);
+        }
+        process.failures.record_progress(mark.sequence);
+        if is_progress {
+            process.failures.reset_weight();
+        }
+        process.mark_live();
+        self.tables.feed.publish_checkpoint(id, mark);
+        Ok(true)
+    }
+}

@@ -1,0 +1,93 @@
+//! The wait for checkpoints before a job is suspended, or fails.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tuplelog_protocol::ids::{JobId, ProcessId};
+use tuplelog_protocol::inspect::ProcessState;
+use tuplelog_protocol::job::JobState;
+
+use super::ControlState;
+use super::jobs::{Job, Suspension};
+
+impl ControlState {
+    pub(super) fn begin_suspension(&mut self, job: JobId, timeout: Duration) {
+        let mut awaited = self.tables.jobs.list_remaining(job);
+        awaited.retain(|&id| self.get_process(id).is_some_and(|process| process.is_open()));
+        // Until the verification has ended, no process has saved a checkpoint or extended its log.
+        if awaited.is_empty() || !self.tables.jobs.records[&job].unverified.is_empty() {
+            return self.complete_suspension(job);
+        }
+        self.set_job_state(job, JobState::Suspending);
+        let suspension = Suspension { timeout, awaited: awaited.into_iter().collect() };
+        self.tables.jobs.suspensions.insert(job, suspension);
+        self.tables.cluster.advance_map_version();
+    }
+
+    pub(super) fn stop_awaiting_checkpoint(&mut self, job: Option<JobId>, process: ProcessId) {
+        let Some(job) = job else { return };
+        let Some(suspension) = self.tables.jobs.suspensions.get_mut(&job) else { return };
+        suspension.awaited.remove(&process);
+        if suspension.awaited.is_empty() {
+            self.complete_suspension(job);
+        }
+    }
+
+    /// Ends the assignment of a process for the rest of a suspension, if it has called `suspend`.
+    /// Returns whether it did.
+    pub(super) fn stop_suspended_process(&mut self, id: ProcessId) -> bool {
+        let process = &self.tables.processes[&id];
+        let job = process.job.filter(|job| self.tables.jobs.suspensions.contains_key(job));
+        let is_stopped = job.is_some() && process.state == ProcessState::Suspended;
+        if is_stopped {
+            self.unassign_process(id);
+            self.stop_awaiting_checkpoint(job, id);
+        }
+        is_stopped
+    }
+
+    pub(super) fn end_suspension(&mut self, job: JobId, revision: u64) {
+        let is_due = |job: &Job| job.state == JobState::Suspending && job.revision == revision;
+        if self.tables.jobs.get(job).is_ok_and(is_due) {
+            self.complete_suspension(job);
+        }
+    }
+
+    fn complete_suspension(&mut self, job: JobId) {
+        match self.list_processes_in(job, &[ProcessState::Failed]).first() {
+            Some(&id) => self.fail_job(id),
+            None => self.stop_job(job, JobState::Suspended),
+        }
+    }
+
+    pub(super) fn list_processes_in(&self, job: JobId, states: &[ProcessState]) -> Vec<ProcessId> {
+        let mut processes = self.tables.jobs.list_remaining(job);
+        processes.retain(|&id| self.get_process(id).is_some_and(|row| states.contains(&row.state)));
+        processes
+    }
+
+    /// Returns the processes that `job` still waits for, if it fails when its suspension ends.
+    pub fn get_awaited_survivors(&self, job: JobId) -> Option<&BTreeSet<ProcessId>> {
+        let suspension = self.tables.jobs.suspensions.get(&job)?;
+        (!self.list_processes_in(job, &[ProcessState::Failed]).is_empty())
+            .then_some(&suspension.awaited)
+    }
+
+    /// Stops process `id`, which has failed too often, and suspends the others. A resumed job uses no
+    /// peer checkpoint, so they flush theirs first (R19).
+    pub(super) fn suspend_failing_job(&mut self, id: ProcessId, timeout: Duration) {
+        let Some(job) = self.get_process(id).and_then(|process| process.job) else { return };
+        self.unassign_process(id);
+        if let Some(process) = self.tables.processes.get_mut(&id) {
+            process.state = ProcessState::Failed;
+        }
+        if self.tables.jobs.suspensions.contains_key(&job) {
+            return self.stop_awaiting_checkpoint(Some(job), id);
+        }
+        self.begin_suspension(job, timeout);
+        // Workers tell suspensions apart by the revision.
+        if let Some(record) = self.tables.jobs.get_mut(job).filter(|record| record.is_active()) {
+            record.revision += 1;
+        }
+    }
+}
