@@ -22,6 +22,9 @@ pub struct ProbeConfig {
     pub window: Duration,
     /// The upper limit of a sample, so that one stall cannot make a link slow for a whole window.
     pub max_sample: Duration,
+    /// A link with fewer samples is filled up with the median of all, and a slow one is probed this often
+    /// in a window. So one retransmission makes a link slow, and one wait in a queue does not.
+    pub min_sample_count: usize,
     /// The number of turns of the rotation over which the pauses of this machine are averaged.
     pub pause_sample_count: usize,
 }
@@ -33,6 +36,7 @@ impl Default for ProbeConfig {
             interval: Duration::from_millis(200),
             window: Duration::from_secs(2),
             max_sample: Duration::from_millis(250),
+            min_sample_count: 5,
             pause_sample_count: 32,
         }
     }
@@ -174,7 +178,7 @@ impl LinkMonitor {
             self.links.iter().filter(|(_, link)| link.is_idle(now) && link.has_slow_sample());
         let (echo_at, store) =
             slow_links.filter_map(|(store, link)| Some((link.samples.back()?.0, *store))).min()?;
-        (now - echo_at >= self.config.window / 4).then_some(store)
+        (now - echo_at >= self.config.window / self.config.min_sample_count as u32).then_some(store)
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -187,13 +191,18 @@ impl LinkMonitor {
     pub fn list_links(&self, now: Instant) -> Vec<(StoreId, LinkQuality)> {
         let pauses = self.rotation.iter().flat_map(|rotation| &rotation.pauses);
         let mean_pause = pauses.sum::<Duration>() / self.config.pause_sample_count as u32;
+        let mut round_trips = Vec::from_iter(self.links.values().flat_map(Link::iter_round_trips));
+        round_trips.sort_unstable();
+        let median = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
         let assess_link = |link: &Link| {
             if link.probe.as_ref().is_some_and(|probe| now - probe.started_at >= self.config.window)
             {
                 return Some(LinkQuality::Unreachable);
             }
-            let total: Duration = link.samples.iter().map(|(_, round_trip)| *round_trip).sum();
-            Some(LinkQuality::Delay(mean_pause + total.checked_div(link.samples.len() as u32)?))
+            let missing_count = self.config.min_sample_count.saturating_sub(link.samples.len());
+            let total = link.iter_round_trips().sum::<Duration>() + median * missing_count as u32;
+            let mean = total / (link.samples.len() + missing_count) as u32;
+            (!link.samples.is_empty()).then_some(LinkQuality::Delay(mean_pause + mean))
         };
         self.links.iter().filter_map(|(&store, link)| Some((store, assess_link(link)?))).collect()
     }
@@ -205,6 +214,10 @@ impl Link {
     }
 
     fn has_slow_sample(&self) -> bool {
-        self.samples.iter().any(|(_, round_trip)| *round_trip >= MIN_SLOW_DELAY)
+        self.iter_round_trips().any(|round_trip| round_trip >= MIN_SLOW_DELAY)
+    }
+
+    fn iter_round_trips(&self) -> impl Iterator<Item = Duration> {
+        self.samples.iter().map(|(_, round_trip)| *round_trip)
     }
 }
