@@ -1,7 +1,7 @@
 //! Measures the links from this router to the servers with full-size probes.
 //!
 //! Only the echo of a probe shows that a link works, so a small reply never excuses a large request
-//! that is stuck. A link has at most one probe in flight. Agents and servers probe all servers in
+//! that is stuck. A link gets no new probe while one is unanswered. Agents and servers probe all servers in
 //! turn, at a rate that does not grow with the cluster. Workers are too many for that, and probe a
 //! server only after a connection to it has failed.
 
@@ -46,8 +46,15 @@ impl Default for ProbeConfig {
 struct PendingProbe {
     started_at: Instant,
     repeat_at: Instant,
-    /// The round trip of a repeated probe is ambiguous, and is no sample (Karn's algorithm).
     is_repeated: bool,
+}
+
+/// A probe to send.
+pub(crate) struct Probe {
+    pub store: StoreId,
+    pub payload_bytes: usize,
+    /// The echo of a repetition shows that the link works, but not how long the first probe took.
+    pub is_repetition: bool,
 }
 
 #[derive(Debug, Default)]
@@ -103,12 +110,14 @@ impl LinkMonitor {
         self.rotation.as_ref().is_some_and(|rotation| rotation.stores.contains(&store))
     }
 
-    pub fn record_echo(&mut self, now: Instant, store: StoreId) {
+    pub fn record_echo(&mut self, now: Instant, store: StoreId, is_repetition: bool) {
         let Some(link) = self.links.get_mut(&store) else { return };
-        let probe = link.probe.take();
+        let Some(probe) = link.probe.take_if(|probe| probe.is_repeated || !is_repetition) else {
+            return;
+        };
         if self.rotation.is_none() {
             self.links.remove(&store);
-        } else if let Some(probe) = probe.filter(|probe| !probe.is_repeated) {
+        } else if !is_repetition {
             link.samples.push_back((now, (now - probe.started_at).min(self.config.max_sample)));
         }
     }
@@ -119,7 +128,7 @@ impl LinkMonitor {
         let (link, repeat_at) =
             (self.links.entry(store).or_default(), now + self.config.window / 2);
         if link.is_idle(now) {
-            link.probe = Some(PendingProbe { started_at: now, repeat_at, is_repeated: true });
+            link.probe = Some(PendingProbe { started_at: now, repeat_at, is_repeated: false });
         } else if let Some(probe) = &mut link.probe {
             probe.repeat_at = probe.repeat_at.min(repeat_at);
         }
@@ -130,19 +139,15 @@ impl LinkMonitor {
         self.links.insert(store, Link { ignored_until: Some(end), ..Link::default() });
     }
 
-    /// Returns the probes that are due, each with its server and the length of its payload.
-    pub fn take_probes(
-        &mut self,
-        now: Instant,
-        random: &mut fastrand::Rng,
-    ) -> Vec<(StoreId, usize)> {
+    /// Returns the probes that are due. One lost probe is repeated before its link counts as unreachable.
+    pub fn take_probes(&mut self, now: Instant, random: &mut fastrand::Rng) -> Vec<Probe> {
         let ProbeConfig { payload_bytes, window, .. } = self.config;
-        let (mut probes, repeat_at) = (Vec::new(), now + 2 * window);
+        let mut probes = Vec::new();
         for (&store, link) in &mut self.links {
             while link.samples.pop_front_if(|(time, _)| now - *time >= window).is_some() {}
             if let Some(probe) = link.probe.as_mut().filter(|probe| probe.repeat_at <= now) {
-                (probe.repeat_at, probe.is_repeated) = (repeat_at, true);
-                probes.push((store, payload_bytes));
+                (probe.repeat_at, probe.is_repeated) = (now + 2 * window, true);
+                probes.push(Probe { store, payload_bytes, is_repetition: true });
             }
         }
         if let Some(next_store) = self.take_turn(now, random) {
@@ -151,9 +156,13 @@ impl LinkMonitor {
             for (store, length) in
                 slow_store.map(|store| (store, 0)).into_iter().chain([(next_store, payload_bytes)])
             {
-                let probe = PendingProbe { started_at: now, repeat_at, is_repeated: false };
+                let probe = PendingProbe {
+                    started_at: now,
+                    repeat_at: now + window / 2,
+                    is_repeated: false,
+                };
                 self.links.entry(store).or_default().probe = Some(probe);
-                probes.push((store, length));
+                probes.push(Probe { store, payload_bytes: length, is_repetition: false });
             }
         }
         probes

@@ -175,6 +175,27 @@ fn slow_link_among_many_stays_measured_at_a_bounded_rate() {
 }
 
 #[test]
+fn one_lost_probe_is_no_fault_and_a_delay_beyond_its_repetition_is_one() {
+    let mut fixture = Fixture::start_agent(3);
+    fixture.faults.insert(StoreId(0), Fault::DropsLargeMessages);
+    fixture.run_for(900);
+    fixture.faults.clear();
+    for _ in 0..50 {
+        fixture.run_for(100);
+        assert_eq!(fixture.list_bad_links(), []);
+    }
+    fixture.faults.insert(StoreId(0), Fault::Delay(Duration::from_millis(1500)));
+    fixture.run_for(3_000);
+    for _ in 0..50 {
+        fixture.run_for(100);
+        assert!(
+            fixture.router.list_links(fixture.now).len() < 3 || fixture.list_bad_links() == [0]
+        );
+    }
+    assert_eq!(fixture.list_bad_links(), [0]);
+}
+
+#[test]
 fn repeated_pauses_make_every_link_slow_and_one_long_pause_does_not() {
     let mut fixture = Fixture::start_agent(3);
     fixture.now += Duration::from_secs(60);

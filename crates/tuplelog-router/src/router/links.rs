@@ -12,9 +12,10 @@ use tuplelog_protocol::message::{
 
 use super::Router;
 use crate::endpoint::Transmit;
+use crate::links::Probe;
 
-/// The request number of every probe.
-pub(super) const PROBE_NUMBER: u64 = u64::MAX;
+/// The request number of every probe. That of a repetition is one more.
+pub(super) const PROBE_NUMBER: u64 = u64::MAX - 1;
 
 /// The reports of a client, which sends none while its links work.
 #[derive(Debug)]
@@ -92,9 +93,12 @@ impl Router {
     }
 
     pub(super) fn handle_link_timeout(&mut self, now: Instant) {
-        for (store, length) in self.links.take_probes(now, &mut self.random) {
-            let id = RequestId { handle: self.handle, number: PROBE_NUMBER };
-            let payload = Payload(vec![0; length].into());
+        for Probe { store, payload_bytes, is_repetition } in
+            self.links.take_probes(now, &mut self.random)
+        {
+            let id =
+                RequestId { handle: self.handle, number: PROBE_NUMBER + u64::from(is_repetition) };
+            let payload = Payload(vec![0; payload_bytes].into());
             let body = ClientMessageBody::Server(ServerRequest::Echo(payload));
             let message = Arc::new(ClientMessage { id, body });
             self.transmits.push_back(Transmit { store, channel: Channel::Interactive, message });

@@ -321,8 +321,8 @@ impl Endpoint for Router {
             ServerMessage::LeadersChanged(routes) => self.handle_routes(now, from, routes),
             ServerMessage::Path(_) => {}
             ServerMessage::Reply { id, .. } if id.handle != self.handle => {}
-            ServerMessage::Reply { id, .. } if id.number == PROBE_NUMBER => {
-                self.links.record_echo(now, from)
+            ServerMessage::Reply { id, .. } if id.number >= PROBE_NUMBER => {
+                self.links.record_echo(now, from, id.number > PROBE_NUMBER)
             }
             ServerMessage::Reply { id, result, .. } if id.number == UNTRACKED_NUMBER => {
                 match result {
