@@ -74,6 +74,8 @@ pub(crate) struct SupervisionHistory {
     workers: BTreeMap<usize, WorkerHistory>,
     /// The processes that have called `finish`, which can commit after its caller was restarted.
     finishing_processes: BTreeSet<ProcessId>,
+    /// The processes whose program has failed and made no new call since. They may try other agents.
+    failing_processes: BTreeSet<ProcessId>,
     started_epochs: BTreeSet<(ProcessId, AssignmentEpoch)>,
     /// The started epochs of which a power loss has left neither the worker nor its record.
     unrecorded_epochs: BTreeSet<(ProcessId, AssignmentEpoch)>,
@@ -88,6 +90,7 @@ impl SupervisionHistory {
             machines: vec![MachineHistory::default(); environment.scenario.agent_count],
             workers: BTreeMap::new(),
             finishing_processes: BTreeSet::new(),
+            failing_processes: BTreeSet::new(),
             started_epochs: BTreeSet::new(),
             unrecorded_epochs: BTreeSet::new(),
         }
@@ -114,7 +117,7 @@ impl SupervisionHistory {
             phase,
             silence: self.machines[machine_index].silence,
             // The exit report of the first start may still be on its way.
-            may_be_replaced: is_repeated || self.is_job_stopping,
+            may_be_replaced: is_repeated || self.is_job_stopping || self.failing_processes.contains(&assignment.process),
         };
         self.workers.extend(execution.map(|execution| (execution, worker)));
         Ok(())
@@ -125,6 +128,16 @@ impl SupervisionHistory {
         worker.phase = phase;
         if phase == WorkerPhase::Finishing {
             self.finishing_processes.insert(worker.assignment.process);
+        }
+    }
+
+    pub fn record_program_failure(&mut self, execution: usize) {
+        self.failing_processes.extend(self.workers.get(&execution).map(|own| own.assignment.process));
+    }
+
+    pub fn record_new_call(&mut self, execution: usize) {
+        if let Some(worker) = self.workers.get(&execution) {
+            self.failing_processes.remove(&worker.assignment.process);
         }
     }
 

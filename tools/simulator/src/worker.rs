@@ -471,6 +471,7 @@ impl Job {
                     );
                     if process.states.len() == program.call_count && !program.is_changed() {
                         process.states.push(program.clone());
+                        self.supervision.record_new_call(index);
                         if matches!(step, Step::Put(_) | Step::PutAndTakeEach(..)) {
                             process.original.last_put_count = program.call_count;
                         }
@@ -522,6 +523,7 @@ impl Job {
                         {
                             environment.increment_count("noisy program diverged");
                             self.needs_acceptance = true;
+                            self.supervision.record_program_failure(index);
                         }
                         Error::Suspended { .. } if execution.program.must_suspend => {
                             environment.increment_count("cooperative stop")

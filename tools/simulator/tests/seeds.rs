@@ -1,11 +1,18 @@
-//! The fixed set of seeds that every change must pass.
+//! The fixed seeds that every change must pass.
 
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use tuplelog_simulator::{ScenarioClass, simulate};
 
-#[test]
-fn fixed_seeds_keep_every_promise() {
-    let failures: Vec<_> = (0..400_u64)
+/// These stalled for more than 60 s, or never restored their redundancy.
+const FORMER_STALLS: [u64; 6] = [4088122, 4092607, 4097373, 4099562, 5015390, 5015483];
+
+fn list_seeds(class: ScenarioClass, count: u64) -> impl Iterator<Item = u64> {
+    (0..count).map(move |offset| class.get_first_seed() + offset)
+}
+
+#[track_caller]
+fn check_seeds(seeds: impl Iterator<Item = u64>) {
+    let failures: Vec<_> = Vec::from_iter(seeds)
         .into_par_iter()
         .filter_map(|seed| Some((seed, simulate(seed).err()?)))
         .collect();
@@ -13,10 +20,19 @@ fn fixed_seeds_keep_every_promise() {
 }
 
 #[test]
+fn fixed_seeds_keep_every_promise() {
+    check_seeds(list_seeds(ScenarioClass::Protocol, 400).chain(FORMER_STALLS));
+}
+
+#[test]
+fn fixed_seeds_with_features_keep_every_promise() {
+    check_seeds(list_seeds(ScenarioClass::Features, 100));
+}
+
+#[test]
 fn seed_reproduces_its_run() {
-    let first_feature_seed = ScenarioClass::Features.get_first_seed();
-    (0..16_u64)
+    let seeds = list_seeds(ScenarioClass::Protocol, 16).chain(list_seeds(ScenarioClass::Features, 8));
+    Vec::from_iter(seeds)
         .into_par_iter()
-        .chain(first_feature_seed..first_feature_seed + 8)
         .for_each(|seed| assert_eq!(simulate(seed), simulate(seed), "seed {seed}"));
 }
