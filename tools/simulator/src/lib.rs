@@ -66,9 +66,17 @@ thread_local! {
 
 /// Simulates the scenario of `seed`. A panic is a violation even if a server recovers from it.
 pub fn simulate(seed: u64) -> Result<Summary, Violation> {
+    simulate_variation(seed, 0)
+}
+
+/// Simulates the parameters of `seed` with other scripts and other random draws, unless `variation`
+/// is 0. Any change of the code shifts the draws of a seed, so only its variations can show that a
+/// failure is gone.
+pub fn simulate_variation(seed: u64, variation: u64) -> Result<Summary, Violation> {
+    let scenario = Scenario { seed: seed ^ (variation << 40), ..Scenario::generate(seed) };
     install_panic_hook();
     FIRST_PANIC.set(None);
-    let result = panic::catch_unwind(|| world::World::new(Scenario::generate(seed)).run());
+    let result = panic::catch_unwind(|| world::World::new(scenario).run());
     match (FIRST_PANIC.take(), result) {
         (None, Ok(result)) => result,
         (message, _) => Err(Violation(format!("panic: {}", message.unwrap_or_default()))),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use clap::Parser;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use tracing_subscriber::EnvFilter;
-use tuplelog_simulator::{Scenario, simulate};
+use tuplelog_simulator::{Scenario, simulate_variation};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -21,10 +21,13 @@ struct Arguments {
     /// The number of consecutive seeds
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// Run consecutive variations of one seed instead, from this one
+    #[arg(long)]
+    variation: Option<u64>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed: first_seed, count } = Arguments::parse();
+    let Arguments { seed: first_seed, count, variation: first_variation } = Arguments::parse();
     let filter = EnvFilter::builder()
         .with_default_directive(tracing::level_filters::LevelFilter::OFF.into())
         .from_env_lossy();
@@ -32,16 +35,22 @@ fn main() -> ExitCode {
     if count == 1 {
         println!("{:?}", Scenario::generate(first_seed));
     }
-    let summaries: Vec<_> = (first_seed..first_seed.saturating_add(count))
+    let summaries: Vec<_> = (0..count)
         .into_par_iter()
-        .filter_map(|seed| {
-            let violation = match simulate(seed) {
+        .filter_map(|offset| {
+            let (seed, variation) = match first_variation {
+                Some(first_variation) => (first_seed, first_variation + offset),
+                None => (first_seed + offset, 0),
+            };
+            let violation = match simulate_variation(seed, variation) {
                 Ok(summary) => return Some(summary),
                 Err(violation) => violation.to_string(),
             };
             let line_count = if count == 1 { usize::MAX } else { 1 };
+            let suffix =
+                first_variation.map(|_| format!(", variation {variation}")).unwrap_or_default();
             println!(
-                "seed {seed}: {}",
+                "seed {seed}{suffix}: {}",
                 violation.lines().take(line_count).collect::<Vec<_>>().join("\n")
             );
             None

@@ -117,7 +117,9 @@ impl SupervisionHistory {
             phase,
             silence: self.machines[machine_index].silence,
             // The exit report of the first start may still be on its way.
-            may_be_replaced: is_repeated || self.is_job_stopping || self.failing_processes.contains(&assignment.process),
+            may_be_replaced: is_repeated
+                || self.is_job_stopping
+                || self.failing_processes.contains(&assignment.process),
         };
         self.workers.extend(execution.map(|execution| (execution, worker)));
         Ok(())
@@ -132,7 +134,8 @@ impl SupervisionHistory {
     }
 
     pub fn record_program_failure(&mut self, execution: usize) {
-        self.failing_processes.extend(self.workers.get(&execution).map(|own| own.assignment.process));
+        self.failing_processes
+            .extend(self.workers.get(&execution).map(|own| own.assignment.process));
     }
 
     pub fn record_new_call(&mut self, execution: usize) {

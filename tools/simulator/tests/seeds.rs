@@ -31,7 +31,8 @@ fn fixed_seeds_with_features_keep_every_promise() {
 
 #[test]
 fn seed_reproduces_its_run() {
-    let seeds = list_seeds(ScenarioClass::Protocol, 16).chain(list_seeds(ScenarioClass::Features, 8));
+    let seeds =
+        list_seeds(ScenarioClass::Protocol, 16).chain(list_seeds(ScenarioClass::Features, 8));
     Vec::from_iter(seeds)
         .into_par_iter()
         .for_each(|seed| assert_eq!(simulate(seed), simulate(seed), "seed {seed}"));
