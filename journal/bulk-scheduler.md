@@ -1,0 +1,69 @@
+# One scheduler for bulk transfers
+
+This supersedes the mechanisms of `flush-pacing.md` and `bulk-window.md`. Their measurements of devices still hold.
+
+## The problem
+
+Three controllers shared two devices.
+
+| Controller | Signal | Fault |
+|---|---|---|
+| The flush pacer, at the control leader | mean commit latency of all servers, twice a second | Urgent flushes bypassed it, and disk pressure made every flush urgent. It cost one request for each chunk. |
+| The bulk window, at each disk | each small commit | It regulated the same latency to another target. It had no signal once tuple frames exceeded 128 KiB, which is when a disk is busiest. |
+| The transfer pacer, at each agent | queueing delay of TCP | Its floor was a byte rate: 200 MB/s for 8 x 100 MB. That is above a link of 1 Gbit/s, so the feedback was off. |
+
+## Design
+
+`tuplelog-bulk` has a controller, which turns latencies into a share, and a scheduler, which turns a share into a window.
+
+| Choice | Alternative (argued, not built, unless it has figures) | Why |
+|---|---|---|
+| A window, with pauses below one piece, as in Swift | A byte rate | A window is clocked by the device, so its floor can never exceed the device. A window alone keeps the device always busy, which is too much for a disk on which one piece takes longer than the target. |
+| The integral of `1 - latency / target` over time | A step for each sample, as the bulk window had | Steps settle at the median, which ignores bulk traffic that is active less than half of the time. They also give a 30 ms commit the weight of a 1 ms one. |
+| A target of four times the lowest recent latency, if that is higher | A learned baseline of the mean | The baseline needed five constants and idle intervals. A single fast commit gets through any load. |
+| The duration of local commits | The time from proposal to commit | Every replica has it, leader or not, and it needs no message. It misses the link of a server. |
+| A higher floor for a piece that is due | Three priorities with three targets | It is the only distinction left. A flush that nothing waits for has a deadline of a day. |
+| Flush chunks wait at the chunk leader | They wait at the disk, like all else | A log is written in order, so a paused frame would delay the large puts behind it. |
+| One admission for each flush | A permit for each chunk, from each server | Without any, 6,400 flushes would put 25 GB of chunks into the memory of the servers. The admission was needed for disk space anyway. |
+
+A process that waits for its checkpoint no longer overtakes flushes that are overdue. That is the price of having only deadlines.
+
+| The three controllers, and the client side of a flush, without tests | Before | After |
+|---|---|---|
+| Lines | 1,325 | 1,278 |
+| Tuning values | 46 | 27 |
+| Feedback loops on one disk | 2 | 1 |
+
+The estimate had been 900 deleted lines. About 600 were deleted, but admission, the queue of the chunk leader and the drivers for threads and for
+tokio replaced most of them.
+
+## Storms
+
+`checkpoint-storm --processes 6400 --rate 120000 --warmup-seconds 4 --fault-second 3 --seconds 24`, without agents, on an idle VM
+with 32 cores and one disk. Old and new alternate. The new build also has chunk leaders that wait for their followers.
+
+| | Worst second, before | After | p99 in the storm, ms, before | After |
+|---|---|---|---|---|
+| 6,400 x 1 MiB | 95, **54**, 95% | 96, 98, 98% | 60, 790, 80 | 64, 69, 124 |
+| 64 x 100 MB | 95, 97, **80**% | 97, 98, 97% | 86, 57, 338 | 60, 52, 63 |
+
+No old run was durable within its 21 s. One new run of each size was, after 18.8 and 17.5 s.
+
+## Flushes for space
+
+At `High`, every process that had made a call flushed every 3 s, unpaced: 19 flushes a minute instead of 2, for a producer that
+retains nothing. Now a flush at `High` must trim more than it writes. From `Full`, where calls wait, any trimmed byte counts, because
+the previous checkpoint is freed too. One rule for both would leave a cluster full whose processes each retain less than their state.
+
+Age alone used to flush 1 MB/s for each process, which is 1 GB/s for 6,400 processes of 5 MB. It now uses the same ratio of written to
+trimmed bytes, between one and ten replay budgets.
+
+## The deadlock of the second checkpoint
+
+A consumer with checkpoints of 100 MiB stopped for good on a full quota of 1 GiB. The report blamed awaited puts for using the room of
+its second checkpoint. By the reserves, the first checkpoint is enough: producers that fill the disk before any checkpoint is known
+leave about 195 MiB, the first one is due after a few takes and frees nothing, and the second never fits. The same ratio at a quarter of
+the size, 28 MiB in 256, deadlocks too; 24 MiB, which a test had, is just below it.
+
+Now a flush is admitted only if the room that it leaves holds its successor. While it waits, newer checkpoints replace it, until one trims
+enough. A flush that the program waits for is exempt, since refusing it would stop the program at once. The rule for awaited puts is unchanged.
