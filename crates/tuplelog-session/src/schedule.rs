@@ -364,7 +364,7 @@ impl CheckpointSchedule {
         // Without a cap, a large checkpoint would be due again before it has arrived. The lower one
         // leaves room for a period of over half the limit.
         let (send_time, max_transfer_fraction, due_fraction) = match &self.period {
-            Some(period) => (period.transfer_time(), 0.4, MAX_DUE_FRACTION),
+            Some(period) => (period.transfer_time(), 0.4, 1.0),
             None => (self.flush_time, 0.5, self.due_fraction),
         };
         let (limit, transfer_time) =

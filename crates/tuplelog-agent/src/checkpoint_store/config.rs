@@ -54,7 +54,7 @@ impl StoreConfig {
             confirmation_timeout: Duration::from_secs(3),
             problem_duration: Duration::from_secs(60),
             finish_relay_timeout: Duration::from_secs(3),
-            max_push_count: 2,
+            max_push_count: 4,
             max_push_count_per_holder: 1,
             failed_holder_delay: Duration::from_secs(5),
             search_timeout: Duration::from_secs(4),

@@ -16,7 +16,7 @@ use tuplelog_protocol::peer::{
 use tuplelog_transport::{Connection, Dialer, SharedBytes};
 
 use super::cache::BufferCache;
-use super::link::Link;
+use super::link::{Link, Transfer};
 use super::{PIECE_BYTES, PROGRESS_TIMEOUT, TransferError, WINDOW_PIECE_COUNT};
 
 /// The most connections that are kept open between transfers.
@@ -47,7 +47,8 @@ impl HolderClient {
         let data = Bytes::from(copy.data);
         let requests = (data.chunks(PIECE_BYTES))
             .map(|piece| (HolderRequest::Write(Payload(data.slice_ref(piece))), piece.len()));
-        self.exchange_pieces(&mut connection, deadline, requests, expect_done).await?;
+        self.exchange_pieces(&mut connection, Transfer::Push { deadline }, requests, expect_done)
+            .await?;
         connection.queue(&HolderRequest::Commit)?;
         let cpu_time = match receive_response(&mut connection).await? {
             HolderResponse::Stored { cpu_time } => cpu_time,
@@ -68,7 +69,6 @@ impl HolderClient {
         Ok(header)
     }
 
-    /// A recovery waits for this, so it is due at once.
     pub async fn fetch_copy(
         &self,
         holder: Holder,
@@ -86,7 +86,7 @@ impl HolderClient {
             HolderResponse::Data(Payload(piece)) => writer.append_piece(&piece),
             _ => Err(TransferError::UnexpectedMessage),
         };
-        self.exchange_pieces(&mut connection, Instant::now(), requests, append_piece).await?;
+        self.exchange_pieces(&mut connection, Transfer::Fetch, requests, append_piece).await?;
         self.keep_connection(holder, connection);
         let data = writer.verify_copy().ok_or(TransferError::Corrupt)?;
         Ok(Some(CheckpointCopy { header, data }))
@@ -96,14 +96,14 @@ impl HolderClient {
     async fn exchange_pieces(
         &self,
         connection: &mut Connection,
-        deadline: Instant,
+        transfer: Transfer,
         requests: impl ExactSizeIterator<Item = (HolderRequest, usize)>,
         mut handle_response: impl FnMut(HolderResponse) -> Result<(), TransferError>,
     ) -> Result<(), TransferError> {
         let mut unsent_count = requests.len();
         let mut granted_requests =
             pin!(stream::iter(requests).then(|(request, length)| async move {
-                (request, self.link.acquire_permit(deadline, length).await)
+                (request, self.link.acquire_permit(transfer, length).await)
             }));
         let mut permits = VecDeque::new();
         while unsent_count > 0 || !permits.is_empty() {

@@ -19,6 +19,19 @@ const MAX_WINDOW_BYTES: u64 = 4 << 20;
 /// timers.
 const BURST_TIME: Duration = Duration::from_millis(3);
 
+/// How far ahead the pieces of all pushes that are not due are scheduled.
+const PUSH_LEAD_TIME: Duration = Duration::from_secs(1);
+
+/// What a piece is a part of.
+#[derive(Clone, Copy)]
+pub(super) enum Transfer {
+    /// A download that a recovery waits for. It precedes every push.
+    Fetch,
+    /// The store starts pushes in deadline order. Those that run take turns, because one path
+    /// through the network may carry less than the link.
+    Push { deadline: Instant },
+}
+
 struct State {
     controller: LatencyController,
     scheduler: BulkScheduler<(u64, oneshot::Sender<Grant>)>,
@@ -28,6 +41,7 @@ struct State {
 
 pub(super) struct Link {
     state: Mutex<State>,
+    started_at: Instant,
     max_bytes_per_second: Option<u64>,
     /// Notified when a piece waits for a time, and not for a completion.
     timer: Notify,
@@ -50,17 +64,23 @@ impl Link {
             scheduler: BulkScheduler::new(SchedulerConfig::new(MAX_WINDOW_BYTES)),
             next_grant_at: now,
         });
-        let link = Arc::new(Self { state, max_bytes_per_second, timer: Notify::new() });
+        let link =
+            Arc::new(Self { state, started_at: now, max_bytes_per_second, timer: Notify::new() });
         tokio::spawn(link.clone().run_timer());
         link
     }
 
-    /// Waits until a piece of `length` bytes, of a transfer that should end by `deadline`, may be sent.
-    pub async fn acquire_permit(&self, deadline: Instant, length: usize) -> Permit<'_> {
+    /// Waits until a piece of `length` bytes of `transfer` may be sent.
+    pub async fn acquire_permit(&self, transfer: Transfer, length: usize) -> Permit<'_> {
         let (sender, receiver) = oneshot::channel();
         let length = length as u64;
         let mut permit = Permit { link: self, receiver, grant: None };
-        self.update_state(|state, _| {
+        self.update_state(|state, now| {
+            let deadline = match transfer {
+                Transfer::Fetch => self.started_at,
+                Transfer::Push { deadline } if deadline <= now => now,
+                Transfer::Push { .. } => now + PUSH_LEAD_TIME,
+            };
             state.scheduler.push_piece(deadline, length, (length, sender))
         });
         permit.grant = Some((&mut permit.receiver).await.expect("every waiting piece is granted"));
@@ -120,8 +140,6 @@ impl Drop for Permit<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::pin::pin;
-
     use futures_util::FutureExt;
 
     use super::*;
@@ -129,27 +147,28 @@ mod tests {
     const WINDOW_BYTES: usize = MAX_WINDOW_BYTES as usize;
 
     #[tokio::test]
-    async fn freed_window_goes_to_the_earliest_deadline_even_after_a_cancellation() {
+    async fn freed_window_goes_to_fetches_then_due_pushes_and_other_pushes_take_turns() {
         let (link, now) = (Link::start(None), Instant::now());
-        let acquire =
-            |seconds| link.acquire_permit(now + Duration::from_secs(seconds), WINDOW_BYTES);
-        let first = acquire(9).await;
-        let (mut late, mut early, mut cancelled) =
-            (pin!(acquire(30)), pin!(acquire(20)), Box::pin(acquire(10)));
-        for future in [late.as_mut(), early.as_mut(), cancelled.as_mut()] {
-            assert!(future.now_or_never().is_none());
-        }
+        let acquire = |transfer| Box::pin(link.acquire_permit(transfer, WINDOW_BYTES));
+        let push = |hours| acquire(Transfer::Push { deadline: now + Duration::from_hours(hours) });
+        let first = push(9).await;
+        let mut waiting =
+            [push(3), push(2), push(0), acquire(Transfer::Fetch), acquire(Transfer::Fetch)];
+        assert!(waiting.iter_mut().all(|future| future.now_or_never().is_none()));
+        let [late, mut early, due, cancelled, fetch] = waiting;
         drop((first, cancelled));
-        assert!(late.as_mut().now_or_never().is_none());
-        drop(early.await);
-        late.await;
+        for future in [fetch, due, late] {
+            assert!(early.as_mut().now_or_never().is_none());
+            drop(future.await);
+        }
+        early.await;
     }
 
     #[tokio::test]
     async fn checkpoint_rate_delays_the_next_piece() {
         let (link, started_at) = (Link::start(Some(1_000_000)), Instant::now());
         for _ in 0..3 {
-            link.acquire_permit(started_at, 50_000).await;
+            link.acquire_permit(Transfer::Fetch, 50_000).await;
         }
         assert!(started_at.elapsed() >= Duration::from_millis(100) - BURST_TIME);
     }
