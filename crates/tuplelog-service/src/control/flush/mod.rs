@@ -70,6 +70,7 @@ pub(super) struct FlushAdmission {
     capacity: Capacity,
     waiting: BTreeMap<ProcessId, WaitingFlush>,
     by_deadline: BTreeSet<(Uptime, ProcessId)>,
+    by_connection: BTreeSet<(ConnectionId, ProcessId)>,
     admitted: BTreeMap<ProcessId, Admission>,
     /// The sums over `admitted`.
     in_flight_bytes: u64,
@@ -99,6 +100,7 @@ impl FlushAdmission {
                 WaitingFlush { origin, length, growth_bytes: growth_bytes.min(length), due_at },
             );
             self.by_deadline.insert((due_at, process));
+            self.by_connection.insert((origin.connection, process));
         }
     }
 
@@ -117,8 +119,10 @@ impl FlushAdmission {
     }
 
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
-        let closed = self.waiting.extract_if(.., |_, flush| flush.origin.connection == connection);
-        closed.for_each(|(process, flush)| _ = self.by_deadline.remove(&(flush.due_at, process)));
+        let range = (connection, ProcessId(0))..=(connection, ProcessId(u64::MAX));
+        while let Some(&(_, process)) = self.by_connection.range(range.clone()).next() {
+            self.remove_waiting(process);
+        }
         self.end_flushes(|admission| admission.connection == connection);
     }
 
@@ -203,6 +207,7 @@ impl FlushAdmission {
     fn remove_waiting(&mut self, process: ProcessId) -> Option<WaitingFlush> {
         let flush = self.waiting.remove(&process)?;
         assert!(self.by_deadline.remove(&(flush.due_at, process)), "process {process} is indexed");
+        self.by_connection.remove(&(flush.origin.connection, process));
         Some(flush)
     }
 

@@ -77,6 +77,14 @@ fn flushes_start_in_deadline_order_and_a_repeated_request_keeps_its_position() {
 }
 
 #[test]
+fn flush_whose_connection_has_closed_is_not_admitted() {
+    let mut fixture = Fixture::new(1, u64::MAX);
+    (0..3).for_each(|number| fixture.send_request(number, 40 * MIB, None, 0));
+    fixture.admission.handle_disconnect(ConnectionId(1));
+    assert_eq!(fixture.take_replies(), (vec![0, 2], vec![]));
+}
+
+#[test]
 fn new_leader_continues_started_flushes_even_without_free_space() {
     let mut fixture = Fixture::new(1, 0);
     fixture.send_request(0, 400 * MIB, Some(0), 0);
