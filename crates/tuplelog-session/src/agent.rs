@@ -40,6 +40,11 @@ pub enum AgentEvent {
     Held { id: CheckpointId, cpu_time: Duration },
     /// The holder of this checkpoint no longer has it.
     CopyLost(CheckpointId),
+    /// The machine is short of memory. Until `ResumeSharing` or `Disconnected`, checkpoints are
+    /// scheduled, flushed and freed as without an agent (R29).
+    StopSharing,
+    /// It has enough memory again.
+    ResumeSharing,
     /// The relayed `finish` has committed.
     Finished,
     /// The agent is not running, and has lost its copies. This may also come without a request.

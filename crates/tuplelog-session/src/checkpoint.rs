@@ -61,7 +61,7 @@ pub(crate) struct Checkpointer {
     flusher: Flusher,
     /// `None` until the process is live.
     recovery_monitor: Option<RecoveryMonitor>,
-    /// `None` without an agent.
+    /// `None` without an agent, or while its machine is short of memory.
     sharing: Option<PeerReplication>,
     /// A peer checkpoint of an earlier incarnation, until the frontier call has been checked.
     restored: Option<(CheckpointCopy, Usage)>,
@@ -303,11 +303,28 @@ impl Checkpointer {
         flush_time.into_iter().chain(sharing.poll_timeout()).min()
     }
 
+    pub fn is_sharing(&self) -> bool {
+        self.sharing.is_some()
+    }
+
     pub fn is_awaiting_agent(&self) -> bool {
         self.sharing.as_ref().is_some_and(PeerReplication::is_awaiting_answer)
     }
 
     pub fn handle_agent_event(&mut self, context: &Context, event: AgentEvent) {
+        match (&event, &self.sharing) {
+            (AgentEvent::StopSharing, Some(_)) => {
+                (self.sharing, self.requested_counter) = (None, self.last_counter);
+                self.newest.take_if(|_| self.last_counter == self.committed_counter);
+                self.schedule.set_period(context, None);
+            }
+            (AgentEvent::ResumeSharing | AgentEvent::Disconnected, None) => {
+                let config = context.options.peer_checkpoints;
+                self.sharing = config.map(|_| PeerReplication::default());
+                self.schedule.set_period(context, config);
+            }
+            _ => {}
+        }
         if let (Some(monitor), AgentEvent::Held { id, .. }) = (&mut self.recovery_monitor, &event) {
             monitor.record_replication(context.now, *id);
         }

@@ -121,7 +121,7 @@ impl PeerReplication {
                     ..Self::default()
                 };
             }
-            AgentEvent::CopyLost(_) | AgentEvent::Restored(_) | AgentEvent::Finished => {}
+            _ => {}
         }
         None
     }

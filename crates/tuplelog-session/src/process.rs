@@ -204,6 +204,10 @@ impl Process {
         }
     }
 
+    pub fn is_sharing_checkpoints(&self) -> bool {
+        self.checkpointer.is_sharing()
+    }
+
     pub fn is_awaiting_agent(&self) -> bool {
         self.checkpointer.is_awaiting_agent()
     }

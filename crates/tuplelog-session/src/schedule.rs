@@ -10,6 +10,7 @@ use tuplelog_protocol::peer::{CopyHeader, LogSize};
 use tuplelog_protocol::recovery_time::{RECOVERY_DEADLINE, RecoveryEstimate};
 use tuplelog_protocol::space::SpaceLimits;
 
+use crate::agent::PeerCheckpointConfig;
 use crate::context::Context;
 use crate::fetch_rate::FetchRate;
 use crate::peer_replication::TransferCost;
@@ -213,6 +214,13 @@ impl CheckpointSchedule {
         self.committed_at = context.now;
         self.flush_time = flush_time;
         self.due_fraction = draw_due_fraction(&mut context.random);
+        self.update_period();
+    }
+
+    /// Starts a new period with `config`, or continues without one, as if there were no agent.
+    pub fn set_period(&mut self, context: &Context, config: Option<PeerCheckpointConfig>) {
+        self.period =
+            config.map(|config| CheckpointPeriod::new(config, context.created_at, context.now));
         self.update_period();
     }
 

@@ -100,6 +100,11 @@ impl Session {
         result.inspect_err(|error| self.fail(error.clone()))
     }
 
+    /// Returns whether checkpoints currently go to the agent.
+    pub fn is_sharing_checkpoints(&self) -> bool {
+        self.process.as_ref().is_some_and(Process::is_sharing_checkpoints)
+    }
+
     /// Drops the data of the newest checkpoint if nothing needs it on this machine, so that the next
     /// can be written into its buffer (R27). A checkpoint is then due until that one has started.
     pub fn release_checkpoint(&mut self, now: Instant) {

@@ -31,6 +31,9 @@ pub(crate) struct AgentLink {
     requests: UnboundedSender<AgentRequest>,
     events: UnboundedReceiver<Delivery>,
     task: JoinHandle<()>,
+    pool: CheckpointPool,
+    /// Whether `pool` is enabled.
+    is_sharing: bool,
 }
 
 impl AgentLink {
@@ -38,17 +41,18 @@ impl AgentLink {
     pub fn start(socket_path: PathBuf, pool: CheckpointPool) -> Self {
         let (requests, mut request_receiver) = unbounded_channel();
         let (sender, events) = unbounded_channel();
+        let task_pool = pool.clone();
         let task = tokio::spawn(async move {
             while let Some(first) = request_receiver.recv().await {
                 let result =
-                    run_connection(&socket_path, &pool, first, &mut request_receiver, &sender);
+                    run_connection(&socket_path, &task_pool, first, &mut request_receiver, &sender);
                 if let Err(cause) = result.await {
                     tracing::debug!(%cause, "the connection to the agent failed");
                 }
                 let _ = sender.send((AgentEvent::Disconnected, None));
             }
         });
-        Self { requests, events, task }
+        Self { requests, events, task, pool, is_sharing: false }
     }
 
     /// Gives the session the events that have arrived. A later one wakes `driver`.
@@ -63,7 +67,11 @@ impl AgentLink {
         }
     }
 
-    pub fn send_requests(&self, session: &mut Session) {
+    pub fn send_requests(&mut self, session: &mut Session) {
+        if self.is_sharing != session.is_sharing_checkpoints() {
+            self.is_sharing = !self.is_sharing;
+            self.pool.set_enabled(self.is_sharing);
+        }
         while let Some(request) = session.poll_agent_request() {
             let _ = self.requests.send(request);
         }
@@ -168,6 +176,8 @@ impl AgentConnection<'_> {
             }
             AgentMessage::Released(id) => AgentEvent::Released(id),
             AgentMessage::CopyLost(id) => AgentEvent::CopyLost(id),
+            AgentMessage::StopSharing => AgentEvent::StopSharing,
+            AgentMessage::ResumeSharing => AgentEvent::ResumeSharing,
             AgentMessage::Finished => AgentEvent::Finished,
             AgentMessage::Restored(None) => AgentEvent::Restored(None),
             AgentMessage::Restored(Some(header)) => {

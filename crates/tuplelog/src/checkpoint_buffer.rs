@@ -10,8 +10,7 @@ use tuplelog_transport::{BufferPool, SharedBuffer, SharedBytes};
 use crate::fork::{ProcessLocal, defer_fork};
 use crate::{ArgumentError, Result};
 
-/// Contents up to this length stay on the heap, so that a handle without an agent and with small
-/// checkpoints needs no descriptor.
+/// Contents up to this length stay on the heap, so that a short header does not choose the buffer.
 const MAX_HEAP_BYTES: usize = 64 << 10;
 
 /// The pool of the buffers that were created without a handle. It is locked only while forks are
@@ -19,8 +18,10 @@ const MAX_HEAP_BYTES: usize = 64 << 10;
 static DEFAULT_POOL: Mutex<Option<ProcessLocal<CheckpointPool>>> = Mutex::new(None);
 
 /// The buffers of one handle: one, and another while a transfer or a flush reads the first (R27).
+///
+/// It is disabled unless checkpoints are shared with an agent. Each is then freed after its flush.
 #[derive(Clone, Default)]
-pub(crate) struct CheckpointPool(Arc<Mutex<BufferPool>>);
+pub(crate) struct CheckpointPool(Arc<Mutex<Option<BufferPool>>>);
 
 impl CheckpointPool {
     fn get_default() -> Self {
@@ -31,16 +32,23 @@ impl CheckpointPool {
         pool.get().expect("forks are deferred").clone()
     }
 
-    fn lock_buffers(&self) -> MutexGuard<'_, BufferPool> {
+    fn lock_buffers(&self) -> MutexGuard<'_, Option<BufferPool>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Enables or disables this pool and the default one.
+    pub fn set_enabled(&self, is_enabled: bool) {
+        for pool in [self, &Self::get_default()] {
+            let mut buffers = pool.lock_buffers();
+            *buffers = is_enabled.then(|| buffers.take().unwrap_or_default());
+        }
     }
 
     /// Returns a buffer that starts with `data`, and frees the other spare ones.
     fn create_buffer(&self, data: &[u8], expected_length: usize) -> io::Result<SharedBuffer> {
-        let mut buffers = self.lock_buffers();
-        let (mut buffer, spares) =
-            (buffers.take_buffer(expected_length)?, buffers.remove_spares(0));
-        drop(buffers);
+        let (mut buffer, spares) = self.update_buffers(|buffers| {
+            io::Result::Ok((buffers.take_buffer(expected_length)?, buffers.remove_spares(0)))
+        })?;
         if spares.sum_capacity() > 0 {
             // Freeing takes longer than the copy. If no thread starts, this one does it.
             let _ = thread::Builder::new().spawn(|| drop(spares));
@@ -49,14 +57,22 @@ impl CheckpointPool {
         Ok(buffer)
     }
 
+    /// A disabled pool forgets what `update` adds, so that buffer is never reused.
+    fn update_buffers<T>(&self, update: impl FnOnce(&mut BufferPool) -> T) -> T {
+        update(self.lock_buffers().as_mut().unwrap_or(&mut BufferPool::default()))
+    }
+
+    fn freeze_buffer(&self, buffer: SharedBuffer, length: usize) -> SharedBytes {
+        self.update_buffers(|buffers| buffers.freeze_buffer(buffer, length))
+    }
+
     /// Returns `data` in memory that an agent can map. It is copied unless it is there already.
     pub fn share_bytes(&self, data: &[u8]) -> io::Result<SharedBytes> {
         let mut pools = [self.clone(), Self::get_default()].into_iter();
-        if let Some(bytes) = pools.find_map(|pool| pool.lock_buffers().find_bytes(data)) {
-            return Ok(bytes);
+        match pools.find_map(|pool| pool.lock_buffers().as_ref()?.find_bytes(data)) {
+            Some(bytes) => Ok(bytes),
+            None => Ok(self.freeze_buffer(self.create_buffer(data, data.len())?, data.len())),
         }
-        let buffer = self.create_buffer(data, data.len())?;
-        Ok(self.lock_buffers().freeze_buffer(buffer, data.len()))
     }
 }
 
@@ -151,6 +167,7 @@ impl Storage {
     ) -> io::Result<&mut [u8]> {
         if let Self::Heap(bytes) = self
             && (bytes.len()..length).contains(&MAX_HEAP_BYTES)
+            && pool.lock_buffers().is_some()
             && let Ok(buffer) = pool.create_buffer(&bytes[..kept_length], length)
         {
             *self = Self::Shared(buffer);
@@ -185,9 +202,7 @@ impl From<CheckpointBuffer> for Bytes {
         let (pool, storage) = buffer.memory.get_mut().expect("the buffer belongs to this process");
         match mem::replace(storage, Storage::Heap(Vec::new())) {
             Storage::Heap(bytes) => Self::from(bytes).slice(..buffer.length),
-            Storage::Shared(shared) => {
-                pool.lock_buffers().freeze_buffer(shared, buffer.length).into()
-            }
+            Storage::Shared(shared) => pool.freeze_buffer(shared, buffer.length).into(),
         }
     }
 }
@@ -210,6 +225,7 @@ mod tests {
     #[test]
     fn contents_are_shared_without_a_copy_and_their_memory_is_reused() {
         let pool = CheckpointPool::default();
+        pool.set_enabled(true);
         let first = write_checkpoint(&pool, 1);
         assert_eq!(first, vec![1; 10 + MAX_HEAP_BYTES + (1 << 20)]);
         let address = first.as_ptr();

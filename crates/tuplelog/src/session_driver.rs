@@ -60,7 +60,7 @@ impl State {
         }
         let outcome = self.driver.poll(context);
         let session = self.driver.endpoint_mut();
-        if let Some(link) = &self.agent_link {
+        if let Some(link) = &mut self.agent_link {
             link.send_requests(session);
         }
         match outcome {

@@ -219,6 +219,11 @@ impl StoreHost {
                         AgentEvent::Finished
                     }
                     AgentMessage::Held { id, cpu_time } => AgentEvent::Held { id, cpu_time },
+                    AgentMessage::StopSharing => {
+                        environment.increment_count("sharing stopped for lack of memory");
+                        AgentEvent::StopSharing
+                    }
+                    AgentMessage::ResumeSharing => AgentEvent::ResumeSharing,
                     AgentMessage::Released(id) => AgentEvent::Released(id),
                     AgentMessage::CopyLost(id) => {
                         environment.increment_count("lost peer checkpoint noticed");

@@ -30,6 +30,10 @@ impl<D> Entry<D> {
         self.copy.header.label.id
     }
 
+    pub fn is_worker_buffer(&self) -> bool {
+        matches!(self.origin, Origin::Worker(_))
+    }
+
     fn is_charged(&self) -> bool {
         self.origin == Origin::Peer
     }
@@ -122,6 +126,17 @@ impl<D> CopyTable<D> {
         if self.get_entry(process).is_some_and(|entry| entry.get_id() <= id) {
             self.entries.remove(&process);
         }
+    }
+
+    /// Drops the copies of the running workers, and returns the length of each.
+    pub fn remove_worker_buffers(&mut self) -> Vec<(WorkerId, u64)> {
+        let mut removed = Vec::new();
+        self.entries.retain(|_, entry| {
+            let Origin::Worker(worker) = entry.origin else { return true };
+            removed.push((worker, entry.copy.header.length));
+            false
+        });
+        removed
     }
 
     /// Gives the origin `new` to each copy whose origin satisfies `is_replaced`.

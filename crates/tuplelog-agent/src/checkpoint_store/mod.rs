@@ -10,7 +10,7 @@ mod config;
 mod context;
 mod copies;
 mod finishes;
-mod quota;
+mod memory;
 mod replication;
 mod search;
 #[cfg(test)]
@@ -31,8 +31,8 @@ use self::context::Context;
 pub use self::context::{SearchId, StoreAction, StorePurpose, WorkerId};
 use self::copies::{Entry, Origin};
 use self::finishes::FinishRelay;
-pub use self::quota::MemorySample;
-use self::quota::QuotaEstimator;
+use self::memory::MemoryBudget;
+pub use self::memory::MemorySample;
 use self::replication::Replicator;
 use self::search::Search;
 use crate::core::ControlResult;
@@ -41,7 +41,7 @@ use crate::core::ControlResult;
 pub struct CheckpointStore<D> {
     context: Context<D>,
     replicator: Replicator<D>,
-    quota: QuotaEstimator,
+    memory: MemoryBudget,
     searches: BTreeMap<SearchId, Search>,
     last_search: SearchId,
     finishes: FinishRelay,
@@ -59,7 +59,7 @@ impl<D: Clone> CheckpointStore<D> {
         Self {
             context: Context::new(now, config, identity),
             replicator: Replicator::new(),
-            quota: QuotaEstimator::new(now),
+            memory: MemoryBudget::new(now),
             searches: BTreeMap::new(),
             last_search: SearchId(0),
             finishes: FinishRelay::default(),
@@ -80,7 +80,7 @@ impl<D: Clone> CheckpointStore<D> {
     ) {
         let context = &mut self.context;
         let entry = Entry { copy: copy.clone(), origin: Origin::Worker(worker), stored_at: now };
-        if context.copies.insert_entry(entry) {
+        if !self.memory.is_stopped(worker) && context.copies.insert_entry(entry) {
             context.notify_worker(worker, AgentMessage::Saved);
             self.replicator.enqueue_copy(context, worker, copy, now + deadline);
         } else {
@@ -96,6 +96,7 @@ impl<D: Clone> CheckpointStore<D> {
 
     /// Learns that the connection of `worker` has ended.
     pub fn handle_disconnect(&mut self, now: Instant, worker: WorkerId) {
+        self.memory.remove_worker(worker);
         let ended = Origin::EndedWorker(now + self.context.config.restart_timeout);
         self.context.copies.replace_origins(|origin| origin == Origin::Worker(worker), ended);
     }
@@ -138,13 +139,9 @@ impl<D: Clone> CheckpointStore<D> {
 
     /// Sets the quota from `sample`, and drops the copies that exceed it (R29).
     pub fn handle_memory_sample(&mut self, now: Instant, sample: MemorySample) {
-        let Context { config, copies, .. } = &mut self.context;
-        let is_local = |entry: &Entry<D>| matches!(entry.origin, Origin::Worker(_));
-        let local_bytes = copies.iterate_lengths(is_local).sum();
-        copies.quota_bytes = self.quota.update_quota(now, config, sample, local_bytes);
-        let has_expired = |origin| matches!(origin, Origin::EndedWorker(time) if time <= now);
-        copies.replace_origins(has_expired, Origin::Peer);
-        copies.evict_copies(copies.quota_bytes, |_| true);
+        self.context.now = now;
+        self.memory.handle_sample(&mut self.context, sample);
+        self.replicator.release_dropped_copies(&mut self.context);
     }
 
     /// Returns how many bytes of spare buffers to keep for the next receptions.
@@ -300,7 +297,10 @@ impl<D: Clone> CheckpointStore<D> {
             local_processes: context.copies.list_local_processes(),
             holders: self.replicator.list_holders(),
             failed_holders: self.replicator.list_failed_holders(),
-            problem: self.problem.as_ref().map(|(problem, _)| problem.clone()),
+            problem: self
+                .memory
+                .describe_shortage()
+                .or_else(|| Some(self.problem.as_ref()?.0.clone())),
             push_failure: self.replicator.last_failure.clone(),
         };
         context.send_control(StorePurpose::Report, ControlRequest::ReportCopies(report));

@@ -91,11 +91,16 @@ impl<D: Clone> Replicator<D> {
                 context.notify_worker(worker, AgentMessage::CopyLost(id));
             }
         }
-        let obsolete = self.waiting.extract_if(.., |process, loan| {
+        self.holders = processes.into_iter().map(|(id, plan)| (id, plan.holders)).collect();
+        self.release_dropped_copies(context);
+    }
+
+    /// Sends none of the waiting checkpoints that the store has dropped.
+    pub fn release_dropped_copies(&mut self, context: &mut Context<D>) {
+        let dropped = self.waiting.extract_if(.., |process, loan| {
             !context.copies.contains_copy(*process, loan.copy.header.label.id)
         });
-        obsolete.collect::<Vec<_>>().into_iter().for_each(|(_, loan)| loan.release(context));
-        self.holders = processes.into_iter().map(|(id, plan)| (id, plan.holders)).collect();
+        dropped.collect::<Vec<_>>().into_iter().for_each(|(_, loan)| loan.release(context));
     }
 
     pub fn list_holders(&self) -> Vec<(ProcessId, Vec<AgentId>)> {

@@ -168,12 +168,12 @@ fn r29_oldest_copies_are_dropped_when_workers_need_the_memory() {
     };
     save_checkpoint(&mut store, 1);
     for process in [4, 2, 3] {
-        sample_memory(&mut store, 1, 500, 0);
+        sample_memory(&mut store, 1, 600, 0);
         assert!(receive_copy(&mut store, process, 1));
     }
-    assert!(!receive_copy(&mut store, 5, 1), "a tenth and a second buffer of the worker stay free");
+    assert!(!receive_copy(&mut store, 5, 1), "a tenth and two buffers for the worker stay free");
 
-    sample_memory(&mut store, 1, 150, 300);
+    sample_memory(&mut store, 1, 250, 300);
 
     assert_eq!((list_processes(&store), store.get_spare_bytes()), (vec![1, 2, 3], 50));
     sample_memory(&mut store, 30, 800, 200);
@@ -186,6 +186,27 @@ fn r29_oldest_copies_are_dropped_when_workers_need_the_memory() {
     assert_eq!(list_processes(&store), [1], "the successor of the worker needs its copy");
     sample_memory(&mut store, 60, 0, 0);
     assert_eq!(list_processes(&store), [0; 0]);
+}
+
+#[test]
+fn r29_workers_stop_sharing_while_their_further_buffers_would_not_fit() {
+    let mut store = create_store();
+    let sample_memory = |store: &mut Store, available_bytes| {
+        let sample = MemorySample { total_bytes: 0, available_bytes, cache_bytes: 0 };
+        store.handle_memory_sample(store.context.now + Duration::from_secs(30), sample);
+        take_messages(store)
+    };
+    (1..=2).for_each(|counter| save_checkpoint(&mut store, counter));
+    assert_eq!(sample_memory(&mut store, 200), [AgentMessage::Saved; 2]);
+
+    let messages = sample_memory(&mut store, 199);
+
+    assert_eq!(messages, [AgentMessage::StopSharing, AgentMessage::Released(build_id(2))]);
+    assert!(store.list_headers().is_empty() && store.memory.describe_shortage().is_some());
+    for available_bytes in [399, 399, 400] {
+        assert_eq!(sample_memory(&mut store, available_bytes), []);
+    }
+    assert_eq!(sample_memory(&mut store, 400), [AgentMessage::ResumeSharing]);
 }
 
 #[test]

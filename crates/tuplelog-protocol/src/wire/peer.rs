@@ -137,6 +137,11 @@ pub enum AgentMessage {
     Released(CheckpointId),
     /// Not a reply: the holder of this checkpoint no longer has it.
     CopyLost(CheckpointId),
+    /// Not a reply: the machine is short of memory, so the worker must keep no checkpoint longer than
+    /// its flush takes (R29).
+    StopSharing,
+    /// Not a reply: that has ended.
+    ResumeSharing,
 }
 
 /// From an agent to a holder. Each has one [`HolderResponse`], in order.

@@ -222,3 +222,21 @@ fn r27_buffer_is_not_overwritten_during_its_flush() {
     commit_flush(&mut script);
     assert!(try_overwrite(&mut script, &buffer));
 }
+
+#[test]
+fn r29_machine_that_is_short_of_memory_keeps_a_checkpoint_only_until_its_flush() {
+    let mut script = open_with_agent();
+    let (_, buffer) = lend_checkpoint(&mut script);
+
+    script.session.handle_agent_event(script.now, AgentEvent::StopSharing);
+
+    commit_flush(&mut script);
+    assert!(buffer.is_unique());
+    script.advance_time(Duration::from_secs(3));
+    assert!(!script.session.is_checkpoint_due(script.now), "workers no longer pause together");
+    start_checkpoint(&mut script);
+    assert_eq!(script.session.poll_agent_request(), None);
+    commit_flush(&mut script);
+    script.session.handle_agent_event(script.now, AgentEvent::ResumeSharing);
+    assert_eq!(start_checkpoint(&mut script), accept_save(&mut script));
+}

@@ -33,9 +33,9 @@ use crate::core::ControlResult;
 use crate::error::AgentError;
 
 /// The data of one `Write` or `Read`.
-const PIECE_BYTES: usize = 128 << 10;
+const PIECE_BYTES: usize = 256 << 10;
 /// The unanswered pieces of one transfer.
-const WINDOW_PIECE_COUNT: usize = 16;
+const WINDOW_PIECE_COUNT: usize = 8;
 /// A transfer fails after this long without a message.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 
