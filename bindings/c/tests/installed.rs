@@ -282,13 +282,19 @@ fn fortran_array_keeps_its_elements_and_bounds_or_is_refused() {
 
 #[test]
 #[ignore = "run it with `cargo xtask bindings`"]
-fn suspend_commits_its_variables_and_exits_without_finishing() {
-    for language in ["c", "fortran"] {
-        let cluster = TestCluster::start();
-        Program::start(cluster.create_group_command(language, "rust").arg("suspend"))
-            .expect_success();
-        let variables = cluster.open_process().restore_variables().unwrap().unwrap();
+fn suspend_commits_variables_bytes_or_a_file_and_exits_without_finishing() {
+    let cluster = TestCluster::start();
+    for language in ["c", "fortran", "python"] {
+        let run_case = |case| {
+            let mut command = cluster.create_group_command(language, "rust");
+            Program::start(command.arg(case).current_dir(&*BUILD_DIRECTORY)).expect_success();
+            cluster.open_process()
+        };
+        let variables = run_case("suspend").restore_variables().unwrap().unwrap();
         assert_eq!(variables.get_bool("is_requested"), Ok(false));
+        assert_eq!(run_case("suspend-bytes").restored_checkpoint(), Some(&b"bytes"[..]));
+        fs::write(BUILD_DIRECTORY.join("suspended"), language).unwrap();
+        assert_eq!(run_case("suspend-file").restored_checkpoint(), Some(language.as_bytes()));
     }
 }
 

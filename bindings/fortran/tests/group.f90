@@ -1,6 +1,6 @@
 ! Runs the case that its argument names, as group.c does. In collectives it is rank 1.
 program group_member
-  use, intrinsic :: iso_fortran_env, only: real32, real64
+  use, intrinsic :: iso_fortran_env, only: int8, real32, real64
   use tuplelog
   implicit none
   real(real32), parameter :: expected_grid(2, 3) = reshape([1, 4, 2, 5, 3, 6], [2, 3])
@@ -20,6 +20,12 @@ program group_member
     call tuplelog_is_suspend_requested(process, is_requested)
     call tuplelog_add_variable(process, "is_requested", is_requested)
     call tuplelog_suspend_variables(process)
+    error stop "suspend returned"
+  case ("suspend-bytes")
+    call tuplelog_suspend(process, transfer("bytes", [0_int8]))
+    error stop "suspend returned"
+  case ("suspend-file")
+    call tuplelog_suspend_file(process, "suspended")
     error stop "suspend returned"
   case default
     call tuplelog_restore_file(process, tuplelog_restart_path(process), is_restored)

@@ -149,6 +149,16 @@ def test_overflow_outside_a_job_is_attempted_again_by_the_next_open(open_process
         run_group(open_process, 18, program)
 
 
+def test_corrected_receiver_gets_the_message_of_a_completed_call(
+    process: Process, open_process: Opener
+) -> None:
+    process.broadcast("value", 0, Group("test", 0, 2))
+    with pytest.raises(tuplelog.CollectiveError, match="cannot be aborted"):
+        open_process("receiver").scatter(None, 0, Group("test", 1, 3))
+    with open_process("receiver") as receiver:
+        assert receiver.broadcast(None, 0, Group("test", 1, 2)) == "value"
+
+
 def test_operands_of_different_types_and_orders_are_combined(open_process: Opener) -> None:
     def reduce_operands(process: Process, group: Group) -> None:
         cells = [0.25, 0.5][: group.rank]

@@ -100,6 +100,10 @@ int main(int argument_count, char **arguments) {
     EXPECT_OK(tuplelog_is_suspend_requested(process, &is_requested));
     EXPECT_OK(tuplelog_add_variable(process, "is_requested", tuplelog_bool(is_requested)));
     return 100 + tuplelog_suspend_variables(process);
+  } else if (strcmp(arguments[1], "suspend-bytes") == 0) {
+    return 100 + tuplelog_suspend(process, "bytes", 5);
+  } else if (strcmp(arguments[1], "suspend-file") == 0) {
+    return 100 + tuplelog_suspend_file(process, "suspended");
   } else {
     const char *path;
     EXPECT_OK(tuplelog_restart_path(process, &path));

@@ -27,6 +27,12 @@ elif sys.argv[1] == "variables":
     assert variables is not None
     assert variables["grid"].tolist() == GRID
     process.checkpoint({**variables, "step": numpy.int32(variables["step"] + 1)}, wait=True)
+elif sys.argv[1] == "suspend":
+    process.suspend({"is_requested": process.is_suspend_requested()})
+elif sys.argv[1] == "suspend-bytes":
+    process.suspend(bytearray(b"bytes"))
+elif sys.argv[1] == "suspend-file":
+    process.suspend_file("suspended")
 else:
     assert process.restore_file("restored")
     process.checkpoint_file("written", wait=True)

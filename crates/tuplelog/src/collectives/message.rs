@@ -6,7 +6,7 @@
 
 use tuplelog_session::Call;
 
-use super::{Group, MEMBERS_PER_LEADER, NO_VALUE, Outcome, Scope};
+use super::{Group, MAX_LEADER_COUNT, MEMBERS_PER_LEADER, NO_VALUE, Outcome, Scope};
 use crate::{ANY, ArgumentError, FieldType, Pattern, Template, Tuple, Value, template, tuple};
 
 const TAG: &str = "tuplelog.collective";
@@ -120,10 +120,10 @@ impl Envelope {
                     self.group.rank(),
                     self.signature,
                 );
-                let pattern = parse_combining_pattern(signature);
+                let pattern = self.parse_pattern(signature);
                 let is_aligned = *kind != Value::Int(FAILURE_KIND)
                     && pattern.is_some()
-                    && pattern == parse_combining_pattern(&self.signature);
+                    && pattern == self.parse_pattern(&self.signature);
                 if is_aligned { Failure::Aborted(cause) } else { Failure::Misaligned(cause) }
             }
             [_, Value::Int(VALUE_KIND), value, ..] => return Body::Value(value.clone()),
@@ -148,12 +148,14 @@ impl Envelope {
             Scope::Space | Scope::Version1 => format!("{name}/{block}"),
         }
     }
-}
 
-/// Returns the size and the version in `signature`, if it is that of a combining collective.
-fn parse_combining_pattern(signature: &str) -> Option<&str> {
-    let is_combining = COMBINING_CALLS.iter().any(|call| signature.starts_with(call));
-    Some(signature.rsplit_once(')').filter(|_| is_combining)?.1)
+    /// Returns the size and the version in `signature`, if its first round is that of a combining
+    /// collective. In a small group, where all members send to each other, that includes `alltoall`.
+    fn parse_pattern<'a>(&self, signature: &'a str) -> Option<&'a str> {
+        let is_combining = COMBINING_CALLS.iter().any(|call| signature.starts_with(call))
+            || (signature.starts_with("alltoall(") && self.group.size() <= MAX_LEADER_COUNT);
+        Some(signature.rsplit_once(')').filter(|_| is_combining)?.1)
+    }
 }
 
 /// Refuses a take that could remove a message without naming its tag.

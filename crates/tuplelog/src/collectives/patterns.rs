@@ -190,10 +190,15 @@ impl<S: TupleSpace> Collective<'_, S> {
         let cause = match outcome {
             Ok(value) => return Ok(value),
             Err(Failure::Aborted(cause)) if self.envelope.scope != Scope::Version1 => {
+                let cause = format!("{cause}; it was aborted, so correct the program and resume");
                 self.space.abort_attempt(group, &cause).await?;
                 cause
             }
-            Err(Failure::Aborted(cause) | Failure::Misaligned(cause)) => cause,
+            Err(Failure::Aborted(cause) | Failure::Misaligned(cause)) => format!(
+                "{cause}; it cannot be aborted, because a member may have completed its call or \
+                 may still be in it; a corrected program resumes only if every member sends and \
+                 takes the same messages as before, and otherwise needs a new job"
+            ),
         };
         let error = Error::Collective { group: group.to_owned(), cause };
         self.space.fail_handle(error.clone());

@@ -253,12 +253,28 @@ fn mismatch_aborts_on_every_member_and_leaves_the_queues_aligned() {
 }
 
 #[test]
-fn message_of_another_pattern_forbids_a_second_attempt() {
+fn alltoall_of_a_small_group_is_aborted_like_a_combining_collective() {
+    for size in [2, 16] {
+        let store = run_group(size, async move |process, rank| {
+            if rank % 2 == 0 {
+                process.join_group().alltoall(vec![1.into(); size as usize]).await.unwrap_err();
+            } else {
+                let array = Array::from_elements(&[5000], &[1.0; 5000]).unwrap();
+                process.join_group().allreduce(array.into(), Reduction::Sum).await.unwrap_err();
+            }
+        });
+        assert_eq!(store.abort_count, size);
+    }
+}
+
+#[test]
+fn call_that_another_member_has_completed_is_not_aborted() {
     let store = run_group(2, async |process, rank| {
         if rank == 0 {
-            process.join_group().alltoall(vec![1.into(); 2]).await.unwrap_err();
+            process.join_group().broadcast(Some(1.into()), 0).await.unwrap();
         } else {
-            process.join_group().allreduce(1.into(), Reduction::Sum).await.unwrap_err();
+            let error = process.join_group().scatter(Vec::new(), 0).await.unwrap_err();
+            assert!(error.to_string().contains("cannot be aborted"), "{error}");
         }
     });
     assert_eq!(store.abort_count, 0);
