@@ -1,6 +1,7 @@
 //! [`IdMap`], which holds the millions of tuples and payload locations of a replica.
 
 mod changes;
+mod directory;
 
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
@@ -11,6 +12,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use self::changes::{DecodedIdMapChanges, IdMapChanges};
+use self::directory::Directory;
 use crate::encoding::{deserialize_entries, serialize_entries};
 
 /// One less than a power of two, so that the slots and the two counts of their `Arc` fit a size class
@@ -71,8 +73,7 @@ impl<V: Clone> Page<V> {
     }
 
     fn find_slot(&self, offset: u64) -> Option<usize> {
-        let bit = 1 << offset;
-        (self.slot_mask & bit != 0).then(|| (self.slot_mask & (bit - 1)).count_ones() as usize)
+        find_rank(self.slot_mask, offset)
     }
 
     /// Returns the slot of `offset` if it has a value. Only then is a shared page copied.
@@ -98,12 +99,7 @@ impl<V: Clone> Page<V> {
 
     /// Moves the values to new slots. `slot_mask` must include all of them.
     fn reallocate(&mut self, slot_mask: u64) {
-        let mut remaining_mask = slot_mask;
-        let slots = (0..slot_mask.count_ones()).map(|_| {
-            let offset = remaining_mask.trailing_zeros();
-            remaining_mask &= remaining_mask - 1;
-            self.slots[self.find_slot(offset.into())?].clone()
-        });
+        let slots = iterate_bits(slot_mask).map(|offset| self.get(offset).cloned());
         (self.slots, self.slot_mask) = (slots.collect(), slot_mask);
     }
 
@@ -117,13 +113,13 @@ impl<V: Clone> Page<V> {
 /// An ordered map from ids that are allocated in increasing order.
 ///
 /// It stores no keys and does not search within a page, so a lookup touches one value. A clone costs
-/// one reference count for each 63 ids, and shares each page until one of the maps writes to it.
+/// one reference count for each 4,032 ids, and shares each page until one of the maps writes to it.
 ///
 /// It records which ids change, so that a snapshot can consist of those alone.
 #[derive(Clone, Debug)]
 pub struct IdMap<K, V> {
     /// Keyed by `id / PAGE_LENGTH`. No page is empty.
-    pages: BTreeMap<u64, Page<V>>,
+    pages: Directory<Page<V>>,
     changed_pages: ChangedPages,
     length: usize,
     key_type: PhantomData<K>,
@@ -132,12 +128,27 @@ pub struct IdMap<K, V> {
 impl<K, V> Default for IdMap<K, V> {
     fn default() -> Self {
         Self {
-            pages: BTreeMap::new(),
+            pages: Directory::default(),
             changed_pages: BTreeMap::new(),
             length: 0,
             key_type: PhantomData,
         }
     }
+}
+
+/// Returns the number of ones below `position` in `mask`, if that has a one at `position`.
+fn find_rank(mask: u64, position: u64) -> Option<usize> {
+    let bit = 1 << position;
+    (mask & bit != 0).then(|| (mask & (bit - 1)).count_ones() as usize)
+}
+
+/// Iterates over the positions of the ones in `mask`, from the lowest.
+fn iterate_bits(mut mask: u64) -> impl Iterator<Item = u64> {
+    (0..mask.count_ones()).map(move |_| {
+        let position = mask.trailing_zeros();
+        mask &= mask - 1;
+        position.into()
+    })
 }
 
 fn split_id(id: impl Into<u64>) -> (u64, u64) {
@@ -158,7 +169,7 @@ impl<K: From<u64> + Into<u64>, V: Clone> IdMap<K, V> {
 
     /// Estimates the memory of the map in constant time, with a quarter more for empty slots.
     pub fn estimate_memory_bytes(&self) -> u64 {
-        let page_overhead_bytes = 2 * size_of::<(u64, Page<V>)>();
+        let page_overhead_bytes = 2 * size_of::<Page<V>>();
         (self.length * size_of::<Option<V>>() * 5 / 4 + self.pages.len() * page_overhead_bytes)
             as u64
     }
@@ -166,7 +177,7 @@ impl<K: From<u64> + Into<u64>, V: Clone> IdMap<K, V> {
     /// Returns the value of `id`.
     pub fn get(&self, id: K) -> Option<&V> {
         let (page_number, offset) = split_id(id);
-        self.pages.get(&page_number)?.get(offset)
+        self.pages.get(page_number)?.get(offset)
     }
 
     /// Iterates over the entries of `ids`. It searches the directory once for each run of ids that
@@ -176,7 +187,7 @@ impl<K: From<u64> + Into<u64>, V: Clone> IdMap<K, V> {
         ids.map(K::into).filter_map(move |id: u64| {
             let (page_number, offset) = split_id(id);
             if last_page.is_none_or(|(number, _)| number != page_number) {
-                last_page = Some((page_number, self.pages.get(&page_number)?));
+                last_page = Some((page_number, self.pages.get(page_number)?));
             }
             Some((K::from(id), last_page?.1.get(offset)?))
         })
@@ -190,7 +201,7 @@ impl<K: From<u64> + Into<u64>, V: Clone> IdMap<K, V> {
     {
         for run in ids.chunk_by(|&left, &right| split_id(left).0 == split_id(right).0) {
             let page_number = split_id(run[0]).0;
-            let Some(page) = self.pages.get_mut(&page_number) else { continue };
+            let Some(page) = self.pages.get_mut(page_number) else { continue };
             for &id in run {
                 let offset = split_id(id).1;
                 if let Some(Some(value)) =
@@ -205,20 +216,21 @@ impl<K: From<u64> + Into<u64>, V: Clone> IdMap<K, V> {
     /// Returns the value of `id`.
     pub fn get_mut(&mut self, id: K) -> Option<&mut V> {
         let (page_number, offset) = split_id(id);
-        let page = self.pages.get_mut(&page_number)?;
+        let page = self.pages.get_mut(page_number)?;
         page.get_occupied_slot(page_number, offset, &mut self.changed_pages)?.as_mut()
     }
 
     /// Sets the value of `id`, and returns its previous one.
     pub fn insert(&mut self, id: K, value: V) -> Option<V> {
         let (page_number, offset) = split_id(id);
-        let page = match self.pages.last_entry() {
-            Some(last) if *last.key() == page_number => last.into_mut(),
-            last => {
-                if let Some(last) = last.filter(|last| *last.key() < page_number) {
-                    last.into_mut().compact_if_sparse();
+        let page = match self.pages.get_mut(page_number) {
+            Some(page) => page,
+            None => {
+                let last_number = self.pages.get_last_number().filter(|last| *last < page_number);
+                if let Some(last_page) = last_number.and_then(|last| self.pages.get_mut(last)) {
+                    last_page.compact_if_sparse();
                 }
-                self.pages.entry(page_number).or_insert_with(Page::new)
+                self.pages.insert(page_number, Page::new())
             }
         };
         page.record_change(page_number, offset, &mut self.changed_pages);
@@ -235,13 +247,13 @@ impl<K: From<u64> + Into<u64>, V: Clone> IdMap<K, V> {
     /// Removes the value of `id`, and returns it.
     pub fn remove(&mut self, id: K) -> Option<V> {
         let (page_number, offset) = split_id(id);
-        let is_last_page = *self.pages.last_key_value()?.0 == page_number;
-        let page = self.pages.get_mut(&page_number)?;
+        let is_last_page = self.pages.get_last_number()? == page_number;
+        let page = self.pages.get_mut(page_number)?;
         let value = page.get_occupied_slot(page_number, offset, &mut self.changed_pages)?.take();
         page.value_count -= 1;
         self.length -= 1;
         if page.value_count == 0 {
-            self.pages.remove(&page_number);
+            self.pages.remove(page_number);
             if self.changed_pages[&page_number] == 0 {
                 self.changed_pages.remove(&page_number);
             }
@@ -259,7 +271,7 @@ impl<K: From<u64> + Into<u64>, V: Clone> IdMap<K, V> {
     /// Iterates over the entries whose id is at least `start`, in order of id.
     pub fn iter_from(&self, start: K) -> impl Iterator<Item = (K, &V)> {
         let start = start.into();
-        (self.pages.range(start / PAGE_LENGTH..))
+        (self.pages.iter_from(start / PAGE_LENGTH))
             .flat_map(|(number, page)| {
                 page.iter().map(move |(offset, value)| (number * PAGE_LENGTH + offset, value))
             })
@@ -269,7 +281,7 @@ impl<K: From<u64> + Into<u64>, V: Clone> IdMap<K, V> {
 
     /// Returns the lowest and the highest id, rounded outward to the bounds of their pages.
     pub fn get_id_bounds(&self) -> Option<(K, K)> {
-        let (first, last) = (self.pages.first_key_value()?.0, self.pages.last_key_value()?.0);
+        let (first, last) = (self.pages.get_first_number()?, self.pages.get_last_number()?);
         let last_id = (last * PAGE_LENGTH).saturating_add(PAGE_LENGTH - 1);
         Some((K::from(first * PAGE_LENGTH), K::from(last_id)))
     }
@@ -307,7 +319,9 @@ where
         }
         last_id.into_iter().for_each(|id| finish_page(id, &mut slot_mask, &mut values));
         let length = pages.iter().map(|(_, page)| page.value_count).sum();
-        Ok(Self { pages: pages.into_iter().collect(), length, ..Self::default() })
+        let mut map = Self { length, ..Self::default() };
+        pages.into_iter().for_each(|(number, page)| _ = map.pages.insert(number, page));
+        Ok(map)
     }
 }
 
@@ -319,7 +333,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn map_and_its_clones_behave_like_btree_maps(seed: u64, first_id in prop_oneof![Just(0), Just(u64::MAX - 400)]) {
+        fn map_and_its_clones_behave_like_btree_maps(seed: u64, first_id in prop_oneof![Just(0), Just(64 * PAGE_LENGTH - 200), Just(u64::MAX - 400)]) {
             let mut random = fastrand::Rng::with_seed(seed);
             let (mut map, mut expected, mut clones) = (IdMap::default(), BTreeMap::new(), Vec::new());
             for step in 0..4000_u32 {
@@ -349,8 +363,9 @@ mod tests {
 
     #[test]
     fn sparse_pages_keep_few_empty_slots() {
-        let count_slots =
-            |map: &IdMap<u64, u64>| map.pages.values().map(|page| page.slots.len()).sum::<usize>();
+        let count_slots = |map: &IdMap<u64, u64>| {
+            map.pages.iter_from(0).map(|(_, page)| page.slots.len()).sum::<usize>()
+        };
         let (mut thinned, mut restored) = (IdMap::default(), IdMap::default());
         for id in 0..64_000 {
             thinned.insert(id, id);

@@ -49,7 +49,7 @@ struct FileContent {
     is_changed: bool,
 }
 
-/// A clone costs one reference count per page, and a copy of the list of each file.
+/// A clone costs one reference count per block of pages, and a copy of the list of each file.
 #[derive(Clone, Default)]
 pub(crate) struct PayloadTable {
     slots: IdMap<PayloadId, Row>,

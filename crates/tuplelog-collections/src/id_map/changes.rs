@@ -4,7 +4,7 @@ use std::marker::PhantomData;
 
 use serde::{Serialize, Serializer};
 
-use super::{IdMap, PAGE_LENGTH, Page};
+use super::{IdMap, PAGE_LENGTH, Page, iterate_bits};
 use crate::encoding::serialize_entries;
 
 /// What has changed in an [`IdMap`]. It shares the changed pages with the map, as a clone does.
@@ -32,7 +32,7 @@ impl<K: From<u64> + Into<u64>, V: Clone> IdMap<K, V> {
     pub fn take_changes(&mut self) -> IdMapChanges<K, V> {
         let changed_pages = std::mem::take(&mut self.changed_pages).into_iter();
         let pages = changed_pages.map(|(page_number, previous_mask)| {
-            let page = self.pages.get_mut(&page_number).map(|page| Page {
+            let page = self.pages.get_mut(page_number).map(|page| Page {
                 changed_mask: std::mem::take(&mut page.changed_mask),
                 ..page.clone()
             });
@@ -57,12 +57,8 @@ impl<K: From<u64>, V: Clone> IdMapChanges<K, V> {
     pub fn iter_removed(&self) -> impl Iterator<Item = K> {
         self.pages.iter().flat_map(|changed| {
             let value_mask = changed.page.as_ref().map_or(0, Page::compute_value_mask);
-            let mut removed_mask = changed.previous_mask & !value_mask;
-            (0..removed_mask.count_ones()).map(move |_| {
-                let offset = removed_mask.trailing_zeros();
-                removed_mask &= removed_mask - 1;
-                K::from(changed.first_id + u64::from(offset))
-            })
+            let offsets = iterate_bits(changed.previous_mask & !value_mask);
+            offsets.map(|offset| K::from(changed.first_id + offset))
         })
     }
 
@@ -111,7 +107,7 @@ mod tests {
             let (mut map, mut captures) = (IdMap::<u64, u32>::default(), Vec::new());
             for _ in 0..30 {
                 for _ in 0..random.usize(..4) {
-                    let (first_id, insert_probability) = (random.u64(..300), random.f64().powi(3));
+                    let (first_id, insert_probability) = (3800 + random.u64(..300), random.f64().powi(3));
                     for id in first_id..first_id + random.u64(..200) {
                         match random.f64() {
                             draw if draw < insert_probability => drop(map.insert(id, random.u32(..))),
