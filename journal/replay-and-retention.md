@@ -30,5 +30,6 @@ program that computes after saving, was void once the frontier was reported. The
 ## Progress without a call
 
 Failures were counted by sequence number alone, so a worker that only computed and saved checkpoints failed "without progress". Counting every commit would be
-wrong too: a restored peer checkpoint is committed again under a new id, and a program may save its unchanged state at each start. A checkpoint is progress
-if its digest is new.
+wrong too: a restored peer checkpoint is committed again under a new id, and a program may save its unchanged state at each start. The first fix counted a commit with a new
+digest. That missed a worker whose large peer checkpoints advance while no flush completes. So the frontier report now names the restored checkpoint, at either level,
+and that is progress if its id is higher and its digest differs.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tuplelog_protocol::control::{
     ControlRequest, ControlResponse, JobRun, Opened, RecoveryProgress,
 };
-use tuplelog_protocol::ids::{CheckpointId, Incarnation, JobId, ShardId};
+use tuplelog_protocol::ids::{CheckpointId, Digest, Incarnation, JobId, ShardId};
 use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_protocol::peer::CheckpointLabel;
 use tuplelog_protocol::value::Value;
@@ -61,7 +61,7 @@ pub(crate) struct Process {
     /// Present in the stage `Promoting`, until the frontier is known.
     promotion: Option<Box<PendingPromotion>>,
     /// The durable checkpoint at the open, or the peer checkpoint that was restored instead.
-    restored_id: Option<CheckpointId>,
+    restored: Option<(CheckpointId, Digest)>,
     /// The label of that peer checkpoint.
     restored_label: Option<CheckpointLabel>,
     has_reported_live: bool,
@@ -90,7 +90,7 @@ impl Process {
             restore: Some(Box::new(restore)),
             opened_event: None,
             promotion: None,
-            restored_id: opened.checkpoint.map(|manifest| manifest.mark.id),
+            restored: opened.checkpoint.map(|manifest| (manifest.mark.id, manifest.digest)),
             restored_label: None,
             has_reported_live: false,
             job_revision: opened.job_revision,
@@ -314,7 +314,7 @@ impl Process {
             Err(context.convert_refusal(Refusal::Finished))
         } else if !context.is_read_only() && current.incarnation > context.incarnation {
             Err(context.convert_refusal(Refusal::Fenced { current: current.incarnation }))
-        } else if context.is_read_only() && durable_id > self.restored_id {
+        } else if context.is_read_only() && durable_id > self.restored.map(|(id, _)| id) {
             Err(Error::LogTrimmed { process: context.get_name() })
         } else {
             Ok(())
@@ -388,7 +388,7 @@ impl Process {
     fn poll_promotion(&mut self, context: &mut Context) -> Result<(), Error> {
         if let Some(log) = self.promotion.as_mut().and_then(|promotion| promotion.poll_log()) {
             self.promotion = None;
-            report_frontier(context, &log);
+            self.report_frontier(context, &log);
             self.executor.extend_replay(context, log);
         }
         let Stage::Promoting(cause) = self.stage else { return Ok(()) };
@@ -420,8 +420,9 @@ impl Process {
         let restored_checkpoint = match source {
             Source::Durable(data) => data,
             Source::Peer(copy) => {
-                let (id, data) = (copy.header.label.id, copy.data.clone());
-                if self.restored_id.replace(id) != Some(id) {
+                let (restored, data) =
+                    ((copy.header.label.id, copy.header.digest), copy.data.clone());
+                if self.restored.replace(restored) != Some(restored) {
                     self.restored_label = Some(copy.header.label);
                     self.checkpointer.record_restored(copy);
                 }
@@ -430,19 +431,20 @@ impl Process {
         };
         let length = restored_checkpoint.as_ref().map_or(0, Bytes::len);
         self.executor.statistics.checkpoint_bytes = length as u64;
-        report_frontier(context, &log);
+        self.report_frontier(context, &log);
         self.executor.start_replay(context, log);
         self.opened_event = Some(Event::Opened { restored_checkpoint });
     }
-}
 
-fn report_frontier(context: &mut Context, log: &GatheredLog) {
-    let progress = RecoveryProgress::Replaying {
-        frontier: log.get_frontier(),
-        replay_bytes: log.measure_match_bytes(),
-        restore_point: log.restore_point.sequence,
-    };
-    report_progress(context, progress, Purpose::FrontierReport);
+    fn report_frontier(&self, context: &mut Context, log: &GatheredLog) {
+        let progress = RecoveryProgress::Replaying {
+            frontier: log.get_frontier(),
+            replay_bytes: log.measure_match_bytes(),
+            restore_point: log.restore_point.sequence,
+            restored: self.restored,
+        };
+        report_progress(context, progress, Purpose::FrontierReport);
+    }
 }
 
 fn is_reporting_frontier(context: &Context) -> bool {

@@ -274,7 +274,7 @@ fn describe_recovery(names: &Names, process: &ProcessSummary) -> Option<Recovery
     let replay = match (process.state, process.replay) {
         (
             ProcessState::Recovering,
-            Some(RecoveryProgress::Replaying { frontier, replay_bytes, restore_point }),
+            Some(RecoveryProgress::Replaying { frontier, replay_bytes, restore_point, .. }),
         ) => Some((frontier.0.saturating_sub(restore_point.0), replay_bytes)),
         (ProcessState::Recovering, _) => None,
         _ if awaits_start && process.incarnation.0 > 0 => None,

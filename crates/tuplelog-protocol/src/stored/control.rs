@@ -6,7 +6,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::format::AddedIn;
-use crate::ids::{AssignmentEpoch, FeedVersion, Incarnation, JobId, ProcessId, Sequence, SpaceId};
+use crate::ids::{
+    AssignmentEpoch, CheckpointId, Digest, FeedVersion, Incarnation, JobId, ProcessId, Sequence,
+    SpaceId,
+};
 use crate::space::SpaceSettings;
 use crate::stored::call::CheckpointMark;
 use crate::stored::job::AssignmentId;
@@ -102,6 +105,9 @@ pub enum RecoveryProgress {
         /// The last call that the restored checkpoint includes.
         #[serde(with = "AddedIn::<3>")]
         restore_point: Sequence,
+        /// The id and the digest of that checkpoint.
+        #[serde(with = "AddedIn::<3>")]
+        restored: Option<(CheckpointId, Digest)>,
     },
     /// The replay has reached the frontier call.
     Live,

@@ -277,12 +277,10 @@ impl ControlService {
                 Command::ReportRecovery { process, incarnation, progress }
             }
             Request::CommitCheckpoint { process, manifest } => {
-                let is_progress = leader.state().is_new_state(process, &manifest);
-                Command::CommitCheckpoint { process, manifest, is_progress }
+                Command::CommitCheckpoint { process, manifest }
             }
             Request::CommitDeferredCheckpoint { process, manifest } => {
-                let is_progress = leader.state().is_new_state(process, &manifest);
-                Command::CommitDeferredCheckpoint { process, manifest, is_progress }
+                Command::CommitDeferredCheckpoint { process, manifest }
             }
             Request::CommitFinalCheckpoint { process, manifest } => {
                 Command::CommitFinalCheckpoint { process, manifest }

@@ -37,9 +37,6 @@ pub enum ControlCommand {
     CommitCheckpoint {
         process: ProcessId,
         manifest: CheckpointManifest,
-        /// Whether it resets the failure count, even without a new call.
-        #[serde(with = "AddedIn::<3>")]
-        is_progress: bool,
     },
     Spawn {
         header: CallHeader,
@@ -86,9 +83,6 @@ pub enum ControlCommand {
     CommitDeferredCheckpoint {
         process: ProcessId,
         manifest: CheckpointManifest,
-        /// Whether it resets the failure count, even without a new call.
-        #[serde(with = "AddedIn::<3>")]
-        is_progress: bool,
     },
     /// The action applies if the exit is a failure.
     ReportExit(ExitReport, FailureAction),

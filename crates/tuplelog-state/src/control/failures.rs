@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::format::AddedIn;
-use tuplelog_protocol::ids::{AgentId, Sequence};
+use tuplelog_protocol::ids::{AgentId, CheckpointId, Digest, Sequence};
 use tuplelog_protocol::job::ExitCause;
 
 /// The weight of a failure of the program itself. A kill from outside weighs 1: it says little
@@ -54,6 +54,9 @@ pub(super) struct FailureCounter {
     /// The agent of the failure in `provisional_weight`.
     #[serde(with = "AddedIn::<2>")]
     pub(super) provisional_agent: Option<AgentId>,
+    /// The newest checkpoint that an incarnation has restored.
+    #[serde(with = "AddedIn::<3>")]
+    restored: Option<(CheckpointId, Digest)>,
 }
 
 impl FailureCounter {
@@ -78,10 +81,17 @@ impl FailureCounter {
         counts
     }
 
-    /// Learns the sequence number at which the previous incarnation ended.
-    pub fn record_frontier(&mut self, frontier: Sequence) {
-        if frontier > self.frontier {
-            self.frontier = frontier;
+    /// Learns where the previous incarnation ended. A newer checkpoint is progress even without a call,
+    /// unless it is the same state under a new id.
+    pub fn record_frontier(
+        &mut self,
+        frontier: Sequence,
+        restored: Option<(CheckpointId, Digest)>,
+    ) {
+        let ((id, digest), (old_id, old_digest)) = (restored.unzip(), self.restored.unzip());
+        let has_progressed = frontier > self.frontier || (id > old_id && digest != old_digest);
+        (self.frontier, self.restored) = (self.frontier.max(frontier), self.restored.max(restored));
+        if has_progressed {
             self.settled_weight = 0;
             self.settled_counts.clear();
         }

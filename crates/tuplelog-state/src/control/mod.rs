@@ -150,12 +150,11 @@ impl ControlState {
             Command::ReportRecovery { process, incarnation, progress } => {
                 return respond_with_done(self.report_recovery(process, incarnation, progress));
             }
-            Command::CommitCheckpoint { process, manifest, is_progress } => {
-                return respond_with_done(self.commit_checkpoint(process, manifest, is_progress));
+            Command::CommitCheckpoint { process, manifest } => {
+                return respond_with_done(self.commit_checkpoint(process, manifest));
             }
-            Command::CommitDeferredCheckpoint { process, manifest, is_progress } => {
-                let result = self.replace_checkpoint(process, manifest, is_progress);
-                return respond_with_done(result.map(drop));
+            Command::CommitDeferredCheckpoint { process, manifest } => {
+                return respond_with_done(self.replace_checkpoint(process, manifest).map(drop));
             }
             Command::CommitFinalCheckpoint { process, manifest } => {
                 return respond_with_done(self.suspend_process(process, manifest));

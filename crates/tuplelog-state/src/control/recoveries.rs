@@ -51,31 +51,24 @@ impl ControlState {
                 }
                 self.record_recovery(id);
             }
-            RecoveryProgress::Replaying { frontier, restore_point, .. } => {
+            RecoveryProgress::Replaying { frontier, restore_point, restored, .. } => {
                 process.lineage.record_frontier(frontier, restore_point);
                 process.last_format_2_call.get_or_insert(frontier);
                 // A report that arrives after the exit says nothing about that exit.
                 if process.replay.replace(progress).is_none() && process.is_open() {
-                    process.failures.record_frontier(frontier);
+                    process.failures.record_frontier(frontier, restored);
                 }
             }
         }
         Ok(())
     }
 
-    /// Returns whether `manifest` has other contents than the committed checkpoint of process `id`.
-    pub fn is_new_state(&self, id: ProcessId, manifest: &CheckpointManifest) -> bool {
-        let current = self.get_process(id).and_then(|process| process.checkpoint);
-        current.is_none_or(|current| current.digest != manifest.digest)
-    }
-
     pub(super) fn commit_checkpoint(
         &mut self,
         id: ProcessId,
         manifest: CheckpointManifest,
-        is_progress: bool,
     ) -> Result<(), Refusal> {
-        if self.replace_checkpoint(id, manifest, is_progress)? {
+        if self.replace_checkpoint(id, manifest)? {
             self.stop_awaiting_checkpoint(self.tables.processes[&id].job, id);
         }
         Ok(())
@@ -87,7 +80,7 @@ impl ControlState {
         id: ProcessId,
         manifest: CheckpointManifest,
     ) -> Result<(), Refusal> {
-        if self.replace_checkpoint(id, manifest, true)? && self.tables.processes[&id].is_open() {
+        if self.replace_checkpoint(id, manifest)? && self.tables.processes[&id].is_open() {
             self.end_standby(id);
             self.get_unfinished(id)?.state = ProcessState::Suspended;
         }
@@ -100,7 +93,6 @@ impl ControlState {
         &mut self,
         id: ProcessId,
         manifest: CheckpointManifest,
-        is_progress: bool,
     ) -> Result<bool, Refusal> {
         let mark = manifest.mark;
         let process = self.get_incarnation(id, mark.id.incarnation)?;
@@ -118,9 +110,6 @@ impl ControlState {
             process.accepted_incarnation.take_if(|accepted| *accepted < mark.id.incarnation);
         }
         process.failures.record_progress(mark.sequence);
-        if is_progress {
-            process.failures.reset_weight();
-        }
         process.mark_live();
         self.tables.feed.publish_checkpoint(id, mark);
         Ok(true)

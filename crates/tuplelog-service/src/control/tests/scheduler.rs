@@ -71,6 +71,7 @@ impl Harness {
                 frontier,
                 replay_bytes: 0,
                 restore_point: Default::default(),
+                restored: None,
             };
             self.call(ControlRequest::ReportRecovery { process, incarnation, progress }).unwrap();
         }

@@ -73,7 +73,7 @@ impl ControlState {
                 return Ok(());
             }
             Old::CommitCheckpoint(process, manifest) => {
-                Current::CommitCheckpoint { process, manifest, is_progress: false }
+                Current::CommitCheckpoint { process, manifest }
             }
             Old::Spawn(header, name, command) => Current::Spawn { header, name, command },
             Old::Finish(process, incarnation) => Current::Finish { process, incarnation },

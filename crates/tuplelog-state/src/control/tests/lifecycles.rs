@@ -68,7 +68,7 @@ fn draw_worker_command(
         14..20 => {
             Command::ReportRecovery { process, incarnation, progress: RecoveryProgress::Live }
         }
-        20..23 => Command::CommitCheckpoint { process, manifest, is_progress: true },
+        20..23 => Command::CommitCheckpoint { process, manifest },
         23..28 => Command::CommitFinalCheckpoint { process, manifest },
         28 => Command::Finish { process, incarnation },
         29 => build_spawn(process, incarnation.0, step, &format!("child-{step}")),

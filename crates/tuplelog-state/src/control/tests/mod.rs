@@ -155,8 +155,7 @@ impl ControlState {
         process: ProcessId,
         manifest: CheckpointManifest,
     ) -> Result<(), Refusal> {
-        self.run_command(ControlCommand::CommitCheckpoint { process, manifest, is_progress: false })
-            .map(drop)
+        self.run_command(ControlCommand::CommitCheckpoint { process, manifest }).map(drop)
     }
 
     fn request_finish(&mut self, process: ProcessId, incarnation: u64) -> Result<(), Refusal> {
@@ -170,6 +169,7 @@ impl ControlState {
             frontier: Sequence(frontier),
             replay_bytes: 0,
             restore_point: Default::default(),
+            restored: None,
         };
         self.run_command(ControlCommand::ReportRecovery { process, incarnation, progress })
             .unwrap();

@@ -27,7 +27,7 @@ fn build_command((kind, first, second, third): (u8, u64, u64, u64)) -> ControlCo
         }
         3 => {
             let manifest = build_manifest(second, third, first);
-            ControlCommand::CommitCheckpoint { process, manifest, is_progress: false }
+            ControlCommand::CommitCheckpoint { process, manifest }
         }
         4 => build_spawn(process, second, third, &format!("child-{third}")),
         5 => ControlCommand::Finish { process, incarnation },
@@ -61,6 +61,7 @@ fn build_command((kind, first, second, third): (u8, u64, u64, u64)) -> ControlCo
                 frontier: Sequence(third),
                 replay_bytes: 0,
                 restore_point: Default::default(),
+                restored: None,
             };
             ControlCommand::ReportRecovery { process, incarnation, progress }
         }

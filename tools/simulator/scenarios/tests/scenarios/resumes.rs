@@ -106,8 +106,10 @@ fn r26_process_without_a_slot_is_awaited_for_one_lease() {
 
 #[test]
 fn checkpoint_with_new_contents_is_progress_even_without_a_call() {
-    for (is_new, expected_state) in [(true, JobState::Running), (false, JobState::Failed)] {
-        let mut cluster = Cluster::default();
+    for (is_new, is_durable) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut cluster =
+            if is_durable { Cluster::default() } else { Cluster::with_peer_checkpoints() };
+        cluster.hold_messages(move |message| !is_durable && is_chunk_store(message));
         submit_job(&mut cluster, JobSpec { max_failure_count: 3, ..build_job_spec(1) });
         list_assignments(&mut cluster, AGENT);
         for step in 0..8 {
@@ -117,7 +119,8 @@ fn checkpoint_with_new_contents_is_progress_even_without_a_call() {
             cluster.crash_client(worker);
             report_exit(&mut cluster, &assignment, 1);
         }
-        assert_eq!(get_job(&mut cluster).state, expected_state);
+        let expected = if is_new { JobState::Running } else { JobState::Failed };
+        assert_eq!(get_job(&mut cluster).state, expected, "is_durable: {is_durable}");
     }
 }
 
