@@ -13,12 +13,12 @@ use tuplelog_protocol::message::{BusyCause, Refusal, Request, RequestId, Respons
 use tuplelog_router::{Router, Stall};
 
 use crate::agent::AgentRequest;
-use crate::backpressure::Backpressure;
 use crate::error::{DivergenceCause, Error};
 use crate::event::Event;
+use crate::execution::backpressure::Backpressure;
 use crate::fetch::Fetch;
 use crate::options::{OpenMode, SessionOptions};
-use crate::rollback::RollbackDetector;
+use crate::recovery::rollback::RollbackDetector;
 
 /// Why a request was sent, and so which part of the session gets its response.
 pub(crate) enum Purpose {

@@ -6,42 +6,20 @@
 //!
 //! This crate depends on `tuplelog-protocol` and `tuplelog-router`.
 
-mod abort;
 mod agent;
-mod assembly;
-mod backpressure;
 mod call;
 mod checkpoint;
 mod context;
 mod error;
 mod event;
-mod executor;
+mod execution;
 mod fetch;
-mod fetch_rate;
-mod flush;
-mod gather;
-mod live;
-mod long_strings;
-mod open;
 mod options;
-mod peer_replication;
-mod period;
-mod plan;
 mod process;
-mod promotion;
-mod recovery_monitor;
-mod replay;
-mod restore;
-mod rollback;
-mod scatter;
-mod schedule;
+mod recovery;
 mod session;
 mod stall;
-mod start_time;
-mod step;
 mod supervision;
-mod upload;
-mod watches;
 
 pub use agent::{AgentEvent, AgentRequest, PeerCheckpointConfig};
 pub use call::{Call, CallOutput};

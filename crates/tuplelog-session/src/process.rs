@@ -17,12 +17,12 @@ use crate::checkpoint::{Checkpointer, Durability};
 use crate::context::{Context, Purpose, Reply, expect_control, expect_done, reject_response};
 use crate::error::Error;
 use crate::event::Event;
-use crate::executor::Executor;
-use crate::gather::GatheredLog;
-use crate::long_strings::LongStringReporter;
+use crate::execution::executor::CallExecutor;
+use crate::execution::long_strings::LongStringReporter;
 use crate::options::OpenMode;
-use crate::promotion::{PendingPromotion, PromotionCause};
-use crate::restore::{Restore, Source};
+use crate::recovery::gather::GatheredLog;
+use crate::recovery::promotion::{PendingPromotion, PromotionCause};
+use crate::recovery::restore::{Restore, Source};
 use crate::supervision::Supervision;
 
 /// An unanswered `finish` also goes through the agent at this interval. It may have committed just
@@ -47,7 +47,7 @@ pub(crate) enum Stage {
 
 pub(crate) struct Process {
     pub stage: Stage,
-    pub executor: Executor,
+    pub executor: CallExecutor,
     pub run: Option<JobRun>,
     pub group_job: Option<JobId>,
     pub is_format_2_space: bool,
@@ -75,7 +75,7 @@ pub(crate) struct Process {
 impl Process {
     pub fn start(context: &mut Context, opened: &Opened) -> Self {
         context.adopt_identity(opened);
-        let mut executor = Executor::new(opened);
+        let mut executor = CallExecutor::new(opened);
         let supervision = Supervision::start(context, opened);
         let restore = Restore::start(context, &mut executor.fetcher, opened);
         Self {

@@ -16,11 +16,11 @@ use crate::checkpoint::Durability;
 use crate::context::{Context, Purpose};
 use crate::error::Error;
 use crate::event::{Event, RecoveryStatistics};
-use crate::open::Opening;
+use crate::execution::plan::check_length;
 use crate::options::SessionOptions;
-use crate::plan::check_length;
 use crate::process::{Process, Stage};
-use crate::promotion::PromotionCause;
+use crate::recovery::open::Opening;
+use crate::recovery::promotion::PromotionCause;
 use crate::stall::StallMonitor;
 
 /// One incarnation of one process.

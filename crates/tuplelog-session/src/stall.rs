@@ -14,7 +14,7 @@ use tuplelog_router::Stall;
 
 use crate::context::{Context, Purpose};
 use crate::error::Error;
-use crate::executor::Executor;
+use crate::execution::executor::CallExecutor;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The router confirms the health of a shard with a blocked take only every 2 s.
@@ -78,7 +78,7 @@ impl StallMonitor {
     pub fn handle_timeout(
         &mut self,
         context: &mut Context,
-        executor: Option<&Executor>,
+        executor: Option<&CallExecutor>,
     ) -> Result<(), Error> {
         let now = context.now;
         let Some(check_at) = self.check_at.take_if(|check_at| *check_at <= now) else {
@@ -122,7 +122,7 @@ impl StallMonitor {
     fn check_blocked_shards(
         &mut self,
         context: &mut Context,
-        executor: Option<&Executor>,
+        executor: Option<&CallExecutor>,
         interval: Duration,
     ) {
         let blocked =
@@ -151,7 +151,7 @@ impl StallMonitor {
 /// [`Context::list_stalls`] does.
 fn list_awaited_requests(
     context: &Context,
-    executor: Option<&Executor>,
+    executor: Option<&CallExecutor>,
 ) -> impl Iterator<Item = (Stall, Option<Instant>)> {
     context.list_stalls().filter_map(move |(purpose, stall, due_since)| {
         let since = match purpose {
@@ -180,7 +180,7 @@ fn list_awaited_requests(
 
 fn find_longest_stall(
     context: &Context,
-    executor: Option<&Executor>,
+    executor: Option<&CallExecutor>,
 ) -> Option<(Instant, ShardId, StallCause)> {
     let stalls = list_awaited_requests(context, executor).map(|(stall, due_since)| {
         let (since, cause) = match due_since.filter(|&due_since| due_since < stall.since) {

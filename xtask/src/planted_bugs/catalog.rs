@@ -26,7 +26,7 @@ pub struct Substitution {
 
 const SESSION: &str = "crates/tuplelog-state/src/session.rs";
 const DETERMINANTS: &str = "crates/tuplelog-state/src/tuple/determinants.rs";
-const CHECKPOINT: &str = "crates/tuplelog-session/src/checkpoint.rs";
+const CHECKPOINT: &str = "crates/tuplelog-session/src/checkpoint/mod.rs";
 
 /// Removes the second defense against a wrong `RetentionLimit`, which would hide a bug in the first.
 const NO_RETENTION_ALLOWANCE: Substitution = Substitution {
@@ -51,7 +51,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         name: "trim-for-peer-checkpoint",
         class: Protocol,
         substitutions: &[Substitution {
-            path: "crates/tuplelog-session/src/gather.rs",
+            path: "crates/tuplelog-session/src/recovery/gather.rs",
             original: "checkpoint: trim_point",
             replacement: "checkpoint: CheckpointMark {
                     sequence: restore_point.sequence,
@@ -67,7 +67,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         name: "unverified-peer-checkpoint",
         class: Protocol,
         substitutions: &[Substitution {
-            path: "crates/tuplelog-session/src/restore.rs",
+            path: "crates/tuplelog-session/src/recovery/restore.rs",
             original: "is_intact = CopyHeader::compute(",
             replacement: "is_intact = true || CopyHeader::compute(",
         }],
@@ -251,7 +251,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         name: "promote-past-partial-put",
         class: Protocol,
         substitutions: &[Substitution {
-            path: "crates/tuplelog-session/src/replay.rs",
+            path: "crates/tuplelog-session/src/recovery/replay.rs",
             original: "reached_shards.contains(&shard)",
             replacement: "!reached_shards.is_empty()",
         }],
@@ -271,7 +271,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         name: "no-hold-after-resume",
         class: Features,
         substitutions: &[Substitution {
-            path: "crates/tuplelog-session/src/executor.rs",
+            path: "crates/tuplelog-session/src/execution/executor.rs",
             original: "if context.is_held\n",
             replacement: "if false\n",
         }],
@@ -307,7 +307,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         name: "keep-diverged-hash",
         class: Features,
         substitutions: &[Substitution {
-            path: "crates/tuplelog-session/src/replay.rs",
+            path: "crates/tuplelog-session/src/recovery/replay.rs",
             original: "(self.verified_sequence, call.call_hash) = (call.sequence, logged_hash);",
             replacement: "self.verified_sequence = call.sequence;",
         }],
@@ -327,7 +327,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         name: "keep-earlier-chunks",
         class: Features,
         substitutions: &[Substitution {
-            path: "crates/tuplelog-session/src/live.rs",
+            path: "crates/tuplelog-session/src/execution/live.rs",
             original: "self.discard_earlier_chunks(context, &tuples, &reached_shards);",
             replacement: "",
         }],

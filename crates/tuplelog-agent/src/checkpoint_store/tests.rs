@@ -25,7 +25,7 @@ fn build_copy(process: u64, counter: u64, data: u64) -> CheckpointCopy<u64> {
         process: ProcessId(process),
         id: build_id(counter),
         last_call: Default::default(),
-        footprint: Default::default(),
+        part_counts: Default::default(),
         open_token: 1,
         untrimmed_log: Default::default(),
     };

@@ -24,7 +24,7 @@ pub struct LogSize {
 
 /// What one completed call has left in the log, at least.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CallFootprint {
+pub struct CallPartCounts {
     /// The number of its determinants.
     pub determinant_count: usize,
     /// The number of tuple shards whose session rows it advanced.
@@ -44,7 +44,7 @@ pub struct CheckpointLabel {
     /// The last call that it includes.
     pub last_call: LastCall,
     /// The evidence that this call has completed.
-    pub footprint: CallFootprint,
+    pub part_counts: CallPartCounts,
     /// The token of the open of the incarnation; see [`Lineage`](crate::lineage::Lineage).
     pub open_token: u64,
     /// An upper bound on the log between the durable checkpoint and this one.

@@ -30,14 +30,14 @@ fn build_report(agent: u64) -> CopyReport {
 
 fn build_header(process: ProcessId, counter: u64) -> CopyHeader {
     let id = CheckpointId { incarnation: Incarnation(1), counter };
-    let (last_call, footprint, untrimmed_log) = Default::default();
+    let (last_call, part_counts, untrimmed_log) = Default::default();
     CopyHeader::compute(
         CheckpointLabel {
             space: SpaceId(1),
             process,
             id,
             last_call,
-            footprint,
+            part_counts,
             open_token: 1,
             untrimmed_log,
         },

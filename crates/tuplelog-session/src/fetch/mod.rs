@@ -3,6 +3,9 @@
 //! Live calls and the replay use the same queue. A live call adds its own determinants and drains
 //! them; the replay adds the whole log at once, so the window runs ahead of the program.
 
+pub(crate) mod assembly;
+pub(crate) mod fetch_rate;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
@@ -14,9 +17,9 @@ use tuplelog_protocol::ids::{Digest, ShardId, TupleId};
 use tuplelog_protocol::limits::{CHUNK_BYTES, MAX_PAGE_LENGTH};
 use tuplelog_protocol::message::{Request, Response};
 
-use crate::assembly::Assembly;
 use crate::context::{Context, Purpose, reject_response};
 use crate::error::Error;
+use crate::fetch::assembly::Assembly;
 
 /// The most bytes that are requested but not consumed. The window is refilled when it is half
 /// empty, so that small tuples are requested in large batches.

@@ -15,7 +15,7 @@ use tuplelog_protocol::space::{Candidates, KeyRouting, Space};
 use tuplelog_protocol::tuple::{ArgumentError, Template, Tuple, validate_name};
 
 use crate::call::{Call, CallOutput};
-use crate::step::{PlannedTuple, Routed, Step};
+use crate::execution::step::{PlannedTuple, Routed, Step};
 
 /// The most bytes in the command of a `spawn`, with one terminator per argument.
 const MAX_COMMAND_BYTES: usize = 64 << 10;

@@ -10,7 +10,7 @@ use tuplelog_protocol::message::Response;
 
 use crate::context::{Context, Purpose, expect_control, reject_response};
 use crate::error::Error;
-use crate::gather::{Gather, GatheredLog};
+use crate::recovery::gather::{Gather, GatheredLog};
 
 /// What the program is waiting for (R20, R24).
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -13,11 +13,11 @@ use tuplelog_protocol::message::Response;
 use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader, CopyQuery};
 
 use crate::agent::AgentRequest;
+use crate::checkpoint::flush::locate_checkpoint;
 use crate::context::Context;
 use crate::error::Error;
 use crate::fetch::Fetcher;
-use crate::flush::locate_checkpoint;
-use crate::gather::{Gather, GatheredLog};
+use crate::recovery::gather::{Gather, GatheredLog};
 
 /// The checkpoint that is being restored.
 pub(crate) enum Source {
@@ -156,7 +156,7 @@ impl Restore {
         };
         let (gather, source) = *gathering;
         if let Source::Peer(copy) = &source
-            && !gather.contains_restore_point(copy.header.label.footprint)
+            && !gather.contains_restore_point(copy.header.label.part_counts)
         {
             self.request_copy(context, fetcher);
             return self.poll_result(context, fetcher);

@@ -9,8 +9,8 @@ use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::message::Request;
 
+use crate::checkpoint::schedule::{PRESSURE_RETAINED_BYTES, TRIM_DELAY};
 use crate::context::{Context, Purpose};
-use crate::schedule::{PRESSURE_RETAINED_BYTES, TRIM_DELAY};
 
 /// What a take earns beyond its length, so that a result with a longer tag or one more field than
 /// its task is still covered.

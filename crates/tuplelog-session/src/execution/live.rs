@@ -14,10 +14,10 @@ use tuplelog_protocol::space::Space;
 
 use crate::context::{Context, Purpose, StepRequest, expect_done, reject_response};
 use crate::error::Error;
-use crate::scatter::{Scatter, ScatterResult};
-use crate::step::{PlannedTuple, Routed, Step};
-use crate::upload::Upload;
-use crate::watches::Watches;
+use crate::execution::scatter::{Scatter, ScatterResult};
+use crate::execution::step::{PlannedTuple, Routed, Step};
+use crate::execution::upload::Upload;
+use crate::execution::watches::Watches;
 
 /// What a step does before it sends its last requests.
 enum StepPhase {

@@ -18,7 +18,7 @@ use tuplelog_protocol::message::Request;
 use tuplelog_protocol::space::Candidates;
 
 use crate::context::{Context, Purpose, StepRequest};
-use crate::watches::Watches;
+use crate::execution::watches::Watches;
 
 pub(crate) enum ScatterResult {
     Match(ShardId, Determinant),

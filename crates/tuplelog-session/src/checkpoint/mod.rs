@@ -4,6 +4,13 @@
 //! holder bounds the replay, and a flush is needed only to trim the log (R18), when no holder takes
 //! the checkpoint, and before the job stops.
 
+pub(crate) mod flush;
+pub(crate) mod peer_replication;
+pub(crate) mod period;
+pub(crate) mod recovery_monitor;
+pub(crate) mod schedule;
+pub(crate) mod start_time;
+
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -12,17 +19,17 @@ use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::flush::MAX_FLUSH_DEADLINE;
 use tuplelog_protocol::ids::{CheckpointId, Digest, Sequence};
-use tuplelog_protocol::peer::{CallFootprint, CheckpointCopy, CheckpointLabel};
+use tuplelog_protocol::peer::{CallPartCounts, CheckpointCopy, CheckpointLabel};
 
 use crate::agent::AgentEvent;
+use crate::checkpoint::flush::{FlushGoal, Flusher};
+use crate::checkpoint::peer_replication::PeerReplication;
+use crate::checkpoint::recovery_monitor::RecoveryMonitor;
+use crate::checkpoint::schedule::{CheckpointSchedule, Usage};
 use crate::context::{CheckpointRequest, Context};
 use crate::error::Error;
 use crate::event::Event;
-use crate::flush::{FlushGoal, Flusher};
-use crate::peer_replication::PeerReplication;
-use crate::recovery_monitor::RecoveryMonitor;
-use crate::schedule::{CheckpointSchedule, Usage};
-use crate::step::Expectation;
+use crate::execution::step::Expectation;
 
 /// Whether the program waits for a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +58,7 @@ pub(crate) struct SavedCheckpoint {
 /// The state after a replayed call. It is stored only if the retention limit needs it (R18).
 struct ReplayedCheckpoint {
     last_call: LastCall,
-    footprint: CallFootprint,
+    part_counts: CallPartCounts,
     data: Bytes,
     usage: Usage,
 }
@@ -70,8 +77,8 @@ pub(crate) struct Checkpointer {
     /// The usage after each call of a standby, any of which may become the trim point.
     standby_usages: Vec<(Sequence, Usage)>,
     newest: Option<SavedCheckpoint>,
-    /// The footprint of the last call.
-    footprint: CallFootprint,
+    /// What the last call has left in the log.
+    part_counts: CallPartCounts,
     last_counter: u64,
     committed_counter: u64,
     /// The checkpoints up to this counter are flushed without delay.
@@ -96,7 +103,7 @@ impl Checkpointer {
             replayed: None,
             standby_usages: Vec::new(),
             newest: None,
-            footprint: CallFootprint::default(),
+            part_counts: CallPartCounts::default(),
             last_counter: 0,
             committed_counter: 0,
             requested_counter: 0,
@@ -108,7 +115,7 @@ impl Checkpointer {
 
     pub fn record_call(&mut self, context: &Context, sequence: Sequence, expectation: Expectation) {
         let Expectation { determinant_count, shard_count, .. } = expectation;
-        self.footprint = CallFootprint { determinant_count, shard_count };
+        self.part_counts = CallPartCounts { determinant_count, shard_count };
         self.schedule.record_call(determinant_count);
         if context.is_standby() && determinant_count > 0 {
             self.standby_usages.push((sequence, self.schedule.get_usage(context.now)));
@@ -118,7 +125,7 @@ impl Checkpointer {
     /// Learns that the replay starts from `copy`, which is newer than the durable checkpoint.
     pub fn record_restored(&mut self, copy: CheckpointCopy) {
         let usage = self.schedule.record_restore(&copy.header);
-        self.footprint = copy.header.label.footprint;
+        self.part_counts = copy.header.label.part_counts;
         self.standby_usages.push((copy.header.label.last_call.sequence, usage));
         self.restored = Some((copy, usage));
     }
@@ -137,8 +144,8 @@ impl Checkpointer {
 
     /// Keeps `data`, the state after the replayed call `last_call`, without storing it (R8).
     pub fn keep_replayed(&mut self, now: Instant, last_call: LastCall, data: Bytes) {
-        let (footprint, usage) = (self.footprint, self.schedule.get_usage(now));
-        self.replayed = Some(ReplayedCheckpoint { last_call, footprint, data, usage });
+        let (part_counts, usage) = (self.part_counts, self.schedule.get_usage(now));
+        self.replayed = Some(ReplayedCheckpoint { last_call, part_counts, data, usage });
     }
 
     /// A replay may end in the middle of a step, where the program cannot save its state. So it keeps a
@@ -156,7 +163,7 @@ impl Checkpointer {
         let Some((CheckpointCopy { header, data }, usage)) = self.restored.take() else { return };
         let checkpoint = self.add_checkpoint(context, header.label.last_call, data, usage);
         checkpoint.digest = Some(header.digest);
-        checkpoint.label.footprint = header.label.footprint;
+        checkpoint.label.part_counts = header.label.part_counts;
         self.requested_counter = self.last_counter;
     }
 
@@ -203,7 +210,7 @@ impl Checkpointer {
             process: context.process,
             id: CheckpointId { incarnation: context.incarnation, counter: self.last_counter },
             last_call,
-            footprint: self.footprint,
+            part_counts: self.part_counts,
             open_token: context.open_token,
             untrimmed_log: self.schedule.measure_untrimmed_log(usage),
         };
@@ -400,7 +407,7 @@ impl Checkpointer {
         let limit_bytes = self.schedule.get_retention_limit_bytes();
         if retained_bytes > limit_bytes && self.get_unflushed().is_none() && self.restored.is_none()
         {
-            let Some(ReplayedCheckpoint { last_call, footprint, data, usage }) =
+            let Some(ReplayedCheckpoint { last_call, part_counts, data, usage }) =
                 self.replayed.take()
             else {
                 if self.schedule.measure_bytes_since_declined() <= limit_bytes {
@@ -409,7 +416,7 @@ impl Checkpointer {
                 let process = context.get_name();
                 return Err(Error::RetentionLimit { process, retained_bytes, limit_bytes });
             };
-            self.add_checkpoint(context, last_call, data, usage).label.footprint = footprint;
+            self.add_checkpoint(context, last_call, data, usage).label.part_counts = part_counts;
             self.urgent_counter = self.last_counter;
         }
         // A blocked take admits overdue puts, which would use up the space of the flush.

@@ -14,10 +14,10 @@ use tuplelog_protocol::ids::{CheckpointId, ProcessId, ShardId};
 use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::Request;
 
-use crate::assembly::DigestBuilder;
 use crate::checkpoint::{Durability, SavedCheckpoint};
 use crate::context::{CheckpointRequest, Context, Purpose};
-use crate::upload::split_into_chunks;
+use crate::execution::upload::split_into_chunks;
+use crate::fetch::assembly::DigestBuilder;
 
 /// A small checkpoint needs no admission unless it stores this much more than its commit frees.
 const MAX_UNADMITTED_GROWTH_BYTES: u64 = 8 << 10;

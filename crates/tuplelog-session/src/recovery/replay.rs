@@ -5,12 +5,12 @@ use std::collections::VecDeque;
 use tuplelog_protocol::call::{Determinant, LastCall};
 use tuplelog_protocol::ids::{CallHash, Sequence, ShardId};
 
-use crate::abort::{MAX_ATTEMPT_CALL_COUNT, compute_abort_hash};
 use crate::context::Context;
 use crate::error::{DivergenceCause, Error};
+use crate::execution::abort::{MAX_ATTEMPT_CALL_COUNT, compute_abort_hash};
+use crate::execution::step::Step;
 use crate::fetch::Fetcher;
-use crate::gather::GatheredLog;
-use crate::step::Step;
+use crate::recovery::gather::GatheredLog;
 
 /// One logged take, read or `record` that has not been replayed yet.
 struct LoggedOutcome {

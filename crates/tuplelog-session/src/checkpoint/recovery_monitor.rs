@@ -8,8 +8,8 @@ use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::CheckpointId;
 use tuplelog_protocol::recovery_time::{SLOW_RECOVERY_INTERVAL, SlowRecovery};
 
+use crate::checkpoint::schedule::{CheckpointSchedule, Usage};
 use crate::context::{Context, Purpose};
-use crate::schedule::{CheckpointSchedule, Usage};
 
 /// Beyond this many, a checkpoint replaces the one before it, which can only raise the estimate.
 const MAX_UNREPLICATED_COUNT: usize = 16;

@@ -11,11 +11,11 @@ use tuplelog_protocol::recovery_time::{RECOVERY_DEADLINE, RecoveryEstimate};
 use tuplelog_protocol::space::SpaceLimits;
 
 use crate::agent::PeerCheckpointConfig;
+use crate::checkpoint::peer_replication::TransferCost;
+use crate::checkpoint::period::CheckpointPeriod;
+use crate::checkpoint::start_time::StartTime;
 use crate::context::Context;
-use crate::fetch_rate::FetchRate;
-use crate::peer_replication::TransferCost;
-use crate::period::CheckpointPeriod;
-use crate::start_time::StartTime;
+use crate::fetch::fetch_rate::FetchRate;
 
 /// What a determinant or a match retains besides payload. It makes the retention limit bound the
 /// memory of the shards and of a replay, even for a process that only polls an empty space.

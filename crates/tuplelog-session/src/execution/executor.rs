@@ -11,20 +11,20 @@ use tuplelog_protocol::message::Response;
 use tuplelog_protocol::space::Space;
 use tuplelog_protocol::tuple::Tuple;
 
-use crate::abort::{compute_abort_hash, create_abort_record, get_start_hash};
 use crate::call::{Call, CallOutput};
 use crate::checkpoint::Checkpointer;
 use crate::context::{Context, StepRequest};
 use crate::error::{DivergenceCause, Error};
 use crate::event::RecoveryStatistics;
+use crate::execution::abort::{compute_abort_hash, create_abort_record, get_start_hash};
+use crate::execution::live::LiveStep;
+use crate::execution::plan::{OutputShape, Planner, plan_record};
+use crate::execution::step::{Expectation, Routed, Step};
+use crate::execution::watches::Watches;
 use crate::fetch::Fetcher;
-use crate::gather::GatheredLog;
-use crate::live::LiveStep;
 use crate::options::OpenMode;
-use crate::plan::{OutputShape, Planner, plan_record};
-use crate::replay::{ReplayAction, ReplayLog};
-use crate::step::{Expectation, Routed, Step};
-use crate::watches::Watches;
+use crate::recovery::gather::GatheredLog;
+use crate::recovery::replay::{ReplayAction, ReplayLog};
 
 /// The step that has been given a sequence number and has not completed.
 struct CurrentStep {
@@ -39,7 +39,7 @@ struct CurrentStep {
     unfetched_count: u64,
 }
 
-pub(crate) struct Executor {
+pub(crate) struct CallExecutor {
     pub fetcher: Fetcher,
     pub watches: Watches,
     pub statistics: RecoveryStatistics,
@@ -60,7 +60,7 @@ pub(crate) struct Executor {
     hash_buffer: Vec<u8>,
 }
 
-impl Executor {
+impl CallExecutor {
     pub fn new(opened: &Opened) -> Self {
         Self {
             fetcher: Fetcher::default(),

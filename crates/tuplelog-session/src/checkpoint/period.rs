@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use crate::agent::PeerCheckpointConfig;
-use crate::peer_replication::TransferCost;
+use crate::checkpoint::peer_replication::TransferCost;
 
 /// The median of the last three samples, which ignores one outlier.
 #[derive(Default)]

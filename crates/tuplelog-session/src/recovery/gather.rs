@@ -8,7 +8,7 @@ use tuplelog_protocol::call::{
 use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::ids::{Incarnation, Sequence, ShardId, ShardKind};
 use tuplelog_protocol::message::{Refusal, Request, Response};
-use tuplelog_protocol::peer::CallFootprint;
+use tuplelog_protocol::peer::CallPartCounts;
 
 use crate::context::{Context, Purpose, reject_response};
 use crate::error::Error;
@@ -65,7 +65,7 @@ pub(crate) struct Gather {
     pending_count: usize,
     kept_payload_bytes: usize,
     /// What the log has of the call at the restore point.
-    footprint: CallFootprint,
+    part_counts: CallPartCounts,
 }
 
 impl Gather {
@@ -84,7 +84,7 @@ impl Gather {
             tuple_shards: Vec::new(),
             pending_count: 0,
             kept_payload_bytes: 0,
-            footprint: CallFootprint::default(),
+            part_counts: CallPartCounts::default(),
         };
         let Context { space, process, incarnation, .. } = *context;
         let request = match gather.round {
@@ -107,15 +107,15 @@ impl Gather {
 
     /// Returns whether the restore point is in the history that the shards have. It is not if they
     /// were restored from a backup that is older than a peer checkpoint (R19).
-    pub fn contains_restore_point(&self, expected: CallFootprint) -> bool {
+    pub fn contains_restore_point(&self, expected: CallPartCounts) -> bool {
         let GatheredLog { restore_point, rows, .. } = &self.log;
         let sequences = rows.values().map(|row| row.sequence);
         let frontier = sequences.fold(self.trim_point.sequence, Sequence::max);
         // The backup may have been made during the call, which would then have another outcome.
         let is_complete = restore_point.sequence < frontier
             || frontier == self.trim_point.sequence
-            || (self.footprint.determinant_count >= expected.determinant_count
-                && self.footprint.shard_count >= expected.shard_count);
+            || (self.part_counts.determinant_count >= expected.determinant_count
+                && self.part_counts.shard_count >= expected.shard_count);
         (self.trim_point.sequence..=frontier).contains(&restore_point.sequence)
             && rows
                 .values()
@@ -188,10 +188,10 @@ impl Gather {
         let sequences = self.log.restore_point.sequence.next()..=last;
         let keeps_payloads = self.kept_payload_bytes < MAX_KEPT_PAYLOAD_BYTES;
         let restore_point = self.log.restore_point;
-        self.footprint.shard_count +=
+        self.part_counts.shard_count +=
             usize::from(shard.kind == ShardKind::Tuple && page.last_call == restore_point);
         for mut determinant in page.determinants {
-            self.footprint.determinant_count +=
+            self.part_counts.determinant_count +=
                 usize::from(determinant.sequence == restore_point.sequence);
             if !sequences.contains(&determinant.sequence) {
                 continue;

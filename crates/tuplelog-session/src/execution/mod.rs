@@ -1,0 +1,12 @@
+//! How a call of the program becomes steps, and how those run on the shards.
+
+pub(crate) mod abort;
+pub(crate) mod backpressure;
+pub(crate) mod executor;
+pub(crate) mod live;
+pub(crate) mod long_strings;
+pub(crate) mod plan;
+pub(crate) mod scatter;
+pub(crate) mod step;
+pub(crate) mod upload;
+pub(crate) mod watches;
