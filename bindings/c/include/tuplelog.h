@@ -456,7 +456,7 @@ tuplelog_status tuplelog_finish(tuplelog_process *process);
 void tuplelog_close(tuplelog_process *process);
 
 // Copies `length` bytes of `data` as the state after the last call, and uploads them in the
-// background. With `wait` it returns once they are committed. During replay it does nothing.
+// background. With `wait` it returns once they are committed. A replay stores nothing until it ends.
 tuplelog_status tuplelog_checkpoint(tuplelog_process *process,
                                     const void *data,
                                     size_t length,

@@ -432,7 +432,7 @@ impl Process {
         self.run_call(py, |process| process.spawn(name, arguments))
     }
 
-    /// Store `data` as the state after the last call. It does nothing during replay.
+    /// Store `data` as the state after the last call. A replay stores nothing until it ends.
     ///
     /// It is a buffer, or a mapping of names to fields. The upload runs in the background, unless
     /// `wait` is true.

@@ -135,7 +135,7 @@ define_calls! {
     }
 
     /// Starts to store `data` as the state after the last call, and returns without waiting for the
-    /// upload. During replay it does nothing.
+    /// upload. A replay stores nothing until it ends.
     fn checkpoint(data: impl Into<Bytes>) -> () {
         process.run_checkpoint(data.into(), Durability::Eventual)
     }

@@ -199,7 +199,7 @@ impl CallExecutor {
                 return Ok(Some(self.output_shape.build_output(&mut self.tuples)));
             };
             let expectation = step.get_expectation();
-            // The limit cannot apply during replay, when the program is unable to checkpoint (R8).
+            // The limit cannot apply during a replay, which stores no checkpoint (R8).
             if self.has_completed_frontier() && !context.is_standby() {
                 self.check_writable(context)?;
                 if context.is_held
