@@ -59,8 +59,12 @@ impl LagLimit {
         self.allowance_bytes = 0;
     }
 
+    pub fn is_active(&self) -> bool {
+        self.progress_tick.is_some()
+    }
+
     pub fn allows_entry(&self) -> bool {
-        self.progress_tick.is_none() || self.allowance_bytes > 0
+        !self.is_active() || self.allowance_bytes > 0
     }
 
     pub fn record_entry(&mut self, length: usize) {

@@ -126,6 +126,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         self.tick_node(context)?;
         self.update_leadership(context);
         self.reconcile_placement(context);
+        self.pin_entries_for_followers(&mut context.resources);
         self.save_last_marks(&mut context.resources);
         self.request_repairs(context);
         Ok(())

@@ -86,6 +86,22 @@ impl<M: StateMachine, T> Replica<M, T> {
         Ok(())
     }
 
+    /// Keeps the log for the followers that are current or that the leader waits for, so that a burst
+    /// which is longer than the tail of the log does not make them copy a snapshot.
+    pub(super) fn pin_entries_for_followers(&self, resources: &mut Resources) {
+        let indexes = self.leadership.iter().flat_map(|leadership| {
+            leadership.followers.iter().filter_map(|(id, follower)| {
+                let matched_index = self.node.raft.prs().get(id.0)?.matched;
+                let is_following = matched_index >= leadership.get_current_index()
+                    || follower.lag_limit.is_active();
+                (is_following && self.peers.get_peer(*id)?.is_responsive(resources.tick))
+                    .then_some(LogIndex(matched_index))
+            })
+        });
+        let lowest_index = indexes.min();
+        resources.store.set_follower_index(self.address.shard, lowest_index);
+    }
+
     fn send_invitation(&self, resources: &mut Resources, member: Member) {
         let sources = self.membership.voters.iter().copied().filter(|voter| {
             ![self.address.replica, member.replica].contains(&voter.replica)

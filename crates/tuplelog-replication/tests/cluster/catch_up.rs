@@ -182,3 +182,15 @@ fn bulk_writes_wait_for_no_follower_that_is_evicted_or_stalled() {
         assert!(count_commits(&mut simulation, 1_000) > 1_500);
     }
 }
+
+#[test]
+fn follower_that_is_briefly_further_behind_than_the_tail_of_the_log_copies_nothing() {
+    let mut simulation = start_shard(|_| {});
+    simulation.load_percent = 100;
+    for is_disk_stalled in [true, false].repeat(10) {
+        simulation.nodes[2].is_disk_stalled = is_disk_stalled;
+        simulation.network.loss_percent = 1;
+        simulation.run_for(if is_disk_stalled { 400 } else { 1_000 });
+    }
+    assert_eq!(simulation.sum_bulk_bytes(), 0);
+}

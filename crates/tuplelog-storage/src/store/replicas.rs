@@ -3,7 +3,7 @@
 use std::mem;
 
 use bytes::Bytes;
-use tuplelog_protocol::ids::{ReplicaId, ShardId};
+use tuplelog_protocol::ids::{LogIndex, ReplicaId, ShardId};
 
 use super::LogStore;
 use super::import::Import;
@@ -24,6 +24,8 @@ pub(super) struct Replica {
     pub table: PayloadTable,
     pub snapshot: SnapshotProgress,
     pub import: Option<Import>,
+    /// Followers need the entries after this index.
+    pub follower_index: Option<LogIndex>,
     /// The ticket of the last write that the caller may be waiting for.
     pub last_ticket: WriteTicket,
     pub has_unwritten_commit: bool,
@@ -44,6 +46,7 @@ impl Replica {
             log,
             table,
             import: None,
+            follower_index: None,
             last_ticket: WriteTicket(0),
             has_unwritten_commit: false,
             has_unwritten_lazy_record: false,

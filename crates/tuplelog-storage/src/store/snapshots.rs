@@ -191,9 +191,9 @@ impl LogStore {
         }
     }
 
-    /// Drops the entries up to `index`, except those that recovery or a transfer needs.
+    /// Drops the entries up to `index`, except those that recovery, a transfer or a follower needs.
     pub(super) fn compact_log(&mut self, shard: ShardId, index: LogIndex) {
-        let index = self.get_lowest_transfer_index(shard).map_or(index, |lowest| lowest.min(index));
+        let index = self.get_lowest_pinned_index(shard).map_or(index, |lowest| lowest.min(index));
         let replica = self.get_replica_mut(shard);
         replica.log.compact_through(index.min(replica.state.get_snapshot_index()));
     }

@@ -92,11 +92,17 @@ impl LogStore {
         self.reclaim.is_due = true;
     }
 
-    /// Returns the index after which the transfers of `shard` keep the log.
-    pub(super) fn get_lowest_transfer_index(&self, shard: ShardId) -> Option<LogIndex> {
+    /// Keeps the entries of `shard` after `index` for its followers, unless the disk is full.
+    pub fn set_follower_index(&mut self, shard: ShardId, index: Option<LogIndex>) {
+        if let Some(replica) = self.replicas.get_mut(&shard) {
+            replica.follower_index = index;
+        }
+    }
+
+    /// Returns the index after which the transfers and the followers of `shard` keep the log.
+    pub(super) fn get_lowest_pinned_index(&self, shard: ShardId) -> Option<LogIndex> {
         let transfers = self.transfers.values().filter(|transfer| transfer.shard == shard);
-        transfers
-            .map(|transfer| transfer.index)
+        (transfers.map(|transfer| transfer.index).chain(self.get_replica(shard).follower_index))
             .min()
             .filter(|_| self.get_pressure() < Pressure::Full)
     }
