@@ -15,7 +15,9 @@ use tuplelog_protocol::job::{JobSpec, JobState};
 use tuplelog_protocol::key::{StringDigest, StringTable};
 use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::space::{Space, SpaceSettings};
-use tuplelog_transport::{ClusterClient, ClusterFile, ClusterFileError, Dialer, RequestError};
+use tuplelog_transport::{
+    ClusterClient, ClusterFile, ClusterFileError, ConnectError, Dialer, RequestError,
+};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -33,6 +35,8 @@ pub enum AdminError {
          `seeds` in that file"
     )]
     NoServer(PathBuf),
+    #[error(transparent)]
+    Refused(ConnectError),
     #[error("there is no space {0:?}; see `tuplelog space list`")]
     NoSpace(String),
     #[error("no job has the id or space {0:?}; see `tuplelog job list`")]
@@ -94,8 +98,10 @@ impl Admin {
     ) -> Result<T> {
         let timeout = self.timeout;
         let response = tokio::time::timeout(timeout, response).await;
-        let describe_timeout =
-            |_| self.check_discovery().err().unwrap_or(AdminError::Timeout { shard, timeout });
+        let describe_timeout = |_| {
+            let cause = self.dialer.find_refusal().map(AdminError::Refused);
+            cause.or(self.check_discovery().err()).unwrap_or(AdminError::Timeout { shard, timeout })
+        };
         Ok(response.map_err(describe_timeout)??)
     }
 

@@ -1,7 +1,8 @@
 //! Finding stores and connecting to them.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -39,6 +40,8 @@ struct Shared {
     cluster: ClusterFile,
     source_ip: Option<IpAddr>,
     book: AddressBook,
+    /// The limit of open files of each store that refused the last attempt because of it.
+    refusals: Mutex<BTreeMap<StoreId, usize>>,
     /// When the last resolution ended. It is locked during one, so that callers share it.
     resolved_at: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -46,8 +49,8 @@ struct Shared {
 impl Dialer {
     /// Creates a dialer whose connections come from `source_ip`, or from any local address.
     pub fn new(cluster: ClusterFile, source_ip: Option<IpAddr>) -> Self {
-        let (book, resolved_at) = Default::default();
-        Self(Arc::new(Shared { cluster, source_ip, book, resolved_at }))
+        let (book, refusals, resolved_at) = Default::default();
+        Self(Arc::new(Shared { cluster, source_ip, book, refusals, resolved_at }))
     }
 
     /// The cluster file.
@@ -107,7 +110,23 @@ impl Dialer {
             }
             Err(_) => self.book().mark_failed(store, address),
         }
+        match result {
+            Err(ConnectError::TooManyConnections { descriptor_limit }) => {
+                self.lock_refusals().insert(store, descriptor_limit)
+            }
+            _ => self.lock_refusals().remove(&store),
+        };
         result.map(|(connection, _)| connection)
+    }
+
+    /// Returns the cause if a store has refused the last attempt to connect to it.
+    pub fn find_refusal(&self) -> Option<ConnectError> {
+        let descriptor_limit = *self.lock_refusals().values().min()?;
+        Some(ConnectError::TooManyConnections { descriptor_limit })
+    }
+
+    fn lock_refusals(&self) -> MutexGuard<'_, BTreeMap<StoreId, usize>> {
+        self.0.refusals.lock().expect("no holder of the lock panics")
     }
 
     /// Makes one attempt, with timeouts, to connect to `agent` at `address` for peer checkpoints.

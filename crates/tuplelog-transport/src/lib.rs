@@ -49,7 +49,7 @@ pub use dialer::Dialer;
 pub use driver::{Driver, ReadyList};
 pub use error::{ClusterFileError, ConnectError, ConnectionError};
 pub use handshake::{NodeId, Purpose};
-pub use listener::{Accepted, Incoming, Listener, Refusals};
+pub use listener::{Accepted, Incoming, Listener};
 pub use local_socket::{LocalListener, LocalSocket};
 pub use publication::Publication;
 pub use shared_memory::{BufferPool, SharedBuffer, SharedBytes};

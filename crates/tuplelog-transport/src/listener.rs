@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use rustls::server::UnbufferedServerConnection;
@@ -26,29 +26,6 @@ const MAX_HANDSHAKE_COUNT: usize = 2048;
 /// The pause while no descriptor is free, or after a failed accept.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 
-/// The connections that a listener has refused for lack of descriptors.
-#[derive(Debug, Default)]
-pub struct Refusals {
-    count: AtomicU64,
-    /// The limit that a refusal has named since the last [`Self::take_descriptor_limit`], or 0.
-    descriptor_limit: AtomicUsize,
-}
-
-impl Refusals {
-    /// Returns the limit of open files if it has caused a refusal since the last call.
-    pub fn take_descriptor_limit(&self) -> Option<usize> {
-        Some(self.descriptor_limit.swap(0, Ordering::Relaxed)).filter(|limit| *limit > 0)
-    }
-
-    fn record_refusal(&self, shortage: &DescriptorShortage) {
-        self.descriptor_limit.store(shortage.descriptor_limit, Ordering::Relaxed);
-        let refusal_count = self.count.fetch_add(1, Ordering::Relaxed) + 1;
-        if refusal_count.is_power_of_two() {
-            tracing::warn!(refusal_count, "refusing connections: {shortage}");
-        }
-    }
-}
-
 /// The listening socket of a server or an agent.
 #[derive(Debug)]
 pub struct Listener {
@@ -57,7 +34,8 @@ pub struct Listener {
     dialer: Dialer,
     node: NodeId,
     handshake_permits: Arc<Semaphore>,
-    refusals: Arc<Refusals>,
+    /// The number of connections that were refused for lack of descriptors.
+    refusal_count: Arc<AtomicU64>,
 }
 
 impl Listener {
@@ -67,7 +45,7 @@ impl Listener {
         let socket = socket::listen(address)?;
         reserve_descriptors();
         Ok(Self {
-            refusals: Arc::default(),
+            refusal_count: Arc::default(),
             local_address: socket.local_addr()?,
             socket,
             dialer: dialer.clone(),
@@ -81,11 +59,6 @@ impl Listener {
         self.local_address
     }
 
-    /// Returns the record of the refusals.
-    pub fn get_refusals(&self) -> Arc<Refusals> {
-        Arc::clone(&self.refusals)
-    }
-
     /// Waits for a TCP connection. Errors are logged and retried. Cancel-safe.
     pub async fn accept(&self) -> Incoming {
         let permit = self.handshake_permits.clone().acquire_owned().await;
@@ -96,8 +69,15 @@ impl Listener {
                 match result.and_then(|(socket, address)| Ok((socket.into_std()?, address))) {
                     Ok((socket, peer_address)) => {
                         let (dialer, node) = (self.dialer.clone(), self.node);
-                        let refusals = self.get_refusals();
-                        return Incoming { socket, peer_address, dialer, node, refusals, _permit };
+                        let refusal_count = Arc::clone(&self.refusal_count);
+                        return Incoming {
+                            socket,
+                            peer_address,
+                            dialer,
+                            node,
+                            refusal_count,
+                            _permit,
+                        };
                     }
                     Err(cause) => tracing::warn!(%cause, "cannot accept a connection"),
                 }
@@ -122,7 +102,7 @@ pub struct Incoming {
     peer_address: SocketAddr,
     dialer: Dialer,
     node: NodeId,
-    refusals: Arc<Refusals>,
+    refusal_count: Arc<AtomicU64>,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -150,7 +130,7 @@ impl Incoming {
         let mut connection = Connection::new(TcpStream::from_std(self.socket)?, Tls::Server(tls));
         // Boxed so that the task that serves the connection does not keep room for the handshake.
         let answer =
-            Box::pin(answer_hello(&mut connection, &self.dialer, self.node, &self.refusals));
+            Box::pin(answer_hello(&mut connection, &self.dialer, self.node, &self.refusal_count));
         let peer = tokio::time::timeout(HANDSHAKE_TIMEOUT, answer).await??;
         match peer {
             Some((_, Purpose::Requests(Channel::Bulk))) => {
@@ -169,7 +149,7 @@ async fn answer_hello(
     connection: &mut Connection,
     dialer: &Dialer,
     own_node: NodeId,
-    refusals: &Refusals,
+    refusal_count: &AtomicU64,
 ) -> Result<Option<(Role, Purpose)>, ConnectError> {
     let (mut reply, mut result) = match handshake::receive_message::<Hello>(connection).await {
         Ok(hello) => {
@@ -184,7 +164,10 @@ async fn answer_hello(
     if let Ok(Some((role, _))) = result
         && let Err(shortage) = check_descriptor(connection.socket(), SocketUse::Connection(role))
     {
-        refusals.record_refusal(&shortage);
+        let refusal_count = refusal_count.fetch_add(1, Ordering::Relaxed) + 1;
+        if refusal_count.is_power_of_two() {
+            tracing::warn!(refusal_count, "refusing connections: {shortage}");
+        }
         let DescriptorShortage { descriptor_limit } = shortage;
         reply = HelloReply::TooManyConnections { descriptor_limit };
         result = Err(ConnectError::TooManyConnections { descriptor_limit });

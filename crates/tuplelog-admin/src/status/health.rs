@@ -35,6 +35,7 @@ pub async fn get_status(admin: &Admin) -> Result<StatusReport, RequestError> {
         Ok(()) => list_problems(cluster.as_ref(), &shards),
         Err(error) => vec![error.to_string()],
     };
+    problems.splice(..0, admin.dialer.find_refusal().map(|refusal| refusal.to_string()));
     problems.extend(verification_waits);
     let unavailable_shard_count = shards.iter().filter(|shard| !shard.available).count();
     let removed_servers = cluster.iter().flat_map(|cluster| &cluster.removed_servers);

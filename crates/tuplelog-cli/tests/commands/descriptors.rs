@@ -27,6 +27,7 @@ fn exceed_descriptor_limit(limit: usize, thread_count: u32, client_count: usize)
     };
     put_items(0..ITEM_COUNT);
 
+    let cause = format!("limit of {limit} open files");
     let open_client = |rank| {
         let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("test");
         options.name(format!("client-{rank}")).deadline(Duration::from_secs(10)).open()
@@ -34,6 +35,9 @@ fn exceed_descriptor_limit(limit: usize, thread_count: u32, client_count: usize)
     let clients: Vec<_> = std::thread::scope(|scope| {
         let threads: Vec<_> =
             (0..client_count).map(|rank| scope.spawn(move || open_client(rank))).collect();
+        wait_for_status(&cluster, "the status names the limit", |status| {
+            status.problems.iter().any(|problem| problem.contains(&cause))
+        });
         threads.into_iter().map(|thread| thread.join().unwrap()).collect()
     });
 
@@ -41,11 +45,13 @@ fn exceed_descriptor_limit(limit: usize, thread_count: u32, client_count: usize)
     assert!((1..client_count - 30).contains(&errors.len()), "{} clients failed", errors.len());
     for error in errors {
         assert!(matches!(error, Error::Unavailable { .. }), "{error}");
-        assert!(error.to_string().contains(&format!("limit of {limit} open files")), "{error}");
+        assert!(error.to_string().contains(&cause), "{error}");
     }
     // These puts need new segments.
     put_items(ITEM_COUNT..4 * ITEM_COUNT);
     drop(clients);
+    let status = wait_for_status(&cluster, "the status is served", |status| status.serving);
+    assert!(status.servers.iter().all(|server| server.eviction.is_none()), "{status:?}");
     take_items(&cluster, 4 * ITEM_COUNT, |_| PAYLOAD_BYTES);
     assert_servers_intact(&cluster);
 }
