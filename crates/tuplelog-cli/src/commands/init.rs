@@ -36,7 +36,7 @@ pub struct SettingsOptions {
     /// The number of tuple shards [default: 2 per server, at least 12]
     #[arg(long, value_name = "COUNT")]
     tuple_shards: Option<u32>,
-    /// The number of chunk shards [default: 2 per server, at least 12]
+    /// The number of chunk shards [default: 12 for up to 5 servers, 240 for 20, and at least 2 per server]
     #[arg(long, value_name = "COUNT")]
     chunk_shards: Option<u32>,
     /// A process has crashed when it and its agent are silent for this long, 3s to 24h [default: 10s]

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{PlacementVersion, ReplicaId, ShardId, StoreId};
 
+/// A cluster gets no more chunk shards than this for the sake of its repairs.
+const MAX_REPAIR_SHARD_COUNT: u32 = 240;
+
 /// What `init` chooses for a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterSettings {
@@ -26,11 +29,16 @@ pub struct ClusterSettings {
 impl ClusterSettings {
     /// Returns the default settings for a cluster that starts with `server_count` servers.
     pub fn new(server_count: u32) -> Self {
+        // Each server has up to two chunk replicas for each other one, so all share its repair. Every
+        // heartbeat and every recovery costs in proportion to the shards, hence the limit.
+        let chunk_shards_per_server = (2 * server_count.saturating_sub(1) / 3)
+            .min(MAX_REPAIR_SHARD_COUNT / server_count.max(1))
+            .max(2);
         Self {
             initial_server_count: server_count,
             replica_count: if server_count < 3 { 1 } else { 3 },
             tuple_shard_count: (2 * server_count).max(12),
-            chunk_shard_count: (2 * server_count).max(12),
+            chunk_shard_count: (chunk_shards_per_server * server_count).max(12),
             lease: Duration::from_secs(10),
             repair_delay: Duration::from_secs(30),
         }

@@ -154,8 +154,8 @@ impl Model {
 fn new_cluster_is_exactly_balanced_and_needs_no_move() {
     for (server_count, rack_count) in [(3, 1), (3, 3), (6, 3), (12, 4), (20, 20), (200, 20)] {
         let model = Model::new((0..server_count).map(|server| server % rack_count));
-        let leader_count = (2 * server_count).max(12) / server_count;
         for kind in [ShardKind::Tuple, ShardKind::Chunk] {
+            let leader_count = model.list_records(kind).count() / server_count;
             assert_eq!(model.count_replicas(kind), vec![3 * leader_count; server_count]);
             assert_eq!(model.count_leaders(kind), vec![leader_count; server_count]);
         }
@@ -174,13 +174,13 @@ fn silent_server_keeps_replicas_and_dead_one_is_repaired_on_many_servers_at_once
     model.servers[7].health = Health::Dead;
     model.start_changes();
     assert_eq!(
-        model.count_replicas(ShardKind::Chunk).iter().filter(|&&count| count == 7).count(),
-        6
+        model.count_replicas(ShardKind::Chunk).iter().filter(|&&count| count == 38).count(),
+        17
     );
     assert_eq!(model.plan_changes(), []);
     model.run_until_stable();
     assert_eq!(model.count_replicas(ShardKind::Chunk)[7], 0);
-    assert_eq!(model.count_replicas(ShardKind::Chunk).into_iter().max(), Some(7));
+    assert_eq!(model.count_replicas(ShardKind::Chunk).into_iter().max(), Some(38));
 }
 
 #[test]
@@ -360,7 +360,7 @@ fn lost_server_is_copied_once_whether_or_not_an_empty_one_replaces_it() {
     for has_successor in [false, true] {
         let mut model = Model::new(0..20);
         model.fill_chunk_shards(0.5);
-        let lost_bytes = 6 * model.shard_bytes[&ShardId::chunk(0)];
+        let lost_bytes = 36 * model.shard_bytes[&ShardId::chunk(0)];
         model.servers[7].health = Health::Dead;
         if has_successor {
             model.add_server(7);
@@ -404,8 +404,8 @@ fn small_disk_sheds_bytes_only_when_it_is_lastingly_uneven() {
     assert_eq!(model.plan_changes(), []);
     model.servers[0].is_lastingly_uneven = true;
     model.run_until_stable();
-    assert_eq!(model.count_replicas(ShardKind::Chunk)[0], 4);
-    assert_eq!(model.copied_bytes, 2 * model.shard_bytes[&ShardId::chunk(0)]);
+    assert_eq!(model.count_replicas(ShardKind::Chunk)[0], 24);
+    assert_eq!(model.copied_bytes, 12 * model.shard_bytes[&ShardId::chunk(0)]);
 }
 
 #[test]
