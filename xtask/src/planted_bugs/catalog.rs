@@ -194,8 +194,8 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         name: "ignore-worker-lease",
         class: Protocol,
         substitutions: &[Substitution {
-            path: "crates/tuplelog-service/src/control/leases.rs",
-            original: "self.processes.insert(process, now);",
+            path: "crates/tuplelog-service/src/control/health/evidence.rs",
+            original: "self.processes.record_message(id, Duration::ZERO, now);",
             replacement: "",
         }],
     },
@@ -271,9 +271,9 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         name: "no-hold-after-resume",
         class: Features,
         substitutions: &[Substitution {
-            path: "crates/tuplelog-session/src/execution/executor.rs",
-            original: "if context.is_held\n",
-            replacement: "if false\n",
+            path: "crates/tuplelog-state/src/control/processes.rs",
+            original: "is_held: owner.is_some_and(",
+            replacement: "is_held: false && owner.is_some_and(",
         }],
     },
     // A process whose replay ends at the retention limit has no checkpoint to flush, and fails.
