@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::health::{LinkQuality, LinkReport, REPORT_INTERVAL, Reporter};
-use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::message::{
     Channel, ClientMessage, ClientMessageBody, RequestId, ServerRequest,
 };
@@ -46,10 +46,18 @@ impl Router {
         self.links.list_links(now)
     }
 
-    /// Sends `report` once, to the next server in turn.
+    /// Sends `report` to the next server in turn. With several unreachable links that one is likely to
+    /// be lost, so the servers of the control shard get it too.
     pub fn send_link_report(&mut self, now: Instant, reporter: Reporter, report: LinkReport) {
+        let unreachable =
+            report.links.iter().filter(|(_, quality)| *quality == LinkQuality::Unreachable);
+        let is_urgent = self.links.has_rotation() && unreachable.count() > 1;
+        let request = ServerRequest::ReportLinks(reporter, report);
+        if is_urgent {
+            self.send_to_replicas(ShardId::CONTROL, &request);
+        }
         if let Some(receiver) = self.routes.choose_server(&self.detector, now) {
-            self.send_untracked(receiver, ServerRequest::ReportLinks(reporter, report));
+            self.send_untracked(receiver, request);
         }
     }
 
