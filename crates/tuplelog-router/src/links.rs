@@ -16,17 +16,11 @@ use tuplelog_protocol::ids::StoreId;
 pub struct ProbeConfig {
     /// More than a jumbo frame, so that a link that drops full-size packets fails the probe.
     pub payload_bytes: usize,
-    /// The mean time between two turns. Each probes the next server, and one slow link again.
+    /// The mean time between two turns. Each probes the next server, and one slow link again. It
+    /// is also the upper limit of a sample, so that one stall counts only once.
     pub interval: Duration,
     /// A sample counts for this long, and a link is unreachable after this long without an echo.
     pub window: Duration,
-    /// The upper limit of a sample, so that one stall cannot make a link slow for a whole window.
-    pub max_sample: Duration,
-    /// A link with fewer samples is filled up with the median of all, and a slow one is probed this often
-    /// in a window. So one retransmission makes a link slow, and one wait in a queue does not.
-    pub min_sample_count: usize,
-    /// The number of turns of the rotation over which the pauses of this machine are averaged.
-    pub pause_sample_count: usize,
 }
 
 impl Default for ProbeConfig {
@@ -35,10 +29,13 @@ impl Default for ProbeConfig {
             payload_bytes: 9 << 10,
             interval: Duration::from_millis(200),
             window: Duration::from_secs(2),
-            max_sample: Duration::from_millis(250),
-            min_sample_count: 5,
-            pause_sample_count: 32,
         }
+    }
+}
+
+impl ProbeConfig {
+    fn get_turns_per_window(&self) -> usize {
+        self.window.div_duration_f64(self.interval) as usize
     }
 }
 
@@ -70,7 +67,7 @@ struct Link {
 struct Rotation {
     stores: VecDeque<StoreId>,
     turn_at: Instant,
-    /// How late the last turns were. A machine that is paused sees prompt echoes whenever it runs.
+    /// How late the turns of three windows were. A paused machine sees prompt echoes whenever it runs.
     pauses: VecDeque<Duration>,
 }
 
@@ -92,7 +89,7 @@ impl LinkMonitor {
         let rotation = self.rotation.get_or_insert_with(|| Rotation {
             stores: VecDeque::new(),
             turn_at: now,
-            pauses: vec![Duration::ZERO; self.config.pause_sample_count].into(),
+            pauses: vec![Duration::ZERO; 3 * self.config.get_turns_per_window()].into(),
         });
         rotation.stores.retain(|store| stores.contains(store));
         for store in stores {
@@ -118,7 +115,7 @@ impl LinkMonitor {
         if self.rotation.is_none() {
             self.links.remove(&store);
         } else if !is_repetition {
-            link.samples.push_back((now, (now - probe.started_at).min(self.config.max_sample)));
+            link.samples.push_back((now, (now - probe.started_at).min(self.config.interval)));
         }
     }
 
@@ -130,7 +127,7 @@ impl LinkMonitor {
         if link.is_idle(now) {
             link.probe = Some(PendingProbe { started_at: now, repeat_at, is_repeated: false });
         } else if let Some(probe) = &mut link.probe {
-            probe.repeat_at = probe.repeat_at.min(repeat_at);
+            probe.repeat_at = repeat_at;
         }
     }
 
@@ -146,7 +143,7 @@ impl LinkMonitor {
         for (&store, link) in &mut self.links {
             while link.samples.pop_front_if(|(time, _)| now - *time >= window).is_some() {}
             if let Some(probe) = link.probe.as_mut().filter(|probe| probe.repeat_at <= now) {
-                (probe.repeat_at, probe.is_repeated) = (now + 2 * window, true);
+                (probe.repeat_at, probe.is_repeated) = (now + window, true);
                 probes.push(Probe { store, payload_bytes, is_repetition: true });
             }
         }
@@ -172,7 +169,7 @@ impl LinkMonitor {
     fn take_turn(&mut self, now: Instant, random: &mut fastrand::Rng) -> Option<StoreId> {
         let rotation = self.rotation.as_mut().filter(|rotation| rotation.turn_at <= now)?;
         rotation.pauses.pop_front();
-        rotation.pauses.push_back((now - rotation.turn_at).min(self.config.max_sample));
+        rotation.pauses.push_back((now - rotation.turn_at).min(self.config.interval));
         rotation.turn_at = now + self.config.interval.mul_f64(0.5 + random.f64());
         let is_idle = |store| self.links.get(store).is_none_or(|link| link.is_idle(now));
         let index = rotation.stores.iter().position(is_idle)?;
@@ -187,7 +184,7 @@ impl LinkMonitor {
             self.links.iter().filter(|(_, link)| link.is_idle(now) && link.has_slow_sample());
         let (echo_at, store) =
             slow_links.filter_map(|(store, link)| Some((link.samples.back()?.0, *store))).min()?;
-        (now - echo_at >= self.config.window / self.config.min_sample_count as u32).then_some(store)
+        (now - echo_at >= 2 * self.config.interval).then_some(store)
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -198,8 +195,10 @@ impl LinkMonitor {
 
     /// Returns the links that are unreachable or have a recent sample.
     pub fn list_links(&self, now: Instant) -> Vec<(StoreId, LinkQuality)> {
-        let pauses = self.rotation.iter().flat_map(|rotation| &rotation.pauses);
-        let mean_pause = pauses.sum::<Duration>() / self.config.pause_sample_count as u32;
+        let mean_pause =
+            self.rotation.as_ref().map_or(Duration::ZERO, |Rotation { pauses, .. }| {
+                pauses.iter().sum::<Duration>() / pauses.len() as u32
+            });
         let mut round_trips = Vec::from_iter(self.links.values().flat_map(Link::iter_round_trips));
         round_trips.sort_unstable();
         let median = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
@@ -208,7 +207,10 @@ impl LinkMonitor {
             {
                 return Some(LinkQuality::Unreachable);
             }
-            let missing_count = self.config.min_sample_count.saturating_sub(link.samples.len());
+            // A slow link has a sample every other turn. Filled up to that count with the median, one
+            // retransmission makes a link slow, and one wait in a queue does not.
+            let missing_count =
+                (self.config.get_turns_per_window() / 2).saturating_sub(link.samples.len());
             let total = link.iter_round_trips().sum::<Duration>() + median * missing_count as u32;
             let mean = total / (link.samples.len() + missing_count) as u32;
             (!link.samples.is_empty()).then_some(LinkQuality::Delay(mean_pause + mean))

@@ -256,12 +256,9 @@ pub(crate) fn draw_control_config(random: &mut Rng) -> ControlConfig {
     if random.bool() {
         let health = &mut config.health;
         health.slowness_ratio = random.u32(3..=8);
-        for (duration, min_fraction) in [
-            (&mut health.server_timeout, 0.6),
-            (&mut health.confirmation_time, 0.5),
-            (&mut health.server_penalty.min_duration, 0.2),
-            (&mut health.agent_penalty.min_duration, 0.2),
-        ] {
+        for (duration, min_fraction) in
+            [(&mut health.confirmation_time, 0.6), (&mut health.penalty.min_duration, 0.2)]
+        {
             *duration = duration.mul_f64(min_fraction + (1.0 - min_fraction) * random.f64());
         }
     }

@@ -5,8 +5,6 @@ use std::time::Duration;
 /// The timeouts and delays of an [`Agent`](super::Agent).
 #[derive(Clone, Debug)]
 pub struct AgentConfig {
-    /// How long the signal of a worker that reaches no server counts. The worker repeats it.
-    pub isolation_window: Duration,
     /// The time between heartbeats. Standbys start after about 1 s without one.
     pub heartbeat_interval: Duration,
     /// The delay after a poll that was refused, or answered with an outdated list.
@@ -32,7 +30,6 @@ pub struct AgentConfig {
 impl Default for AgentConfig {
     fn default() -> Self {
         Self {
-            isolation_window: Duration::from_millis(1500),
             heartbeat_interval: Duration::from_millis(200),
             poll_retry_delay: Duration::from_millis(500),
             stale_assignment_timeout: Duration::from_secs(10),

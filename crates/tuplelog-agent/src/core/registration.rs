@@ -86,7 +86,8 @@ impl Registration {
         // A report renews the lease through any server, whether or not the control shard answers polls.
         if self.report_at <= context.now {
             self.report_at = context.now + REPORT_INTERVAL;
-            let window = context.config.isolation_window;
+            // The worker repeats its signal with each of its reports, and the agent samples it as often.
+            let window = 3 * REPORT_INTERVAL;
             let report = LinkReport {
                 links: context.router.list_links(context.now),
                 load: self.load,

@@ -9,8 +9,9 @@ use crate::control::penalty::PenaltyConfig;
 /// When a machine counts as silent, a link as slow, and either as blamed.
 #[derive(Clone, Copy, Debug)]
 pub struct HealthConfig {
-    /// A server is down after this long without a heartbeat.
-    pub server_timeout: Duration,
+    /// A server is down after this long without a heartbeat, and blamed when the decision has named it
+    /// for this long. For a worker machine, whose move costs a recovery, that is at least half the lease.
+    pub confirmation_time: Duration,
     /// A worker machine is suspected after this long without a heartbeat at any server.
     pub heartbeat_timeout: Duration,
     /// A slow link has at least this many times the median delay of all links.
@@ -19,31 +20,21 @@ pub struct HealthConfig {
     pub min_busy_load: Load,
     /// It does so if it is this many times the median of the machine's kind.
     pub load_ratio: f64,
-    /// How long the decision must name a server before it is blamed. For a worker machine, whose move
-    /// costs a recovery, that time is at least half of the lease.
-    pub confirmation_time: Duration,
-    /// How long an eviction outlasts the blame.
-    pub server_penalty: PenaltyConfig,
-    /// How long an agent ranks last after it was blamed, or a process had to leave it.
-    pub agent_penalty: PenaltyConfig,
+    /// How long a server stays evicted after its blame, and an agent counts as broken.
+    pub penalty: PenaltyConfig,
 }
 
 impl Default for HealthConfig {
     fn default() -> Self {
         Self {
-            server_timeout: Duration::from_secs(3),
+            confirmation_time: Duration::from_secs(3),
             heartbeat_timeout: Duration::from_secs(1),
             slowness_ratio: 5,
             min_busy_load: Load { operations_per_second: 2_000, bytes_per_second: 16 << 20 },
             load_ratio: 1.5,
-            confirmation_time: Duration::from_secs(3),
-            server_penalty: PenaltyConfig {
+            penalty: PenaltyConfig {
                 min_duration: Duration::from_secs(10),
                 max_duration: Duration::from_secs(40),
-            },
-            agent_penalty: PenaltyConfig {
-                min_duration: Duration::from_secs(30),
-                max_duration: Duration::from_mins(16),
             },
         }
     }

@@ -1,20 +1,23 @@
 //! The decision: the cheapest machines whose avoidance leaves no bad link in use.
 //!
-//! It is a weighted vertex cover, chosen greedily by the number of witnesses for a machine's cost.
-//! Each bad link of a worker machine is a witness against it. Against a server, each other server and
-//! each rack is one, because the machines of a rack share a switch.
+//! It is a vertex cover, chosen greedily by the number of witnesses and then by cost. Each bad link of a
+//! worker machine is a witness against it. Against a server, each other server and each rack is one,
+//! because the machines of a rack share a switch.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tuplelog_protocol::ids::{AgentId, StoreId};
 
 use super::silence::is_widespread;
 
-/// With these costs, one bad link of a machine with workers moves the leaders of that server, and two
-/// move the workers.
-const IDLE_MACHINE_COST: usize = 3;
-const SERVER_COST: usize = 4;
-const BUSY_MACHINE_COST: usize = 5;
+/// What avoiding a machine costs, in increasing order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Cost {
+    Nothing,
+    Leaderships,
+    Recoveries,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::control) enum Machine {
@@ -89,22 +92,17 @@ impl Topology<'_> {
     ) -> BTreeSet<Machine> {
         let mut cover = BTreeSet::new();
         while !links.is_empty() {
-            let scores: Vec<_> = (self.list_witnesses(&links).into_iter())
+            let ranks: Vec<_> = (self.list_witnesses(&links).into_iter())
                 .filter(|(machine, _)| machine.get_store().is_some() || !is_limited_to_servers)
-                .map(|(machine, all)| (all.len() as f64 / self.get_cost(machine, &cover), machine))
+                .map(|(machine, all)| (self.rank_machine(machine, all.len(), &cover), machine))
                 .collect();
-            let get_rank =
-                |(score, machine): (f64, Machine)| (score, is_preferred(machine), machine);
-            let best = scores.iter().copied().map(get_rank).max_by(|left, right| {
-                left.partial_cmp(right).expect("a cost is positive, so a score is a number")
-            });
-            let (best_score, _, machine) = best.expect("each link ends at a server");
-            cover.insert(machine);
-            // Worker machines share no link, so those with the same score would follow one by one.
-            if machine.get_store().is_none() {
-                let equals = scores.iter().filter(|(score, _)| *score == best_score);
-                cover.extend(equals.map(|row| row.1).filter(|other| other.get_store().is_none()));
-            }
+            let best = ranks.iter().max_by_key(|(rank, machine)| (rank, is_preferred(*machine)));
+            let &(best_rank, machine) = best.expect("each link ends at a server");
+            // Worker machines share no link, so those of equal rank would follow one by one.
+            let equals = ranks
+                .iter()
+                .filter(|(rank, other)| *rank == best_rank && other.get_store().is_none());
+            cover.extend(equals.map(|(_, other)| *other).chain([machine]));
             links.retain(|&(source, target)| {
                 !cover.contains(&source) && !cover.contains(&Machine::Server(target))
             });
@@ -125,17 +123,28 @@ impl Topology<'_> {
         witnesses
     }
 
-    fn get_cost(&self, machine: Machine, cover: &BTreeSet<Machine>) -> f64 {
-        (match machine {
-            Machine::Server(store) if self.can_avoid_server(store, cover) => SERVER_COST,
-            // Blaming it moves nothing, so that needs the word of most witnesses.
-            Machine::Server(_) => {
-                let racks: BTreeSet<_> = self.agents.values().map(|agent| agent.rack).collect();
-                BUSY_MACHINE_COST * (self.servers.len() + racks.len()).max(3) / 2
-            }
-            Machine::Agent(agent) if !self.agents[&agent].has_workers => IDLE_MACHINE_COST,
-            Machine::Agent(_) | Machine::Clients => BUSY_MACHINE_COST,
-        }) as f64
+    /// Blaming a server that the shards need moves nothing, so it ranks last unless most witnesses agree.
+    fn rank_machine(
+        &self,
+        machine: Machine,
+        witness_count: usize,
+        cover: &BTreeSet<Machine>,
+    ) -> (bool, usize, Reverse<Cost>) {
+        let count_racks =
+            || BTreeSet::from_iter(self.agents.values().map(|agent| agent.rack)).len();
+        let is_useful = machine.get_store().is_none_or(|store| {
+            self.can_avoid_server(store, cover)
+                || is_widespread(
+                    witness_count,
+                    self.servers.len().saturating_sub(1) + count_racks(),
+                )
+        });
+        let cost = match machine {
+            Machine::Agent(agent) if !self.agents[&agent].has_workers => Cost::Nothing,
+            Machine::Server(_) => Cost::Leaderships,
+            Machine::Agent(_) | Machine::Clients => Cost::Recoveries,
+        };
+        (is_useful, witness_count, Reverse(cost))
     }
 }
 

@@ -48,7 +48,7 @@ impl Evidence {
         self.servers.record_message(store, Duration::ZERO, now);
         let (up_since, own_report) = self.server_reports.entry(store).or_default();
         own_report.clone_from(&report.own_report);
-        if silence.is_some_and(|silence| silence >= config.server_timeout) {
+        if silence.is_some_and(|silence| silence >= config.confirmation_time) {
             *up_since = now;
         }
         for (reporter, report) in &report.forwarded_reports {
@@ -104,7 +104,7 @@ impl Evidence {
         let stores = state.cluster().placements().values().flat_map(PlacementRecord::stores);
         self.servers.take_census(
             BTreeSet::from_iter(stores).into_iter(),
-            config.server_timeout,
+            config.confirmation_time,
             now,
         );
         let agents = state.agents().iter().filter(|(_, agent)| !agent.is_lost).map(|(id, _)| *id);

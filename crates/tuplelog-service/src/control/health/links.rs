@@ -33,7 +33,7 @@ pub(super) fn find_bad_links(
         // The failures that a restart has caused are reported for a while longer.
         true => {
             let up_since = evidence.server_reports[&store].0;
-            up_since.is_zero() || now - up_since >= config.server_timeout
+            up_since.is_zero() || now - up_since >= config.confirmation_time
         }
         // A server that is silent only toward the leader is running too.
         false => {

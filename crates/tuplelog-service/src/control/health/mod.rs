@@ -69,7 +69,7 @@ impl HealthTable {
                 report.eviction
         {
             let verdict = self.verdicts.entry(Machine::Server(store)).or_default();
-            verdict.penalty.record_fault(&self.config.server_penalty, now);
+            verdict.penalty.record_fault(&self.config.penalty, now);
             verdict.fault = (cause == EvictionCause::Slow).then_some(LinkFault::Slow);
             self.evicted_servers.insert(Machine::Server(store));
         }
@@ -157,10 +157,8 @@ impl HealthTable {
                 return !verdict.suspicion.is_zero()
                     || !verdict.penalty.get_duration(now).is_zero();
             };
-            let (confirmation_time, penalty) = match machine {
-                Machine::Server(_) => (config.confirmation_time, &config.server_penalty),
-                _ => (config.confirmation_time.max(lease / 2), &config.agent_penalty),
-            };
+            let min_time = if machine.get_store().is_some() { Duration::ZERO } else { lease / 2 };
+            let confirmation_time = config.confirmation_time.max(min_time);
             verdict.suspicion = confirmation_time.min(verdict.suspicion + elapsed);
             if verdict.suspicion == confirmation_time && verdict.confirmed_at.is_none() {
                 tracing::warn!(?machine, ?fault, "blaming a machine for its links");
@@ -169,14 +167,14 @@ impl HealthTable {
             if verdict.confirmed_at.is_some() {
                 (verdict.is_blamed, verdict.fault) = (true, Some(fault));
                 verdict.failure = None;
-                verdict.penalty.record_fault(penalty, now);
+                verdict.penalty.record_fault(&config.penalty, now);
             }
             true
         });
     }
 
     pub fn is_up(&self, store: StoreId, now: Uptime) -> bool {
-        self.evidence.servers.is_heard_within(store, self.config.server_timeout, now)
+        self.evidence.servers.is_heard_within(store, self.config.confirmation_time, now)
     }
 
     /// Returns for how long `store` has been silent while most servers were not.
@@ -193,8 +191,9 @@ impl HealthTable {
     }
 
     pub fn list_silent_stores(&self, cluster: &Cluster, now: Uptime) -> Vec<StoreId> {
-        let is_silent =
-            |store: &StoreId| self.measure_total_silence(*store, now) >= self.config.server_timeout;
+        let is_silent = |store: &StoreId| {
+            self.measure_total_silence(*store, now) >= self.config.confirmation_time
+        };
         cluster.servers().keys().copied().filter(is_silent).collect()
     }
 
@@ -224,7 +223,7 @@ impl HealthTable {
     /// Records that a process of `job` has to leave `agent`.
     pub fn record_failure(&mut self, agent: AgentId, job: JobId, description: String, now: Uptime) {
         let verdict = self.verdicts.entry(Machine::Agent(agent)).or_default();
-        verdict.penalty.record_fault(&self.config.agent_penalty, now);
+        verdict.penalty.record_fault(&self.config.penalty, now);
         verdict.failure = Some((job, description));
     }
 

@@ -47,7 +47,7 @@ impl HealthTable {
 
     fn describe_penalty(&self, agent: AgentId, now: Uptime) -> Option<String> {
         let verdict = self.verdicts.get(&Machine::Agent(agent));
-        let verdict = verdict.filter(|verdict| verdict.penalty.is_active(now))?;
+        let verdict = verdict.filter(|verdict| !verdict.penalty.get_duration(now).is_zero())?;
         if let Some((_, description)) = &verdict.failure {
             return Some(description.clone());
         }

@@ -16,10 +16,9 @@ use crate::control::ControlService;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct FreeSlot {
     is_blamed: bool,
-    /// The duration of the agent's penalty, if it is active. A spare slot is better than a worse machine.
-    active_penalty: Duration,
+    /// The duration of the agent's last penalty. A spare slot is better than a worse machine.
+    penalty: Duration,
     kind: SlotKind,
-    last_penalty: Duration,
     process_count: usize,
     /// Ties go to one rack after the other.
     index_in_rack: u64,
@@ -143,7 +142,7 @@ impl<'a> Planner<'a> {
     /// nor more spare slots than `max_process_count` allows. The most crowded machine sets the step of
     /// a coupled job for the rest of its run.
     fn choose_holder(&self, id: ProcessId, max_process_count: usize) -> Option<FreeSlot> {
-        let get_rank = |slot: &FreeSlot| (slot.is_blamed, slot.active_penalty, slot.kind);
+        let get_rank = |slot: &FreeSlot| (slot.is_blamed, slot.penalty, slot.kind);
         let best_rank = get_rank(self.free_slots.first()?);
         (self.service.holders.list_holders(self.state, id, self.service.clock.now()).iter())
             .filter_map(|holder| self.get_free_slot(self.state.agents().get(holder)?))
@@ -159,12 +158,7 @@ impl<'a> Planner<'a> {
         let suspect_racks: Vec<_> = suspects.iter().map(get_rack).collect();
         let get_rank = |slot: &&FreeSlot| {
             let is_in_suspect_rack = suspect_racks.contains(&get_rack(&slot.agent));
-            (
-                slot.is_blamed,
-                suspects.contains(&slot.agent),
-                slot.active_penalty,
-                is_in_suspect_rack,
-            )
+            (slot.is_blamed, suspects.contains(&slot.agent), slot.penalty, is_in_suspect_rack)
         };
         let ideal_slot = self.free_slots.iter().find(|slot| get_rank(slot) == Default::default());
         ideal_slot.or_else(|| self.free_slots.iter().min_by_key(get_rank)).copied()
@@ -188,16 +182,10 @@ impl<'a> Planner<'a> {
         let added = self.added_loads.get(&id).copied().unwrap_or_default();
         let process_count = agent.count_used_slots() + added.process_count;
         let kind = agent.get_slot_kind(process_count)?;
-        let penalty = health.get_agent_penalty(id);
         let slot = FreeSlot {
             is_blamed: health.is_agent_blamed(id),
-            active_penalty: if penalty.is_active(now) {
-                penalty.get_duration(now)
-            } else {
-                Duration::ZERO
-            },
+            penalty: health.get_agent_penalty(id).get_duration(now),
             kind,
-            last_penalty: penalty.get_duration(now),
             process_count,
             index_in_rack: agent.index_in_rack(),
             agent: id,

@@ -265,7 +265,7 @@ fn penalty_ranks_an_agent_last_and_keeps_no_process_from_its_slots() {
     harness.live_holders.remove(&LeaseHolder::Agent(AgentId(1)));
     harness.run_for_seconds(10.6);
     assert_eq!((harness.count_assignments()[0], harness.list_quarantined_agents()), (9, vec![0]));
-    harness.run_for_seconds(20.0);
+    harness.run_for_seconds(300.0);
     assert_eq!(harness.list_quarantined_agents(), []);
 }
 
