@@ -13,7 +13,7 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from audit.campaign import run_campaign, run_standby_campaign
+from audit.campaign import run_campaign, run_model_campaign, run_standby_campaign
 from audit.checks import measure_recovery_times
 from audit.history import History
 from audit.probes import PROBE_GROUPS, find_probes
@@ -21,8 +21,8 @@ from audit.promises import PROMISES
 from audit.upgrade import run_upgrade
 
 SHOWN_VIOLATION_COUNT = 3
-PROBE_TIMEOUT_SECONDS = 300
-PARTS = ["campaign", "standbys", *PROBE_GROUPS]
+PROBE_TIMEOUT_SECONDS = 600
+PARTS = ["campaign", "standbys", "models", *PROBE_GROUPS]
 
 
 def print_verdict(source: str, text: str, violations: list[str]) -> None:
@@ -76,6 +76,8 @@ def run_audit(directory: Path, arguments: argparse.Namespace) -> bool:
             campaigns["campaign"] = run_campaign(directory, arguments.seed)
         if "standbys" in parts:
             campaigns["standbys"] = run_standby_campaign(directory / "standbys", arguments.seed)
+        if "models" in parts:
+            campaigns["models"] = run_model_campaign(directory / "models", arguments.seed)
     histories = {name: history for name, (history, _) in campaigns.items()}
     verdicts = []
     for source, text, test in PROMISES:

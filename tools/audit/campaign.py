@@ -12,7 +12,7 @@ from audit.checks import LOG_COUNTERS
 from audit.cluster import Cluster, wait_until
 from audit.faults import SPACE, FaultInjector
 from audit.history import History, read_history
-from audit.parameters import GROUP_SIZES
+from audit.parameters import GROUP_SIZES, MODEL_COUNT
 from audit.recording import create_item, create_template
 
 CLUSTER_OPTIONS = "--servers 5 --agents 5 --racks 5 -- --threads 2 --disk-quota 512MiB"
@@ -120,3 +120,10 @@ def run_standby_campaign(directory: Path, seed: int) -> tuple[History, list[str]
     if history.promotion_count == 0 or not any(worker.is_standby for worker in history.workers):
         failures.append("expected both a promoted and a discarded standby")
     return history, failures
+
+
+def run_model_campaign(directory: Path, seed: int) -> tuple[History, list[str]]:
+    """A step of the role `array` retains up to 12 MiB."""
+    group_sizes = GROUP_SIZES | {"model": MODEL_COUNT}
+    options = ["--standby", "--retention-limit", "16MiB"]
+    return run_campaign(directory, seed, group_sizes, FaultInjector.get_model_schedule, options)

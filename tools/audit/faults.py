@@ -12,6 +12,7 @@ from itertools import permutations
 from pathlib import Path
 
 from audit.cluster import (
+    COMMAND_TIMEOUT_SECONDS,
     LOG_KINDS,
     Cluster,
     Node,
@@ -24,6 +25,7 @@ from audit.cluster import (
     select_link,
     send_signal,
     throttle_process,
+    wait_until,
 )
 from audit.history import Interval
 from audit.parameters import TAKER_COUNT
@@ -91,6 +93,53 @@ class FaultInjector:
             self.restart_suspended_cluster,
             self.silence_machines,
         ]
+
+    def get_model_schedule(self) -> list[Callable[[], None]]:
+        return [
+            self.kill_models,
+            self.interrupt_resumes,
+            self.degrade_machine,
+            self.kill_models,
+            self.kill_rack,
+            self.silence_machines,
+            self.kill_holders,
+            self.kill_models,
+            self.restart_servers_rapidly,
+            self.interrupt_resumes,
+            self.pause_holders,
+            self.degrade_machine,
+            self.kill_all_servers,
+            self.kill_models,
+        ]
+
+    def kill_models(self) -> None:
+        """Kills the workers with large checkpoints or logs, and their successors as they open."""
+        for _ in range(8):
+            name = f"{self._random.choice(['model', 'model', 'array'])}-{self._random.randrange(3)}"
+            for delay_limit_seconds in (0.1, 0.3, 1.5):
+                self._kill_process(name)
+                time.sleep(self._random.uniform(0, delay_limit_seconds))
+
+    def interrupt_resumes(self) -> None:
+        """Suspends without checkpoints, and kills workers and a server during the hold."""
+        for _ in range(2):
+            with self._replace_all_workers():
+                self._cluster.run_checked("job", "suspend", SPACE, "--timeout", "0s")
+                wait_until(lambda: not self._find_workers(), COMMAND_TIMEOUT_SECONDS)
+            self._cluster.run_checked("job", "resume", SPACE)
+            self._kill_process("array-0")
+            self.kill_server()
+
+    def degrade_machine(self) -> None:
+        """One machine loses packets for so long that it is blamed, and its workers move."""
+        agent, percent = self._choose_busy_agent(), self._random.choice([25, 60])
+        start_time, loss = time.monotonic(), f"numgen random mod 100 < {percent}"
+        with drop_packets(f"ip saddr {agent.ip} {loss}", f"ip daddr {agent.ip} {loss}"):
+            time.sleep(LEASE_EXPIRY_SECONDS)
+        time.sleep(RECONNECTION_SECONDS)
+        self.silences.append(
+            (agent.ip, Interval(start_time, time.monotonic() + RECONNECTION_SECONDS))
+        )
 
     def kill_workers(self, count: int = 12) -> None:
         """Kills one role twice in a row, so that the second kill tends to interrupt a replay.
@@ -222,14 +271,11 @@ class FaultInjector:
 
     def restart_suspended_cluster(self) -> None:
         """The end of a batch allocation. The machines of the next one have no rollback markers."""
-        start_time = time.monotonic()
-        workers, old_logs = self._find_workers(), set(self._history_directory.iterdir())
-        self._cluster.run_checked("job", "suspend", SPACE, "--timeout", "2s")
-        self._cluster.stop()
-        for server in self._cluster.get_nodes("server"):
-            server.remove_rollback_markers()
-        new_logs = set(self._history_directory.iterdir()) - old_logs
-        self._mark_failed([*workers, *map(parse_pid, new_logs)], start_time)
+        with self._replace_all_workers():
+            self._cluster.run_checked("job", "suspend", SPACE, "--timeout", "2s")
+            self._cluster.stop()
+            for server in self._cluster.get_nodes("server"):
+                server.remove_rollback_markers()
         self._cluster.start()
         self._cluster.run_checked("job", "resume", SPACE)
 
@@ -347,6 +393,21 @@ class FaultInjector:
             yield
         end_time = time.monotonic() + RECONNECTION_SECONDS
         self.silences.append((agent.ip, Interval(start_time, end_time)))
+
+    @contextlib.contextmanager
+    def _replace_all_workers(self) -> Iterator[None]:
+        start_time = time.monotonic()
+        workers, old_logs = self._find_workers(), set(self._history_directory.iterdir())
+        yield
+        new_logs = set(self._history_directory.iterdir()) - old_logs
+        self._mark_failed([*workers, *map(parse_pid, new_logs)], start_time)
+
+    def _kill_process(self, name: str) -> None:
+        """Waits until the process `name` has a worker, and kills it."""
+        wait_until(lambda: name in self._find_workers().values(), COMMAND_TIMEOUT_SECONDS)
+        pids = [pid for pid, owner in self._find_workers().items() if owner == name]
+        self._mark_failed(pids)
+        kill_processes(pids)
 
     def _stop_one_healthy_server(self) -> Node:
         self._cluster.wait_until_healthy()

@@ -172,6 +172,7 @@ def build_history(logs: Iterable[list[Event]]) -> History:
     calls: dict[tuple[str, int, str], Call] = {}
     for start, *events in logs:
         worker = Worker(start["process"], start["pid"], start["ip"], start["time"])
+        worker.is_standby = start["is_standby"]
         history.workers.append(worker)
         for event in events:
             time = event["time"]
@@ -179,8 +180,6 @@ def build_history(logs: Iterable[list[Event]]) -> History:
                 case "open":
                     worker.incarnation, worker.open_time = event["incarnation"], time
                     worker.restored_index, worker.restored_digest = event["index"], event["digest"]
-                case "standby":
-                    worker.is_standby = True
                 case "promotion":
                     worker.incarnation, worker.open_time = event["incarnation"], time
                     worker.is_standby = False

@@ -7,6 +7,8 @@ SOLVERS_PER_BATCH = 2
 ARRAY_WORKER_COUNT = 3
 RING_SIZE = 3
 REDUCER_COUNT = 4
+#: One for each form of checkpoint.
+MODEL_COUNT = 3
 #: Attempts park from four idle takers per candidate shard on, and there are 12 tuple shards.
 TAKER_COUNT = 64
 #: More waiters than the other workloads can have, so some of them are parked attempts.

@@ -7,7 +7,7 @@ import pickle
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import numpy
 
@@ -15,6 +15,7 @@ import tuplelog
 from audit.history import Item
 
 Tuple = tuple[Any, ...]
+CheckpointForm = Literal["bytes", "variables", "file"]
 STANDBY_VARIABLE = "TUPLELOG_STANDBY_FILE"
 
 
@@ -45,9 +46,9 @@ class EventLog:
     def __init__(self, directory: Path) -> None:
         name = os.environ["TUPLELOG_PROCESS"]
         self._file = (directory / f"{name}.{os.getpid()}.jsonl").open("xb", buffering=0)
-        self.write("start", process=name, pid=os.getpid(), ip=os.environ["TUPLELOG_SOURCE_IP"])
-        if STANDBY_VARIABLE in os.environ:
-            self.write("standby")
+        ip, is_standby = os.environ["TUPLELOG_SOURCE_IP"], STANDBY_VARIABLE in os.environ
+        # One record, so that no SIGKILL can leave a standby that looks like a restarted worker.
+        self.write("start", process=name, pid=os.getpid(), ip=ip, is_standby=is_standby)
 
     def write(self, kind: str, **fields: object) -> None:
         event = {"kind": kind, "time": time.monotonic(), **fields}
@@ -57,10 +58,10 @@ class EventLog:
 class RecordedProcess:
     """Numbers the calls itself, and keeps that counter and `state` in each checkpoint."""
 
-    def __init__(self, process: tuplelog.Process, log: EventLog) -> None:
-        self.process, self._log = process, log
+    def __init__(self, process: tuplelog.Process, log: EventLog, form: CheckpointForm) -> None:
+        self.process, self._log, self._form = process, log, form
         self._is_standby, self._is_promoting = STANDBY_VARIABLE in os.environ, False
-        data = process.restored_checkpoint
+        data = self._restore_checkpoint()
         self._index: int
         self.state: dict[str, Any]
         self._index, self.state = (0, {}) if data is None else pickle.loads(data)
@@ -99,11 +100,11 @@ class RecordedProcess:
         self.process.start_exchange(tuples, templates)
         return self._end_call(self.process.wait_exchange())
 
-    def compute_sum(self, terms: list[int]) -> list[int]:
-        self._begin_call("allreduce")
-        sums: list[int] = self.process.allreduce(numpy.array(terms), "sum").tolist()
-        self._end_call([], sums)
-        return sums
+    def call_collective(self, method: str, *arguments: object) -> Any:
+        self._begin_call(method)
+        result = getattr(self.process, method)(*arguments)
+        self._end_call([], compute_digest(numpy.array(0 if result is None else result)))
+        return result
 
     def record(self, value: int) -> int:
         self._begin_call("record")
@@ -120,9 +121,21 @@ class RecordedProcess:
         data = pickle.dumps((self._index, self.state))
         digest, is_replay = compute_digest(data), self.process.is_replaying
         self._log.write("checkpoint", index=self._index, digest=digest)
-        self.process.checkpoint(data, wait=wait)
+        if self._form == "file":
+            self.process.restart_path.write_bytes(data)
+            self.process.checkpoint_file(self.process.restart_path, wait=wait)
+        else:
+            self.process.checkpoint(data if self._form == "bytes" else {"data": data}, wait=wait)
         if wait and not is_replay:
             self._log.write("commit", index=self._index, digest=digest)
+
+    def _restore_checkpoint(self) -> bytes | None:
+        if self._form == "file":
+            path = self.process.restart_path
+            return path.read_bytes() if self.process.restore_file(path) else None
+        if self._form == "variables":
+            return (self.process.restore_variables() or {}).get("data")
+        return self.process.restored_checkpoint
 
     def _add_identities(self, new_tuples: Sequence[NewTuple]) -> list[Tuple]:
         prefix = f"{self.process.name}/{self._index + 1}"

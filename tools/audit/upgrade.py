@@ -12,10 +12,6 @@ from audit.faults import FaultInjector
 from audit.history import History
 from audit.parameters import GROUP_SIZES
 
-#: Release 0.1.0 has neither `start_exchange` nor collectives.
-OLD_GROUP_SIZES = {
-    role: count for role, count in GROUP_SIZES.items() if role not in ("ring", "reducer")
-}
 #: Enough for snapshots in every kind of log.
 OLD_RELEASE_SECONDS = 45
 
@@ -61,7 +57,7 @@ def run_upgrade(directory: Path, seed: int, old_wheel: Path) -> tuple[History, l
         return [injector.kill_workers, upgrade_cluster, *after_upgrade, injector.pause_takers]
 
     install_wheel(old_wheel)
-    history, failures = run_campaign(directory, seed, OLD_GROUP_SIZES, get_schedule)
+    history, failures = run_campaign(directory, seed, GROUP_SIZES, get_schedule)
     for upgrade_time in upgrade_times:
         print(describe_replays(history, upgrade_time))
     return history, failures

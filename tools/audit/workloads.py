@@ -19,6 +19,7 @@ from audit.parameters import (
     ARRAY_WORKER_COUNT,
     END_VALUE,
     INITIAL_BALANCE,
+    MODEL_COUNT,
     REDUCER_COUNT,
     RING_SIZE,
     SOLVERS_PER_BATCH,
@@ -26,11 +27,13 @@ from audit.parameters import (
     TAKER_TIMEOUTS_SECONDS,
     TASKS_PER_BATCH,
 )
-from audit.recording import EventLog, NewTuple, RecordedProcess
+from audit.recording import CheckpointForm, EventLog, NewTuple, RecordedProcess
 
 #: Around the chunk threshold (32 KiB) and the largest chunk (4 MiB).
 PAYLOAD_SIZES = (1_000, 32_700, 32_768, 33_000, 200_000, 64_000, 8_000, 500_000)
 MULTI_CHUNK_SIZE = 4 * 2**20 + 4096
+MODEL_STATE_BYTES = 2_000_000
+MODEL_FORMS: tuple[CheckpointForm, ...] = ("bytes", "variables", "file")
 STEP_DELAYS_SECONDS = {"array": 0.25, "master": 0.5, "filter": 0.0, "sink": 0.03, "taker": 0.0}
 
 
@@ -144,9 +147,30 @@ def reduce_terms(client: RecordedProcess, step: int) -> bool:
     """Each rank has its own bit, so that a repeated or missing term changes the sum."""
     rank = client.process.rank or 0
     is_last = rank == 0 and step % 10 == 0 and is_stop_requested(client)
-    total, stop_count = client.compute_sum([step << rank, int(is_last)])
+    total, stop_count = client.call_collective("allreduce", numpy.array([step << rank, is_last]))
     assert total == step * (2**REDUCER_COUNT - 1), f"the sum of step {step} is {total}"
-    return stop_count == 0
+    return bool(stop_count == 0)
+
+
+def advance_model(client: RecordedProcess, step: int) -> bool:
+    """Uses every collective, and checkpoints so often that each buffer is being reused."""
+    rank, root, ranks = client.process.rank or 0, step % MODEL_COUNT, range(MODEL_COUNT)
+    terms = [numpy.full(6000 if step % 5 == 0 else 3, step + peer) for peer in ranks]
+    cases: list[tuple[str, list[Any], Any]] = [
+        ("allgather", [terms[rank]], terms),
+        ("alltoall", [[term * rank for term in terms]], [terms[rank] * peer for peer in ranks]),
+        ("reduce", [terms[rank], "sum", root], sum(terms) if rank == root else None),
+        ("maxloc", [(rank - root) % MODEL_COUNT], (MODEL_COUNT - 1, (root - 1) % MODEL_COUNT)),
+        ("broadcast", [terms[rank], root], terms[root]),
+        ("gather", [terms[rank], root], terms if rank == root else None),
+        ("scatter", [terms if rank == root else None, root], terms[rank]),
+    ]
+    method, arguments, expected = cases[step % len(cases)]
+    result = client.call_collective(method, *arguments)
+    assert numpy.array_equal(result, expected), f"{method} of step {step} returned {result}"
+    client.state["field"] = bytes([step % 251]) * (MODEL_STATE_BYTES + step % 3 * 100_000)
+    is_last = rank == 0 and step % 10 == 0 and is_stop_requested(client)
+    return not client.call_collective("allreduce", is_last, "or")
 
 
 def dispatch_jobs(client: RecordedProcess, step: int) -> bool:
@@ -197,6 +221,7 @@ ROLES: dict[str, Callable[[RecordedProcess, int], bool]] = {
     "array": exchange_arrays,
     "ring": exchange_edges,
     "reducer": reduce_terms,
+    "model": advance_model,
     "dispatcher": dispatch_jobs,
     "taker": take_job,
     "relay": move_token,
@@ -209,7 +234,7 @@ def run_steps(client: RecordedProcess, role: str) -> None:
         client.state["step"] = step + 1
         if step % 97 == 20:
             client.checkpoint(wait=True)
-        elif client.process.is_checkpoint_due():
+        elif client.process.is_checkpoint_due() or (role == "model" and step % 3 == 0):
             client.checkpoint(wait=False)
         if not client.process.is_replaying:
             time.sleep(STEP_DELAYS_SECONDS.get(role, 0.02))
@@ -219,7 +244,8 @@ def run_worker(role: str, history_directory: Path) -> None:
     log = EventLog(history_directory)
     try:
         with tuplelog.open() as process:
-            run_steps(RecordedProcess(process, log), role)
+            form = MODEL_FORMS[process.rank or 0] if role == "model" else "bytes"
+            run_steps(RecordedProcess(process, log, form), role)
             log.write("finish")
     except Exception as error:
         log.write("error", error=f"{type(error).__name__}: {error}")

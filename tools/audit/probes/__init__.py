@@ -8,7 +8,20 @@ from collections.abc import Callable
 
 from audit.probes.space import Space
 
-PROBE_GROUPS = ("api", "parking", "network", "disks", "jobs", "restores", "checkpoints")
+PROBE_GROUPS = (
+    "api",
+    "parking",
+    "network",
+    "disks",
+    "jobs",
+    "restores",
+    "checkpoints",
+    "collectives",
+    "variables",
+    "rescue",
+    "generations",
+    "aging",
+)
 
 
 def find_probes(group: str) -> dict[str, Callable[[Space], None]]:

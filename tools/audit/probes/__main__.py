@@ -22,6 +22,7 @@ def run_probes(directory: Path, group: str) -> None:
             results[name] = []
         except Exception:
             results[name] = [traceback.format_exc()]
+            traceback.print_exc()
         (directory / f"{group}.json").write_text(json.dumps(results))
         cluster.run("space", "delete", name, "--force")
     cluster.stop()

@@ -4,7 +4,6 @@ import ctypes
 import json
 import os
 import signal
-import subprocess
 import sys
 import time
 from pathlib import Path
@@ -53,14 +52,10 @@ template = ("bait", process.rank, int)
 BLOCKED_PROCESS_COUNT, KEYED_WAITER_COUNT = 6, 6
 
 
-def run_job(space: Space, *arguments: str) -> subprocess.CompletedProcess[str]:
-    return space.cluster.run("run", "--space", space.name, *arguments)
-
-
 def probe_exit_without_finish(space: Space) -> None:
     count = len(EXITS_WITHOUT_FINISH)
     command = [sys.executable, "-c", RESUMING_PROGRAM, *EXITS_WITHOUT_FINISH]
-    result = run_job(space, "-n", str(count), "--", "sh", "-c", '"$@" | cat', "sh", *command)
+    result = space.run_job("-n", str(count), "--", "sh", "-c", '"$@" | cat', "sh", *command)
     assert result.returncode == 0, result
     expected = [(tag, rank) for tag in ("after", "before") for rank in range(count)]
     assert space.read_all((str, int)) == expected
@@ -71,7 +66,7 @@ def probe_restart_without_open(space: Space) -> None:
     script = 'test -e "$0" || { touch "$0"; "$@"; }; exit 0'
     marker = str(space.cluster.directory / "has-started")
     command = [sys.executable, "-c", RESUMING_PROGRAM, "os._exit(0)"]
-    result = run_job(space, "--", "sh", "-c", script, marker, *command)
+    result = space.run_job("--", "sh", "-c", script, marker, *command)
     assert result.returncode == 1, result
     assert "finish" in result.stderr, result
     assert space.open("worker-0").restored_checkpoint == b"state"
@@ -79,11 +74,11 @@ def probe_restart_without_open(space: Space) -> None:
 
 def probe_output(space: Space) -> None:
     options = ["--output-dir", str(space.cluster.directory / "shared-output"), "--"]
-    first = run_job(space, *options, sys.executable, "-c", RESUMING_PROGRAM, *EXITS_WITHOUT_FINISH)
+    first = space.run_job(*options, sys.executable, "-c", RESUMING_PROGRAM, *EXITS_WITHOUT_FINISH)
     for text in ("line before the checkpoint", "error before the checkpoint", "partial line"):
         assert first.stdout.count(text) == 1, first
     space.cluster.run_checked("space", "delete", space.name)
-    second = run_job(space, *options, "echo", "second")
+    second = space.run_job(*options, "echo", "second")
     assert second.stdout == "[worker-0] second\n", second
     assert space.cluster.run_checked("job", "logs", space.name) == second.stdout
 
@@ -96,7 +91,7 @@ def probe_stopped_takers(space: Space) -> None:
         ["job", "suspend", space.name, "--timeout", "1s"],
         ["space", "delete", space.name, "--force"],
     ):
-        run_job(space, "--detach", "-n", str(count), "--", sys.executable, "-c", BLOCKING_PROGRAM)
+        space.run_job("--detach", "-n", str(count), "--", sys.executable, "-c", BLOCKING_PROGRAM)
         space.wait_for_counter("waiter_count", KEYED_WAITER_COUNT)
         expected = [("bait", rank, 0) for rank in range(count)]
         with pause_processes([node.pid for node in cluster.get_nodes("agent")]):
@@ -182,16 +177,16 @@ def probe_ambiguous_job(space: Space) -> None:
         jobs = json.loads(space.cluster.run_checked("job", "list", "--json"))
         return {job["space"]: job["id"] for job in jobs if job["state"].lower() == "running"}
 
-    run_job(space, "--detach", "--", "sleep", "1000")
+    space.run_job("--detach", "--", "sleep", "1000")
     name = str(list_running_jobs()[space.name])
-    run_job(Space(space.cluster, name), "--detach", "--", "sleep", "1000")
+    Space(space.cluster, name).run_job("--detach", "--", "sleep", "1000")
     for command in ("cancel", "suspend", "resume"):
         assert space.cluster.run("job", command, name).returncode != 0, command
     space.cluster.run_checked("job", "cancel", name, "--by", "space")
     assert list(list_running_jobs()) == [space.name]
     # These names also parse as the id.
     for spelling in (f"0{name}", f"+{name}"):
-        run_job(Space(space.cluster, spelling), "--detach", "--", "sleep", "1000")
+        Space(space.cluster, spelling).run_job("--detach", "--", "sleep", "1000")
         space.cluster.run("job", "cancel", spelling)
         assert space.name in list_running_jobs(), spelling
         space.cluster.run_checked("space", "delete", spelling, "--force")
@@ -204,7 +199,7 @@ def probe_job_inputs(space: Space) -> None:
     def run_job_file(budget: str, command: str, *options: str) -> int:
         lines = [f"\ufeffreplay_budget = {budget}", 'output_directory = "~/logs"', "[[group]]"]
         path.write_text("\r\n".join([*lines, f'command = ["{command}"]']))
-        return run_job(space, *options, str(path)).returncode
+        return space.run_job(*options, str(path)).returncode
 
     home.mkdir()
     os.environ["HOME"] = str(home)

@@ -1,10 +1,13 @@
 """What the probes share: a space of their own, and clients that can be killed or paused."""
 
 import contextlib
+import json
 import multiprocessing
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 
 import numpy
@@ -31,6 +34,49 @@ class Space:
     def read_all(self, template: tuple[Any, ...]) -> list[tuple[Any, ...]]:
         with self.open(f"reader-{time.monotonic_ns()}") as process:
             return sorted(process.read_all(template))
+
+    def create_directory(self) -> Path:
+        directory = self.cluster.directory / "files" / self.name
+        directory.mkdir(parents=True)
+        return directory
+
+    def run_job(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        return self.cluster.run("run", "--space", self.name, *arguments)
+
+    def submit_job(self, *arguments: str) -> None:
+        self.cluster.run_checked("run", "--detach", "--space", self.name, *arguments)
+
+    def control_job(self, verb: str, *arguments: str) -> str:
+        """Runs `tuplelog job VERB` on the newest job of the space."""
+        return self.cluster.run_checked("job", verb, self.name, *arguments)
+
+    def wait_for_job(self, expected_status: int = 0) -> str:
+        """Returns all output of the job, once it has stopped with the exit status of `run`."""
+        result = self.cluster.run("job", "attach", self.name)
+        output = self.control_job("logs")
+        assert result.returncode == expected_status, f"{result}\n{output[-3000:]}"
+        return output
+
+    def get_events(self) -> list[dict[str, Any]]:
+        return list(json.loads(self.cluster.run_checked("--json", "job", "events", self.name)))
+
+    def wait_for_tuples(self, template: tuple[Any, ...], count: int) -> None:
+        is_reached = wait_until(lambda: len(self.read_all(template)) >= count, 60)
+        assert is_reached, f"fewer than {count} of {template}: {self.control_job('logs')[-3000:]}"
+
+    def wait_for_output(self, text: str, count: int) -> None:
+        is_reached = wait_until(lambda: self.control_job("logs").count(text) >= count, 60)
+        assert is_reached, f"fewer than {count} of {text!r}: {self.control_job('logs')[-3000:]}"
+
+    @contextlib.contextmanager
+    def start_own_cluster(self, *options: str) -> Iterator["Space"]:
+        """Yields this space on a new cluster, for which `options` go to `local start`."""
+        cluster = Cluster(self.cluster.directory.with_name(self.name))
+        cluster.start(*options)
+        try:
+            yield Space(cluster, self.name)
+        finally:
+            cluster.stop()
 
     def wait_for_counter(self, counter: str, expected: int) -> None:
         """Waits until the key `counter` of the cluster status has the value `expected`."""
@@ -69,6 +115,11 @@ def fork_client(function: Callable[..., object], *arguments: object) -> Iterator
     finally:
         child.kill()
         child.join()
+
+
+def create_command(program: str, *arguments: object) -> list[str]:
+    """Returns the end of a command line of `run` or `job update`, for the Python `program`."""
+    return ["--", sys.executable, "-c", program, *map(str, arguments)]
 
 
 def create_block(index: int, size: int) -> tuple[str, int, bytes]:

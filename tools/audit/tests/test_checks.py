@@ -11,11 +11,13 @@ from audit import checks
 from audit.history import (
     Call,
     Checkpoint,
+    Event,
     Execution,
     History,
     Interval,
     Item,
     Worker,
+    build_history,
     read_history,
 )
 from audit.parameters import (
@@ -199,11 +201,33 @@ def test_call_that_did_not_return_may_have_no_effect() -> None:
     assert list(checks.check_durability(history)) == []
 
 
+def create_start_event(pid: int, *, is_standby: bool) -> Event:
+    fields = {"process": "consumer", "pid": pid, "ip": "", "is_standby": is_standby}
+    return {"kind": "start", "time": pid, **fields}
+
+
+@pytest.mark.parametrize(
+    ("is_standby", "later_events", "expected_count"),
+    [
+        (True, [], 0),
+        (True, [{"kind": "promotion", "time": 3, "incarnation": 2}], 1),
+        (True, [{"kind": "finish", "time": 3}], 1),
+        (False, [], 1),
+    ],
+)
+def test_only_a_standby_without_effect_may_start_beside_a_survivor(
+    is_standby: bool, later_events: list[Event], expected_count: int
+) -> None:
+    second_log = [create_start_event(2, is_standby=is_standby), *later_events]
+    history = build_history([[create_start_event(1, is_standby=False)], second_log])
+    assert len(list(checks.check_survivors(history))) == expected_count
+
+
 def test_logs_of_two_incarnations_form_one_call(tmp_path: Path) -> None:
     for pid in (1, 2):
         call = {"index": 1, "method": "take", "tag": "tag", "key": 0, "sent": []}
         events = [
-            {"kind": "start", "time": pid, "process": "consumer", "pid": pid, "ip": ""},
+            create_start_event(pid, is_standby=False),
             {"kind": "open", "time": pid, "incarnation": pid, "index": 0, "digest": None},
             {"kind": "call", "time": pid, "is_replay": pid == 2, **call},
             {"kind": "return", "time": 3, "received": [FIRST], "value": None},
