@@ -15,7 +15,8 @@ use super::threads::spawn_thread;
 use crate::engine::{EngineId, EngineInput};
 
 const READ_THREAD_COUNT: usize = 8;
-const BACKGROUND_THREAD_COUNT: usize = 4;
+/// A busy log runs several passes of the cleaner, and frees nothing while its snapshots wait for them.
+const BACKGROUND_THREADS_PER_LOG: usize = 3;
 
 /// A job, and the engine that waits for it.
 struct Task {
@@ -50,9 +51,11 @@ pub(super) struct DiskQueues {
 
 impl DiskPools {
     pub fn start<'scope>(scope: &'scope Scope<'scope, '_>, mailboxes: &Arc<Mailboxes>) -> Self {
+        let background_count =
+            BACKGROUND_THREADS_PER_LOG * (mailboxes.layout.engines().count() - 1);
         Self {
             reads: start_pool(scope, mailboxes, "disk-read", READ_THREAD_COUNT),
-            background: start_pool(scope, mailboxes, "disk-background", BACKGROUND_THREAD_COUNT),
+            background: start_pool(scope, mailboxes, "disk-background", background_count),
         }
     }
 

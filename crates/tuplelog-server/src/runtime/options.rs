@@ -20,6 +20,8 @@ use crate::engine::EngineLayout;
 
 /// Below this, the reserves of a log leave no room for data.
 const MIN_DISK_QUOTA: ByteSize = ByteSize::mib(256);
+/// What a fast disk takes in the seconds that checkpoints and the cleaner need to free space.
+const MAX_SHARED_HEADROOM: ByteSize = ByteSize::gib(8);
 /// Under a small quota segments shrink, so that the share of each log holds this many.
 const MIN_SEGMENT_COUNT: u64 = 32;
 /// With fewer cores, a polling thread would occupy one that another thread of the call needs.
@@ -199,6 +201,7 @@ impl ServerConfig {
         if let Some(quota) = self.disk_quota {
             // The coordinator replaces this by what the other logs leave.
             host.storage.quota_bytes = Some(quota.0);
+            host.storage.min_headroom_bytes = (quota.0 / 4).min(MAX_SHARED_HEADROOM.0);
             let segment_limit_bytes = quota.0 / data_engine_count / MIN_SEGMENT_COUNT;
             host.storage.segment_bytes = host.storage.segment_bytes.min(segment_limit_bytes);
         }

@@ -128,12 +128,13 @@ impl LogStore {
         let capacity_bytes = self.get_capacity_bytes();
         let reserve_bytes =
             self.get_reserve_bytes() + self.space.checkpoint_reserve_bytes.min(capacity_bytes / 3);
+        let headroom_bytes = (capacity_bytes / 4).max(self.options.min_headroom_bytes);
         let pressure = match self.get_available_bytes().checked_sub(reserve_bytes) {
             None if self.get_checkpoint_room_bytes() == 0 => Pressure::Depleted,
             None => Pressure::Exhausted,
             Some(room_bytes) if room_bytes < capacity_bytes / 20 => Pressure::Critical,
             Some(room_bytes) if room_bytes < capacity_bytes / 10 => Pressure::Full,
-            Some(room_bytes) if room_bytes < capacity_bytes / 4 => Pressure::High,
+            Some(room_bytes) if room_bytes < headroom_bytes => Pressure::High,
             Some(_) => Pressure::Normal,
         };
         self.reclaim.is_due |= std::mem::replace(&mut self.space.pressure, pressure) < pressure;

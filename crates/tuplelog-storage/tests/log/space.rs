@@ -172,6 +172,16 @@ fn full_disk_drains_after_scattered_releases() {
 }
 
 #[test]
+fn pressure_is_high_once_other_logs_leave_less_than_the_headroom() {
+    let options = Options { min_headroom_bytes: 8 << 20, ..Options::tiny() };
+    let mut driver = Driver::create_with(MemoryFileSystem::new(1), options);
+    for (quota_bytes, expected) in [(16 << 20, Pressure::Normal), (8 << 20, Pressure::High)] {
+        driver.store.set_quota_bytes(Some(quota_bytes));
+        assert_eq!(driver.store.get_pressure(), expected);
+    }
+}
+
+#[test]
 fn writes_wait_while_another_program_fills_the_disk() {
     let (mut driver, mut live) = (create_driver(None), VecDeque::new());
     put_batch(&mut driver, &mut live);
