@@ -20,6 +20,8 @@ struct FullPeriod {
     /// fills first, and that must not cost a copy.
     is_outlier: bool,
     is_bypassed: bool,
+    /// Whether it has stayed `Depleted` although it was bypassed, and so freed all that it could.
+    is_unusable: bool,
 }
 
 #[derive(Default)]
@@ -46,8 +48,13 @@ impl FullServers {
         if pressure < Pressure::Full {
             return;
         }
-        let new =
-            FullPeriod { start: now, last_full_at: now, is_outlier: false, is_bypassed: false };
+        let new = FullPeriod {
+            start: now,
+            last_full_at: now,
+            is_outlier: false,
+            is_bypassed: false,
+            is_unusable: false,
+        };
         let period = self.0.entry(store).or_insert(new);
         period.last_full_at = now;
         let majority = majority_pressure.filter(|majority| *majority < pressure);
@@ -56,6 +63,9 @@ impl FullServers {
             && majority
                 .is_some_and(|own| own == Pressure::Normal || pressure == Pressure::Depleted);
         let is_bypassed = period.is_outlier && majority.is_some();
+        period.is_unusable |= is_bypassed
+            && pressure == Pressure::Depleted
+            && now - period.start >= config.min_imbalance_duration;
         if std::mem::replace(&mut period.is_bypassed, is_bypassed) != is_bypassed {
             tracing::warn!(%store, ?pressure, is_bypassed, "the bypass of a full server changes");
         }
@@ -63,6 +73,12 @@ impl FullServers {
 
     pub fn is_bypassed(&self, store: StoreId) -> bool {
         self.0.get(&store).is_some_and(|period| period.is_bypassed)
+    }
+
+    /// Returns whether the replicas of `store` should all move, as in a drain. Another program has
+    /// then taken its disk, and giving up one replica at a time would leave the rest a copy short.
+    pub fn is_unusable(&self, store: StoreId) -> bool {
+        self.0.get(&store).is_some_and(|period| period.is_unusable)
     }
 
     pub fn is_lastingly_full(&self, config: &MovementConfig, store: StoreId) -> bool {
@@ -129,6 +145,19 @@ mod tests {
         assert!(model.run_for(1, Pressure::Critical, Some(Pressure::High)));
         assert!(model.run_for(29, Pressure::High, Some(Pressure::High)));
         assert!(!model.run_for(1, Pressure::High, Some(Pressure::High)));
+    }
+
+    #[test]
+    fn only_a_server_that_stays_depleted_while_it_is_bypassed_is_unusable() {
+        let mut model = Model::default();
+        model.run_for(30, Pressure::Depleted, Some(Pressure::Normal));
+        model.run_for(60, Pressure::Critical, Some(Pressure::Normal));
+        model.run_for(60, Pressure::Depleted, Some(Pressure::Depleted));
+        assert!(!model.servers.is_unusable(STORE));
+        model.run_for(1, Pressure::Depleted, Some(Pressure::Normal));
+        assert!(model.servers.is_unusable(STORE));
+        model.run_for(1, Pressure::Normal, Some(Pressure::Normal));
+        assert!(!model.servers.is_unusable(STORE));
     }
 
     #[test]

@@ -263,7 +263,12 @@ impl ServerMonitor {
         let silence = health.measure_server_silence(store, now);
         match server.state {
             ServerState::Lost => Health::Dead,
-            ServerState::Active if health.is_up(store, now) => Health::Up,
+            ServerState::Active if health.is_up(store, now) => {
+                match self.full_servers.is_unusable(store) {
+                    true => Health::Draining,
+                    false => Health::Up,
+                }
+            }
             ServerState::Draining if health.is_up(store, now) => Health::Draining,
             _ if is_replaced(cluster, health, &server.descriptor, now) => Health::Dead,
             _ if silence >= self.compute_repair_delay(cluster, settings, store) => Health::Dead,
