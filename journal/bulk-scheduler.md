@@ -28,6 +28,10 @@ Three controllers shared two devices.
 
 A process that waits for its checkpoint no longer overtakes flushes that are overdue. That is the price of having only deadlines.
 
+The price of one target is paid on disks whose every commit is slow. In the model of a throttled disk of 60 MB/s, calls of 0.5 ms take 3 ms
+beside a flush, and 7 ms beside one that is due. Calls of 4 ms take 16 ms, where the old pacer kept them under 10 ms and used 89% of the disk
+instead of all. A lower factor than four would hold large values at the floor on any disk with an uneven latency.
+
 | The three controllers, and the client side of a flush, without tests | Before | After |
 |---|---|---|
 | Lines | 1,325 | 1,278 |
@@ -67,3 +71,9 @@ the size, 28 MiB in 256, deadlocks too; 24 MiB, which a test had, is just below 
 
 Now a flush is admitted only if the room that it leaves holds its successor. While it waits, newer checkpoints replace it, until one trims
 enough. A flush that the program waits for is exempt, since refusing it would stop the program at once. The rule for awaited puts is unchanged.
+
+## Small first checkpoints
+
+No chunk shard refuses a checkpoint of 64 KiB, so admission must stop them, from a room that is up to a second old. My first version forgot
+the recent ones at every heartbeat of any server. The test of that case then hung once, on a heavily loaded machine. The admissions of
+the last second now count. The hang was not reproduced before or after (2 and 4 runs), so its cause is not proven.

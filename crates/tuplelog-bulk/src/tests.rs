@@ -14,6 +14,8 @@ struct Device {
     bytes_per_second: f64,
     /// The latency of a call while the queue is empty.
     idle_latency: Duration,
+    /// A throttled device serves this much of its time at once, and queues only beyond it.
+    burst_time: Duration,
     deadline: Duration,
 }
 
@@ -34,7 +36,7 @@ impl Device {
                 while let Some((_, grant)) = in_flight.pop_front_if(|(end, _)| *end <= now) {
                     scheduler.complete_grant(now, grant);
                 }
-                let latency = self.idle_latency + (drained_at - now);
+                let latency = self.idle_latency + (drained_at - (now + self.burst_time));
                 total_latency += latency;
                 if index % 20 == 0 {
                     controller.record_latency(now, latency);
@@ -42,7 +44,8 @@ impl Device {
                 while let Some(((), grant)) = scheduler.poll_grant(now, controller.get_share(now)) {
                     drained_at = drained_at.max(now) + piece_time;
                     busy_time += piece_time;
-                    in_flight.push_back((drained_at, grant));
+                    let completes_at = now + (drained_at - (now + self.burst_time)).max(step);
+                    in_flight.push_back((completes_at, grant));
                     scheduler.push_piece(now + self.deadline, PIECE_BYTES, ());
                 }
             }
@@ -53,7 +56,8 @@ impl Device {
 }
 
 fn measure_device(bytes_per_second: f64, deadline: Duration) -> (f64, Duration) {
-    Device { bytes_per_second, idle_latency: MILLISECOND / 2, deadline }.measure_steady_state()
+    Device { bytes_per_second, idle_latency: MILLISECOND / 2, burst_time: Duration::ZERO, deadline }
+        .measure_steady_state()
 }
 
 #[test]
@@ -85,10 +89,21 @@ fn due_transfer_fills_a_slow_device_with_a_short_queue() {
 }
 
 #[test]
+fn throttled_device_that_is_too_slow_for_the_deadlines_rarely_delays_calls() {
+    for deadline in [DISTANT_DEADLINE, Duration::ZERO] {
+        let (idle_latency, burst_time) = (MILLISECOND / 2, 100 * MILLISECOND);
+        let device = Device { bytes_per_second: 60e6, idle_latency, burst_time, deadline };
+        let (utilization, latency) = device.measure_steady_state();
+        assert!(utilization > 0.67 && latency < 10 * MILLISECOND, "{utilization} {latency:?}");
+    }
+}
+
+#[test]
 fn device_whose_calls_are_always_slow_is_filled() {
     let device = Device {
         bytes_per_second: 100e6,
         idle_latency: 20 * MILLISECOND,
+        burst_time: Duration::ZERO,
         deadline: DISTANT_DEADLINE,
     };
     assert!(device.measure_steady_state().0 > 0.95);

@@ -28,6 +28,8 @@ use crate::{ConnectionId, Origin};
 const WINDOW_BYTES: u64 = 8 * CHUNK_BYTES as u64;
 /// An admission ends when it has not been renewed for this long.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
+/// The room that the servers report lacks at most the writes of this much time.
+const ROOM_REPORT_DELAY: Duration = Duration::from_secs(1);
 
 /// What the servers that are up can take.
 #[derive(Clone, Copy, Default)]
@@ -75,8 +77,8 @@ pub(super) struct FlushAdmission {
     /// The sums over `admitted`.
     in_flight_bytes: u64,
     reserved_bytes: u64,
-    /// The length of the flushes that were admitted since `capacity` was last updated.
-    recent_bytes: u64,
+    /// When each flush of the last `ROOM_REPORT_DELAY` was admitted, oldest first.
+    recent_admissions: VecDeque<Uptime>,
     throughput: BusyThroughput,
     replies: VecDeque<(Origin, Result<(), BusyCause>)>,
 }
@@ -127,10 +129,13 @@ impl FlushAdmission {
     }
 
     pub fn set_capacity(&mut self, capacity: Capacity) {
-        (self.capacity, self.recent_bytes) = (capacity, 0);
+        self.capacity = capacity;
     }
 
     pub fn handle_tick(&mut self, now: Uptime) {
+        while self.recent_admissions.pop_front_if(|time| now - *time >= ROOM_REPORT_DELAY).is_some()
+        {
+        }
         self.end_flushes(|admission| now - admission.renewed_at >= ADMISSION_TIMEOUT);
     }
 
@@ -153,7 +158,7 @@ impl FlushAdmission {
             if !self.has_room(length, growth_bytes) {
                 return Some((origin, Err(BusyCause::Full)));
             }
-            self.recent_bytes += length;
+            self.recent_admissions.push_back(now);
             self.admit_flush(process, origin, length, 0, now);
         }
         self.replies.pop_front()
@@ -169,7 +174,8 @@ impl FlushAdmission {
         let room_bytes = self.capacity.room_bytes;
         if length <= SMALL_CHECKPOINT_BYTES {
             // No chunk shard refuses these, so those that free less than they store wait here.
-            return self.recent_bytes + length <= room_bytes;
+            return self.recent_admissions.len() as u64 * MIN_FLUSH_CHARGE_BYTES + length
+                <= room_bytes;
         }
         // Several checkpoints can have their chunks on the same servers.
         let usable_bytes = if self.reserved_bytes == 0 { room_bytes } else { room_bytes / 3 * 2 };

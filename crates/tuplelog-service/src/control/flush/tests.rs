@@ -118,6 +118,18 @@ fn flush_starts_only_if_it_leaves_room_for_the_next_one() {
 }
 
 #[test]
+fn small_flushes_count_against_the_room_until_a_report_includes_them() {
+    let mut fixture = Fixture::new(3, MIB);
+    let count_started = |fixture: &mut Fixture, first: u64| {
+        fixture.admission.set_capacity(Capacity { server_count: 3, room_bytes: MIB });
+        (first..first + 10).filter(|&number| fixture.start_flush(number, 64 << 10)).count()
+    };
+    assert_eq!([count_started(&mut fixture, 0), count_started(&mut fixture, 10)], [4, 0]);
+    fixture.advance_seconds(1);
+    assert_eq!(count_started(&mut fixture, 20), 4);
+}
+
+#[test]
 fn reservation_of_a_silent_process_expires() {
     let mut fixture = Fixture::new(3, 150 * MIB);
     assert!(fixture.start_flush(0, 100 * MIB));
