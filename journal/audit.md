@@ -144,3 +144,51 @@ not depend on its results; in the workloads, the call hash would have hidden the
 
 Tried once by hand under `gfortran -Ofast`: `stop` restarts the worker, a partial line survives, `0.0` matches no subnormal, and a
 `transfer` with a nested allocatable array is refused. One with only an allocatable scalar and a `character(:)` is still accepted.
+
+## Changed programs, branches and aging
+
+The promises of release 0.2.0 were listed from the docs and the expected results of the known faults, before any source was read.
+The audit gained five groups of probes, a third campaign, and a verdict on panics in any log. The campaign adds three coupled models
+that use every collective and checkpoint 2 MB in each third step, as bytes, variables or a file. It has standbys and a retention limit of
+16 MiB, and its faults are repeated kills of one process, resumes without checkpoints, and a lossy machine. All runs used the dev
+profile, with its assertions, at a load average of 130 to 290.
+
+| Schedule at 57ec5b7 | Seed | Faults | Calls | Lost workers | Promoted standbys | Longest recovery | Violations |
+|---|---|---|---|---|---|---|---|
+| Default | 1 | 22 | 220,217 | 551 | | 12.4 s | none |
+| Models | 2 | 14 | 200,664 | 826 | 151 | 10.9 s | none |
+| Upgrade from 7501a6a | 3 | 5 | 100,071 | 172 | | 12.7 s | none |
+| `--standby` | 4 | 13 | 175,830 | 824 | 507 | 12.2 s | none |
+
+Workers left a machine that lost 60%, 25% or all large packets after 7.0, 8.5 and 12.8 s, and no byte moved. A server that had
+100 MiB and missed 10 MiB, among 300 MiB of garbage, copied 15.9 MiB.
+
+### Findings
+
+Again the schedules found nothing, and directed variants of the known faults did. Each has a probe, except the last.
+
+| Variant | Result at 57ec5b7 |
+|---|---|
+| After a resume, only a second handle of a worker diverges. | The hold had ended, other ranks had committed calls of the new program, and neither version resumed. |
+| The new program raises between `open` and its first call, and its log is empty. | The same: a process counted as checked when it opened. |
+| A worker does its set-up under another name, which it finishes. The job is branched. | The branch had forgotten the name and repeated the set-up, with exit code 0. |
+| A model empties its restart directory before each write, and a replay restores there. | The lock file was gone, so the live worker committed the older state without an error. |
+| One rank passes another group size to `allreduce`, or mixes it with `broadcast` or `gather`. | The corrected program diverges. The docs admitted this only for the mixed calls. |
+
+Tried by hand without a finding: Fortran bounds of allocatable, pointer, component and dummy arrays; a forked child that checkpoints
+beside its parent; a branch that is killed, run twice, or raced by a take, a resume or a restart of every server; accepted divergences
+in each collective and across the chunk threshold; the loss of a machine during the hold; and a branch of a job of 7501a6a with a
+broadcast in flight.
+
+### The survivor that was a standby
+
+The last audit of 7501a6a reported a restarted survivor. That was an error of the recorder, which wrote "start" and "standby" as two
+records: a standby that was killed between them looked like an ordinary worker. The flag is now in the start record. The check itself
+is unchanged, and a test shows that it still reports an ordinary worker that never opens, and a standby that is promoted or finishes.
+
+### Mistakes
+
+- The model of the cooperative stops put a tuple right after its checkpoint, and did not repeat that put after a restore. The
+  `Divergence` was right.
+- `probe_partial_exchange` failed once because none of its three exchanges was left partial; every result was right. It gives the client
+  0.2 s to commit its take, at a load average of 190. The probe is unchanged.

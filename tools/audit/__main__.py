@@ -64,6 +64,13 @@ def run_probes(directory: Path, groups: list[str]) -> dict[str, list[str]]:
     return results
 
 
+def list_panics(directory: Path) -> list[str]:
+    """A server reopens a replica that panics, so no client would notice."""
+    paths = [*directory.rglob("logs/*.log"), *directory.rglob("output/*/*/*.log")]
+    lines = ((path, line) for path in paths for line in path.read_bytes().splitlines())
+    return [f"{path}: {line[:300]!r}" for path, line in lines if b"panicked" in line]
+
+
 def run_audit(directory: Path, arguments: argparse.Namespace) -> bool:
     """Returns whether every promise of the selected parts held."""
     parts, campaigns = arguments.only, {}
@@ -89,6 +96,7 @@ def run_audit(directory: Path, arguments: argparse.Namespace) -> bool:
             verdicts.append((source, text, found))
     failures = [failure for _, failures in campaigns.values() for failure in failures]
     verdicts.append(("audit", "Every command of the audit succeeded", failures))
+    verdicts.append(("audit", "No node or worker panicked", list_panics(directory)))
     for verdict in verdicts:
         print_verdict(*verdict)
     for name, history in histories.items():

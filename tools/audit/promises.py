@@ -104,10 +104,12 @@ PROMISES = [Promise(*row) for row in (
     ("variables", "Scalars keep their types", "probe_restored_scalars"),
     ("files", "A file that is open for writing is refused", "probe_open_restart_file"),
     ("files", "No restore replaces the file of another handle", "probe_shared_restart_file"),
+    ("files", "Nor after its directory was emptied", "probe_emptied_restart_directory"),
     ("api", "sequence is the same in a replay", "probe_replayed_sequences"),
     ("rescue", "A changed program that diverges changes nothing (R26)", "probe_changed_program"),
     ("rescue", "Nor if nodes fail during the hold", "probe_changed_program_with_faults"),
     ("rescue", "Nor if only a second handle diverges", "probe_changed_second_handle"),
+    ("rescue", "Nor if it fails before a call", "probe_change_that_fails_before_a_call"),
     ("rescue", "job update changes a stopped job, durably", "probe_job_update"),
     ("rescue", "An accepted divergence leaves the first tuples", "probe_accepted_divergence"),
     ("rescue", "Any program may continue a cooperative stop", "probe_cooperative_stops"),
@@ -119,5 +121,6 @@ PROMISES = [Promise(*row) for row in (
     ("health", "A lossy machine loses its workers; no byte moves", "probe_lossy_machine"),
     ("placement", "A returning server copies what it missed", "probe_returning_server"),
     ("storage", "Crashes during snapshots and cleaning lose nothing", "probe_cleaner_crashes"),
+    ("storage", "Nor do crashes during catch-ups", "probe_interrupted_catch_ups"),
 )]
 # fmt: on

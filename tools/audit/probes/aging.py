@@ -196,27 +196,42 @@ def replace_blocks(space: Space, rank: int, is_done: threading.Event) -> int:
     return sum(versions)
 
 
-def crash_server(cluster: Cluster, count: int) -> None:
+def crash_servers(cluster: Cluster, outages_seconds: list[float]) -> None:
+    """Kills a random server for each outage, whether or not the previous one has caught up."""
     generator = random.Random(0)
-    for _ in range(count):
-        time.sleep(generator.uniform(0.2, 4))
-        [server] = cluster.get_nodes("server")
+    for outage_seconds in outages_seconds:
+        time.sleep(generator.uniform(0.1, 3))
+        server = generator.choice(cluster.get_nodes("server"))
         kill_processes([server.pid])
         used_bytes = sum(path.stat().st_blocks * 512 for path in server.data_directory.rglob("*"))
-        assert used_bytes <= CLEANER_QUOTA_BYTES, f"the server uses {used_bytes} bytes"
+        assert used_bytes <= CLEANER_QUOTA_BYTES, f"{server.name} uses {used_bytes} bytes"
+        time.sleep(outage_seconds)
         cluster.start()
+
+
+def replace_blocks_during_crashes(
+    space: Space, server_count: int, outages_seconds: list[float]
+) -> None:
+    server_options = ["--threads", "2", "--disk-quota", str(CLEANER_QUOTA_BYTES)]
+    options, is_done = ["--servers", str(server_count), "--", *server_options], threading.Event()
+    with space.start_own_cluster(*options) as space, ThreadPoolExecutor() as executor:
+        stores = space.cluster.get_store_ids()
+        writers = [executor.submit(replace_blocks, space, rank, is_done) for rank in range(3)]
+        try:
+            crash_servers(space.cluster, outages_seconds)
+        finally:
+            is_done.set()
+        replacement_count = sum(writer.result() for writer in writers)
+        space.cluster.wait_until_healthy()
+        assert space.cluster.get_store_ids() == stores
+        print(f"{replacement_count} tuples were replaced")
+        assert replacement_count * 20_000 > CLEANER_QUOTA_BYTES, "the cleaner had nothing to do"
 
 
 def probe_cleaner_crashes(space: Space) -> None:
     """With one replica, no peer can hide what a crash during a snapshot or a pass has lost."""
-    options = ["--servers", "1", "--", "--threads", "2", "--disk-quota", str(CLEANER_QUOTA_BYTES)]
-    is_done = threading.Event()
-    with space.start_own_cluster(*options) as space, ThreadPoolExecutor() as executor:
-        writers = [executor.submit(replace_blocks, space, rank, is_done) for rank in range(3)]
-        try:
-            crash_server(space.cluster, 30)
-        finally:
-            is_done.set()
-        replacement_count = sum(writer.result() for writer in writers)
-        print(f"{replacement_count} tuples were replaced")
-        assert replacement_count * 20_000 > CLEANER_QUOTA_BYTES, "the cleaner had nothing to do"
+    replace_blocks_during_crashes(space, 1, [0] * 40)
+
+
+def probe_interrupted_catch_ups(space: Space) -> None:
+    replace_blocks_during_crashes(space, 3, [8, 0, 0] * 6)

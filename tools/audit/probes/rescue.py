@@ -66,6 +66,22 @@ with tuplelog.open() as process:
     process.barrier()
     process.rank or second.finish()
 """
+#: Every log is empty.
+RAISING_PROGRAM = """
+import os, sys, time, tuplelog
+version, gate = sys.argv[1:]
+with tuplelog.open() as process:
+    if process.restored_checkpoint is None:
+        process.checkpoint(version.encode(), wait=True)
+    elif process.rank == 0:
+        time.sleep(1)
+        assert process.restored_checkpoint == version.encode()
+    print("waiting", flush=True)
+    while not os.path.exists(gate):
+        time.sleep(0.1)
+    process.put(("first", version))
+    process.barrier()
+"""
 DRIFTING_PROGRAM = """
 import os, sys, time, numpy, tuplelog
 number, count, gate = float(sys.argv[1]), int(sys.argv[2]), sys.argv[3]
@@ -124,17 +140,25 @@ def probe_changed_program_with_faults(space: Space) -> None:
     try_changed_program(space, inject_faults, "--standby")
 
 
-def probe_changed_second_handle(space: Space) -> None:
+def revert_change(space: Space, program: str) -> None:
     gate = space.create_directory() / "gate"
-    space.submit_job("-n", "2", *create_command(TWO_HANDLE_PROGRAM, "old", gate))
+    space.submit_job("-n", "2", *create_command(program, "old", gate))
     space.wait_for_output("waiting", 2)
     space.control_job("suspend", "--timeout", "0s")
     gate.touch()
     for version, expected_status in (("new", 1), ("old", 0)):
-        space.control_job("update", *create_command(TWO_HANDLE_PROGRAM, version, gate))
+        space.control_job("update", *create_command(program, version, gate))
         space.control_job("resume")
         space.wait_for_job(expected_status)
-        assert space.read_all((str, "new")) == []
+        assert (tuples := space.read_all((str, "new"))) == [], f"the failed version put {tuples}"
+
+
+def probe_changed_second_handle(space: Space) -> None:
+    revert_change(space, TWO_HANDLE_PROGRAM)
+
+
+def probe_change_that_fails_before_a_call(space: Space) -> None:
+    revert_change(space, RAISING_PROGRAM)
 
 
 def probe_job_update(space: Space) -> None:

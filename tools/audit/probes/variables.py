@@ -1,11 +1,14 @@
 """Named checkpoints of array views, restart files, and the accessors of a replay."""
 
+import contextlib
 import math
 import mmap
 import random
+import shutil
 import stat
 import subprocess
 import time
+from pathlib import Path
 from typing import Any
 
 import numpy
@@ -121,6 +124,12 @@ def probe_open_restart_file(space: Space) -> None:
     assert space.open().restored_checkpoint == b"complete"
 
 
+def restore_in_replay(space: Space, path: Path) -> str:
+    """Returns the standard error of a replay that restores its checkpoint to `path`."""
+    command = create_command(f"import tuplelog; tuplelog.open().restore_file({str(path)!r})")
+    return space.cluster.run("process", "replay", "--space", space.name, "main", *command).stderr
+
+
 def probe_shared_restart_file(space: Space) -> None:
     """A second handle of the process restores while the first is between a write and its commit."""
     directory = space.create_directory()
@@ -133,9 +142,7 @@ def probe_shared_restart_file(space: Space) -> None:
     live.checkpoint_file(link, wait=True)
     path.write_bytes(b"step 4")
     for spelling in (path, link, alias / "restart"):
-        program = f"import tuplelog; tuplelog.open().restore_file({str(spelling)!r})"
-        replay = ["process", "replay", "--space", space.name, "main", *create_command(program)]
-        assert "ValueError" in space.cluster.run(*replay).stderr, spelling
+        assert "ValueError" in restore_in_replay(space, spelling), spelling
         assert path.read_bytes() == b"step 4", spelling
     successor = space.open()
     assert successor.restart_path != live.restart_path
@@ -143,6 +150,21 @@ def probe_shared_restart_file(space: Space) -> None:
     assert successor.restore_file(link)
     assert link.is_symlink()
     assert (path.read_bytes(), stat.S_IMODE(path.stat().st_mode)) == (b"step 2", 0o640)
+
+
+def probe_emptied_restart_directory(space: Space) -> None:
+    """The model deletes everything in the directory before it writes, hidden files included."""
+    directory = space.create_directory()
+    path, live = directory / "restart", space.open()
+    path.write_bytes(b"step 2")
+    live.checkpoint_file(path, wait=True)
+    shutil.rmtree(directory)
+    directory.mkdir()
+    path.write_bytes(b"step 4")
+    restore_in_replay(space, path)
+    with contextlib.suppress(ValueError):
+        live.checkpoint_file(path, wait=True)
+        assert (data := space.open().restored_checkpoint) == b"step 4", f"{data!r} was committed"
 
 
 def probe_replayed_sequences(space: Space) -> None:
