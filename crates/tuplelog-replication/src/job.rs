@@ -18,7 +18,7 @@ pub(crate) enum ReplicaFault {
     #[error("cannot serialize its state: {0}")]
     Serialize(#[from] std::io::Error),
     #[error("its log has an invalid membership change: {0}")]
-    Membership(#[from] raft::Error),
+    Membership(String),
     #[error("store {peer} has seen writes that its log lacks")]
     Stale { peer: StoreId },
     #[error("an entry or the snapshot that it needs is corrupt")]

@@ -4,6 +4,7 @@
 //! This crate depends on `tuplelog-protocol`, `tuplelog-state` and `tuplelog-storage`.
 
 mod config;
+mod consensus;
 mod context;
 mod entry;
 mod event;
@@ -11,12 +12,10 @@ mod host;
 mod job;
 mod lag_limit;
 mod leadership;
-mod log_view;
 mod marks;
 mod membership;
 mod message;
 mod peers;
-mod raft_message;
 mod replica;
 mod transfer;
 

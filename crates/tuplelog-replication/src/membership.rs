@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState};
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::cluster::{Member, ShardPlacement};
 use tuplelog_protocol::ids::{PlacementVersion, ReplicaId};
+
+use crate::consensus::INVALID_REPLICA;
 
 /// The voters and learners of a shard. Snapshots and log entries carry it whole, so a group runs
 /// without a cluster map. The default value belongs to a replica that has no snapshot yet.
@@ -47,7 +48,7 @@ impl Membership {
 
     /// Returns whether there is a voter, and the replica ids are distinct and not 0.
     pub fn is_well_formed(&self) -> bool {
-        let mut ids = BTreeSet::from([ReplicaId(raft::INVALID_ID)]);
+        let mut ids = BTreeSet::from([INVALID_REPLICA]);
         !self.voters.is_empty() && self.iter_members().all(|member| ids.insert(member.replica))
     }
 
@@ -55,30 +56,6 @@ impl Membership {
     /// voters while it moves, and needs both.
     pub fn can_commit_without_one_voter(&self) -> bool {
         self.voters.len() > 2
-    }
-
-    pub fn to_conf_state(&self) -> ConfState {
-        let list_ids = |members: &[Member]| members.iter().map(|member| member.replica.0).collect();
-        ConfState {
-            voters: list_ids(&self.voters),
-            learners: list_ids(&self.learners),
-            ..Default::default()
-        }
-    }
-
-    /// Returns the raft-rs change from `self` to `next`, or `None` if they have the same members.
-    pub fn compute_conf_change(&self, next: &Self) -> Option<ConfChangeV2> {
-        let (change_type, member) = if let Some(voter) = find_absent(&next.voters, &self.voters) {
-            (ConfChangeType::AddNode, voter)
-        } else if let Some(learner) = find_absent(&next.learners, &self.learners) {
-            (ConfChangeType::AddLearnerNode, learner)
-        } else {
-            let is_removed = |member: &Member| next.iter_members().all(|other| other != *member);
-            (ConfChangeType::RemoveNode, self.iter_members().find(is_removed)?)
-        };
-        let change =
-            ConfChangeSingle { change_type, node_id: member.replica.0, ..Default::default() };
-        Some(ConfChangeV2 { changes: vec![change].into(), ..Default::default() })
     }
 
     /// Returns the next step toward `placement`, or `None` if there is none to take yet.
@@ -127,7 +104,7 @@ impl Membership {
 }
 
 /// Returns the first of `members` that is not among `others`.
-fn find_absent(members: &[Member], others: &[Member]) -> Option<Member> {
+pub(crate) fn find_absent(members: &[Member], others: &[Member]) -> Option<Member> {
     members.iter().find(|member| !others.contains(member)).copied()
 }
 

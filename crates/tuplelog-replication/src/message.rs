@@ -7,8 +7,8 @@ use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{PayloadId, ReplicaId, ShardId};
 use tuplelog_storage::LogMark;
 
+use crate::consensus::RaftMessage;
 use crate::membership::Membership;
-use crate::raft_message::RaftMessage;
 use crate::transfer::{Invitation, Offer, Piece, PieceRequest};
 
 /// A message between two replicas of one shard. It may be lost, duplicated or reordered.

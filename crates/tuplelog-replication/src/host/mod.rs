@@ -22,6 +22,7 @@ use tuplelog_storage::{
 
 use self::faults::FaultHistory;
 use crate::config::{HostConfig, TICK_INTERVAL};
+use crate::consensus::INVALID_REPLICA;
 use crate::context::{Context, Resources};
 use crate::event::{Event, StoreFailure};
 use crate::job::{DiskCompletion, DiskJob, Job};
@@ -170,7 +171,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
     /// Handles a message that the store `from` sent.
     pub fn handle_peer_message(&mut self, from: StoreId, message: PeerMessage) {
         let from = Member { replica: message.from, store: from };
-        if from.replica == message.to || from.replica.0 == raft::INVALID_ID {
+        if from.replica == message.to || from.replica == INVALID_REPLICA {
             return;
         }
         if let Body::CheckRequest(stage) = message.body {

@@ -11,9 +11,9 @@ use tuplelog_state::{PayloadChange, StateMachine, StateSnapshot};
 use tuplelog_storage::fs::MemoryFileSystem;
 
 use crate::config::TICK_INTERVAL;
+use crate::consensus::{MESSAGE_TYPES, RaftKind, RaftMessage};
 use crate::membership::Membership;
 use crate::message::{Body, CheckResponse};
-use crate::raft_message::{MESSAGE_TYPES, RaftKind, RaftMessage};
 use crate::transfer::{Offer, Piece, PieceRequest, SnapshotHeader};
 use crate::{Event, HostConfig, PeerMessage, ReplicaHost, StoreFailure};
 

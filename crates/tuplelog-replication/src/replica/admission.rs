@@ -120,7 +120,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     /// Returns whether the responses bound every vote and entry that the disk may have forgotten.
     fn is_verified(&self, context: &Context<M, T>) -> bool {
         // The membership in a snapshot may lack voters that the log adds: the founder has none.
-        let knows_peers = self.applied_index >= self.node.raft.raft_log.committed
+        let knows_peers = self.applied_index >= self.node.get_commit_index()
             && (self.applied_index > 0 || self.placement.is_some());
         if self.list_required_peers().is_empty() {
             // No peer can tell a former sole voter that the group has moved on without it, so a
@@ -140,7 +140,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             Admission::Admitted => CheckStage::Trusted,
             Admission::Checking if self.is_verified(context) => CheckStage::Announcing,
             Admission::Checking => CheckStage::Verifying,
-            Admission::Restricted => CheckStage::CatchingUp(self.get_last_position()),
+            Admission::Restricted => CheckStage::CatchingUp(self.node.get_last_position()),
         }
     }
 
@@ -189,12 +189,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     fn restrict_voting(&mut self) {
         self.admission = Admission::Restricted;
         let peer_terms = self.peers.iter().filter_map(|peer| Some(peer.check.as_ref()?.term));
-        let raft = &mut self.node.raft;
-        let term = peer_terms.fold(raft.term, u64::max);
-        raft.become_follower(term, raft::INVALID_ID);
-        if raft.vote == raft::INVALID_ID {
-            raft.vote = raft.id;
-        }
+        self.node.enter_term_without_vote(peer_terms.fold(self.node.get_term(), u64::max));
     }
 
     /// Returns the log position below which a candidate gets no vote from a restricted replica.
@@ -211,7 +206,8 @@ impl<M: StateMachine, T> Replica<M, T> {
     pub(super) fn lift_restriction(&mut self, context: &Context<M, T>) {
         if self.admission == Admission::Restricted
             && self.writes.vote_ticket <= context.resources.store.get_durable_ticket()
-            && self.get_position(self.node.raft.raft_log.persisted) >= self.get_vote_floor(context)
+            && self.node.get_position(self.node.get_persisted_index())
+                >= self.get_vote_floor(context)
         {
             self.admission = Admission::Admitted;
         }

@@ -18,8 +18,7 @@ const READ_RETRY_TICKS: u64 = count_ticks(500);
 impl<M: StateMachine, T> Replica<M, T> {
     /// Only durable entries are applied, so a snapshot is never ahead of the log.
     fn get_applicable_index(&self) -> u64 {
-        let log = &self.node.raft.raft_log;
-        log.committed.min(log.persisted)
+        self.node.get_commit_index().min(self.node.get_persisted_index())
     }
 
     pub(super) fn apply_committed_entries(
@@ -104,7 +103,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             self.applied_index = entry.index.0;
             self.start_leadership(context, entry.term);
         }
-        self.node.advance_apply_to(self.applied_index);
+        self.node.confirm_applied(self.applied_index);
         Ok(())
     }
 

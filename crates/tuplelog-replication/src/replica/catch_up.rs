@@ -2,18 +2,16 @@
 
 use std::any::Any;
 
-use raft::StateRole;
-use raft::eraftpb::{Message, MessageType};
 use tuplelog_protocol::cluster::{Member, Pressure};
 use tuplelog_protocol::ids::LogIndex;
 use tuplelog_state::StateMachine;
 use tuplelog_storage::HardState;
 
 use super::Replica;
-use super::open::build_node;
 use super::persist::Writes;
+use crate::consensus::RaftNode;
 use crate::context::{Context, Resources};
-use crate::message::Body;
+use crate::message::{Body, LogPosition};
 use crate::transfer::{Import, ImportStatus, Invitation, Offer, Piece, SnapshotHeader};
 
 impl<M: StateMachine, T> Replica<M, T> {
@@ -35,7 +33,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             let peer = self.peers.get_peer(source.replica);
             peer.is_some_and(|peer| peer.member == *source && peer.check.is_some())
         });
-        let log_end = self.get_last_position();
+        let log_end = self.node.get_last_position();
         let import = self.import.get_or_insert_with(|| Import::new(address, log_end, from, tick));
         import.handle_invitation(tick, from, invitation);
     }
@@ -46,8 +44,8 @@ impl<M: StateMachine, T> Replica<M, T> {
         }
         let (index, tick) = (offer.header.index, resources.tick);
         if self.has_log_through(&offer.header) {
-            self.node.raft.raft_log.commit_to(index);
-            return self.acknowledge_commit_index();
+            self.node.commit_through(index);
+            return self.node.acknowledge_commit_index();
         }
         if self.import.as_mut().is_some_and(|import| import.handle_offer(tick, from, offer)) {
             resources.send_message(self.address, from, Body::OfferAccepted { index });
@@ -55,7 +53,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     }
 
     fn is_following(&self, leader: Member, term: u64) -> bool {
-        (self.node.raft.leader_id, self.node.raft.term) == (leader.replica.0, term)
+        (self.node.get_leader(), self.node.get_term()) == (Some(leader.replica), term)
     }
 
     pub(super) fn handle_piece(
@@ -112,9 +110,9 @@ impl<M: StateMachine, T> Replica<M, T> {
         let Some(mut import) = self.import.take() else { return };
         // A log that has changed is reached by a leader again. One that reaches the snapshot may
         // have acknowledged later entries, which must stay.
-        if import.log_end != self.get_last_position()
+        if import.log_end != self.node.get_last_position()
             || import.get_header().is_some_and(|header| self.has_log_through(header))
-            || self.node.raft.state == StateRole::Leader
+            || self.node.is_leader()
             || self.lacks_space_for_import(resources)
         {
             return self.abort_import(resources);
@@ -139,8 +137,9 @@ impl<M: StateMachine, T> Replica<M, T> {
     }
 
     fn has_log_through(&self, snapshot: &SnapshotHeader) -> bool {
-        let log = &self.node.raft.raft_log;
-        snapshot.index <= log.committed || log.match_term(snapshot.index, snapshot.term)
+        let SnapshotHeader { index, term, .. } = *snapshot;
+        index <= self.node.get_commit_index()
+            || self.node.contains_position(LogPosition { term, index })
     }
 
     /// Replaces the Raft node too, as a restart would. It sends nothing until the write is durable.
@@ -148,31 +147,16 @@ impl<M: StateMachine, T> Replica<M, T> {
         let shard = self.address.shard;
         tracing::info!(%shard, index = header.index, "installing a snapshot");
         resources.import_slots.release_slot(shard);
-        let hard_state = HardState { commit: LogIndex(header.index), ..self.get_hard_state() };
+        let hard_state = HardState { commit: LogIndex(header.index), ..self.node.get_hard_state() };
         self.writes = Writes::new(resources.store.install_snapshot(shard, hard_state));
-        let leader_id = self.node.raft.leader_id;
-        self.node = build_node(&resources.store, self.address, &header);
-        self.node.raft.leader_id = leader_id;
+        let leader = self.node.get_leader();
+        self.node = RaftNode::new(&resources.store, self.address, &header);
+        self.node.set_leader(leader);
         resources.drop_later(shard, std::mem::replace(&mut self.state, state));
         (self.applied_index, self.membership) = (header.index, header.membership);
         self.apply_read = None;
         self.read_entries.clear();
         self.reported_leader = None;
-        self.acknowledge_commit_index();
-    }
-
-    /// Committed entries are in the log of every later leader, so this is true for any of them.
-    fn acknowledge_commit_index(&mut self) {
-        let raft = &mut self.node.raft;
-        let message = Message {
-            msg_type: MessageType::MsgAppendResponse,
-            from: raft.id,
-            to: raft.leader_id,
-            term: raft.term,
-            index: raft.raft_log.committed,
-            commit: raft.raft_log.committed,
-            ..Default::default()
-        };
-        raft.msgs.push(message);
+        self.node.acknowledge_commit_index();
     }
 }

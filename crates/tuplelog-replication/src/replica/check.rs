@@ -1,18 +1,17 @@
 //! The exchange in which a replica asks its peers what they know of its disk and of the membership.
 
 use bytes::Bytes;
-use raft::StateRole;
 use tuplelog_protocol::cluster::Member;
 use tuplelog_state::StateMachine;
 use tuplelog_storage::{LogMark, LogStore};
 
 use super::Replica;
 use crate::config::count_ticks;
+use crate::consensus::MAX_COUNTER;
 use crate::context::{Context, Resources};
 use crate::job::ReplicaFault;
 use crate::message::{Body, CheckResponse, CheckStage, LogPosition, ReplicaView};
 use crate::peers::{Peer, UnverifiedBoot};
-use crate::raft_message::MAX_COUNTER;
 
 const CHECK_INTERVAL_TICKS: u64 = count_ticks(100);
 const SAVE_MARKS_INTERVAL_TICKS: u64 = count_ticks(500);
@@ -97,12 +96,12 @@ impl<M: StateMachine, T> Replica<M, T> {
         stage: CheckStage,
     ) {
         let mut boot = self.get_unverified_boot(from, mark.boot_id);
-        let (term, role) = (self.node.raft.term, self.node.raft.state);
+        let term = self.node.get_term();
         match stage {
             CheckStage::Verifying
-                if role == StateRole::Leader && boot.barrier.is_none_or(|own| own.term != term) =>
+                if self.node.is_leader() && boot.barrier.is_none_or(|own| own.term != term) =>
             {
-                let index = self.append_entries([Bytes::new()]);
+                let index = self.node.append_entries([Bytes::new()]);
                 boot.barrier = Some(LogPosition { term, index });
             }
             CheckStage::Announcing | CheckStage::CatchingUp(_) if boot.mark_ticket.is_none() => {
@@ -127,27 +126,26 @@ impl<M: StateMachine, T> Replica<M, T> {
         requester: Member,
         boot_id: u64,
     ) -> CheckResponse {
-        let log = &self.node.raft.raft_log;
+        let commit_index = self.node.get_commit_index();
         let boot = self.get_unverified_boot(requester, boot_id);
         let is_committed = |barrier: &LogPosition| {
-            barrier.term == self.node.raft.term && barrier.index <= log.committed
+            barrier.term == self.node.get_term() && barrier.index <= commit_index
         };
-        let view = match self.applied_index < log.committed {
+        let view = match self.applied_index < commit_index {
             true => ReplicaView::Applying,
             false => ReplicaView::Applied {
                 index: self.applied_index,
                 membership: self.membership.clone(),
                 is_voter_without_later_change: self.is_admitted()
-                    && self.node.raft.promotable()
-                    && log.unstable_entries().is_empty()
-                    && !log.store.may_change_membership_after(self.applied_index),
+                    && self.node.is_voter()
+                    && !self.node.may_change_membership_after(self.applied_index),
             },
         };
         CheckResponse {
             boot_id,
             evidence: self.peers.marks.get_highest_mark(requester),
-            term: self.node.raft.term,
-            position: self.get_position(log.last_index()),
+            term: self.node.get_term(),
+            position: self.node.get_last_position(),
             view,
             barrier: boot.barrier.filter(is_committed),
             needs_announcement: !self.is_stopped
@@ -188,7 +186,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         if !resources.tick.is_multiple_of(SAVE_MARKS_INTERVAL_TICKS) {
             return;
         }
-        let progress = (self.node.raft.term, self.node.raft.raft_log.committed);
+        let progress = (self.node.get_term(), self.node.get_commit_index());
         self.saved_progress.push_back(progress);
         if self.saved_progress.len() <= 2 || self.saved_progress.pop_front() != Some(progress) {
             self.save_marks(resources);

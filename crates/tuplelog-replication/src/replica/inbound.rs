@@ -1,6 +1,5 @@
 //! Checks the messages of peers, and routes them within the replica.
 
-use raft::StateRole;
 use tuplelog_protocol::cluster::{Member, Pressure};
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{ShardId, StoreId};
@@ -9,10 +8,10 @@ use tuplelog_state::StateMachine;
 use super::Replica;
 use super::admission::Admission;
 use crate::config::ELECTION_TICKS;
+use crate::consensus::{RaftKind, RaftMessage, Role};
 use crate::context::{Context, Resources};
-use crate::job::{ReplicaFault, catch_panic};
+use crate::job::ReplicaFault;
 use crate::message::{Body, LogPosition, PeerMessage};
-use crate::raft_message::{RaftKind, RaftMessage};
 
 impl<M: StateMachine, T> Replica<M, T> {
     pub fn handle_message(
@@ -76,11 +75,10 @@ impl<M: StateMachine, T> Replica<M, T> {
             tracing::warn!(shard = %self.address.shard, peer = %from.store, "dropping a malformed message");
             return Ok(());
         }
-        let raft = &self.node.raft;
-        let last_index = raft.raft_log.last_index();
+        let (term, last_index) = (self.node.get_term(), self.node.get_last_index());
         let is_acceptable = match message.kind {
             // A leader announces only a commit index that this replica has acknowledged.
-            RaftKind::Heartbeat if message.term >= raft.term && message.commit > last_index => {
+            RaftKind::Heartbeat if message.term >= term && message.commit > last_index => {
                 return Err(ReplicaFault::Stale { peer: from.store });
             }
             RaftKind::Append if self.is_refusing_data(&context.resources) => false,
@@ -92,31 +90,26 @@ impl<M: StateMachine, T> Replica<M, T> {
                     <= resources.config.uncommitted_limit_bytes
             }
             RaftKind::AppendResponse => {
-                message.term != raft.term
-                    || raft.state != StateRole::Leader
-                    || message.index <= last_index
+                message.term != term || !self.node.is_leader() || message.index <= last_index
             }
             RaftKind::PreVote | RaftKind::Vote if self.admission == Admission::Restricted => {
                 LogPosition { term: message.log_term, index: message.index }
                     >= self.get_vote_floor(context)
             }
             // A leader is elected with everything persisted, because its vote requests wait for that.
-            RaftKind::VoteResponse if raft.state == StateRole::Candidate => {
-                raft.raft_log.persisted == last_index
+            RaftKind::VoteResponse if self.node.get_role() == Role::Candidate => {
+                self.node.get_persisted_index() == last_index
             }
             _ => true,
         };
         if !is_acceptable {
             return Ok(());
         }
-        let kind = message.kind;
-        let message = message.into_raft(from.replica.0, self.address.replica.0);
-        if kind == RaftKind::TimeoutNow {
-            self.timeout_now = Some(message);
+        if message.kind == RaftKind::TimeoutNow {
+            self.timeout_now = Some((from.replica, message));
             return Ok(());
         }
-        // The only error is a response from a replica that is no longer a member.
-        catch_panic(|| self.node.step(message)).map(drop)
+        self.node.handle_message(from.replica, message)
     }
 
     /// Returns whether the disk is full, and the leader no longer limits its entries to the room here.
@@ -137,10 +130,10 @@ impl<M: StateMachine, T> Replica<M, T> {
     pub fn handle_peer_unreachable(&mut self, store: StoreId) {
         for peer in self.peers.iter_mut().filter(|peer| peer.member.store == store) {
             peer.heard_tick = None;
-            self.node.report_unreachable(peer.member.replica.0);
-            let raft = &mut self.node.raft;
-            if raft.leader_id == peer.member.replica.0 {
-                raft.election_elapsed = raft.election_elapsed.max(*ELECTION_TICKS.start());
+            self.node.stop_streaming(peer.member.replica);
+            if self.node.get_leader() == Some(peer.member.replica) {
+                let tick_count = self.node.get_election_ticks().max(*ELECTION_TICKS.start());
+                self.node.set_election_ticks(tick_count);
             }
         }
     }

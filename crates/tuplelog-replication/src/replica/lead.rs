@@ -1,7 +1,5 @@
 //! The proposals and the confirmations of a leader.
 
-use bytes::Bytes;
-use raft::StateRole;
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::ids::ShardKind;
 use tuplelog_state::StateMachine;
@@ -10,24 +8,21 @@ use super::Replica;
 use crate::context::{Context, Resources};
 use crate::event::Event;
 use crate::leadership::Leadership;
-use crate::log_view::build_entry;
 
 impl<M: StateMachine, T> Replica<M, T> {
     /// Makes `leadership` agree with the role of the Raft node.
     pub(super) fn update_leadership(&mut self, context: &mut Context<M, T>) {
-        let raft = &self.node.raft;
-        let term = (raft.state == StateRole::Leader).then_some(raft.term);
+        let term = self.node.is_leader().then_some(self.node.get_term());
         if term != self.leadership.as_ref().map(|leadership| leadership.term) {
-            let commit_index = raft.raft_log.committed;
+            let commit_index = self.node.get_commit_index();
             self.end_leadership(context);
             self.leadership = term.map(|term| Leadership::new(term, commit_index));
         }
     }
 
     pub fn resign_leadership(&mut self, context: &mut Context<M, T>) {
-        let raft = &mut self.node.raft;
-        if raft.state == StateRole::Leader {
-            raft.become_follower(raft.term, raft::INVALID_ID);
+        if self.node.is_leader() {
+            self.node.step_down();
         }
         self.end_leadership(context);
     }
@@ -71,20 +66,19 @@ impl<M: StateMachine, T> Replica<M, T> {
             self.update_lag_limits(&context.resources);
         }
         let Some(leadership) = &mut self.leadership else { return };
-        let (resources, last_index) = (&context.resources, self.node.raft.raft_log.last_index());
+        let (resources, last_index) = (&context.resources, self.node.get_last_index());
         // A blocked call tests its shard with a confirmed read, which must not succeed while a hung
         // disk keeps that call from committing. A full log still answers, for `tuplelog status`.
         leadership.confirmations.is_paused = self.address.shard.kind == ShardKind::Tuple
             && leadership.detect_apply_stall(resources.tick, self.applied_index, last_index)
             && resources.get_pressure() < Pressure::Exhausted;
         if leadership.confirmations.can_start_round() {
-            self.node.read_index(leadership.confirmations.start_round());
+            self.node.request_read_index(leadership.confirmations.start_round());
         }
-        let raft = &self.node.raft;
-        if raft.lead_transferee.is_some() {
+        if self.node.is_transferring_leadership() {
             return;
         }
-        let uncommitted_count = raft.raft_log.last_index() - raft.raft_log.committed;
+        let uncommitted_count = last_index - self.node.get_commit_index();
         if uncommitted_count < resources.config.pipeline_entry_count
             && !leadership.proposals.has_sealed_entry()
         {
@@ -92,7 +86,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         }
         let entries = leadership.take_allowed_entries();
         if !entries.is_empty() {
-            self.append_entries(entries);
+            self.node.append_entries(entries);
         }
     }
 
@@ -104,24 +98,20 @@ impl<M: StateMachine, T> Replica<M, T> {
         for (id, follower) in self.leadership.iter_mut().flat_map(|own| &mut own.followers) {
             let is_evicted = self.peers.get_peer(*id).is_none_or(|peer| peer.eviction.is_some());
             let limit = &mut follower.lag_limit;
-            match self.node.raft.prs().get(id.0).filter(|_| !is_evicted) {
+            match self.node.get_progress(*id).filter(|_| !is_evicted) {
                 Some(progress) => {
                     let shard = self.address.shard;
-                    limit.update_allowance(store, shard, progress.matched, window_bytes, *tick);
+                    limit.update_allowance(
+                        store,
+                        shard,
+                        progress.matched_index,
+                        window_bytes,
+                        *tick,
+                    );
                 }
                 None => limit.lift_limit(),
             }
         }
-    }
-
-    /// Appends to the log of the leader, and returns the last index. A proposal through raft-rs
-    /// would parse membership changes as protobuf.
-    pub(super) fn append_entries(&mut self, data: impl IntoIterator<Item = Bytes>) -> u64 {
-        let mut entries: Vec<_> = data.into_iter().map(|data| build_entry(0, 0, data)).collect();
-        let raft = &mut self.node.raft;
-        assert!(raft.append_entry(&mut entries), "raft-rs has no limit on uncommitted entries");
-        raft.bcast_append();
-        raft.raft_log.last_index()
     }
 
     /// Reports the finished confirmations. Returns whether another round can start.

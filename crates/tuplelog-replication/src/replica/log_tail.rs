@@ -6,7 +6,6 @@
 //! A tail only extends a log from a matching last entry, and is acknowledged to no leader. The log
 //! remains a prefix of the log of the leader of its last term, as elections require.
 
-use raft::StateRole;
 use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::ids::LogIndex;
@@ -16,8 +15,8 @@ use tuplelog_storage::{Entry, SalvagedTail};
 use super::Replica;
 use super::admission::Admission;
 use crate::config::APPEND_MESSAGE_BYTES;
+use crate::consensus::Role;
 use crate::context::Resources;
-use crate::log_view::build_entry;
 use crate::message::{Body, LogPosition};
 
 fn iter_positions(tail: &SalvagedTail) -> impl Iterator<Item = LogPosition> {
@@ -57,10 +56,10 @@ impl<M: StateMachine, T> Replica<M, T> {
     ) {
         let (shard, store) = (self.address.shard, &mut resources.store);
         let last_index = store.get_last_index(shard);
-        if !self.node.raft.promotable()
+        if !self.node.is_voter()
             && self.tail_read.is_none()
             && previous.index < last_index.0
-            && self.contains_position(previous)
+            && self.node.contains_position(previous)
         {
             let range = LogIndex(previous.index + 1)..last_index.next();
             let read = store.read_entries(shard, range, APPEND_MESSAGE_BYTES);
@@ -78,15 +77,11 @@ impl<M: StateMachine, T> Replica<M, T> {
         // A leader may have replaced entries during the read.
         let positions =
             entries.iter().map(|entry| LogPosition { term: entry.term.0, index: entry.index.0 });
-        if positions.chain([previous]).all(|position| self.contains_position(position))
-            && let Some(body) = build_log_tail(previous, entries, self.node.raft.raft_log.committed)
+        if positions.chain([previous]).all(|position| self.node.contains_position(position))
+            && let Some(body) = build_log_tail(previous, entries, self.node.get_commit_index())
         {
             resources.send_message(self.address, peer, body);
         }
-    }
-
-    fn contains_position(&self, position: LogPosition) -> bool {
-        position.term > 0 && self.get_position(position.index) == position
     }
 
     /// `commit_index` must advance with the entries. A replica that had two membership changes
@@ -97,19 +92,15 @@ impl<M: StateMachine, T> Replica<M, T> {
         entries: Vec<(u64, Payload)>,
         commit_index: u64,
     ) {
-        let raft = &self.node.raft;
         let terms = entries.iter().map(|(term, _)| *term);
         if self.admission == Admission::Restricted
-            && raft.state == StateRole::Follower
+            && self.node.get_role() == Role::Follower
             && self.import.is_none()
-            && previous == self.get_last_position()
-            && [1, previous.term].into_iter().chain(terms).chain([raft.term]).is_sorted()
+            && previous == self.node.get_last_position()
+            && [1, previous.term].into_iter().chain(terms).chain([self.node.get_term()]).is_sorted()
         {
-            let entries = (entries.into_iter().zip(previous.index + 1..))
-                .map(|((term, data), index)| build_entry(index, term, data.0));
-            let log = &mut self.node.raft.raft_log;
-            let last_index = log.append(&entries.collect::<Vec<_>>());
-            log.commit_to(commit_index.min(last_index));
+            self.node.extend_log(entries.into_iter().map(|(term, data)| (term, data.0)));
+            self.node.commit_through(commit_index.min(self.node.get_last_index()));
         }
     }
 }

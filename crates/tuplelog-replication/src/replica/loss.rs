@@ -44,7 +44,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         let remaining: Vec<_> = (self.iter_binding_responses(context))
             .filter(|(member, _)| member != peer && !self.is_retired(member))
             .map(|(member, check)| (member.replica, check.position))
-            .chain([(self.address.replica, self.get_last_position())])
+            .chain([(self.address.replica, self.node.get_last_position())])
             .collect();
         let longest = remaining.iter().map(|(_, position)| *position).max().unwrap_or_default();
         let has_last_term = |voter: &&Member| {

@@ -18,8 +18,6 @@ mod supply;
 
 use std::collections::{BTreeSet, VecDeque};
 
-use raft::RawNode;
-use raft::eraftpb::Message;
 use tuplelog_protocol::cluster::{
     LeadershipStatus, Member, Pressure, ReplicaStatus, ShardPlacement, ShardRoute,
 };
@@ -33,11 +31,11 @@ use self::elect::ElectionBackoff;
 pub(crate) use self::log_tail::{build_salvaged_tail, get_tail_end};
 pub(crate) use self::open::{SavedReplica, is_removal_of_retired_replica};
 use self::persist::Writes;
+use crate::consensus::{RaftMessage, RaftNode};
 use crate::context::{Address, Context};
 use crate::event::Event;
 use crate::job::{ReplicaFault, catch_panic};
 use crate::leadership::Leadership;
-use crate::log_view::LogView;
 use crate::membership::{Health, Membership};
 use crate::message::LogPosition;
 use crate::peers::Peers;
@@ -52,7 +50,7 @@ pub(crate) enum Activity {
 
 pub(crate) struct Replica<M, T> {
     address: Address,
-    node: RawNode<LogView>,
+    node: RaftNode,
     writes: Writes,
     is_stopped: bool,
 
@@ -88,10 +86,10 @@ pub(crate) struct Replica<M, T> {
     election_timeout_ticks: usize,
     election_backoff: ElectionBackoff,
     /// A request of the leader to campaign, which waits until the committed entries are applied.
-    timeout_now: Option<Message>,
+    timeout_now: Option<(ReplicaId, RaftMessage)>,
     leadership: Option<Leadership<T>>,
     /// The term and the leader in the last route event, or `None` if the voters have changed.
-    reported_leader: Option<(u64, u64)>,
+    reported_leader: Option<(u64, Option<ReplicaId>)>,
 
     import: Option<Import<M>>,
     corrupt_payloads: BTreeSet<PayloadId>,
@@ -188,14 +186,13 @@ impl<M: StateMachine, T> Replica<M, T> {
     }
 
     pub fn get_route(&self, context: &Context<M, T>) -> ShardRoute {
-        let leader_id = ReplicaId(self.node.raft.leader_id);
-        let leader = match leader_id == self.address.replica {
+        let leader = self.node.get_leader().and_then(|id| match id == self.address.replica {
             true => Some(context.store_id),
-            false => self.peers.get_peer(leader_id).map(|peer| peer.member.store),
-        };
+            false => self.peers.get_peer(id).map(|peer| peer.member.store),
+        });
         ShardRoute {
             shard: self.address.shard,
-            term: Term(self.node.raft.term),
+            term: Term(self.node.get_term()),
             leader,
             replicas: self.membership.voters.iter().map(|voter| voter.store).collect(),
         }
@@ -235,23 +232,15 @@ impl<M: StateMachine, T> Replica<M, T> {
     }
 
     fn report_route(&mut self, context: &mut Context<M, T>) {
-        let leader = Some((self.node.raft.term, self.node.raft.leader_id));
+        let leader = Some((self.node.get_term(), self.node.get_leader()));
         if std::mem::replace(&mut self.reported_leader, leader) != leader && self.applied_index > 0
         {
             context.push_event(Event::RouteChanged(self.get_route(context)));
         }
     }
 
-    fn get_position(&self, index: u64) -> LogPosition {
-        LogPosition { term: self.node.raft.raft_log.term(index).unwrap_or(0), index }
-    }
-
-    fn get_last_position(&self) -> LogPosition {
-        self.get_position(self.node.raft.raft_log.last_index())
-    }
-
     fn get_snapshot_header(&self) -> SnapshotHeader {
-        let LogPosition { term, index } = self.get_position(self.applied_index);
+        let LogPosition { term, index } = self.node.get_position(self.applied_index);
         SnapshotHeader { index, term, membership: self.membership.clone() }
     }
 }

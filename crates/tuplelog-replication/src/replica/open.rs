@@ -3,20 +3,19 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use raft::{RaftState, RawNode};
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::cluster::ShardPlacement;
 use tuplelog_protocol::codec::{self, DecodeError};
-use tuplelog_protocol::ids::{LogIndex, PlacementVersion, ReplicaId, ShardKind, Term};
+use tuplelog_protocol::ids::{LogIndex, PlacementVersion, ReplicaId, Term};
 use tuplelog_state::StateMachine;
 use tuplelog_storage::{Entry, HardState, LogStore, RecoveredReplica, RetiredReplica, WriteTicket};
 
 use super::Replica;
 use super::admission::Admission;
 use super::persist::Writes;
-use crate::config::{APPEND_MESSAGE_BYTES, ELECTION_TICKS, HEARTBEAT_TICKS, count_ticks};
+use crate::config::{ELECTION_TICKS, count_ticks};
+use crate::consensus::RaftNode;
 use crate::context::{Address, Context, Resources};
-use crate::log_view::LogView;
 use crate::marks::PeerMarks;
 use crate::membership::Membership;
 use crate::peers::Peers;
@@ -24,8 +23,6 @@ use crate::transfer::SnapshotHeader;
 
 /// The placement version at which the members found their group.
 const FOUNDING_VERSION: PlacementVersion = PlacementVersion(1);
-/// The most append messages that are unacknowledged by one follower.
-const MAX_INFLIGHT_APPEND_COUNT: usize = 16;
 
 /// The metadata with which a replica is created in the store.
 #[derive(Serialize, Deserialize)]
@@ -126,7 +123,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         });
         Self {
             address,
-            node: build_node(store, address, &header),
+            node: RaftNode::new(store, address, &header),
             writes: Writes::new(ticket),
             is_stopped: false,
             state,
@@ -161,44 +158,4 @@ fn write_founding_entry(store: &mut LogStore, address: Address) -> WriteTicket {
     let entry = Entry { index: LogIndex(1), term: Term(1), data: Bytes::new() };
     let hard_state = HardState { term: Term(1), vote: ReplicaId(0), commit: LogIndex(1) };
     store.append(address.shard, [entry], Some(hard_state))
-}
-
-/// Builds a follower over the log in `store`, with the entries up to `snapshot` applied.
-pub(super) fn build_node(
-    store: &LogStore,
-    address: Address,
-    snapshot: &SnapshotHeader,
-) -> RawNode<LogView> {
-    let stored = store.get_hard_state(address.shard);
-    let hard_state = raft::eraftpb::HardState {
-        term: stored.term.0,
-        vote: stored.vote.0,
-        commit: stored.commit.0.max(snapshot.index),
-        ..Default::default()
-    };
-    let view = LogView::new(
-        RaftState::new(hard_state, snapshot.membership.to_conf_state()),
-        snapshot.index,
-        store.get_last_index(address.shard).0,
-        |index| store.get_term(address.shard, LogIndex(index)).map_or(0, |term| term.0),
-    );
-    let config = raft::Config {
-        id: address.replica.0,
-        applied: snapshot.index,
-        heartbeat_tick: HEARTBEAT_TICKS,
-        election_tick: *ELECTION_TICKS.start(),
-        // raft-rs draws its timeouts from an unseeded generator, so it never gets to campaign.
-        min_election_tick: usize::MAX - 1,
-        max_election_tick: usize::MAX,
-        pre_vote: true,
-        check_quorum: true,
-        max_size_per_msg: APPEND_MESSAGE_BYTES,
-        max_inflight_msgs: MAX_INFLIGHT_APPEND_COUNT,
-        // Followers learn the commit index with the next entry or heartbeat. Chunks are read from
-        // followers at once, and are so large that one more message costs nothing.
-        skip_bcast_commit: address.shard.kind != ShardKind::Chunk,
-        ..Default::default()
-    };
-    let logger = slog::Logger::root(slog::Discard, slog::o!());
-    RawNode::new(&config, view, &logger).expect("the configuration and the membership are valid")
 }

@@ -1,7 +1,6 @@
 //! Moves the membership and the leadership of a shard toward its placement.
 
 use bytes::Bytes;
-use raft::ProgressState;
 use tuplelog_protocol::cluster::{Member, ShardPlacement};
 use tuplelog_protocol::ids::ReplicaId;
 use tuplelog_state::StateMachine;
@@ -9,7 +8,6 @@ use tuplelog_state::StateMachine;
 use super::Replica;
 use crate::config::count_ticks;
 use crate::context::Context;
-use crate::entry::encode_membership;
 use crate::job::ReplicaFault;
 use crate::membership::{Health, Membership, Step};
 
@@ -46,9 +44,9 @@ impl<M: StateMachine, T> Replica<M, T> {
         let Some(peer) = peer.filter(|peer| peer.is_responsive(tick)) else {
             return Health::Silent;
         };
-        match (&self.leadership, self.node.raft.prs().get(member.replica.0)) {
+        match (&self.leadership, self.node.get_progress(member.replica)) {
             (Some(own), Some(progress))
-                if progress.matched.min(peer.applied_index) >= own.get_current_index() =>
+                if progress.matched_index.min(peer.applied_index) >= own.get_current_index() =>
             {
                 Health::Current
             }
@@ -63,8 +61,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         let (Some(leadership), Some(placement)) = (&self.leadership, &self.placement) else {
             return;
         };
-        let raft = &self.node.raft;
-        if leadership.is_disk_stalled(raft.raft_log.persisted) {
+        if leadership.is_disk_stalled(self.node.get_persisted_index()) {
             // It applies only what it has synced, but its heartbeats would keep it in the lead.
             if let Some(successor) = self.find_best_successor(tick) {
                 self.transfer_leadership(tick, successor);
@@ -75,8 +72,8 @@ impl<M: StateMachine, T> Replica<M, T> {
         // uncommitted change of an earlier leader.
         if !leadership.is_started
             || self.applied_index < leadership.membership_barrier_index
-            || raft.has_pending_conf()
-            || raft.lead_transferee.is_some()
+            || self.node.has_unapplied_membership()
+            || self.node.is_transferring_leadership()
         {
             return;
         }
@@ -89,8 +86,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         let successor = successor.filter(|&successor| !self.is_evicted(successor));
         match step.or(successor.map(Step::TransferLeadership)) {
             Some(Step::Propose(membership)) if membership.is_well_formed() => {
-                let index = self.append_entries([encode_membership(membership)]);
-                self.node.raft.pending_conf_index = index;
+                self.node.propose_membership(membership);
             }
             Some(Step::TransferLeadership(successor)) => self.transfer_leadership(tick, successor),
             Some(Step::Propose(_)) | None => {}
@@ -99,14 +95,11 @@ impl<M: StateMachine, T> Replica<M, T> {
 
     fn track_followers(&mut self, tick: u64) {
         let Some(leadership) = &mut self.leadership else { return };
-        leadership.record_commit_index(self.node.raft.raft_log.committed);
+        leadership.record_commit_index(self.node.get_commit_index());
         for member in self.membership.iter_members() {
             let health = self.get_health(member, tick);
-            let progress = self.node.raft.prs().get(member.replica.0);
-            if health == Health::Silent
-                && progress.is_some_and(|progress| progress.state == ProgressState::Replicate)
-            {
-                self.node.report_unreachable(member.replica.0);
+            if health == Health::Silent {
+                self.node.stop_streaming(member.replica);
             }
             let followers = self.leadership.as_mut().map(|own| &mut own.followers);
             if let Some(follower) = followers.and_then(|all| all.get_mut(&member.replica)) {
@@ -123,10 +116,10 @@ impl<M: StateMachine, T> Replica<M, T> {
             .filter(|voter| placement.members.contains(voter))
             .find(|voter| Some(voter.store) == placement.preferred_leader)?;
         let follower = leadership.followers.get(&preferred.replica)?;
-        let progress = self.node.raft.prs().get(preferred.replica.0)?;
+        let progress = self.node.get_progress(preferred.replica)?;
         let is_stable = placement.version >= self.membership.version
             && follower.current_tick_count >= STABLE_TICKS
-            && progress.matched >= leadership.get_recent_commit_index();
+            && progress.matched_index >= leadership.get_recent_commit_index();
         is_stable.then_some(preferred.replica)
     }
 
@@ -138,7 +131,7 @@ impl<M: StateMachine, T> Replica<M, T> {
                 && self.get_health(**voter, tick) == Health::Current
         });
         let get_matched_index =
-            |id: &ReplicaId| self.node.raft.prs().get(id.0).map(|own| own.matched);
+            |id: &ReplicaId| self.node.get_progress(*id).map(|own| own.matched_index);
         voters
             .map(|voter| voter.replica)
             .max_by_key(|id| (!self.is_evicted(*id), get_matched_index(id)))
@@ -153,7 +146,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             && tick >= leadership.next_transfer_tick
         {
             leadership.next_transfer_tick = tick + TRANSFER_RETRY_TICKS;
-            self.node.transfer_leader(successor.0);
+            self.node.transfer_leadership(successor);
         }
     }
 
@@ -167,20 +160,17 @@ impl<M: StateMachine, T> Replica<M, T> {
             && membership.voters.iter().all(|voter| voter.replica != own_id)
         {
             // It was elected with its own removal in its log. raft-rs would keep leading, and panic.
-            let term = self.node.raft.term;
-            self.node.raft.become_follower(term, raft::INVALID_ID);
+            self.node.step_down();
             self.end_leadership(context);
         }
-        if let Some(change) = self.membership.compute_conf_change(&membership) {
-            self.node.apply_conf_change(&change)?;
-        }
+        self.node.apply_membership(&self.membership, &membership)?;
         tracing::debug!(shard = %self.address.shard, ?membership, "membership changed");
         self.membership = membership;
         self.reported_leader = None;
         self.check_peers(context);
         if self.leadership.is_some() {
-            self.node.raft.abort_leader_transfer();
-            let barrier_index = self.append_entries([Bytes::new()]);
+            self.node.abort_leadership_transfer();
+            let barrier_index = self.node.append_entries([Bytes::new()]);
             self.forget_removed_followers(context, barrier_index);
         }
         Ok(())
@@ -189,7 +179,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     fn forget_removed_followers(&mut self, context: &mut Context<M, T>, barrier_index: u64) {
         let Some(leadership) = &mut self.leadership else { return };
         leadership.membership_barrier_index = barrier_index;
-        let is_removed = |id: &ReplicaId| self.node.raft.prs().get(id.0).is_none();
+        let is_removed = |id: &ReplicaId| self.node.get_progress(*id).is_none();
         for (_, follower) in leadership.followers.extract_if(.., |id, _| is_removed(id)) {
             if let Some(export) = follower.export {
                 export.end(&mut context.resources);

@@ -1,6 +1,5 @@
 //! Supplies lagging followers with entries from the store, or invites them to catch up.
 
-use raft::RawNode;
 use tuplelog_protocol::cluster::{Member, Pressure};
 use tuplelog_protocol::ids::{Digest, LogIndex};
 use tuplelog_state::StateMachine;
@@ -10,7 +9,6 @@ use super::Replica;
 use crate::config::APPEND_MESSAGE_BYTES;
 use crate::context::Resources;
 use crate::job::{ReplicaFault, catch_panic};
-use crate::log_view::{LogView, build_entry};
 use crate::membership::Health;
 use crate::message::Body;
 use crate::transfer::{Export, Invitation, REPEAT_INTERVAL_TICKS};
@@ -24,7 +22,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         resources: &mut Resources,
     ) -> Result<(), ReplicaFault> {
         let first_index = resources.store.get_first_index(self.address.shard);
-        self.node.mut_store().truncate_through(first_index.0 - 1);
+        self.node.truncate_through(first_index.0 - 1);
         if self.leadership.is_none() {
             return Ok(());
         }
@@ -43,28 +41,25 @@ impl<M: StateMachine, T> Replica<M, T> {
         member: Member,
     ) -> Result<(), ReplicaFault> {
         let health = self.get_health(member, resources.tick);
-        if let Some(progress) = self.node.raft.mut_prs().get_mut(member.replica.0) {
-            // raft-rs lets a delayed rejection move this below what the follower has acknowledged.
-            progress.next_idx = progress.next_idx.max(progress.matched + 1);
-        }
+        self.node.correct_next_index(member.replica);
         // A full follower drops the entries that would free its payloads, and a catch-up frees them.
         let is_dropping_entries = health == Health::Lagging
             && (self.peers.get_peer(member.replica)).is_some_and(|peer| {
                 self.is_bypassed(peer.eviction) && peer.pressure >= Pressure::Full
             });
-        let raft = &self.node.raft;
         let (Some(leadership), Some(progress)) =
-            (&mut self.leadership, raft.prs().get(member.replica.0))
+            (&mut self.leadership, self.node.get_progress(member.replica))
         else {
             return Ok(());
         };
         let follower = leadership.followers.entry(member.replica).or_default();
-        let needs_snapshot = progress.next_idx < raft.raft_log.first_index()
-            || follower.unreadable_index == Some(progress.next_idx)
+        let needs_snapshot = progress.next_index < self.node.get_first_index()
+            || follower.unreadable_index == Some(progress.next_index)
             || is_dropping_entries;
-        let lag = raft.raft_log.last_index() - progress.matched;
+        let lag = self.node.get_last_index() - progress.matched_index;
         if let Some(export) = follower.export.take_if(|export| {
-            let is_alive = export.advance(resources, raft.term, progress.matched, lag);
+            let is_alive =
+                export.advance(resources, self.node.get_term(), progress.matched_index, lag);
             !is_alive || (export.is_installed() && (needs_snapshot || health == Health::Current))
         }) {
             export.end(resources);
@@ -91,7 +86,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     pub(super) fn pin_entries_for_followers(&self, resources: &mut Resources) {
         let indexes = self.leadership.iter().flat_map(|leadership| {
             leadership.followers.iter().filter_map(|(id, follower)| {
-                let matched_index = self.node.raft.prs().get(id.0)?.matched;
+                let matched_index = self.node.get_progress(*id)?.matched_index;
                 let is_following = matched_index >= leadership.get_current_index()
                     || follower.lag_limit.is_active();
                 (is_following && self.peers.get_peer(*id)?.is_responsive(resources.tick))
@@ -109,27 +104,27 @@ impl<M: StateMachine, T> Replica<M, T> {
                 && !self.is_evicted(voter.replica)
         });
         let invitation =
-            Invitation { leader_term: self.node.raft.term, sources: sources.collect() };
+            Invitation { leader_term: self.node.get_term(), sources: sources.collect() };
         resources.send_message(self.address, member, Body::Invitation(invitation));
     }
 
     /// Sends cached entries until the window of `member` is full, and reads the first that is not.
     fn stream_entries(&mut self, resources: &mut Resources, member: Member) {
-        let (shard, id) = (self.address.shard, member.replica.0);
+        let (shard, id) = (self.address.shard, member.replica);
         let Some(leadership) = &mut self.leadership else { return };
         let follower = leadership.followers.entry(member.replica).or_default();
         let end = resources.store.get_last_index(shard).next();
         while follower.entry_read.is_none()
-            && let Some(progress) = self.node.raft.prs().get(id)
-            && !progress.is_paused()
-            && progress.next_idx < end.0
+            && let Some(progress) = self.node.get_progress(id)
+            && !progress.is_paused
+            && progress.next_index < end.0
         {
-            let (range, store) = (LogIndex(progress.next_idx)..end, &mut resources.store);
+            let (range, store) = (LogIndex(progress.next_index)..end, &mut resources.store);
             let entries = store.get_cached_entries(shard, range.clone(), APPEND_MESSAGE_BYTES);
             if entries.is_empty() {
                 follower.entry_read = Some(store.read_entries(shard, range, APPEND_MESSAGE_BYTES));
             } else {
-                send_entries(&mut self.node, id, entries);
+                self.node.send_entries(id, entries);
             }
         }
     }
@@ -147,11 +142,11 @@ impl<M: StateMachine, T> Replica<M, T> {
             return;
         };
         follower.entry_read = None;
-        let Some(progress) = self.node.raft.prs().get(id.0) else { return };
+        let Some(progress) = self.node.get_progress(*id) else { return };
         match result {
-            Ok(entries) => send_entries(&mut self.node, id.0, entries),
+            Ok(entries) => self.node.send_entries(*id, entries),
             Err(error) => {
-                let (shard, index) = (self.address.shard, progress.next_idx);
+                let (shard, index) = (self.address.shard, progress.next_index);
                 tracing::warn!(%shard, index, %error, "cannot read an entry for a follower");
                 follower.unreadable_index = Some(index);
             }
@@ -186,12 +181,4 @@ impl<M: StateMachine, T> Replica<M, T> {
             export.handle_serialized(tick, state.clone(), digest);
         }
     }
-}
-
-fn send_entries(node: &mut RawNode<LogView>, follower_id: u64, entries: Vec<Entry>) {
-    let entries =
-        entries.into_iter().map(|entry| build_entry(entry.index.0, entry.term.0, entry.data));
-    node.mut_store().set_sendable_entries(entries.collect());
-    node.raft.send_append(follower_id);
-    node.mut_store().set_sendable_entries(Vec::new());
 }

@@ -23,8 +23,8 @@ pub(crate) use self::export::Export;
 pub(crate) use self::import::{Import, ImportStatus};
 pub(crate) use self::supplier::{PayloadRequest, Supplier};
 use crate::config::count_ticks;
+use crate::consensus::MAX_COUNTER;
 use crate::membership::Membership;
-use crate::raft_message::MAX_COUNTER;
 
 /// The most payloads that one piece lists or holds.
 pub(crate) const MAX_PIECE_PAYLOAD_COUNT: usize = 8192;

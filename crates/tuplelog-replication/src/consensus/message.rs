@@ -4,7 +4,7 @@ use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::codec::Payload;
 
-use crate::log_view::build_entry;
+use super::log_view::build_entry;
 
 /// No real term or index comes near this, and arithmetic below it cannot overflow.
 pub(crate) const MAX_COUNTER: u64 = 1 << 62;
@@ -51,12 +51,13 @@ pub(crate) struct RaftMessage {
     pub context: Payload,
     /// The term and the data of the entries that follow `index`.
     pub entries: Vec<(u64, Payload)>,
+    /// It is set when the message leaves.
     pub applied_index: u64,
 }
 
 impl RaftMessage {
     /// Returns `None` for a type that does not cross the network.
-    pub fn from_raft(message: Message, applied_index: u64) -> Option<Self> {
+    pub(super) fn from_raft(message: Message) -> Option<Self> {
         let (kind, _) = MESSAGE_TYPES.iter().find(|(_, other)| *other == message.msg_type)?;
         let entries = message.entries.into_iter().map(|entry| (entry.term, Payload(entry.data)));
         Some(Self {
@@ -70,11 +71,11 @@ impl RaftMessage {
             reject_hint: message.reject_hint,
             context: Payload(message.context),
             entries: entries.collect(),
-            applied_index,
+            applied_index: 0,
         })
     }
 
-    pub fn into_raft(self, from: u64, to: u64) -> Message {
+    pub(super) fn into_raft(self, from: u64, to: u64) -> Message {
         let entries = (self.entries.into_iter().zip(self.index + 1..))
             .map(|((term, data), index)| build_entry(index, term, data.0));
         Message {

@@ -11,7 +11,7 @@ use crate::entry::is_membership;
 /// raft-rs asks for entries synchronously, and panics if committed ones are not in memory. So it
 /// gets real entries only while the leader is sending them, and the replica applies entries
 /// straight from the store.
-pub(crate) struct LogView {
+pub(super) struct LogView {
     initial_state: RaftState,
     /// The index before the first entry.
     truncated_index: u64,
@@ -79,7 +79,7 @@ impl LogView {
 }
 
 /// Builds a raft-rs entry. Its type follows from its data, so neither the log nor the wire has one.
-pub(crate) fn build_entry(index: u64, term: u64, data: Bytes) -> Entry {
+pub(super) fn build_entry(index: u64, term: u64, data: Bytes) -> Entry {
     let entry_type =
         if is_membership(&data) { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
     Entry { entry_type, index, term, data, ..Default::default() }
