@@ -74,7 +74,6 @@ the kill, with a repair delay of 5 s; a drain of 13 replicas took 2.1 s.
 An ocean job gave the reference digest after an agent was killed with its workers, the job was
 suspended and resumed, a server's disk was wiped, and the whole cluster was restarted.
 
-## Not done
+## Later
 
-Balance counts replicas, not bytes or capacity. A small server fills first, and then only stops
-getting replicas.
+Balance by bytes, and the limits on concurrent copies, are in [data-movement.md](data-movement.md).

@@ -94,6 +94,8 @@ Of seeds 4000000 to 4099999, three fail. None lost data or gave a wrong answer.
 | 4097373 | A stall with a full disk. | 3 servers with small quotas. A put never completes. |
 | 4099562 | A stall with a broken link of one machine. | One replica; a second server is added and the first drained. Seed 4088122 stalled after the same two steps, in a build with other timing. |
 
+These three and seed 5015483 are explained in [data-movement.md](data-movement.md#full-disks).
+
 With the last two fixes, 26,250 seeds from 5000000 on had two stalls, which were not examined: 5015483 with a full disk, and 5015390 with
 a broken link of one machine.
 
