@@ -1,6 +1,7 @@
 //! The `tuplelog` command. Each subcommand has one module in `commands`.
 
 mod commands;
+mod export;
 mod fields;
 mod finished_peers;
 mod history;
@@ -11,6 +12,7 @@ mod job_file;
 mod job_monitor;
 mod job_reference;
 mod job_update;
+mod npz;
 mod output_directory;
 mod payloads;
 mod replay;

@@ -1,5 +1,6 @@
 //! `tuplelog process`.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
@@ -13,6 +14,7 @@ use tuplelog_protocol::inspect::{ClusterStatus, ProcessFilter, ProcessState, Pro
 use tuplelog_protocol::job::environment;
 
 use crate::GlobalOptions;
+use crate::export::{CheckpointFormat, export_checkpoint};
 use crate::history::gather_history;
 use crate::replay::replay_process;
 use crate::report::{print_notice, report_pending_shards};
@@ -29,6 +31,16 @@ pub enum Arguments {
     Inspect(ProcessReference),
     /// Print the calls of a process since its checkpoint
     History(ProcessReference),
+    /// Write the durable checkpoint of a process to a file
+    Export {
+        #[command(flatten)]
+        reference: ProcessReference,
+        /// The file to create
+        file: PathBuf,
+        /// The format of the file
+        #[arg(long, default_value = "npz")]
+        format: CheckpointFormat,
+    },
     /// Run a program against the log of a process, read-only and without fencing it
     Replay {
         #[command(flatten)]
@@ -122,6 +134,12 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             let ProcessSummary { space, name, .. } = reference.find_logged_process(&admin).await?;
             let process = admin.describe_process(&space, &name).await?;
             global.print_rows(&gather_history(&admin, &process).await?)?;
+        }
+        Arguments::Export { reference, file, format } => {
+            let process = reference.find_logged_process(&admin).await?;
+            let sequence =
+                export_checkpoint(&global.get_cluster_path()?, &process, format, &file).await?;
+            global.print_record(&json!({ "file": file, "checkpoint_sequence": sequence }))?;
         }
         Arguments::Replay { reference, command } => {
             let process = reference.find_logged_process(&admin).await?;

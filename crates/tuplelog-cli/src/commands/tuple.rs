@@ -1,5 +1,6 @@
 //! `tuplelog tuple`. Each put, take or read is a short logical process of its own.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -16,6 +17,7 @@ use tuplelog_protocol::value::Value;
 use tuplelog_transport::config_value::parse_duration;
 
 use crate::GlobalOptions;
+use crate::export::export_tuples;
 use crate::fields::{convert_to_json, format_contents, parse_pattern, parse_value};
 use crate::payloads::{list_tuple_page, load_tuples};
 use crate::report::print_notice;
@@ -52,6 +54,16 @@ pub enum Arguments {
         /// The most tuples to list
         #[arg(long, value_name = "COUNT", default_value_t = 1000)]
         limit: usize,
+    },
+    /// Write the live tuples to a NumPy .npz file, in which "7/2" is field 2 of tuple 7
+    Export {
+        #[command(flatten)]
+        space: SpaceName,
+        /// The file to create
+        file: PathBuf,
+        /// Export only the matches of this template
+        #[arg(value_name = "FIELD", allow_negative_numbers = true, value_parser = parse_pattern)]
+        fields: Vec<Pattern>,
     },
 }
 
@@ -92,6 +104,11 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         Arguments::Read(arguments) => return match_tuple(global, arguments, Access::Read).await,
         Arguments::List { space, fields, limit } => {
             list_tuples(global, &space.space, fields, limit).await?
+        }
+        Arguments::Export { space, file, fields } => {
+            let admin = Admin::connect(&global.get_cluster_path()?)?;
+            let count = export_tuples(&admin, &space.space, build_filter(fields)?, &file).await?;
+            global.print_record(&json!({ "file": file, "tuple_count": count }))?;
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -175,15 +192,20 @@ async fn match_tuple(
     Ok(exit_code)
 }
 
+/// Returns `None`, which matches every tuple, if `fields` is empty.
+fn build_filter(fields: Vec<Pattern>) -> anyhow::Result<Option<TemplateKey>> {
+    let template = Some(Template(fields)).filter(|template| !template.0.is_empty());
+    template.as_ref().map(Template::validate).transpose()?;
+    Ok(template.as_ref().map(TemplateKey::from))
+}
+
 async fn list_tuples(
     global: &GlobalOptions,
     space: &str,
     fields: Vec<Pattern>,
     limit: usize,
 ) -> anyhow::Result<()> {
-    let template = Some(Template(fields)).filter(|template| !template.0.is_empty());
-    template.as_ref().map(Template::validate).transpose()?;
-    let template = template.as_ref().map(TemplateKey::from);
+    let template = build_filter(fields)?;
     let admin = Admin::connect(&global.get_cluster_path()?)?;
     let space = admin.find_space(space).await?;
     let mut rows = Vec::new();
