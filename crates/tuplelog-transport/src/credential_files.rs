@@ -5,8 +5,10 @@ use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use crate::cluster_file::{ClusterFile, ClusterPaths};
 use crate::credentials::{Authority, CLUSTER_ID_PREFIX, ROLES, get_role_name, read_cluster_id};
 use crate::error::ClusterFileError;
+use crate::rendezvous::remove_entries;
 
 pub(crate) const AUTHORITY_FILE: &str = "authority.pem";
 
@@ -43,6 +45,11 @@ pub fn renew_credentials(
     let files = generate_credential_files(directory, Some(&cluster_id))?;
     replace_files(directory, &files)
         .map_err(|cause| ClusterFileError::Write { path: directory.to_owned(), cause })?;
+    // Killed servers leave entries of the old authority, which would pass for another cluster.
+    let cluster = ClusterFile::load(&ClusterPaths::new(directory).client_file)?;
+    if let Some(path) = cluster.get_rendezvous_directory() {
+        remove_entries(&path).map_err(|cause| ClusterFileError::Write { path, cause })?;
+    }
     Ok(files.into_iter().map(|(path, ..)| path).collect())
 }
 

@@ -57,6 +57,14 @@ impl Entry {
     }
 }
 
+/// Removes every entry in `directory`, if that exists. A running server would write its own again.
+pub(crate) fn remove_entries(directory: &Path) -> io::Result<()> {
+    match read_entries(directory) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
+        entries => entries?.iter().try_for_each(|entry| entry.remove(directory)),
+    }
+}
+
 /// Returns the entries in `directory`, skipping any other file.
 pub(crate) fn read_entries(directory: &Path) -> io::Result<Vec<Entry>> {
     Ok(fs::read_dir(directory)?.filter_map(|file| Entry::read(&file.ok()?.path())).collect())

@@ -33,6 +33,7 @@ use crate::shim::{collect_exit, spawn_shim, wait_for_shim};
 /// A test cluster has hundreds of agents on one machine, and each thread counts against `pid_max`.
 const MAX_BLOCKING_THREAD_COUNT: usize = 4;
 const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(20);
+const FIRST_DISCOVERY_WARNING_DELAY: Duration = Duration::from_secs(5);
 
 /// Runs an agent until SIGTERM or SIGINT, which also stop its workers. If the agent is killed
 /// instead, its workers continue, and the next agent with the same data directory adopts them.
@@ -60,6 +61,7 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
         .build();
     executor.map_err(AgentError::Runtime)?.block_on(async {
         info!(?descriptor, "the agent has started");
+        tokio::spawn(warn_until_discovery(dialer.clone()));
         let workers = records.iter().map(|record| record.metadata.get_assignment_id());
         let (config, seed) = (AgentConfig::default(), fastrand::u64(..));
         let agent = Agent::new(Instant::now(), config, descriptor, workers, seed);
@@ -75,6 +77,24 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
         }
         runtime.run_event_loop().await
     })
+}
+
+/// An agent may start long before the servers, so a wrong cluster file is no error.
+async fn warn_until_discovery(dialer: Dialer) {
+    let mut delay = FIRST_DISCOVERY_WARNING_DELAY;
+    loop {
+        tokio::time::sleep(delay).await;
+        if dialer.count_known_stores() > 0 {
+            return;
+        }
+        let cluster = dialer.cluster();
+        warn!(
+            rendezvous_directory = ?cluster.get_rendezvous_directory(),
+            "no server was found; start the servers, or check `rendezvous_directory` and `seeds` in {:?}",
+            cluster.path()
+        );
+        delay *= 2;
+    }
 }
 
 struct Runtime<'a> {

@@ -4,7 +4,7 @@ use std::fs;
 
 use tempfile::TempDir;
 
-use crate::support::{TestCluster, build_command, expect_exit};
+use crate::support::{TestCluster, build_command, expect_exit, wait_until};
 
 const PEM_FILES: [&str; 4] = ["authority.pem", "client.pem", "agent.pem", "server.pem"];
 
@@ -47,4 +47,23 @@ fn cluster_id_recovers_a_cluster_whose_files_were_replaced_by_those_of_another()
 
     cluster.0.start_stopped_nodes().unwrap();
     assert_eq!(cluster.get_json("tuple read answer int")[1], 42);
+}
+
+#[test]
+fn agent_that_starts_before_the_servers_after_a_renewal_waits_for_them() {
+    let mut cluster = TestCluster::start(1);
+    // Killed servers leave their addresses in the rendezvous directory.
+    cluster.0.kill_all().unwrap();
+    cluster.expect_exit(&format!("credentials renew --dir {}", cluster.0.directory().display()), 0);
+
+    cluster.0.spawn_node("agent-0").unwrap();
+
+    wait_until("the agent says that it waits", || {
+        let log = fs::read_to_string(cluster.0.get_log_path("agent-0")).unwrap();
+        assert!(!log.contains("another cluster authority"), "{log}");
+        log.contains("check `rendezvous_directory`").then_some(())
+    });
+    assert!(cluster.0.is_node_running("agent-0").unwrap());
+    cluster.0.start_stopped_nodes().unwrap();
+    cluster.expect_exit("run -- true", 0);
 }
