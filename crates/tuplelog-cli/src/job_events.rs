@@ -23,7 +23,7 @@ pub struct EventRow {
     /// For a recovery, that of the first interruption that it ends.
     cause: Option<String>,
     /// For a recovery, the time from that interruption, or from the silence before it.
-    seconds_lost: Option<f64>,
+    pub seconds_lost: Option<f64>,
 }
 
 impl EventRow {

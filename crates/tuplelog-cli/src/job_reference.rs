@@ -21,6 +21,11 @@ enum ReferenceKind {
 }
 
 impl JobReference {
+    /// Returns the argument, unless it is declared to be an id.
+    pub fn get_space_name(&self) -> Option<&str> {
+        (self.by != Some(ReferenceKind::Id)).then_some(&self.job)
+    }
+
     /// Returns the job to show.
     pub async fn find_job(&self, admin: &Admin) -> anyhow::Result<JobSummary> {
         Ok(self.select_job(&admin.list_jobs().await?)?.0.clone())

@@ -11,6 +11,9 @@ use tuplelog_protocol::inspect::JobSummary;
 /// Marks a directory as used before it has output, so that only one of two concurrent jobs gets it.
 const MARKER_FILE: &str = ".tuplelog-output";
 
+/// Beside the cluster file.
+const DEFAULT_PARENT: &str = "output";
+
 /// Returns the time in UTC, such as `20270107-150217`.
 pub fn format_current_time() -> String {
     let time = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
@@ -25,7 +28,16 @@ pub fn generate_subdirectory(parent: &Path, space: &str) -> PathBuf {
 
 /// Returns a new directory beside the cluster file, which agents usually share with this machine.
 pub fn generate_default_directory(cluster_path: &Path, space: &str) -> PathBuf {
-    generate_subdirectory(&cluster_path.with_file_name("output"), space)
+    generate_subdirectory(&cluster_path.with_file_name(DEFAULT_PARENT), space)
+}
+
+/// Returns the default directory of `space` in which a worker was started last.
+pub fn find_newest_default_directory(cluster_path: &Path, space: &str) -> Option<PathBuf> {
+    let parent = cluster_path.with_file_name(DEFAULT_PARENT).join(escape_file_name(space));
+    let entries = fs::read_dir(parent).ok()?.flatten();
+    let entries =
+        entries.filter_map(|entry| Some((entry.metadata().ok()?.modified().ok()?, entry.path())));
+    entries.max().map(|(_, path)| path)
 }
 
 /// Reserves `directory` for a new job, and returns whether it succeeded. It fails if the directory

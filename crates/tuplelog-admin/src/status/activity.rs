@@ -29,6 +29,9 @@ const MIN_HOT_KEY_RATE: u64 = 1000;
 /// What the processes of a cluster are doing.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct ActivityReport {
+    /// Every job.
+    #[serde(skip)]
+    pub jobs: Vec<JobSummary>,
     /// The number of unfinished processes in each state.
     pub process_counts: BTreeMap<String, usize>,
     /// The spaces in which every unfinished process has a waiter or a watch.
@@ -178,21 +181,20 @@ struct Names {
     processes: BTreeMap<ProcessId, ProcessSummary>,
     spaces: BTreeMap<SpaceId, String>,
     long_strings: StringTable,
-    running_jobs: BTreeMap<JobId, JobSummary>,
+    jobs: BTreeMap<JobId, JobSummary>,
 }
 
 impl Names {
     async fn fetch(admin: &Admin) -> Result<Self, AdminError> {
-        let (processes, spaces, mut jobs) = tokio::try_join!(
+        let (processes, spaces, jobs) = tokio::try_join!(
             admin.list_processes(ProcessFilter::Unfinished),
             admin.list_spaces(),
             admin.list_jobs()
         )?;
-        jobs.retain(|job| job.state == JobState::Running);
         Ok(Self {
             has_control_answered: true,
             long_strings: StringTable::new(),
-            running_jobs: jobs.into_iter().map(|job| (job.id, job)).collect(),
+            jobs: jobs.into_iter().map(|job| (job.id, job)).collect(),
             processes: processes.into_iter().map(|process| (process.id, process)).collect(),
             spaces: spaces.into_iter().map(|space| (space.id, space.name)).collect(),
         })
@@ -208,10 +210,14 @@ impl Names {
         self.has_control_answered && !self.spaces.contains_key(&id)
     }
 
+    fn list_running_jobs(&self) -> impl Iterator<Item = &JobSummary> {
+        self.jobs.values().filter(|job| job.state == JobState::Running)
+    }
+
     /// The processes of a stopped job are pending too, but do not wait for a slot.
     fn needs_slot(&self, process: &ProcessSummary) -> bool {
         process.state == ProcessState::Pending
-            && process.job.is_some_and(|job| self.running_jobs.contains_key(&job))
+            && self.list_running_jobs().any(|job| process.job == Some(job.id))
     }
 
     /// Returns the names of the space and of the process.
@@ -232,6 +238,7 @@ fn summarize_activity(names: &Names, activity: &ShardActivity) -> ActivityReport
     let mut hot_keys = rank_keys(names, &activity.hot_keys, declaration::suggest_for_hot_key);
     hot_keys.retain(|row| row.operations_per_second >= MIN_HOT_KEY_RATE);
     ActivityReport {
+        jobs: names.jobs.values().cloned().collect(),
         process_counts,
         retention_bytes_per_second: activity.retention_bytes_per_second,
         slow_recoveries: Vec::new(),
@@ -241,7 +248,7 @@ fn summarize_activity(names: &Names, activity: &ShardActivity) -> ActivityReport
             .filter(|process| names.needs_slot(process))
             .count(),
         recoveries: processes.filter_map(|process| describe_recovery(names, process)).collect(),
-        held_jobs: names.running_jobs.values().filter_map(describe_held_job).collect(),
+        held_jobs: names.list_running_jobs().filter_map(describe_held_job).collect(),
         blocked: group_blocked_calls(names, activity),
         stragglers: list_stragglers(names.processes.values(), &activity.blocked),
         retention: rank_retention(names, activity),

@@ -1,12 +1,13 @@
 //! `tuplelog job`.
 
 use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use tuplelog_admin::Admin;
+use tuplelog_admin::{Admin, AdminError};
 use tuplelog_protocol::control::JobChange;
 use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_transport::config_value::parse_duration;
@@ -17,7 +18,9 @@ use crate::job_events::build_rows;
 use crate::job_monitor::{JobMonitor, JobRow, wait_until_stopped};
 use crate::job_reference::JobReference;
 use crate::job_update::JobUpdate;
+use crate::output_directory::find_newest_default_directory;
 use crate::report::{print_notice, report_pending_shards};
+use crate::worker_output::{OutputReader, Progress, Sink};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Arguments {
@@ -89,17 +92,17 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             let job = monitor.follow_job().await?;
             return monitor.report_outcome(global, &job).await;
         }
-        Arguments::Logs { reference, processes, follow } => {
+        Arguments::Logs { reference, processes, follow: true } => {
             let job = reference.find_job(&admin).await?;
             let mut monitor =
                 JobMonitor::new(global, &admin, &job, processes.into_iter().collect());
-            if follow {
-                monitor.follow_job().await?;
-                // Unlike `run`, this command fails if it cannot write the output.
-                monitor.copy_output()?;
-            } else {
-                print_logs(global, &job, &mut monitor)?;
-            }
+            monitor.follow_job().await?;
+            // Unlike `run`, this command fails if it cannot write the output.
+            monitor.copy_output()?;
+        }
+        Arguments::Logs { reference, processes, follow: false } => {
+            let directory = reference.find_output_directory(global, &admin).await?;
+            print_logs(global, &directory, processes.into_iter().collect())?;
         }
         Arguments::Events(reference) => {
             let events = admin.list_job_events(reference.find_job(&admin).await?.id, 0).await?;
@@ -145,27 +148,49 @@ impl JobReference {
     async fn change_job(&self, admin: &Admin, change: JobChange) -> anyhow::Result<JobSummary> {
         Ok(admin.change_job(&self.find_job_to_change(admin).await?, change).await?)
     }
+
+    /// Between allocations no server runs, but the name of a space still leads to its output.
+    async fn find_output_directory(
+        &self,
+        global: &GlobalOptions,
+        admin: &Admin,
+    ) -> anyhow::Result<PathBuf> {
+        let error = match self.find_job(admin).await {
+            Ok(JobSummary { id, output_directory, .. }) => {
+                return output_directory.map(PathBuf::from).with_context(|| {
+                    format!("the output of job {id} is under output/ in the data directories of the agents")
+                });
+            }
+            Err(error) => error,
+        };
+        let is_down = matches!(
+            error.downcast_ref(),
+            Some(AdminError::NoServer(_) | AdminError::Timeout { .. })
+        );
+        let (cluster_path, space) =
+            (global.get_cluster_path()?, self.get_space_name().filter(|_| is_down));
+        let directory = space
+            .and_then(|space| find_newest_default_directory(&cluster_path, space))
+            .ok_or(error)?;
+        print_notice!("tuplelog: the cluster does not answer; showing {directory:?}");
+        Ok(directory)
+    }
 }
 
 fn print_logs(
     global: &GlobalOptions,
-    job: &JobSummary,
-    monitor: &mut JobMonitor,
+    directory: &Path,
+    names: BTreeSet<String>,
 ) -> anyhow::Result<()> {
-    let directory = job.output_directory.as_ref().with_context(|| {
-        format!(
-            "the output of job {} is under output/ in the data directories of the agents",
-            job.id
-        )
-    })?;
-    let files = monitor.output.list_files();
+    let mut reader = OutputReader::new(directory.into(), names);
+    let files = reader.list_files();
     ensure!(
         !files.is_empty(),
         "{directory:?} has no such output; the job has no such process, its workers have not \
          started, or their agents do not share that directory with this machine"
     );
     if !global.json {
-        return Ok(monitor.copy_output()?);
+        return Ok(reader.copy_new_lines(&mut Sink::new(std::io::stdout()), Progress::Ended)?);
     }
     let rows = files.into_iter().map(|file| {
         let output = String::from_utf8_lossy(&std::fs::read(&file.path)?).into_owned();

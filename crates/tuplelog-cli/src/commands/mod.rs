@@ -9,6 +9,7 @@ mod demo;
 mod init;
 mod job;
 mod local;
+mod metrics;
 mod node;
 mod process;
 mod run;
@@ -46,6 +47,8 @@ pub enum Command {
     Status(status::Arguments),
     /// Show the status continuously
     Top(top::Arguments),
+    /// Print the state of jobs, agents and recoveries in the text format of Prometheus
+    Metrics(metrics::Arguments),
     /// List, follow, suspend, resume and cancel jobs
     #[command(subcommand)]
     Job(job::Arguments),
@@ -87,6 +90,7 @@ impl Command {
             Self::Agent(arguments) => agent::execute(global, arguments),
             Self::Status(arguments) => status::execute(global, arguments),
             Self::Top(arguments) => top::execute(global, arguments),
+            Self::Metrics(arguments) => metrics::execute(global, arguments),
             Self::Job(arguments) => job::execute(global, arguments),
             Self::Space(arguments) => space::execute(global, arguments),
             Self::Process(arguments) => process::execute(global, arguments),

@@ -9,7 +9,8 @@ use tuplelog_admin::Admin;
 use tuplelog_admin::status::{
     ActivityReport, FlushReport, RackRow, Rates, StatusReport, get_activity, get_status,
 };
-use tuplelog_protocol::inspect::ShardStatistics;
+use tuplelog_protocol::inspect::{JobSummary, ShardStatistics};
+use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::recovery_time::RECOVERY_DEADLINE;
 use tuplelog_transport::config_value::parse_duration;
 
@@ -43,7 +44,7 @@ pub struct Overview {
     rates: Option<Rates>,
     warnings: Vec<String>,
     #[serde(flatten)]
-    activity: ActivityReport,
+    pub activity: ActivityReport,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -76,9 +77,11 @@ impl Overview {
         Ok(Self::complete(admin, status, Some(rates)).await)
     }
 
-    async fn complete(admin: &Admin, status: StatusReport, rates: Option<Rates>) -> Self {
+    async fn complete(admin: &Admin, mut status: StatusReport, rates: Option<Rates>) -> Self {
         let activity = get_activity(admin, &status).await;
         let warnings = list_warnings(&status, &activity, rates);
+        status.problems.extend(activity.jobs.iter().filter_map(describe_failed_job));
+        status.healthy = status.problems.is_empty();
         Self { status, rates, warnings, activity }
     }
 
@@ -182,6 +185,15 @@ fn format_flushes(flushes: &FlushReport, retention_bytes_per_second: u64) -> Str
             ByteSize(retention_bytes_per_second * seconds),
         ),
     }
+}
+
+fn describe_failed_job(JobSummary { id, space, state, .. }: &JobSummary) -> Option<String> {
+    (*state == JobState::Failed).then(|| {
+        format!(
+            "job {id} in space {space:?} has failed; see `tuplelog job events {id}`, and then \
+             resume or cancel it"
+        )
+    })
 }
 
 fn list_warnings(

@@ -35,6 +35,7 @@ mod recovery_deadline;
 mod resumes;
 mod slow_disks;
 mod standbys;
+mod stopped_runs;
 mod supervision;
 mod support;
 mod template_shapes;
