@@ -6,6 +6,7 @@
 # DIRECTORY is on a file system that all nodes share, and holds the cluster. JOB_FILE names a space.
 #
 #SBATCH --exclusive
+#SBATCH --mem=0
 #SBATCH --no-kill
 #SBATCH --requeue
 #SBATCH --open-mode=append
@@ -90,9 +91,31 @@ choose_server_node() {
     done | sort -k1,1n -k2,2n -k3,3n -k4,4n | awk 'NR == 1 { print $5 }'
 }
 
-# Starts a step in the background, with one task on each of $1 nodes whatever `sbatch` was given.
+# Starts a step in the background, with one task and all the CPUs on each of $1 nodes, whatever
+# `sbatch` was given. Each of these variables would limit the step to the CPUs of one task.
 start_step() {
-    srun --overlap --cpu-bind=none --nodes="$1" --ntasks="$1" --ntasks-per-node=1 "${@:2}" &
+    env -u SLURM_CPUS_PER_TASK -u SRUN_CPUS_PER_TASK -u SLURM_TRES_PER_TASK \
+        srun --overlap --cpu-bind=none --nodes="$1" --ntasks="$1" --ntasks-per-node=1 "${@:2}" &
+}
+
+# Runs the command ${@:2} on this node. If TUPLELOG_NETWORK names an interface or a subnet, it adds
+# the option $1 with the first address of the node there.
+run_in_network() {
+    local network=${TUPLELOG_NETWORK:-} selector=dev address
+    [[ $network ]] || exec "${@:2}"
+    [[ $network != */* ]] || selector=to
+    address=$(PATH=$PATH:/usr/sbin:/sbin ip -oneline address show up "$selector" "$network" |
+        awk '!/scope link/ { sub("/.*", "", $4); print $4; exit }') || true
+    [[ $address ]] ||
+        exit_with_usage_error "$(hostname) has no address in TUPLELOG_NETWORK=$network"
+    exec "${@:2}" "$1" "$address"
+}
+
+# Prints a script for `bash -c` that calls function $1 on another node.
+print_node_script() {
+    declare -f log_message exit_with_usage_error get_slurm_job_id run_in_network watch_batch_host \
+        supervise_agent
+    echo "$1 \"\$@\""
 }
 
 # Starts every server that is not running, on a shared node if necessary: after a move, a replica
@@ -109,6 +132,7 @@ start_missing_servers() {
         node=$(choose_server_node "$index")
         log_message "starting server-$index on $node in rack ${rack_by_node[$node]}"
         start_step 1 --job-name="server-$index" --nodelist="$node" \
+            bash -c "$(print_node_script run_in_network)" slurm.sh --listen \
             tuplelog server --cluster "$directory/server.toml" --name "server-$index" \
             --data-dir "$directory/servers/$index" --rack "${rack_by_node[$node]}" \
             "${server_options[@]}"
@@ -137,14 +161,19 @@ watch_batch_host() {
 }
 
 # Runs on each node. The agent restarts inside its task, because Slurm would kill the workers at the
-# end of the task. It reuses a data directory of the last allocation, and so its assignments.
+# end of the task. It reuses a data directory of the last allocation, and so its assignments,
+# unless that is still locked: NFSv3 keeps the locks of a dead node.
 supervise_agent() {
-    local directory=$1 rack
+    local directory=$1 data_directory=$1/agents/$SLURM_NODEID rack
     rack=$(awk -v node="$SLURMD_NODENAME" '$1 == node { print $2 }' "$directory/slurm/racks")
     watch_batch_host "$directory/slurm/heartbeat" "$2" &
+    if [[ -e $data_directory/lock ]] && ! flock --wait 10 "$data_directory/lock" true; then
+        log_message "$data_directory is locked; renaming it"
+        mv "$data_directory" "$data_directory.$(date +%s)"
+    fi
     while true; do
-        tuplelog agent --cluster "$directory/agent.toml" --rack "$rack" \
-            --data-dir "$directory/agents/$SLURM_NODEID" "${@:3}"
+        (run_in_network --source-ip tuplelog agent --cluster "$directory/agent.toml" \
+            --rack "$rack" --data-dir "$data_directory" "${@:3}")
         log_message "the agent on $SLURMD_NODENAME exited with status $?; restarting it"
         sleep 2
     done
@@ -153,12 +182,28 @@ supervise_agent() {
 start_missing_agents() {
     is_running "$agent_step_pid" && return
     query_allocation || return 0
-    local functions
-    functions=$(declare -f log_message get_slurm_job_id watch_batch_host supervise_agent)
     start_step "${#nodes[@]}" --job-name=agents --no-kill --kill-on-bad-exit=0 --wait=0 \
-        bash -c "$functions; supervise_agent \"\$@\"" slurm.sh \
+        bash -c "$(print_node_script supervise_agent)" slurm.sh \
         "$directory" "$heartbeat_timeout_seconds" --slots "$slot_count" "${agent_options[@]}"
     agent_step_pid=$!
+}
+
+# Sets `lock_descriptor`. Every child inherits the lock, so the next allocation also waits for the
+# clients and the steps. NFSv3 keeps the lock of a dead node, so a holder without heartbeats loses
+# it. That is safe, because a server fences the earlier owner of its data directory.
+lock_directory() {
+    local lock_file=$directory/slurm/lock wait_seconds=0 heartbeat last_heartbeat=unread
+    while exec {lock_descriptor}>"$lock_file" && ! flock --wait "$wait_seconds" "$lock_descriptor"; do
+        exec {lock_descriptor}>&-
+        ((wait_seconds > 0)) || log_message "waiting for another allocation to release $lock_file"
+        wait_seconds=$heartbeat_timeout_seconds
+        heartbeat=$(cat "$directory/slurm/heartbeat") || true
+        if [[ $heartbeat == "$last_heartbeat" ]]; then
+            log_message "the holder of $lock_file was silent for $wait_seconds s; taking over"
+            rm -f "$lock_file"
+        fi
+        last_heartbeat=$heartbeat
+    done
 }
 
 write_heartbeats() {
@@ -201,14 +246,23 @@ kill_client() {
     if is_running "$run_pid"; then kill -KILL "$run_pid" || true; fi
 }
 
-# Submits or resumes the job, and supervises the cluster. Returns only if the job needs another
-# allocation.
-run_job() {
-    local outcome_file=$directory/slurm/outcome.json is_suspending=false status=0
+# Submits or resumes the job in the background. Sets `run_pid`.
+start_client() {
     # shellcheck disable=SC2069 # With --json, the output of the workers is on standard error.
     "${client[@]}" run --json --resume --suspend-timeout "$suspend_timeout_seconds" "$@" \
         2>&1 >"$outcome_file" &
     run_pid=$!
+}
+
+has_every_process_finished() {
+    [[ $(<"$outcome_file") =~ \"process_count\":\ *([0-9]+).*\"finished_count\":\ *([0-9]+) ]] &&
+        ((BASH_REMATCH[1] == BASH_REMATCH[2]))
+}
+
+# Runs the job, and supervises the cluster. Returns only if the job needs another allocation.
+run_job() {
+    local is_suspending=false status=0
+    start_client "$@"
     supervise_cluster
     while is_running "$run_pid"; do
         if $is_suspending && ((remaining_seconds <= REQUEUE_MARGIN_SECONDS)); then
@@ -229,6 +283,12 @@ run_job() {
         log_message "the suspension request failed; processes will replay from their checkpoints"
     elif ((status != SUSPENDED_STATUS)); then
         exit "$status"
+    elif has_every_process_finished; then
+        log_message "every process has finished; waiting for the workers to exit"
+        start_client "$@"
+        while is_running "$run_pid"; do supervise_cluster; done
+        wait "$run_pid"
+        exit
     fi
 }
 
@@ -240,6 +300,7 @@ for name in TUPLELOG_{SERVER_COUNT,SLOT_COUNT,SUSPEND_TIMEOUT_SECONDS,HEARTBEAT_
         exit_with_usage_error "$name is '${!name}'; expected a positive integer"
 done
 directory=$(realpath "$1")
+outcome_file=$directory/slurm/outcome.json
 client=(tuplelog --cluster "$directory/client.toml")
 slot_count=${TUPLELOG_SLOT_COUNT:-$SLURM_CPUS_ON_NODE}
 suspend_timeout_seconds=${TUPLELOG_SUSPEND_TIMEOUT_SECONDS:-120}
@@ -250,16 +311,15 @@ read -ra agent_options <<<"${TUPLELOG_AGENT_OPTIONS:-}"
 # These would filter the output of `squeue`.
 unset "${!SQUEUE_@}"
 
+# A wrong TUPLELOG_NETWORK would otherwise restart the servers until the time limit.
+(run_in_network --listen true)
+
 trap 'is_suspension_requested=true' USR1
 trap kill_client EXIT
 
-# Every child inherits the lock, so the next allocation also waits for the clients and the steps.
 (umask 077 && mkdir -p "$directory/slurm")
-exec {lock_descriptor}>"$directory/slurm/lock"
-if ! flock --nonblock "$lock_descriptor"; then
-    log_message "waiting for another allocation to release $directory/slurm/lock"
-    flock "$lock_descriptor"
-fi
+lock_directory
+write_heartbeats {lock_descriptor}>&- &
 
 # Every server of an earlier allocation starts again, even if TUPLELOG_SERVER_COUNT is now lower.
 server_count=0
@@ -276,7 +336,6 @@ done
 SECONDS=0
 until query_allocation; do sleep 5; done
 assign_racks
-write_heartbeats {lock_descriptor}>&- &
 run_job "${@:2}"
 log_message "requeueing Slurm job $(get_slurm_job_id)"
 scontrol requeue "$(get_slurm_job_id)" || log_message "cannot requeue; submit the script again"
