@@ -83,6 +83,13 @@ fn build_simulator(source: &Source, name: &str) -> Result<PathBuf> {
     eprintln!("building {name}");
     let directory = get_workspace_root().join("target/planted-bugs");
     let (source_directory, target_directory) = (directory.join("source"), directory.join("target"));
+    // A file that the workspace no longer has could be a second definition of a module.
+    let (listing_path, listing) = (directory.join("listing"), format!("{:?}", source.keys()));
+    if fs::read_to_string(&listing_path).ok().as_ref() != Some(&listing) {
+        fs::create_dir_all(&source_directory)?;
+        fs::remove_dir_all(&source_directory)?;
+        fs::write(listing_path, listing)?;
+    }
     for (path, content) in source {
         let path = source_directory.join(path);
         if fs::read(&path).ok().as_ref() != Some(content) {
