@@ -29,6 +29,12 @@ fn fixed_seeds_with_features_keep_every_promise() {
     check_seeds(list_seeds(ScenarioClass::Features, 100));
 }
 
+/// A server reboots, and a worker machine loses three servers, which once evicted all three.
+#[test]
+fn large_cluster_reacts_in_proportion() {
+    check_seeds([0, 15].into_iter().map(|offset| ScenarioClass::Stability.get_first_seed() + offset));
+}
+
 #[test]
 fn seed_reproduces_its_run() {
     let seeds =
