@@ -3,6 +3,7 @@
 import contextlib
 import os
 import pickle
+import shutil
 import stat
 import subprocess
 import sys
@@ -108,6 +109,32 @@ def test_replay_cannot_replace_the_restart_file_of_the_live_worker(
     with tuplelog.open(cluster, space, "worker") as successor:
         assert successor.restored_checkpoint == b"step 4"
     assert ("step 2" if is_private else "another handle uses it") in output
+
+
+def test_restore_into_a_directory_that_the_worker_has_emptied_is_not_committed(
+    cluster: Path, space: str, process: Process, tmp_path: Path
+) -> None:
+    path = tmp_path / "restart" / "model.nc"
+
+    def write_step(step: int) -> None:
+        shutil.rmtree(path.parent, ignore_errors=True)
+        path.parent.mkdir()
+        path.write_text(f"step {step}")
+
+    write_step(2)
+    process.checkpoint_file(path, wait=True)
+    write_step(4)
+    run_worker(
+        cluster, space, f"process.restore_file({str(path)!r})", TUPLELOG_READ_ONLY_REPLAY="1"
+    )
+
+    for _ in range(2):
+        with pytest.raises(ValueError, match="another handle uses it"):
+            process.checkpoint_file(path, wait=True)
+    write_step(6)
+    process.checkpoint_file(path, wait=True)
+    with tuplelog.open(cluster, space, "worker") as successor:
+        assert successor.restored_checkpoint == b"step 6"
 
 
 def test_fenced_handle_cannot_restore_over_its_successor(

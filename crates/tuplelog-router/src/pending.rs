@@ -104,7 +104,7 @@ impl PendingRequest {
                     && matches!(
                         **request,
                         ControlRequest::AdmitFlush(_)
-                            | ControlRequest::AwaitVerification(_)
+                            | ControlRequest::AwaitVerification(..)
                             | ControlRequest::PollAssignments { .. }
                     ) =>
             {

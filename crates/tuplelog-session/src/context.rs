@@ -150,7 +150,11 @@ impl Context {
             if self.is_standby() { opened.incarnation.next() } else { opened.incarnation };
         if let Some(run) = opened.run.filter(|_| opened.is_held && !self.is_read_only()) {
             self.is_held = true;
-            self.send_control(ControlRequest::AwaitVerification(run), Purpose::Verification);
+            let parent = self.options.worker.filter(|&worker| worker != opened.process);
+            self.send_control(
+                ControlRequest::AwaitVerification(run, parent),
+                Purpose::Verification,
+            );
         }
     }
 

@@ -28,6 +28,9 @@ use crate::supervision::Supervision;
 /// An unanswered `finish` also goes through the agent at this interval. It may have committed just
 /// before the worker was cut off, and a finished process is never moved to another machine.
 const FINISH_RELAY_INTERVAL: Duration = Duration::from_secs(2);
+/// A held process counts as verified when it first waits, or this long after its frontier. A changed
+/// program that cannot read its checkpoint fails after the open, although its log may be empty (R26).
+const VERIFICATION_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -65,6 +68,8 @@ pub(crate) struct Process {
     /// The label of that peer checkpoint.
     restored_label: Option<CheckpointLabel>,
     has_reported_live: bool,
+    /// Present from the frontier of a held process until it reports that it is verified.
+    verified_at: Option<Instant>,
     /// A suspension with a lower revision ended before the open.
     job_revision: u64,
     is_suspend_requested: bool,
@@ -93,6 +98,7 @@ impl Process {
             restored: opened.checkpoint.map(|manifest| (manifest.mark.id, manifest.digest)),
             restored_label: None,
             has_reported_live: false,
+            verified_at: None,
             job_revision: opened.job_revision,
             is_suspend_requested: false,
             relay_finish_at: None,
@@ -344,6 +350,7 @@ impl Process {
                 .filter(|_| self.stage != Stage::Finishing && !context.is_held),
             self.long_strings.poll_timeout(),
             self.relay_finish_at,
+            self.verified_at.filter(|_| self.stage == Stage::Idle),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -379,6 +386,11 @@ impl Process {
             if !context.is_read_only() {
                 self.checkpointer.handle_frontier(context);
             }
+            self.verified_at = context.is_held.then(|| context.now + VERIFICATION_DELAY);
+        }
+        let is_waiting = self.stage != Stage::Idle || self.checkpointer.is_awaited();
+        if self.verified_at.take_if(|due_at| is_waiting || *due_at <= context.now).is_some() {
+            report_progress(context, RecoveryProgress::Verified, Purpose::LiveReport);
         }
         self.checkpointer.advance(context);
         Ok(())

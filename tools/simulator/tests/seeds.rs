@@ -32,7 +32,9 @@ fn fixed_seeds_with_features_keep_every_promise() {
 /// A server reboots, and a worker machine loses three servers, which once evicted all three.
 #[test]
 fn large_cluster_reacts_in_proportion() {
-    check_seeds([0, 15].into_iter().map(|offset| ScenarioClass::Stability.get_first_seed() + offset));
+    check_seeds(
+        [0, 15].into_iter().map(|offset| ScenarioClass::Stability.get_first_seed() + offset),
+    );
 }
 
 #[test]

@@ -385,6 +385,8 @@ fn branch_keeps_a_generation_from_which_several_jobs_continue() {
         Background::spawn(&mut cluster.build_command(&format!("job attach {space}")))
             .expect_exit(0);
         let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space(space);
+        let reopened = options.clone().name("producer").open();
+        assert!(matches!(reopened, Err(tuplelog::Error::AlreadyFinished { .. })), "{reopened:?}");
         let mut reader = options.name("reader").open().unwrap();
         assert!(reader.try_take(&template!["large", ANY]).unwrap() == Some(large.clone()));
         let queue = reader.read_all(&template!["queue", ANY], None).unwrap();

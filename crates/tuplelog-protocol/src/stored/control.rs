@@ -111,6 +111,8 @@ pub enum RecoveryProgress {
     },
     /// The replay has reached the frontier call.
     Live,
+    /// The program of a resumed job has accepted its checkpoint and its log (R26).
+    Verified,
 }
 
 /// What an operator does to a job.

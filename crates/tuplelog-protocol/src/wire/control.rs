@@ -52,7 +52,8 @@ pub enum ControlRequest {
     /// Commits the checkpoint of `suspend`. The exit of the worker is then no failure.
     CommitFinalCheckpoint { process: ProcessId, manifest: CheckpointManifest },
     /// Waits until the processes of a resumed job have checked their logs (R26). It is not logged.
-    AwaitVerification(JobRun),
+    /// A further handle of a worker names the assigned process of that worker.
+    AwaitVerification(JobRun, Option<ProcessId>),
     /// Adds the process `name` to the job of the caller (R15).
     Spawn { header: CallHeader, name: String, command: Vec<String> },
     /// Ends a logical process (R10).

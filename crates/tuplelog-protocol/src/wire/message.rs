@@ -249,7 +249,7 @@ impl ControlRequest {
             | Self::CommitDeferredCheckpoint { .. }
             | Self::CommitCheckpoint { .. }
             | Self::CommitFinalCheckpoint { .. }
-            | Self::AwaitVerification(_)
+            | Self::AwaitVerification(..)
             | Self::Spawn { .. }
             | Self::Finish { .. }
             | Self::SubmitJob { .. }

@@ -285,8 +285,8 @@ impl ControlService {
             Request::CommitFinalCheckpoint { process, manifest } => {
                 Command::CommitFinalCheckpoint { process, manifest }
             }
-            Request::AwaitVerification(run) => {
-                return self.verifications.handle_request(leader, origin, run);
+            Request::AwaitVerification(run, parent) => {
+                return self.verifications.handle_request(leader, origin, run, parent);
             }
             Request::Spawn { header, name, command } => Command::Spawn { header, name, command },
             Request::Finish { process, incarnation } => Command::Finish { process, incarnation },

@@ -1,9 +1,11 @@
 //! The workers of resumed jobs that wait until every process has checked its log (R26).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tuplelog_protocol::control::JobRun;
+use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::message::Response;
+use tuplelog_protocol::recovery_time::RECOVERY_DEADLINE;
 use tuplelog_state::control::ControlCommand;
 
 use super::ControlService;
@@ -12,9 +14,16 @@ use crate::{Leader, Origin};
 
 #[derive(Default)]
 struct Verification {
-    waiting: BTreeSet<Origin>,
-    /// Since when no awaited process has had a slot.
-    short_of_slots_since: Option<Uptime>,
+    waiting: BTreeMap<Origin, Waiter>,
+    /// Since when no agent could start any awaited process.
+    stalled_since: Option<Uptime>,
+}
+
+struct Waiter {
+    /// The member whose worker has opened the waiting process, if that is a child.
+    parent: Option<ProcessId>,
+    /// `None` until the next tick.
+    since: Option<Uptime>,
 }
 
 #[derive(Default)]
@@ -26,8 +35,14 @@ impl Verifications {
         leader: &mut impl Leader<ControlService>,
         origin: Origin,
         run: JobRun,
+        parent: Option<ProcessId>,
     ) {
-        self.0.entry(run).or_default().waiting.insert(origin);
+        self.0
+            .entry(run)
+            .or_default()
+            .waiting
+            .entry(origin)
+            .or_insert(Waiter { parent, since: None });
         self.answer_ended(leader);
     }
 
@@ -38,25 +53,30 @@ impl Verifications {
                 let result = result.clone().map(|_| Response::Done);
                 verification
                     .waiting
-                    .iter()
+                    .keys()
                     .for_each(|&origin| leader.reply(origin, result.clone()));
             }
             result == Ok(false)
         });
     }
 
-    /// A process without a slot is awaited for one lease, because its agent may be about to register.
-    /// A job with more processes than slots would otherwise wait for ever.
+    /// Ends the waits that might otherwise last for ever: for a process that nothing starts, and of a
+    /// child whose new call precedes the rest of the replay of its parent in the program.
     pub fn handle_tick(&mut self, leader: &mut impl Leader<ControlService>, now: Uptime) {
-        let Some(lease) = leader.state().cluster().settings().map(|settings| settings.lease) else {
-            return;
-        };
-        for (&run, Verification { short_of_slots_since: since, .. }) in &mut self.0 {
-            let is_short = leader.state().is_verification_short_of_slots(run);
-            *since = since.or(Some(now)).filter(|_| is_short);
-            if since.take_if(|since| now - *since >= lease).is_some() {
+        for (&run, Verification { waiting, stalled_since }) in &mut self.0 {
+            let timeout = leader.state().get_verification_timeout(run);
+            *stalled_since = timeout.and(stalled_since.or(Some(now)));
+            if stalled_since.take_if(|since| Some(now - *since) >= timeout).is_some() {
                 leader.propose(ControlCommand::EndVerification(run), None);
             }
+            waiting.retain(|&origin, Waiter { parent, since }| {
+                let blocks_parent = now - *since.get_or_insert(now) >= RECOVERY_DEADLINE
+                    && parent.is_some_and(|parent| leader.state().is_awaited(run, parent));
+                if blocks_parent {
+                    leader.reply(origin, Ok(Response::Done));
+                }
+                !blocks_parent
+            });
         }
     }
 }

@@ -233,6 +233,11 @@ impl Checkpointer {
         self.last_counter == self.committed_counter
     }
 
+    /// Returns whether the program or a suspension waits for a flush.
+    pub fn is_awaited(&self) -> bool {
+        self.urgent_counter > self.committed_counter
+    }
+
     fn get_unflushed(&self) -> Option<&SavedCheckpoint> {
         self.newest.as_ref().filter(|_| self.last_counter > self.committed_counter)
     }
@@ -265,7 +270,7 @@ impl Checkpointer {
     }
 
     fn is_flush_awaited(&self) -> bool {
-        self.urgent_counter > self.committed_counter || self.schedule.is_trim_due()
+        self.is_awaited() || self.schedule.is_trim_due()
     }
 
     /// Returns the time in which the newest checkpoint should be durable, if its flush is due.

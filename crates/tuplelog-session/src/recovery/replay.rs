@@ -148,7 +148,8 @@ impl ReplayLog {
         let is_complete = has_every_determinant
             && step.list_written_shards().all(|shard| {
                 // A standby cannot send the call again, so it needs the row of each part (R20).
-                if context.is_standby() {
+                // A held call would keep its thread from replaying the logs of other handles (R26).
+                if context.is_standby() || context.is_held {
                     reached_shards.contains(&shard)
                 } else {
                     context.is_read_only()

@@ -44,6 +44,7 @@ impl ControlState {
             self.add_to_job(job, id, original.and_then(|process| process.launch.clone()));
         }
         finished.into_iter().for_each(|id| self.finish_process(id));
+        self.copy_finished_names(source.space, space)?;
         self.copy_collective_scopes(source.space, space)?;
         Ok(job)
     }
@@ -68,6 +69,23 @@ impl ControlState {
             return Ok(());
         };
         Err(Refusal::Invalid(format!("cannot branch job {}: {cause}", branch.source)))
+    }
+
+    /// A program may do something once by opening a name of its own, whose effects the copy has.
+    fn copy_finished_names(&mut self, source: SpaceId, target: SpaceId) -> Result<(), Refusal> {
+        let is_finished = |id| self.get_process(id).is_none_or(|process| process.is_finished());
+        let is_copied =
+            |name: &str| self.process_ids.get(&target).is_some_and(|ids| ids.contains_key(name));
+        let names: Vec<_> = iterate_ids(&self.tables.spaces.get(source)?.process_ids, ProcessId(0))
+            .filter(|&id| is_finished(id))
+            .filter_map(|id| self.get_process_name(id))
+            .filter(|name| !is_copied(name))
+            .collect();
+        for name in names {
+            let id = self.create_process(target, &name, None)?;
+            self.finish_process(id);
+        }
+        Ok(())
     }
 
     /// The copied tuples may be messages of collectives, whose tags depend on these values.

@@ -117,7 +117,7 @@ pub enum ControlCommand {
         process: ProcessId,
         manifest: CheckpointManifest,
     },
-    /// Lets a resumed job continue without the processes that get no slot (R26).
+    /// Lets a resumed job continue without the processes that no agent can start (R26).
     EndVerification(JobRun),
     BranchJob(Branch),
     /// Gives the time of the leader to the newest events.

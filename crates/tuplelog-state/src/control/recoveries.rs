@@ -45,12 +45,11 @@ impl ControlState {
         match progress {
             RecoveryProgress::Live => {
                 process.mark_live();
-                // A delayed report from before the stop says nothing about the resumed program.
-                if incarnation > process.stopped_incarnation {
-                    self.stop_awaiting_verification(id);
-                }
                 self.record_recovery(id);
             }
+            // A delayed report from before the stop says nothing about the resumed program.
+            RecoveryProgress::Verified if incarnation <= process.stopped_incarnation => {}
+            RecoveryProgress::Verified => self.stop_awaiting_verification(id),
             RecoveryProgress::Replaying { frontier, restore_point, restored, .. } => {
                 process.lineage.record_frontier(frontier, restore_point);
                 process.last_format_2_call.get_or_insert(frontier);

@@ -136,7 +136,7 @@ impl ControlState {
 
     pub(super) fn summarize_job(&self, id: JobId) -> Result<JobSummary, Refusal> {
         let job = self.tables.jobs.get(id)?;
-        let unverified = job.unverified.iter().filter(|_| job.is_active());
+        let unverified = self.iter_unverified(job).filter(|_| job.is_active());
         Ok(JobSummary {
             id,
             revision: job.revision,
@@ -150,7 +150,7 @@ impl ControlState {
             event_count: job.events.count_events(),
             unverified_count: unverified.clone().count() as u64,
             unverified_names: (unverified.take(MAX_NAMED_PROCESS_COUNT))
-                .map(|id| self.tables.processes[id].name.to_string())
+                .map(|process| process.name.to_string())
                 .collect(),
         })
     }

@@ -45,6 +45,7 @@ impl Claimant {
 pub(super) struct Claim {
     path: PathBuf,
     claimant: Claimant,
+    keeps_lock_file: bool,
 }
 
 impl Claim {
@@ -56,7 +57,7 @@ impl Claim {
                 Some(_) => return Err(create_conflict_error()),
                 None => drop(table.insert(path.clone(), (claimant, lock_file(&path)?))),
             }
-            Ok(Self { path, claimant })
+            Ok(Self { path, claimant, keeps_lock_file: false })
         })
     }
 
@@ -69,6 +70,25 @@ impl Claim {
         access_table(|table| self.is_in_table(table))
     }
 
+    /// Locks the path again if the program has deleted the lock file, as one that empties its restart
+    /// directory does. Another lock file in its position shows that a restore may have happened since.
+    pub fn renew(&self) -> io::Result<()> {
+        access_table(|table| {
+            let Some((_, file)) = table.get_mut(&self.path) else { return Ok(()) };
+            match is_lock_file(file, &self.path) {
+                Ok(true) => {}
+                Ok(false) => return Err(create_conflict_error()),
+                Err(_) => *file = lock_file(&self.path)?,
+            }
+            Ok(())
+        })
+    }
+
+    /// A standby or a replay leaves its lock file behind, for [`Self::renew`] of the live incarnation.
+    pub fn record_restore(&mut self) {
+        self.keeps_lock_file = self.claimant.incarnation.is_none();
+    }
+
     fn is_in_table(&self, table: &ClaimTable) -> bool {
         table.get(&self.path).is_some_and(|(holder, _)| *holder == self.claimant)
     }
@@ -77,9 +97,12 @@ impl Claim {
 impl Drop for Claim {
     fn drop(&mut self) {
         access_table(|table| {
-            if self.is_in_table(table) {
+            if self.is_in_table(table)
+                && let Some((_, file)) = table.remove(&self.path)
+                && !self.keeps_lock_file
+                && is_lock_file(&file, &self.path).unwrap_or(false)
+            {
                 let _ = fs::remove_file(get_lock_path(&self.path));
-                table.remove(&self.path);
             }
         });
     }
@@ -99,6 +122,11 @@ fn get_lock_path(path: &Path) -> PathBuf {
     path.with_file_name(OsString::from_iter(parts))
 }
 
+/// Fails if `path` has no lock file.
+fn is_lock_file(file: &File, path: &Path) -> io::Result<bool> {
+    Ok(fs::metadata(get_lock_path(path))?.ino() == file.metadata()?.ino())
+}
+
 fn lock_file(path: &Path) -> io::Result<File> {
     let lock_path = get_lock_path(path);
     loop {
@@ -113,8 +141,7 @@ fn lock_file(path: &Path) -> io::Result<File> {
             }
         }
         // The previous holder deletes the file before it unlocks it.
-        let inode = file.metadata()?.ino();
-        if fs::metadata(&lock_path).is_ok_and(|metadata| metadata.ino() == inode) {
+        if is_lock_file(&file, path).unwrap_or(false) {
             return Ok(file);
         }
     }

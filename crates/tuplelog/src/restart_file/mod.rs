@@ -92,6 +92,7 @@ impl RestartFiles {
     pub fn write_file(&mut self, path: &Path, data: &[u8]) -> Result<()> {
         let mut write_target = || -> io::Result<()> {
             let target = self.claim_target(path)?;
+            self.claims.back_mut().into_iter().for_each(Claim::record_restore);
             let mut file = tempfile::NamedTempFile::new_in(target.parent().unwrap_or(&target))?;
             if let Ok(metadata) = fs::metadata(&target) {
                 file.as_file().set_permissions(metadata.permissions())?;
@@ -118,6 +119,7 @@ impl RestartFiles {
         if self.claims.len() > MAX_CLAIM_COUNT {
             self.claims.pop_front();
         }
+        self.claims.back().map_or(Ok(()), Claim::renew)?;
         Ok(target)
     }
 }

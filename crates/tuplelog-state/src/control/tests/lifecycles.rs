@@ -66,7 +66,9 @@ fn draw_worker_command(
             Command::Open(open, OpenGuard::Process(process))
         }
         14..20 => {
-            Command::ReportRecovery { process, incarnation, progress: RecoveryProgress::Live }
+            let progress =
+                random.choice([RecoveryProgress::Live, RecoveryProgress::Verified]).unwrap();
+            Command::ReportRecovery { process, incarnation, progress }
         }
         20..23 => Command::CommitCheckpoint { process, manifest },
         23..28 => Command::CommitFinalCheckpoint { process, manifest },

@@ -67,8 +67,8 @@ fn records_that_are_not_live_in_the_space_add_few_steps_to_an_index_build() {
             state.is_indexed(SPACE, &template)
         })
     };
-    // 160 steps load the tuples, and at most as many merge them.
-    assert!(matches!(count_build_steps(SPACE, Some(&key)), Some(160..=320)));
+    // 160 steps load the tuples, and the others merge them.
+    assert_eq!(count_build_steps(SPACE, Some(&key)), Some(311));
     assert_eq!(count_build_steps(SPACE, None), Some(10));
     assert_eq!(count_build_steps(SpaceId(2), Some(&key)), Some(10));
 }

@@ -35,6 +35,11 @@ fn wait_for_seconds(cluster: &mut Cluster, seconds: u32, slot_count: u32) {
     }
 }
 
+/// A process that makes no further call is verified 10 s after the end of its log.
+fn wait_for_idle_workers(cluster: &mut Cluster) {
+    wait_for_seconds(cluster, 10, 2);
+}
+
 #[test]
 fn r26_old_program_continues_after_a_changed_one_has_diverged() {
     let mut cluster = resume_job();
@@ -52,6 +57,7 @@ fn r26_old_program_continues_after_a_changed_one_has_diverged() {
     change_job(&mut cluster, JobChange::Resume);
     let [restarted_first, second] = start_workers(&mut cluster);
     cluster.put_tuple(second, &make_item(1));
+    wait_for_idle_workers(&mut cluster);
     cluster.put_tuple(restarted_first, &make_item(2));
 
     assert!(matches!(cluster.poll_output(first), Some(Err(Error::Fenced { .. }))));
@@ -69,6 +75,7 @@ fn r26_finish_and_checkpoint_wait_through_a_leader_change_until_every_log_is_che
 
     cluster.put_tuple(second, &make_item(1));
 
+    wait_for_idle_workers(&mut cluster);
     assert_eq!(cluster.poll_output(first), Some(Ok(CallOutput::Done)));
     cluster.commit_checkpoint(second, "verified");
 }
@@ -83,6 +90,7 @@ fn r26_incarnation_that_starts_during_the_wait_is_held_too() {
     start_held_put(&mut cluster, first);
 
     cluster.put_tuple(second, &make_item(1));
+    wait_for_idle_workers(&mut cluster);
     assert_eq!(cluster.poll_output(first), Some(Ok(CallOutput::Done)));
 }
 
@@ -102,6 +110,101 @@ fn r26_process_without_a_slot_is_awaited_for_one_lease() {
     wait_for_seconds(&mut cluster, 2, 1);
 
     assert_eq!(cluster.poll_output(first), Some(Ok(CallOutput::Done)));
+}
+
+#[test]
+fn r26_nothing_is_committed_before_a_program_fails_on_its_checkpoint() {
+    let mut cluster = resume_job();
+    let [first, second] = start_workers(&mut cluster);
+    cluster.put_tuple(second, &make_item(1));
+    start_held_put(&mut cluster, second);
+    wait_for_seconds(&mut cluster, 5, 2);
+
+    cluster.crash_client(first);
+    let assignment = poll_agent(&mut cluster, AGENT, 2).remove(0);
+    report_exit(&mut cluster, &assignment, 1);
+
+    assert_eq!((get_job(&mut cluster).state, count_tuples(&mut cluster)), (JobState::Failed, 1));
+}
+
+/// Opens `name` as a further handle of the worker of `worker-0`.
+fn open_child(cluster: &mut Cluster, name: &str) -> Client {
+    let worker = Some(poll_agent(cluster, AGENT, 2)[0].process);
+    let child = cluster.start_open_with(name, |options| options.worker = worker);
+    assert!(matches!(cluster.poll_event(child), Some(Event::Opened { .. })));
+    child
+}
+
+/// Resumes a job in which one thread has put item 1 as `child`, and then item 2 as `worker-0`.
+fn resume_job_with_child() -> (Cluster, [Client; 2]) {
+    let mut cluster = Cluster::default();
+    submit_job(&mut cluster, build_job_spec(2));
+    let [first, second] = start_workers(&mut cluster);
+    let child = open_child(&mut cluster, "child");
+    cluster.put_tuple(child, &make_item(1));
+    cluster.put_tuple(first, &make_item(2));
+    stop_job(&mut cluster, &[first, second, child]);
+    change_job(&mut cluster, JobChange::Resume);
+    let workers = start_workers(&mut cluster);
+    (cluster, workers)
+}
+
+#[test]
+fn r26_one_thread_replays_the_last_puts_of_two_handles() {
+    let (mut cluster, [first, second]) = resume_job_with_child();
+    start_held_put(&mut cluster, second);
+    let child = open_child(&mut cluster, "child");
+
+    cluster.put_tuple(child, &make_item(1));
+    cluster.put_tuple(first, &make_item(2));
+
+    wait_for_idle_workers(&mut cluster);
+    assert_eq!(cluster.poll_output(second), Some(Ok(CallOutput::Done)));
+    assert_eq!(count_tuples(&mut cluster), 3);
+}
+
+#[test]
+fn r26_nothing_is_committed_before_a_child_handle_diverges() {
+    let (mut cluster, [first, second]) = resume_job_with_child();
+    cluster.put_tuple(first, &make_item(2));
+    start_held_put(&mut cluster, second);
+    wait_for_seconds(&mut cluster, 55, 2);
+
+    let child = open_child(&mut cluster, "child");
+    let result = cluster.run_call(child, make_put(make_item(-1)));
+
+    assert!(matches!(result, Err(Error::Divergence { .. })), "{result:?}");
+    assert_eq!(count_tuples(&mut cluster), 2);
+}
+
+#[test]
+fn r26_abandoned_child_handle_delays_only_one_resume() {
+    let (mut cluster, [first, second]) = resume_job_with_child();
+    cluster.put_tuple(first, &make_item(2));
+    start_held_put(&mut cluster, second);
+    wait_for_seconds(&mut cluster, 72, 2);
+    assert_eq!(cluster.poll_output(second), Some(Ok(CallOutput::Done)));
+
+    stop_job(&mut cluster, &[first, second]);
+    change_job(&mut cluster, JobChange::Resume);
+
+    for worker in start_workers::<2>(&mut cluster) {
+        cluster.put_tuple(worker, &make_item(2));
+    }
+    wait_for_idle_workers(&mut cluster);
+    assert_eq!(get_job(&mut cluster).unverified_count, 0);
+}
+
+#[test]
+fn r26_new_child_handle_that_precedes_the_replay_of_its_worker_is_released() {
+    let (mut cluster, [_, second]) = resume_job_with_child();
+    let child = open_child(&mut cluster, "new");
+    [child, second].into_iter().for_each(|client| start_held_put(&mut cluster, client));
+
+    wait_for_seconds(&mut cluster, 62, 2);
+
+    assert_eq!(cluster.poll_output(child), Some(Ok(CallOutput::Done)));
+    assert_eq!(cluster.poll_output(second), None);
 }
 
 #[test]
@@ -154,6 +257,7 @@ fn suspension_waits_for_suspend_and_the_exit_of_a_cooperative_worker() {
     change_job(&mut cluster, JobChange::Resume);
     let [first, _] = start_workers(&mut cluster);
     assert_eq!(cluster.get_session(first).recovery_statistics().checkpoint_bytes, 5);
+    wait_for_idle_workers(&mut cluster);
     cluster.put_tuple(first, &make_item(1));
 }
 
@@ -204,6 +308,7 @@ fn r26_frontier_take_that_now_has_a_timeout_logs_no_outcome_during_the_wait() {
     assert_eq!(cluster.sum_statistic(|statistics| statistics.determinant_count), 0);
     assert_eq!(get_job(&mut cluster).unverified_names, ["worker-1"]);
     open_worker(&mut cluster, &assignments[1]);
+    wait_for_idle_workers(&mut cluster);
     assert_eq!(cluster.poll_output(first), Some(NO_MATCH));
 }
 
@@ -219,6 +324,7 @@ fn r26_handle_that_a_worker_opens_is_held_with_it_and_another_is_not() {
     cluster.put_tuple(outsider, &make_item(3));
 
     cluster.put_tuple(second, &make_item(1));
+    wait_for_idle_workers(&mut cluster);
     assert_eq!(cluster.poll_output(child), Some(Ok(CallOutput::Done)));
 }
 
