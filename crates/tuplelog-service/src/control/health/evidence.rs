@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tuplelog_protocol::cluster::{LeaseHolder, LivenessReport};
-use tuplelog_protocol::health::{HealthReport, LinkQuality, LinkReport, Reporter};
+use tuplelog_protocol::health::{HealthReport, LinkQuality, LinkReport, MIN_SLOW_DELAY, Reporter};
 use tuplelog_protocol::ids::{AgentId, ProcessId, StoreId};
 use tuplelog_state::control::{ControlState, PlacementRecord};
 
@@ -152,14 +152,17 @@ impl Evidence {
         })
     }
 
-    /// Returns whether a server in `running_stores` gets echoes from `store`.
-    pub(super) fn is_reached_by_peer(
+    /// Returns whether most of the `running_stores` but `observer` that have probed `store` got prompt echoes.
+    pub(super) fn is_reached_by_most_peers(
         &self,
         store: StoreId,
+        observer: StoreId,
         running_stores: &BTreeSet<StoreId>,
     ) -> bool {
-        let reports = running_stores.iter().map(|peer| &self.server_reports[peer].1);
-        (reports.flat_map(|report| &report.links))
-            .any(|&(target, quality)| target == store && quality != LinkQuality::Unreachable)
+        let peers = running_stores.iter().filter(|peer| **peer != observer);
+        let links = peers.flat_map(|peer| &self.server_reports[peer].1.links);
+        let (good, bad): (Vec<&(_, _)>, Vec<_>) = (links.filter(|(target, _)| *target == store))
+            .partition(|(_, quality)| *quality < LinkQuality::Delay(MIN_SLOW_DELAY));
+        good.len() > bad.len()
     }
 }

@@ -29,16 +29,18 @@ pub(super) fn find_bad_links(
     leader_store: StoreId,
     now: Uptime,
 ) -> BTreeMap<Link, LinkFault> {
-    let is_target = |source, store| match topology.servers.contains(&store) {
-        // The failures that a restart has caused are reported for a while longer.
+    let is_evidence = |source, store, quality| match topology.servers.contains(&store) {
+        // The failed probes that a restart has caused are reported for a while longer.
         true => {
             let up_since = evidence.server_reports[&store].0;
-            up_since.is_zero() || now - up_since >= config.confirmation_time
+            quality != LinkQuality::Unreachable
+                || up_since.is_zero()
+                || now - up_since >= config.confirmation_time
         }
         // A server that is silent only toward the leader is running too.
         false => {
             source == Machine::Server(leader_store)
-                && evidence.is_reached_by_peer(store, &topology.servers)
+                && evidence.is_reached_by_most_peers(store, leader_store, &topology.servers)
         }
     };
     let server_reports = (topology.servers.iter())
@@ -52,7 +54,8 @@ pub(super) fn find_bad_links(
     };
     for (source, has_load, report) in server_reports.chain(client_reports) {
         loads.extend(has_load.then_some((source, report.load)));
-        for &(store, quality) in report.links.iter().filter(|(store, _)| is_target(source, *store))
+        for &(store, quality) in
+            report.links.iter().filter(|(store, quality)| is_evidence(source, *store, *quality))
         {
             match quality {
                 LinkQuality::Delay(delay) => delays.push(((source, store), delay)),
@@ -67,24 +70,35 @@ pub(super) fn find_bad_links(
     faults
 }
 
+/// Compares each link with the other links to its server. If most of those are slow, and the load of
+/// the server does not explain that, it is compared with all links instead.
 fn find_slow_links(
     config: &HealthConfig,
     delays: &[(Link, Duration)],
     loads: &BTreeMap<Machine, Load>,
 ) -> impl Iterator<Item = Link> {
-    let median_delay = find_lower_median(delays.iter().map(|(_, delay)| *delay));
-    let min_delay = MIN_SLOW_DELAY.max(config.slowness_ratio * median_delay);
-    tracing::trace!(?median_delay, ?loads);
-    let busy_machines = find_busy_machines(config, loads, min_delay > MIN_SLOW_DELAY);
-    let is_explained = move |(source, store): &Link| {
-        busy_machines.contains(source) || busy_machines.contains(&Machine::Server(*store))
-    };
-    let slow_links = delays.iter().filter(move |(_, delay)| *delay >= min_delay);
-    slow_links.map(|(link, _)| *link).filter(move |link| !is_explained(link))
+    let get_limit = |median: Duration| MIN_SLOW_DELAY.max(config.slowness_ratio * median);
+    let common_limit = get_limit(find_lower_median(delays.iter().map(|(_, delay)| *delay)));
+    let busy_machines = find_busy_machines(config, loads, common_limit > MIN_SLOW_DELAY);
+    tracing::trace!(?common_limit, ?busy_machines, ?loads);
+    let mut delays_by_server = BTreeMap::<_, Vec<_>>::new();
+    delays
+        .iter()
+        .for_each(|&((_, store), delay)| delays_by_server.entry(store).or_default().push(delay));
+    let limits = BTreeMap::from_iter(delays_by_server.into_iter().map(|(store, delays)| {
+        let median = find_lower_median(delays.into_iter());
+        let is_slow = median >= common_limit && !busy_machines.contains(&Machine::Server(store));
+        (store, if is_slow { common_limit } else { common_limit.max(get_limit(median)) })
+    }));
+    (delays.iter())
+        .filter(move |((source, store), delay)| {
+            *delay >= limits[store] && !busy_machines.contains(source)
+        })
+        .map(|(link, _)| *link)
 }
 
 /// Returns the machines whose delay would follow their work to any other. One has a hot key or a
-/// download. Or all have queues, and the longest forms at the weakest, whose capacity is needed too.
+/// download. Or all servers have queues, and the longest forms at the weakest, which is needed too.
 fn find_busy_machines(
     config: &HealthConfig,
     loads: &BTreeMap<Machine, Load>,
@@ -94,16 +108,15 @@ fn find_busy_machines(
         [|load| load.operations_per_second, |load| load.bytes_per_second];
     let (servers, agents): (Vec<_>, Vec<_>) =
         loads.iter().partition(|(machine, _)| machine.get_store().is_some());
+    let server_ratio = if is_saturated { 0.0 } else { config.load_ratio };
     let mut busy_machines = BTreeSet::new();
-    for (machines, get_rate) in
-        [servers, agents].iter().flat_map(|kind| rates.map(|rate| (kind, rate)))
-    {
-        let median = find_lower_median(machines.iter().map(|(_, load)| get_rate(**load)));
-        let min_outlier_rate =
-            if is_saturated { 0 } else { (config.load_ratio * median as f64) as u64 };
-        let min_rate = get_rate(config.min_busy_load).max(min_outlier_rate);
-        let busy = machines.iter().filter(|(_, load)| get_rate(**load) >= min_rate);
-        busy_machines.extend(busy.map(|(machine, _)| **machine));
+    for (machines, ratio) in [(servers, server_ratio), (agents, config.load_ratio)] {
+        for get_rate in rates {
+            let median = find_lower_median(machines.iter().map(|(_, load)| get_rate(**load)));
+            let min_rate = get_rate(config.min_busy_load).max((ratio * median as f64) as u64);
+            let busy = machines.iter().filter(|(_, load)| get_rate(**load) >= min_rate);
+            busy_machines.extend(busy.map(|(machine, _)| **machine));
+        }
     }
     busy_machines
 }

@@ -105,7 +105,7 @@ impl HealthTable {
         if !links.is_empty() {
             tracing::debug!(bad_links = ?self.bad_links, ?cover);
         }
-        self.confirm_cover(&cover, lease, now);
+        self.confirm_cover(&cover, &topology.servers, lease, now);
         let servers =
             self.verdicts.iter().filter_map(|(machine, row)| Some((machine.get_store()?, row)));
         let (blamed, others): (Vec<_>, Vec<_>) = servers.partition(|(_, row)| row.is_blamed);
@@ -137,7 +137,13 @@ impl HealthTable {
         }
     }
 
-    fn confirm_cover(&mut self, cover: &BTreeSet<Machine>, lease: Duration, now: Uptime) {
+    fn confirm_cover(
+        &mut self,
+        cover: &BTreeSet<Machine>,
+        running_stores: &BTreeSet<StoreId>,
+        lease: Duration,
+        now: Uptime,
+    ) {
         let elapsed = now - std::mem::replace(&mut self.decided_at, now);
         let mut faults = BTreeMap::new();
         for (&(source, store), &fault) in &self.bad_links {
@@ -150,6 +156,15 @@ impl HealthTable {
         }
         let config = &self.config;
         self.verdicts.retain(|&machine, verdict| {
+            // A server that loses most packets is down at times, which does not clear it.
+            if let Some(store) = machine.get_store().filter(|store| !running_stores.contains(store))
+            {
+                verdict.is_blamed = false;
+                if verdict.penalty.is_active(now) {
+                    verdict.penalty.record_fault(&config.penalty, now);
+                }
+                return self.evidence.server_reports.contains_key(&store);
+            }
             let Some(&fault) = faults.get(&machine) else {
                 verdict.suspicion = verdict.suspicion.saturating_sub(elapsed);
                 verdict.confirmed_at.take_if(|_| verdict.suspicion.is_zero());

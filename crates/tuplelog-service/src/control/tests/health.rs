@@ -257,6 +257,31 @@ fn weakest_server_of_a_saturated_cluster_is_not_evicted() {
 }
 
 #[test]
+fn lossy_machine_is_blamed_although_the_cluster_is_saturated() {
+    let mut harness = Harness::start_with_network(5, 9, 9);
+    let Network { loads, machine_qualities, .. } = &mut harness.network;
+    let load = Load { operations_per_second: 10_000, bytes_per_second: 200 << 20 };
+    for machine in (0..5).map(get_server).chain((0..9).map(get_agent)) {
+        loads.insert(machine, load);
+        machine_qualities.insert(machine, build_delay(5));
+    }
+    machine_qualities.insert(get_agent(4), build_delay(45));
+    assert_eq!(harness.run_and_list_blamed(6.0), [get_agent(4)]);
+}
+
+#[test]
+fn lossy_server_that_is_down_at_times_stays_evicted_and_evicts_no_other() {
+    let mut harness = Harness::start_with_network(5, 3, 3);
+    harness.network.machine_qualities.insert(get_server(2), build_delay(150));
+    harness.network.broken_links.insert((get_server(0), get_server(2)));
+    assert_eq!(harness.run_and_list_blamed(4.0), [get_server(2)]);
+    harness.live_servers.remove(&StoreId(2));
+    assert_eq!(harness.run_and_list_blamed(25.0), []);
+    harness.start_server(2, 2);
+    assert_eq!(harness.run_and_list_blamed(0.5), [get_server(2)]);
+}
+
+#[test]
 fn agent_that_misses_the_only_replica_of_a_shard_is_blamed_itself() {
     let mut harness = Harness::new(2);
     (harness.settings.replica_count, harness.has_network) = (1, true);
