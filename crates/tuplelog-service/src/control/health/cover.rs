@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tuplelog_protocol::ids::{AgentId, StoreId};
 
+use super::links::LinkFault;
 use super::silence::is_widespread;
 
 /// What avoiding a machine costs, in increasing order.
@@ -54,14 +55,19 @@ enum Witness<'a> {
 /// Returns the machines to blame for `bad_links`. Of two equal ones, `is_preferred` selects one.
 pub(super) fn choose_cover(
     topology: &Topology<'_>,
-    bad_links: &[Link],
+    bad_links: &BTreeMap<Link, LinkFault>,
     is_preferred: impl Fn(Machine) -> bool,
 ) -> BTreeSet<Machine> {
-    // If most worker machines look bad, the servers that they name may still explain it.
-    let covers = [false, true].into_iter().map(|is_limited_to_servers| {
-        topology.cover_links(bad_links.to_vec(), is_limited_to_servers, &is_preferred)
+    // If most worker machines look bad, the servers that they name may still explain it. If most servers
+    // do too, load has made the links slow, and only those that are unreachable count.
+    let attempts =
+        [LinkFault::Slow, LinkFault::IsolatedWorker].map(|fault| [(fault, false), (fault, true)]);
+    let mut covers = attempts.into_iter().flatten().map(|(min_fault, is_limited_to_servers)| {
+        let links =
+            bad_links.iter().filter(|(_, fault)| **fault >= min_fault).map(|(link, _)| *link);
+        topology.cover_links(links.collect(), is_limited_to_servers, &is_preferred)
     });
-    covers.into_iter().find(|cover| !topology.includes_most_machines(cover)).unwrap_or_default()
+    covers.find(|cover| !topology.includes_most_machines(cover)).unwrap_or_default()
 }
 
 impl Topology<'_> {
@@ -78,10 +84,21 @@ impl Topology<'_> {
             && own_shards.all(|members| members.iter().any(is_successor))
     }
 
+    /// Faults hit a few machines or racks. More busy machines than there are racks, in most racks, are load.
     fn includes_most_machines(&self, cover: &BTreeSet<Machine>) -> bool {
-        let agents = cover.iter().filter(|machine| matches!(machine, Machine::Agent(_)));
+        let agents = self.agents.iter().filter(|(id, _)| cover.contains(&Machine::Agent(**id)));
+        let busy_racks: Vec<_> = (agents.clone().filter(|(_, agent)| agent.has_workers))
+            .map(|(_, agent)| agent.rack)
+            .collect();
+        let rack_count = self.count_racks();
         is_widespread(agents.count(), self.agents.len())
             || is_widespread(count_servers(cover), self.servers.len())
+            || busy_racks.len() > rack_count
+                && is_widespread(BTreeSet::from_iter(busy_racks).len(), rack_count)
+    }
+
+    fn count_racks(&self) -> usize {
+        BTreeSet::from_iter(self.agents.values().map(|agent| agent.rack)).len()
     }
 
     fn cover_links(
@@ -130,13 +147,11 @@ impl Topology<'_> {
         witness_count: usize,
         cover: &BTreeSet<Machine>,
     ) -> (bool, usize, Reverse<Cost>) {
-        let count_racks =
-            || BTreeSet::from_iter(self.agents.values().map(|agent| agent.rack)).len();
         let is_useful = machine.get_store().is_none_or(|store| {
             self.can_avoid_server(store, cover)
                 || is_widespread(
                     witness_count,
-                    self.servers.len().saturating_sub(1) + count_racks(),
+                    self.servers.len().saturating_sub(1) + self.count_racks(),
                 )
         });
         let cost = match machine {

@@ -123,15 +123,40 @@ impl Evidence {
         self.machines_observed_at.filter(|_| now >= config.heartbeat_timeout / 4)
     }
 
-    /// A report that no newer one contradicts counts for a lease, because a machine that loses most of
-    /// its packets gets few of them through.
-    pub(super) fn drop_expired_rows(&mut self, state: &ControlState, lease: Duration, now: Uptime) {
+    /// A report counts for `confirmation_time`, so the last one of a dead agent alone moves no worker.
+    pub(super) fn drop_expired_rows(
+        &mut self,
+        config: &HealthConfig,
+        state: &ControlState,
+        lease: Duration,
+        now: Uptime,
+    ) {
         let is_registered = |agent| state.agents().contains_key(&agent);
         self.agents.drop_silent_senders(lease, is_registered, now);
         self.machines.drop_silent_senders(lease, is_registered, now);
         self.processes.drop_silent_senders(lease, |_| false, now);
-        self.reports.retain(|_, (time, _)| now - *time < lease);
+        self.reports.retain(|_, (time, _)| now - *time < config.confirmation_time);
         self.server_reports.retain(|store, _| state.cluster().servers().contains_key(store));
+    }
+
+    /// Returns whether `machine` is registered, and has sent no report that still counts.
+    pub(super) fn lacks_report(
+        &self,
+        config: &HealthConfig,
+        state: &ControlState,
+        machine: Machine,
+        now: Uptime,
+    ) -> bool {
+        match machine {
+            Machine::Server(store) => {
+                self.server_reports.contains_key(&store)
+                    && !self.servers.is_heard_within(store, config.confirmation_time, now)
+            }
+            Machine::Agent(id) => {
+                state.agents().contains_key(&id) && !self.reports.contains_key(&Reporter::Agent(id))
+            }
+            Machine::Clients => false,
+        }
     }
 
     /// Iterates over the reports of agents and clients, each with the machine on which its sender runs.

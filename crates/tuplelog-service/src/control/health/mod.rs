@@ -89,7 +89,7 @@ impl HealthTable {
     pub fn update_verdicts(&mut self, state: &ControlState, leader_store: StoreId, now: Uptime) {
         let Some(lease) = get_lease(state) else { return };
         self.lift_penalties_of_failed_jobs(state);
-        self.evidence.drop_expired_rows(state, lease, now);
+        self.evidence.drop_expired_rows(&self.config, state, lease, now);
         let topology = self.build_topology(state, now);
         self.bad_links = links::find_bad_links(
             &self.config,
@@ -99,13 +99,13 @@ impl HealthTable {
             leader_store,
             now,
         );
-        let links = Vec::from_iter(self.bad_links.keys().copied());
-        let cover =
-            cover::choose_cover(&topology, &links, |machine| self.verdicts.contains_key(&machine));
-        if !links.is_empty() {
+        let cover = cover::choose_cover(&topology, &self.bad_links, |machine| {
+            self.verdicts.contains_key(&machine)
+        });
+        if !self.bad_links.is_empty() {
             tracing::debug!(bad_links = ?self.bad_links, ?cover);
         }
-        self.confirm_cover(&cover, &topology.servers, lease, now);
+        self.confirm_cover(state, &cover, lease, now);
         let servers =
             self.verdicts.iter().filter_map(|(machine, row)| Some((machine.get_store()?, row)));
         let (blamed, others): (Vec<_>, Vec<_>) = servers.partition(|(_, row)| row.is_blamed);
@@ -139,8 +139,8 @@ impl HealthTable {
 
     fn confirm_cover(
         &mut self,
+        state: &ControlState,
         cover: &BTreeSet<Machine>,
-        running_stores: &BTreeSet<StoreId>,
         lease: Duration,
         now: Uptime,
     ) {
@@ -156,19 +156,17 @@ impl HealthTable {
         }
         let config = &self.config;
         self.verdicts.retain(|&machine, verdict| {
-            // A server that loses most packets is down at times, which does not clear it.
-            if let Some(store) = machine.get_store().filter(|store| !running_stores.contains(store))
-            {
-                verdict.is_blamed = false;
-                if verdict.penalty.is_active(now) {
-                    verdict.penalty.record_fault(&config.penalty, now);
-                }
-                return self.evidence.server_reports.contains_key(&store);
-            }
             let Some(&fault) = faults.get(&machine) else {
+                verdict.is_blamed = false;
+                // A machine that loses most packets is silent at times, which does not clear it.
+                if self.evidence.lacks_report(config, state, machine, now) {
+                    if verdict.penalty.is_active(now) {
+                        verdict.penalty.record_fault(&config.penalty, now);
+                    }
+                    return true;
+                }
                 verdict.suspicion = verdict.suspicion.saturating_sub(elapsed);
                 verdict.confirmed_at.take_if(|_| verdict.suspicion.is_zero());
-                verdict.is_blamed = false;
                 return !verdict.suspicion.is_zero()
                     || !verdict.penalty.get_duration(now).is_zero();
             };

@@ -282,6 +282,32 @@ fn lossy_server_that_is_down_at_times_stays_evicted_and_evicts_no_other() {
 }
 
 #[test]
+fn slow_machines_in_most_racks_are_load_and_hide_no_unreachable_one() {
+    let mut harness = Harness::start_with_network(20, 200, 1600);
+    harness
+        .network
+        .machine_qualities
+        .extend((0..30).map(|agent| (get_agent(agent), build_delay(150))));
+    harness.break_links(77, 0..2);
+    assert_eq!(harness.run_and_list_blamed(20.0), [get_agent(77)]);
+}
+
+#[test]
+fn last_report_of_a_dead_agent_moves_no_worker_and_rare_reports_do() {
+    let mut harness = Harness::start_with_network(5, 3, 3);
+    let (holder, process) =
+        (LeaseHolder::Agent(AgentId(1)), harness.list_assignments(1)[0].process);
+    harness.break_links(1, 0..5);
+    for expected_processes in [vec![], vec![process]] {
+        harness.live_holders.insert(holder);
+        harness.run_for_seconds(0.5);
+        harness.live_holders.remove(&holder);
+        harness.run_for_seconds(8.0);
+        assert_eq!(harness.list_moved_processes(), expected_processes);
+    }
+}
+
+#[test]
 fn agent_that_misses_the_only_replica_of_a_shard_is_blamed_itself() {
     let mut harness = Harness::new(2);
     (harness.settings.replica_count, harness.has_network) = (1, true);
