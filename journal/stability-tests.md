@@ -44,8 +44,9 @@ few KB, and some of the 17 are servers that returned after a complete replacemen
 
 - **A dead follower cost a fifth of the speed, for as long as it was dead.** A client refreshes a route only when the leader
   changes, so the follower stayed in it, and its suspicion lapsed every 10 s. Each worker then waited for one fetch again. Five
-  seeds had 76 to 86%; the two that were rerun pass since a first attempt avoids every server that has been silent since a failure.
-  The old policy had the same fault.
+  seeds had 76 to 86%; the two that were rerun pass since a first attempt avoids every server that has failed.
+  The old policy had the same fault. At first any message cleared the failure, which left a job at 72% beside a server with 60% loss.
+  Now only a request that the server completes as a leader does, and that seed keeps 90%.
 - **A server with 60% loss got four healthy ones evicted.** It alternated between up and down. While it was down, only the link from
   the control leader counted, so each control leader in turn blamed itself.
 - **Uniform loss of 3% of all messages moved a survivor** in about one seed of 1,000, because a lost probe made a link unreachable.

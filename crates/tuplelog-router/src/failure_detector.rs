@@ -1,6 +1,6 @@
 //! Which servers a router avoids when another one will do, and whether it reaches any.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use tuplelog_protocol::ids::StoreId;
@@ -10,6 +10,8 @@ use crate::config::RouterConfig;
 #[derive(Debug, Default)]
 pub(crate) struct FailureDetector {
     suspected_until: BTreeMap<StoreId, Instant>,
+    /// The servers that have completed no request as a leader since they failed.
+    failed_stores: BTreeSet<StoreId>,
     /// The first failure since the last message of any server.
     first_failure_at: Option<Instant>,
 }
@@ -19,9 +21,14 @@ impl FailureDetector {
         self.suspected_until.get(&store).is_some_and(|end| now < *end)
     }
 
-    /// Returns whether `store` has sent nothing since it failed, however long ago that was.
-    pub fn is_silent_since_failure(&self, store: StoreId) -> bool {
-        self.suspected_until.contains_key(&store)
+    pub fn has_unresolved_failure(&self, store: StoreId) -> bool {
+        self.failed_stores.contains(&store)
+    }
+
+    /// A server that is dead or blamed leads no shard, so one that does has recovered. Any other
+    /// message may also come from a server that loses most of its packets.
+    pub fn record_leader_reply(&mut self, store: StoreId) {
+        self.failed_stores.remove(&store);
     }
 
     pub fn record_message(&mut self, store: StoreId) {
@@ -31,6 +38,7 @@ impl FailureDetector {
 
     pub fn suspect_server(&mut self, config: &RouterConfig, now: Instant, store: StoreId) {
         self.first_failure_at.get_or_insert(now);
+        self.failed_stores.insert(store);
         self.suspected_until.insert(store, now + config.suspicion_duration);
     }
 

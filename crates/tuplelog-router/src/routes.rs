@@ -76,7 +76,7 @@ impl Routes {
         shard: ShardId,
     ) -> Option<StoreId> {
         let replicas = self.shards.get(&shard)?.replicas.iter().copied();
-        let mut responsive = replicas.filter(|store| !detector.is_silent_since_failure(*store));
+        let mut responsive = replicas.filter(|store| !detector.has_unresolved_failure(*store));
         let index =
             self.replica_rotation.wrapping_add(1).checked_rem(responsive.clone().count())?;
         self.replica_rotation = self.replica_rotation.wrapping_add(1);

@@ -288,6 +288,7 @@ impl Router {
                 if request.needs_leader() {
                     self.queries.record_latency(&self.config, now - request.created_at);
                     self.record_leader_latency(now, &request);
+                    self.detector.record_leader_reply(leader);
                 }
                 return self.completions.push_back(Completion { id, result });
             }
