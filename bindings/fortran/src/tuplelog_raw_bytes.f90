@@ -19,6 +19,7 @@ module tuplelog_raw_bytes
   !> The type word has 4 zero bytes, the rank, the type code, and 2 zero bytes.
   integer(int64), parameter :: rank_offset = 28
   integer, parameter :: max_rank = 15, max_type_code = 7
+  integer, parameter :: block_bytes = 4096
 
   interface
     integer(c_int) function c_getpagesize() bind(c, name="getpagesize")
@@ -48,12 +49,34 @@ contains
     call refuse_descriptors(bytes)
   end subroutine
 
+  !> The program is paused meanwhile, so a loop that the compiler vectorizes rules out most blocks.
   subroutine refuse_descriptors(bytes)
     integer(int8), intent(in), contiguous :: bytes(:)
+    integer(int64) :: first, position
+    integer(int8) :: rank, type_code, match_flag
+    do first = 1, size(bytes, kind=int64), block_bytes
+      if (first + rank_offset + block_bytes + 3 <= size(bytes, kind=int64)) then
+        match_flag = 0
+        do position = first + rank_offset, first + rank_offset + block_bytes - 1
+          rank = merge(bytes(position), 0_int8, bytes(position) <= max_rank)
+          type_code = merge(bytes(position + 1), 0_int8, bytes(position + 1) <= max_type_code)
+          match_flag = ior(match_flag, iand(merge(1_int8, 0_int8, min(rank, type_code) > 0), &
+                         merge(1_int8, 0_int8, ior(bytes(position + 2), bytes(position + 3)) == 0)))
+        end do
+        if (match_flag == 0) cycle
+      end if
+      call search_block(bytes, first)
+    end do
+  end subroutine
+
+  !> Refuses a descriptor that starts in the `block_bytes` from `start`.
+  subroutine search_block(bytes, start)
+    integer(int8), intent(in), contiguous :: bytes(:)
+    integer(int64), intent(in) :: start
     integer(int64) :: first, last
     integer :: rank, type_code
     ! A type may follow a 32-bit value in a concatenation, so it need not be aligned to 8 bytes.
-    do first = 1, size(bytes, kind=int64) - header_bytes, 4
+    do first = start, min(start + block_bytes - 1, size(bytes, kind=int64) - header_bytes), 4
       if (bytes(first + rank_offset + 3) /= 0) cycle
       rank = bytes(first + rank_offset)
       type_code = bytes(first + rank_offset + 1)

@@ -263,6 +263,11 @@ impl<D: Clone> CheckpointStore<D> {
             .min()
     }
 
+    /// Returns whether [`Self::poll_action`] has one.
+    pub fn has_actions(&self) -> bool {
+        !self.context.actions.is_empty()
+    }
+
     /// Returns the next action.
     pub fn poll_action(&mut self) -> Option<StoreAction<D>> {
         self.context.actions.pop_front()

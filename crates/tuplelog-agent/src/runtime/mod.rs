@@ -16,6 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, spawn_blocking};
 use tracing::{info, warn};
+use tuplelog_protocol::health::REPORT_INTERVAL;
 use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::job::{AssignmentId, ExitCause};
 use tuplelog_protocol::message::Role;
@@ -32,8 +33,9 @@ use crate::shim::{collect_exit, spawn_shim, wait_for_shim};
 
 /// A test cluster has hundreds of agents on one machine, and each thread counts against `pid_max`.
 const MAX_BLOCKING_THREAD_COUNT: usize = 4;
-const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(20);
 const FIRST_DISCOVERY_WARNING_DELAY: Duration = Duration::from_secs(5);
+/// The thread of `watch_machine` stays, because starting it costs more than its work.
+const BLOCKING_THREAD_KEEP_ALIVE: Duration = REPORT_INTERVAL.saturating_mul(2);
 
 /// Runs an agent until SIGTERM or SIGINT, which also stop its workers. If the agent is killed
 /// instead, its workers continue, and the next agent with the same data directory adopts them.

@@ -16,7 +16,7 @@ use crate::free_memory::MemoryFiles;
 /// Free memory is sampled again before workers could have used it up at this rate.
 const MAX_ALLOCATION_BYTES_PER_SECOND: f64 = 8e9;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
-const MAX_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct BufferCache {
     pool: Mutex<BufferPool>,

@@ -91,8 +91,13 @@ impl SharedStore {
     /// Calls `update`, and has the actions executed that it has queued.
     fn update<T>(&self, update: impl FnOnce(&mut CheckpointStore<SharedBytes>, Instant) -> T) -> T {
         let (store, changes) = &*self.0;
-        let output = update(&mut store.lock(), Instant::now());
-        changes.notify_one();
+        let mut store = store.lock();
+        let timeout = store.poll_timeout();
+        let output = update(&mut store, Instant::now());
+        // A wakeup costs more than most updates.
+        if store.has_actions() || store.poll_timeout() != timeout {
+            changes.notify_one();
+        }
         output
     }
 
