@@ -34,7 +34,7 @@ const MAX_DUE_FRACTION: f64 = 0.95;
 /// However little the deadline leaves, a replay may take this long.
 const MIN_REPLAY_LIMIT: Duration = Duration::from_secs(4);
 /// A transfer that takes longer than this fraction of the period yields less to calls.
-const TRANSFER_DEADLINES_PER_PERIOD: u32 = 4;
+const TRANSFER_DEADLINES_PER_PERIOD: u32 = 8;
 /// A process that mostly waits skips a period that is this many times its replay.
 const MAX_PERIOD_PER_REPLAY: u32 = 8;
 /// However large a checkpoint is, one is flushed within this many replay budgets.

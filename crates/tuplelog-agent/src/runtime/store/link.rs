@@ -9,12 +9,16 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout_at;
-use tuplelog_bulk::{BulkScheduler, ControllerConfig, Grant, LatencyController, SchedulerConfig};
+use tuplelog_bulk::{
+    BulkScheduler, ControllerConfig, Grant, LatencyController, SchedulerConfig, Share,
+};
 
 /// The window shrinks while packets queue for longer than this.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(2);
-/// It fills a link of 10 Gbit/s whose other end answers within 3 ms.
-const MAX_WINDOW_BYTES: u64 = 4 << 20;
+/// A transfer that is due keeps 4 MiB in flight, which fills a link of 10 Gbit/s whose other end
+/// answers within 3 ms. With less, a holder that is slow to answer leaves the link idle.
+const SCHEDULER_CONFIG: SchedulerConfig =
+    SchedulerConfig { min_due_share: Share(0.5), ..SchedulerConfig::new(8 << 20) };
 /// The unused `--checkpoint-rate` of this much time may be spent at once, which makes up for late
 /// timers.
 const BURST_TIME: Duration = Duration::from_millis(3);
@@ -61,7 +65,7 @@ impl Link {
         let now = Instant::now();
         let state = Mutex::new(State {
             controller: LatencyController::new(ControllerConfig::new(TARGET_QUEUE_DELAY), now),
-            scheduler: BulkScheduler::new(SchedulerConfig::new(MAX_WINDOW_BYTES)),
+            scheduler: BulkScheduler::new(SCHEDULER_CONFIG),
             next_grant_at: now,
         });
         let link =
@@ -144,7 +148,7 @@ mod tests {
 
     use super::*;
 
-    const WINDOW_BYTES: usize = MAX_WINDOW_BYTES as usize;
+    const WINDOW_BYTES: usize = SCHEDULER_CONFIG.max_window_bytes as usize;
 
     #[tokio::test]
     async fn freed_window_goes_to_fetches_then_due_pushes_and_other_pushes_take_turns() {
