@@ -42,8 +42,26 @@ was a Python ring of six processes with 2 MiB checkpoints, each of which checks 
 
 Wrong guess: `squeue` prints `NONE` as the end time of a job without a limit, and the first version accepted only a number.
 
+## Second round
+
+A lab's trial found five more faults. Three `slurmd` of Slurm 22.05.8 ran in one network namespace, with four CPUs each,
+`CR_CPU_Memory`, `DefMemPerCPU=100` and a second interface `ib0`. No later Slurm was available. `SRUN_CPUS_PER_TASK=1` stood
+in for the inheritance of `--cpus-per-task` in 23.11, and the step's allocation was read from Slurm: no cgroup enforced it.
+
+| Fault | Fix | Before | After |
+|---|---|---|---|
+| `--cpus-per-task=1` limits each step | `srun` gets none of the three variables that carry it. Passing the CPUs of the batch host would fail on unequal nodes | 1 CPU per node | 4 |
+| The default memory per CPU applies | `--mem=0` | 100 MB per CPU | the whole node |
+| A job whose processes have all finished is requeued | Such a job is `Suspended` until its workers exit. The script follows it to its end instead | requeued, which killed the postprocessing of the workers and still exited with 0 | postprocessing completed; no requeue |
+| No choice of network | Each node resolves `TUPLELOG_NETWORK` with `ip`, which already matches interfaces and subnets | the address of the host name | 10.77.0.1 for `ib0` and for `10.77.0.0/16`; an unknown interface ends the script at once |
+| NFSv3 keeps the locks of a dead node | The lock of the directory is replaced when the heartbeats have stopped. A locked agent directory is renamed, which costs one lease | not run | taken over after the timeout of 20 s; renamed after 10 s |
+
+A live `flock` process without heartbeats stood in for the dead node; NFS was not run. With the locked agent directory and `--time=1`,
+one `sbatch` finished a job of 160 allreduces in two allocations, with the right sums.
+
 ## Remaining limits
 
+- Two allocations that wait for the same dead holder can both take over. Each server still fences the other's.
 - The loss of the batch host costs the allocation, and so a wait in the queue.
 - If the shell loop of one node is killed, that node has no agent until the next allocation.
 - The estimate of the suspension is not kept between allocations. In later one-minute allocations there was none at the first query,
