@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, BufWriter, IsTerminal, Read, Seek, SeekFrom, Write};
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use tuplelog_agent::output::parse_file_name;
 use tuplelog_protocol::ids::AssignmentEpoch;
@@ -12,6 +13,8 @@ use crate::report::{escape_lines, print_notice};
 
 /// A longer line is split.
 const MAX_LINE_BYTES: u64 = 1 << 20;
+/// A progress bar, which redraws one unfinished line after each `\r`, is shown at this interval.
+const PROGRESS_BAR_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Where lines go.
 pub struct Sink {
@@ -50,17 +53,41 @@ pub enum Progress {
     Ended,
 }
 
+/// What has been copied of one file.
+#[derive(Default)]
+struct FileCursor {
+    offset: u64,
+    /// When the unfinished line at `offset` was first seen or last shown.
+    partial_line_time: Option<Instant>,
+    /// The length of the file when that line was last shown.
+    shown_length: u64,
+}
+
+impl FileCursor {
+    /// Returns the newest state of the progress bar in `line`, if that is due. `offset` stays, so the
+    /// whole line is still copied when it ends.
+    fn poll_progress_bar<'a>(&mut self, line: &'a [u8], file_length: u64) -> Option<&'a [u8]> {
+        let time = self.partial_line_time.get_or_insert_with(Instant::now);
+        let is_due = time.elapsed() >= PROGRESS_BAR_INTERVAL && file_length > self.shown_length;
+        if !is_due || !line.contains(&b'\r') {
+            return None;
+        }
+        (*time, self.shown_length) = (Instant::now(), file_length);
+        line.rsplit(|&byte| byte == b'\r').find(|state| !state.is_empty())
+    }
+}
+
 /// Reads the output directory of a job.
 pub struct OutputReader {
     directory: PathBuf,
     /// The selected processes; all of them if it is empty.
     names: BTreeSet<String>,
-    offsets: BTreeMap<PathBuf, u64>,
+    cursors: BTreeMap<PathBuf, FileCursor>,
 }
 
 impl OutputReader {
     pub fn new(directory: PathBuf, names: BTreeSet<String>) -> Self {
-        Self { directory, names, offsets: BTreeMap::new() }
+        Self { directory, names, cursors: BTreeMap::new() }
     }
 
     /// Lists the files in order of process and epoch. Agents create the directory, and it may not
@@ -80,7 +107,12 @@ impl OutputReader {
 
     /// Leaves out the output so far.
     pub fn skip_existing_output(&mut self) {
-        self.offsets = self.list_files().into_iter().map(|file| (file.path, file.length)).collect();
+        let create_cursor = |offset| FileCursor { offset, ..FileCursor::default() };
+        self.cursors = self
+            .list_files()
+            .into_iter()
+            .map(|file| (file.path, create_cursor(file.length)))
+            .collect();
     }
 
     /// Writes the lines that are new since the last call. A line without a newline waits for it,
@@ -89,16 +121,16 @@ impl OutputReader {
         let files = self.list_files();
         for (index, file) in files.iter().enumerate() {
             let is_restart = index > 0 && files[index - 1].name == file.name;
-            if is_restart && !self.offsets.contains_key(&file.path) {
+            if is_restart && !self.cursors.contains_key(&file.path) {
                 sink.stream.flush()?;
                 print_notice!("tuplelog: {} restarted", escape_lines(&file.name));
             }
-            let offset = self.offsets.entry(file.path.clone()).or_default();
+            let cursor = self.cursors.entry(file.path.clone()).or_default();
             let is_replaced = files.get(index + 1).is_some_and(|next| next.name == file.name);
-            if *offset < file.length {
+            if cursor.offset < file.length {
                 copy_lines(
                     file,
-                    offset,
+                    cursor,
                     sink,
                     if is_replaced { Progress::Ended } else { progress },
                 )?;
@@ -110,22 +142,26 @@ impl OutputReader {
 
 fn copy_lines(
     file: &OutputFile,
-    offset: &mut u64,
+    cursor: &mut FileCursor,
     sink: &mut Sink,
     progress: Progress,
 ) -> io::Result<()> {
     let Ok(mut input) = File::open(&file.path) else { return Ok(()) };
-    input.seek(SeekFrom::Start(*offset))?;
-    let mut input = BufReader::new(input.take(file.length - *offset));
+    input.seek(SeekFrom::Start(cursor.offset))?;
+    let mut input = BufReader::new(input.take(file.length - cursor.offset));
     let mut line = Vec::new();
     loop {
         line.clear();
         let length = input.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? as u64;
         let is_complete = line.ends_with(b"\n") || length == MAX_LINE_BYTES;
-        if length == 0 || (!is_complete && progress == Progress::Ongoing) {
+        if length == 0 {
             return Ok(());
         }
+        if !is_complete && progress == Progress::Ongoing {
+            let state = cursor.poll_progress_bar(&line, file.length);
+            return state.map_or(Ok(()), |state| sink.write_line(&file.name, state));
+        }
         sink.write_line(&file.name, &line)?;
-        *offset += length;
+        *cursor = FileCursor { offset: cursor.offset + length, ..FileCursor::default() };
     }
 }

@@ -4,7 +4,7 @@
 
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::cluster::{LeaseHolder, WorkerActivity};
+use tuplelog_protocol::cluster::{LeaseHolder, TimeUsage, WorkerActivity};
 use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::ids::JobId;
 use tuplelog_protocol::message::ServerRequest;
@@ -18,6 +18,8 @@ const MAX_RENEWAL_JITTER: Duration = Duration::from_millis(500);
 const EARLY_RENEWAL_WINDOW: Duration = Duration::from_millis(500);
 /// The agent sends heartbeats too. Those of its workers show that only the agent has died.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
+/// Each renewal scales the time usage down to this sum, so that older time decays.
+const TIME_USAGE_WINDOW: Duration = Duration::from_secs(60);
 
 pub(crate) struct Supervision {
     job: Option<JobId>,
@@ -28,6 +30,8 @@ pub(crate) struct Supervision {
     /// When the program last got control back, or `None` during the open or a call.
     call_ended_at: Option<Instant>,
     call_started_at: Option<Instant>,
+    time_usage: TimeUsage,
+    time_usage_updated_at: Instant,
 }
 
 impl Supervision {
@@ -41,6 +45,8 @@ impl Supervision {
             heartbeat_at: (opened.uses_standbys && !context.is_read_only()).then_some(context.now),
             call_ended_at: None,
             call_started_at: None,
+            time_usage: TimeUsage::default(),
+            time_usage_updated_at: context.now,
         };
         supervision.handle_timeout(context);
         supervision
@@ -60,12 +66,28 @@ impl Supervision {
     }
 
     pub fn handle_call_start(&mut self, context: &mut Context) {
+        self.update_time_usage(context.now);
         (self.call_started_at, self.call_ended_at) = (Some(context.now), None);
         self.renew_lease_due_by(context, context.now + EARLY_RENEWAL_WINDOW);
     }
 
     pub fn handle_call_end(&mut self, now: Instant) {
+        self.update_time_usage(now);
         (self.call_started_at, self.call_ended_at) = (None, Some(now));
+    }
+
+    fn update_time_usage(&mut self, now: Instant) {
+        let TimeUsage { compute_time, wait_time } = &mut self.time_usage;
+        let time = if self.call_ended_at.is_some() { compute_time } else { wait_time };
+        *time += now - std::mem::replace(&mut self.time_usage_updated_at, now);
+    }
+
+    fn sample_time_usage(&mut self, now: Instant) -> TimeUsage {
+        self.update_time_usage(now);
+        let TimeUsage { compute_time, wait_time } = &mut self.time_usage;
+        let factor = TIME_USAGE_WINDOW.div_duration_f64(*compute_time + *wait_time).min(1.0);
+        (*compute_time, *wait_time) = (compute_time.mul_f64(factor), wait_time.mul_f64(factor));
+        self.time_usage
     }
 
     fn renew_lease_due_by(&mut self, context: &mut Context, deadline: Instant) {
@@ -77,7 +99,8 @@ impl Supervision {
         let holder = LeaseHolder::Process(context.process, context.incarnation);
         let time_in_call = context.now - self.call_started_at.unwrap_or(context.now);
         let location = context.options.location.clone();
-        let activity = WorkerActivity { location, time_since_call, time_in_call };
+        let time_usage = self.sample_time_usage(context.now);
+        let activity = WorkerActivity { location, time_since_call, time_in_call, time_usage };
         let request = ServerRequest::RenewLease(holder, self.job, Some(activity));
         context.send_to_any_server(request, Purpose::Lease);
     }

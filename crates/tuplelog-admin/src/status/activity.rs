@@ -18,6 +18,7 @@ use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 use super::flushes::SlowRecoveryRow;
 use super::report::StatusReport;
 use super::stragglers::{StragglerRow, list_stragglers};
+use super::time_usage::{TimeUsageRow, list_time_usage};
 use super::{declaration, format_variant, inspect_shards};
 use crate::client::{Admin, AdminError};
 
@@ -46,6 +47,8 @@ pub struct ActivityReport {
     pub blocked: Vec<BlockedRow>,
     /// The processes that the blocked ones may be waiting for, the longest without a call first.
     pub stragglers: Vec<StragglerRow>,
+    /// The compute time and wait time of each worker, the slowest of any group first.
+    pub time_usage: Vec<TimeUsageRow>,
     /// The processes that pin the most bytes.
     pub retention: Vec<RetentionRow>,
     /// How fast takes add to the retained bytes, which only flushes free.
@@ -251,6 +254,7 @@ fn summarize_activity(names: &Names, activity: &ShardActivity) -> ActivityReport
         held_jobs: names.list_running_jobs().filter_map(describe_held_job).collect(),
         blocked: group_blocked_calls(names, activity),
         stragglers: list_stragglers(names.processes.values(), &activity.blocked),
+        time_usage: list_time_usage(names.processes.values()),
         retention: rank_retention(names, activity),
         hot_keys,
         scatters: rank_keys(names, &activity.scatters, declaration::suggest_for_scatter),

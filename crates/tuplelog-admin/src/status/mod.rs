@@ -8,6 +8,7 @@ mod links;
 mod racks;
 mod report;
 mod stragglers;
+mod time_usage;
 
 pub use activity::{
     ActivityReport, BlockedRow, HeldJobRow, KeyRow, RecoveryRow, RetentionRow, get_activity,
@@ -18,6 +19,7 @@ pub use health::{describe_agents, describe_servers, get_status};
 pub use racks::RackRow;
 pub use report::{AgentRow, Rates, ServerRow, ShardRow, StatusReport};
 pub use stragglers::StragglerRow;
+pub use time_usage::TimeUsageRow;
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::inspect::{Inspection, Report};
 

@@ -7,7 +7,8 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use tuplelog_admin::Admin;
 use tuplelog_admin::status::{
-    ActivityReport, FlushReport, RackRow, Rates, StatusReport, get_activity, get_status,
+    ActivityReport, FlushReport, RackRow, Rates, StatusReport, TimeUsageRow, get_activity,
+    get_status,
 };
 use tuplelog_protocol::inspect::{JobSummary, ShardStatistics};
 use tuplelog_protocol::job::JobState;
@@ -23,6 +24,9 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_ROW_COUNT: usize = 20;
 /// A broken link is reported within this time.
 const FAULT_DETECTION_TIME: Duration = Duration::from_secs(12);
+/// A rank with this `compute_ratio` is named, once it has computed for `MIN_SLOW_COMPUTE_SECONDS`.
+const MIN_SLOW_COMPUTE_RATIO: f64 = 2.0;
+const MIN_SLOW_COMPUTE_SECONDS: f64 = 10.0;
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
@@ -102,6 +106,7 @@ impl Overview {
             format_section("Log retention", &activity.retention),
             format_section("Hot keys", &activity.hot_keys),
             format_section("Scatters", &activity.scatters),
+            format_section("Time in the last minute", &activity.time_usage),
             arguments.shards.then(|| format!("Shards\n{}", format_shards(status))),
         ];
         sections.into_iter().flatten().collect::<Vec<_>>().join("\n\n")
@@ -247,7 +252,20 @@ fn list_warnings(
         .chain(quarantined.take(MAX_ROW_COUNT))
         .chain(status.peer_checkpoint_warnings.iter().take(MAX_ROW_COUNT).cloned())
         .chain(nearly_full)
+        .chain(activity.time_usage.iter().find_map(describe_slow_rank))
         .collect()
+}
+
+/// A rank that waits more than it computes is not the one that its peers wait for.
+fn describe_slow_rank(row: &TimeUsageRow) -> Option<String> {
+    let TimeUsageRow { space, process, host, compute_ratio, .. } = row;
+    let is_busy = row.compute_seconds >= row.wait_seconds.max(MIN_SLOW_COMPUTE_SECONDS);
+    (is_busy && *compute_ratio >= MIN_SLOW_COMPUTE_RATIO).then(|| {
+        format!(
+            "{process} in space {space:?} computes {compute_ratio} times as long as the median of \
+             its group; check its share of the work, and its host {host}"
+        )
+    })
 }
 
 /// Names the first rack whose loss would miss the deadline, unless no agent has a process.

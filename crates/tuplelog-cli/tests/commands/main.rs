@@ -33,6 +33,7 @@ mod peer_checkpoints;
 mod placement;
 mod recovery_deadline;
 mod resumes;
+mod running_jobs;
 mod slow_disks;
 mod standbys;
 mod stopped_runs;

@@ -122,6 +122,17 @@ pub struct WorkerActivity {
     pub time_since_call: Duration,
     /// The time since its current call started, or zero between calls.
     pub time_in_call: Duration,
+    /// How it has spent about the last minute.
+    pub time_usage: TimeUsage,
+}
+
+/// The division of the time of a worker.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeUsage {
+    /// The time between calls.
+    pub compute_time: Duration,
+    /// The time in calls.
+    pub wait_time: Duration,
 }
 
 /// Whom one server has heard in the last second.

@@ -262,6 +262,7 @@ impl TupleStore {
             self.key_heap_bytes += key.measure_heap_bytes();
         } else {
             self.retained_bytes += length;
+            self.removed_bytes += length;
         }
         self.records.insert(id, TupleRecord { space, key, payload_length, pin_count: 0 });
         id

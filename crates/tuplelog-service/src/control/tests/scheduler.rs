@@ -283,9 +283,9 @@ fn failing_process_without_a_free_slot_fails_its_job_once_the_others_are_blocked
     let survivor = harness.list_assignments(1).remove(0);
     let opened = harness.open_process(&survivor.name, Some(survivor.epoch));
     for (blocked_seconds, expected_state) in [(9, JobState::Running), (10, JobState::Suspending)] {
-        let (location, time_since_call) = Default::default();
+        let (location, time_since_call, time_usage) = Default::default();
         let time_in_call = Duration::from_secs(blocked_seconds);
-        let activity = Some(WorkerActivity { location, time_since_call, time_in_call });
+        let activity = Some(WorkerActivity { location, time_since_call, time_in_call, time_usage });
         let renewals = vec![(LeaseHolder::Process(opened.process, opened.incarnation), activity)];
         let heartbeat = harness.build_heartbeat(harness.live_servers[&StoreId(0)].clone());
         harness.call_control(ControlRequest::ServerHeartbeat(ServerHeartbeat {
