@@ -102,6 +102,7 @@ PROMISES = [Promise(*row) for row in (
     ("collectives", "Operands are promoted as in NumPy", "probe_mixed_operands"),
     ("variables", "Restored views compute the same bits", "probe_restored_views"),
     ("variables", "Scalars keep their types", "probe_restored_scalars"),
+    ("commands", "Exported variables and tuples have their values", "probe_exports"),
     ("files", "A file that is open for writing is refused", "probe_open_restart_file"),
     ("files", "No restore replaces the file of another handle", "probe_shared_restart_file"),
     ("files", "Nor after its directory was emptied", "probe_emptied_restart_directory"),

@@ -141,7 +141,8 @@ for handle in (second, process):
 
 def probe_job_events(space: Space) -> None:
     program = """
-import os, tuplelog
+import os, time, tuplelog
+time.sleep(1)
 with tuplelog.open() as process:
     process.put(("before", process.rank))
     if process.incarnation == 1 and process.rank > 0:
@@ -157,5 +158,5 @@ with tuplelog.open() as process:
         own = [event for event in events if event.get("process") == name]
         assert all(event["time"] and event["host"] for event in own), own
         assert any(cause in event["cause"] for event in own), own
-        assert any(0 < (event.get("seconds_lost") or 0) < 60 for event in own), own
+        assert any(1 <= (event.get("seconds_lost") or 0) < 60 for event in own), own
     assert not any(event.get("process") == "worker-0" for event in events), events

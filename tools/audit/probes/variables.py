@@ -182,3 +182,23 @@ def probe_replayed_sequences(space: Space) -> None:
         return sequences
 
     assert run_program() == run_program()
+
+
+def probe_exports(space: Space) -> None:
+    directory, process = space.create_directory(), space.open()
+    for seed in range(40):
+        variables = create_variables(seed) | {"step": seed, "name": "é", "data": b"\1\2"}
+        process.checkpoint(variables, wait=True)
+        path = directory / f"{seed}.npz"
+        space.cluster.run_checked("process", "export", "--space", space.name, "main", str(path))
+        with numpy.load(path) as exported:
+            for name, value in (variables | {"data": [1, 2]}).items():
+                assert numpy.array_equal(exported[name], value), f"{name} of seed {seed}"
+    arrays = [create_variables(seed)["view0"] for seed in range(40)]
+    process.put_many(("array", seed, array) for seed, array in enumerate(arrays))
+    path = directory / "tuples.npz"
+    space.cluster.run_checked("tuple", "export", "--space", space.name, str(path))
+    with numpy.load(path) as exported:
+        assert len(exported) == 3 * len(arrays)
+        by_seed = {int(exported[f"{i}/1"]): exported[f"{i}/2"] for i in range(len(arrays))}
+    assert all(numpy.array_equal(by_seed[seed], array) for seed, array in enumerate(arrays))
