@@ -149,7 +149,8 @@ fn job_continues_while_three_machines_each_miss_another_server() {
 #[test]
 fn standby_does_not_wait_on_an_idle_machine_that_misses_most_servers() {
     run_in_private_network(|network| {
-        let options = LocalOptions { server_count: 5, agent_count: 4, ..Default::default() };
+        let options =
+            LocalOptions { server_count: 5, agent_count: 4, slot_count: 1, ..Default::default() };
         let job = RingJob::start_with(TestCluster::start_with(options), "--standby");
         let status = wait_for_status(&job.cluster, "status answers", |status| status.healthy);
         let find_agent =
