@@ -52,11 +52,11 @@ enum Witness<'a> {
     Rack(&'a str),
 }
 
-/// Returns the machines to blame for `bad_links`. Of two equal ones, `is_preferred` selects one.
-pub(super) fn choose_cover(
+/// Returns the machines to blame for `bad_links`. Of two equal ones, it takes that with the greater preference.
+pub(super) fn choose_cover<P: Ord>(
     topology: &Topology<'_>,
     bad_links: &BTreeMap<Link, LinkFault>,
-    is_preferred: impl Fn(Machine) -> bool,
+    get_preference: impl Fn(Machine) -> P,
 ) -> BTreeSet<Machine> {
     // If most worker machines look bad, the servers that they name may still explain it. If most servers
     // do too, load has made the links slow, and only those that are unreachable count.
@@ -65,7 +65,7 @@ pub(super) fn choose_cover(
     let mut covers = attempts.into_iter().flatten().map(|(min_fault, is_limited_to_servers)| {
         let links =
             bad_links.iter().filter(|(_, fault)| **fault >= min_fault).map(|(link, _)| *link);
-        topology.cover_links(links.collect(), is_limited_to_servers, &is_preferred)
+        topology.cover_links(links.collect(), is_limited_to_servers, &get_preference)
     });
     covers.find(|cover| !topology.includes_most_machines(cover)).unwrap_or_default()
 }
@@ -101,11 +101,11 @@ impl Topology<'_> {
         BTreeSet::from_iter(self.agents.values().map(|agent| agent.rack)).len()
     }
 
-    fn cover_links(
+    fn cover_links<P: Ord>(
         &self,
         mut links: Vec<Link>,
         is_limited_to_servers: bool,
-        is_preferred: impl Fn(Machine) -> bool,
+        get_preference: impl Fn(Machine) -> P,
     ) -> BTreeSet<Machine> {
         let mut cover = BTreeSet::new();
         while !links.is_empty() {
@@ -113,7 +113,7 @@ impl Topology<'_> {
                 .filter(|(machine, _)| machine.get_store().is_some() || !is_limited_to_servers)
                 .map(|(machine, all)| (self.rank_machine(machine, all.len(), &cover), machine))
                 .collect();
-            let best = ranks.iter().max_by_key(|(rank, machine)| (rank, is_preferred(*machine)));
+            let best = ranks.iter().max_by_key(|(rank, machine)| (rank, get_preference(*machine)));
             let &(best_rank, machine) = best.expect("each link ends at a server");
             // Worker machines share no link, so those of equal rank would follow one by one.
             let equals = ranks

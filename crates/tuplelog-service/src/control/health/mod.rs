@@ -99,8 +99,9 @@ impl HealthTable {
             leader_store,
             now,
         );
+        // An evicted server stays the choice. A new control leader would start every confirmation again.
         let cover = cover::choose_cover(&topology, &self.bad_links, |machine| {
-            self.verdicts.contains_key(&machine)
+            (self.evicted_servers.contains(&machine), machine != Machine::Server(leader_store))
         });
         if !self.bad_links.is_empty() {
             tracing::debug!(bad_links = ?self.bad_links, ?cover);

@@ -202,6 +202,15 @@ fn machines_that_each_lose_another_server_leave_no_bad_link_in_use_and_move_no_r
 }
 
 #[test]
+fn control_leader_is_the_last_of_equal_servers_to_be_evicted() {
+    let mut harness = Harness::start_with_network(5, 6, 6);
+    harness.break_links(0, [0]);
+    harness.run_for_seconds(1.0);
+    (1..3).for_each(|agent| harness.break_links(agent, [agent]));
+    assert_eq!(harness.run_and_list_blamed(6.0), [get_server(1), get_server(2), get_agent(0)]);
+}
+
+#[test]
 fn servers_that_no_worker_machine_reaches_are_evicted_even_if_all_share_a_rack() {
     let mut harness = Harness { has_network: true, ..Harness::start(5) };
     for agent in [0, 20, 40] {
