@@ -187,12 +187,14 @@ def probe_replayed_sequences(space: Space) -> None:
 def probe_exports(space: Space) -> None:
     directory, process = space.create_directory(), space.open()
     for seed in range(40):
-        variables = create_variables(seed) | {"step": seed, "name": "é", "data": b"\1\2"}
+        variables = create_variables(seed)
+        variables.update(step=seed, name="é", data=b"\1\2")
         process.checkpoint(variables, wait=True)
+        variables["data"] = [1, 2]
         path = directory / f"{seed}.npz"
         space.cluster.run_checked("process", "export", "--space", space.name, "main", str(path))
         with numpy.load(path) as exported:
-            for name, value in (variables | {"data": [1, 2]}).items():
+            for name, value in variables.items():
                 assert numpy.array_equal(exported[name], value), f"{name} of seed {seed}"
     arrays = [create_variables(seed)["view0"] for seed in range(40)]
     process.put_many(("array", seed, array) for seed, array in enumerate(arrays))
