@@ -85,9 +85,9 @@ impl CheckpointPeriod {
         self.ends_at
     }
 
-    /// The usual delay until a holder has a checkpoint.
+    /// The longest recent delay until a holder had a checkpoint. The deadline must hold for each.
     pub fn transfer_time(&self) -> Duration {
-        self.transfer_time.value
+        self.transfer_time.samples.iter().copied().max().unwrap_or_default()
     }
 
     pub fn record_checkpoint(&mut self, now: Instant, pause: Duration) {

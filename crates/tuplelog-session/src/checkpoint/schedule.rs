@@ -33,8 +33,10 @@ const MIN_DUE_FRACTION: f64 = 0.7;
 const MAX_DUE_FRACTION: f64 = 0.95;
 /// However little the deadline leaves, a replay may take this long.
 const MIN_REPLAY_LIMIT: Duration = Duration::from_secs(4);
-/// A transfer that takes longer than this fraction of the period yields less to calls.
-const TRANSFER_DEADLINES_PER_PERIOD: u32 = 8;
+/// A transfer yields to calls for at most this fraction of the period,
+const MAX_YIELD_PER_PERIOD: f64 = 0.25;
+/// and for at most this fraction of what the period leaves of the replay limit.
+const MAX_YIELD_PER_HEADROOM: f64 = 0.125;
 /// A process that mostly waits skips a period that is this many times its replay.
 const MAX_PERIOD_PER_REPLAY: u32 = 8;
 /// However large a checkpoint is, one is flushed within this many replay budgets.
@@ -263,10 +265,12 @@ impl CheckpointSchedule {
         budget.min(budget / HOLDER_TIMEOUTS_PER_BUDGET + transfer_time)
     }
 
-    /// Returns the time in which a checkpoint should reach a holder.
+    /// Returns the time in which a checkpoint should reach a holder. A long period leaves an old copy
+    /// there, so its deadline is earlier than that of a shorter one on the same link.
     pub fn get_transfer_deadline(&self) -> Duration {
-        self.period.as_ref().map_or(Duration::ZERO, CheckpointPeriod::duration)
-            / TRANSFER_DEADLINES_PER_PERIOD
+        let period = self.period.as_ref().map_or(Duration::ZERO, CheckpointPeriod::duration);
+        let headroom = self.get_replay_limit().saturating_sub(period);
+        period.mul_f64(MAX_YIELD_PER_PERIOD).min(headroom.mul_f64(MAX_YIELD_PER_HEADROOM))
     }
 
     /// Returns the time until a replay from the durable checkpoint could exceed its limit.

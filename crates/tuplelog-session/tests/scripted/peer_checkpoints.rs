@@ -123,6 +123,30 @@ fn period_follows_the_whole_cost_and_the_transfer_within_the_deadline() {
 }
 
 #[test]
+fn one_slow_transfer_shortens_the_period_and_the_longer_period_has_the_earlier_deadline() {
+    let mut script = open_with_agent();
+    let deadlines_ms = [100, 100, 9000, 100].map(|transfer_ms| {
+        while !script.session.is_checkpoint_due(script.now) {
+            script.advance_time(STEP_TIME);
+        }
+        script.advance_time(Duration::from_millis(400));
+        start_checkpoint(&mut script);
+        let Some(AgentRequest::Save { label, data, deadline }) =
+            script.session.poll_agent_request()
+        else {
+            panic!("the checkpoint was not offered")
+        };
+        let copy = CheckpointCopy { header: CopyHeader::compute(label, &data), data };
+        script.session.handle_agent_event(script.now, AgentEvent::Saved(copy));
+        script.advance_time(Duration::from_millis(transfer_ms));
+        report_held(&mut script, label.id, Duration::ZERO);
+        deadline.as_millis()
+    });
+    // The replay limit is 23.5 s, and the periods are 16 s and then 8 s.
+    assert_eq!(deadlines_ms, [937, 937, 937, 1937]);
+}
+
+#[test]
 fn checkpoint_that_no_holder_takes_is_flushed() {
     let mut script = open_with_agent();
     start_checkpoint(&mut script);
