@@ -77,3 +77,26 @@ enough. A flush that the program waits for is exempt, since refusing it would st
 No chunk shard refuses a checkpoint of 64 KiB, so admission must stop them, from a room that is up to a second old. My first version forgot
 the recent ones at every heartbeat of any server. The test of that case then hung once, on a heavily loaded machine. The admissions of
 the last second now count. The hang was not reproduced before or after (2 and 4 runs), so its cause is not proven.
+
+## Large values
+
+`large-values --seconds 5 --warmup-seconds 4 --retention-limit 32MiB`, in the same runs as the storms: 1,251, 1,657 and 1,335 operations/s against
+1,541, 1,623 and 1,498 before, and a small p99 of 15.8, 14.9 and 13.9 ms against 13.0, 11.6 and 12.3. That is probably a loss. The suspects are the
+target of 3 ms, leaders that wait for followers, and a pause after each discard, which was charged more than the window. Only the last was
+changed, and it was not measured again.
+
+## The link of a worker machine: three wrong guesses
+
+`ensemble` with 120 processes of 100 MB on two-core machines. Several clusters ran at once on the same hosts.
+
+| Link scheduler | One machine sent | Rack lost: last replay starts after | The ensemble lost |
+|---|---|---|---|
+| Strict deadline order, 2 pushes, 1 MiB when due | 55 MB/s | 21.8 s | 41.1 s |
+| Pushes take turns, 4 of them; downloads first | 60 MB/s | 14.9 s | 32.0 s |
+| And 4 MiB when due, after an eighth of the period instead of a quarter | about 80 MB/s | 13.5 to 14.0 s | 26.2, 24.2, 31.7 s |
+
+1. I took deadline order to be right for pieces too. A probe with plain TCP showed that most paths carry 50 to 65 MB/s whatever the window, and
+   a machine 140 to 200 MB/s over four paths. The earliest push had the whole window, so only one path was used.
+2. A download was "due now", and so came after every overdue push. That cost a recovery 7 s, and a standby 13 s.
+3. A quarter of the window looked like enough for a transfer that is due. A piece stays in flight until its holder has copied it, which takes
+   long on new pages. The rest of the gap to the probe is not explained.

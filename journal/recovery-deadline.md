@@ -37,3 +37,30 @@ would catch everything at once, but a transfer of 5 MB is shorter than one step.
 
 Processor time counts as if the worker had lost it. That is right for one worker per core, too high for an idle machine, and four times
 too low for eight busy workers on two cores, where only the pause and the delay of calls show the rest.
+
+## On separate machines
+
+`docs/cluster-performance.md` has the set-up and the new figures. The previous release ran beside them, on other machines of the same kind. Its
+benchmark does not overlap the exchange, so its step without checkpoints is 221 ms instead of 205.
+
+| 120 x 100 MB | Previous: step, ms | Lost, s | New: step, ms | Lost, s |
+|---|---|---|---|---|
+| a rack | 273, 250 | 37.2, 40.6 | 243, 261, 253 | 26.2, 24.2, 31.7 |
+| with standbys | 278, 253 | 28.4, 30.5 | 252, 249, 245 | 22.8, 27.0, 24.4 |
+| and another machine 14 s later | 248 | 61.5 | 242, 257, 294 | 54.8, 52.8, 45.6 |
+| 6,400 x 5 MB, with standbys | 358 | 10.2 | 236, 226 | 16.9, 24.2 |
+
+- The gain is in the steps after the recovery; the last process catches up about as early as before.
+- The aim of 3% for checkpoints of 100 MB is far off. Cycles without a checkpoint take 2.1 s, those with one 2.7 s, and some 3 to 5 s. A holder needs 550 ms
+  for a new buffer and 100 ms for a reused one, and I attribute the long cycles to new buffers in the workers. Processor time says 2% at 16 s, so eight
+  workers on two cores are charged too little, and the deadline forbids a longer period anyway.
+- At 5 MB, R30 did what it says, and that is a trade: the cost fell to 4 and 9%, and the period grew to 8 or 16 s, so a recovery takes
+  longer. The aim of 8 s lost needs `--replay-budget` there, which was not measured.
+- **A crash at the end of the replay took 64.8 s in one run**, with a copy that was 37 s old. The transfer deadline was a fraction of the period, so a
+  process with a long period went last, saw a slow transfer, halved its period, went first, and doubled it again. The median of three hid the slow
+  one. Now the longer period has the earlier deadline, and the schedule plans for the slowest of three.
+- In the run that had not finished after 74 s, seven replacements were blocked on their frontier call by a neighbour's second replay, and crashed
+  only when that ended, after 58 s. That is a chain of three crashes, which the sum does not cover.
+
+Not built: saving each checkpoint just before its turn on the link. For a round of T seconds it would lower the oldest copy from P + T to about
+P + T/8, and no worker would need a second buffer. It multiplies the pauses of a coupled job by up to eight, which is small only since the pause is.
