@@ -58,7 +58,8 @@ benchmark does not overlap the exchange, so its step without checkpoints is 221 
   longer. The aim of 8 s lost needs `--replay-budget` there, which was not measured.
 - **A crash at the end of the replay took 64.8 s in one run**, with a copy that was 37 s old. The transfer deadline was a fraction of the period, so a
   process with a long period went last, saw a slow transfer, halved its period, went first, and doubled it again. The median of three hid the slow
-  one. Now the longer period has the earlier deadline, and the schedule plans for the slowest of three.
+  one. Now the longer period has the earlier deadline, and the schedule plans for the slowest of three. That change has a unit test, but was
+  not measured on separate machines, and all figures precede it.
 - In the run that had not finished after 74 s, seven replacements were blocked on their frontier call by a neighbour's second replay, and crashed
   only when that ended, after 58 s. That is a chain of three crashes, which the sum does not cover.
 
