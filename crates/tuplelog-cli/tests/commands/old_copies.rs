@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tuplelog::{ANY, template};
 use tuplelog_local::{LocalCluster, LocalOptions};
+use tuplelog_storage::marker_directory::is_on_memory_file_system;
 
 use crate::backlog::*;
 use crate::discovery::MovedCluster;
@@ -239,15 +240,19 @@ fn running_server_recreates_removed_rollback_markers_which_then_detect_an_old_co
 }
 
 #[test]
-fn replicated_server_refuses_rollback_markers_on_a_disk() {
+fn replicated_server_refuses_rollback_markers_on_a_disk_or_in_its_data_directory() {
     let cluster = TestCluster::start(0);
     let disk = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let mut command = build_command(
-        "server --cluster server.toml --data-dir new --listen 127.0.0.1 --rollback-marker-dir",
-    );
-    let server = Background::spawn(command.arg(disk.path()).current_dir(cluster.0.directory()));
-    let (_, error) = server.expect_exit(1);
-    assert!(error.contains("a directory outside it on a tmpfs"), "{error}");
+    // The build directory may itself be on a tmpfs.
+    let disk_path = Some(disk.path()).filter(|path| !is_on_memory_file_system(path).unwrap());
+    for path in disk_path.into_iter().chain([Path::new("new/markers")]) {
+        let mut command = build_command(
+            "server --cluster server.toml --data-dir new --listen 127.0.0.1 --rollback-marker-dir",
+        );
+        let server = Background::spawn(command.arg(path).current_dir(cluster.0.directory()));
+        let (_, error) = server.expect_exit(1);
+        assert!(error.contains("a directory outside it on a tmpfs"), "{error}");
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tuplelog_protocol::cluster::Pressure;
-use tuplelog_protocol::ids::{PayloadId, ReplicaId};
+use tuplelog_protocol::ids::{PayloadId, ReplicaId, ShardId};
 use tuplelog_storage::fs::MemoryFileSystem;
 use tuplelog_storage::*;
 
@@ -168,6 +168,35 @@ fn full_disk_drains_after_scattered_releases() {
         assert_eq!(driver.store.get_pressure(), Pressure::Normal);
         assert!(driver.events.is_empty());
         verify_payloads(&mut driver, &live);
+    }
+}
+
+#[test]
+fn depleted_log_of_many_replicas_drains_within_its_quota_at_any_mix_of_sizes() {
+    const CAPACITY_BYTES: u64 = 64 * SEGMENT_BYTES;
+    for seed in 0..8 {
+        let (mut rng, mut driver) =
+            (fastrand::Rng::with_seed(seed), create_driver(Some(CAPACITY_BYTES)));
+        let shards: Vec<_> = (0..12).map(ShardId::chunk).collect();
+        shards
+            .iter()
+            .for_each(|shard| _ = driver.store.create_replica(*shard, ReplicaId(2), Bytes::new()));
+        let (mut live, max_length) = (Vec::new(), 4000 << (seed % 4 * 2));
+        while driver.store.get_pressure() < Pressure::Depleted {
+            let shard = shards[rng.usize(..shards.len())];
+            live.push((shard, driver.put_payload(shard, rng.usize(1000..max_length))));
+            driver.run_until_idle();
+        }
+        rng.shuffle(&mut live);
+        let released_count = live.len() * 2 / 3;
+        for batch in live[..released_count].chunks(released_count.div_ceil(20)) {
+            batch.iter().for_each(|(shard, id)| driver.store.release_payload(*shard, *id));
+            shards.iter().for_each(|shard| _ = driver.put_payload(*shard, 0));
+            advance_seconds(&mut driver, 1);
+            assert!(driver.store.get_used_bytes() <= CAPACITY_BYTES, "seed {seed}");
+        }
+        advance_seconds(&mut driver, 2);
+        assert_eq!(driver.store.get_pressure(), Pressure::Normal, "seed {seed}");
     }
 }
 
