@@ -57,7 +57,7 @@ impl LogStore {
         true
     }
 
-    /// Returns how many more bytes than usual may wait for a snapshot before the cleaner pauses.
+    /// Returns how many more bytes than usual may wait to be freed before the cleaner pauses.
     pub(super) fn get_cleaner_lead_bytes(&self) -> u64 {
         (self.get_max_pass_count() - 1) * EMPTIED_SEGMENTS_PER_PASS * self.get_segment_bytes()
     }

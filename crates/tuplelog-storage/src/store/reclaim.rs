@@ -59,20 +59,22 @@ impl LogStore {
         if dead_bytes > window_bytes / 2 {
             self.request_snapshots_of_dead_files(list_files(Some(Reference::SavedPayloads)));
         }
-        if dead_bytes <= window_bytes / 2 + self.get_cleaner_lead_bytes()
+        // A pass uses space at once, and returns it only when its victims are gone. At `Exhausted`
+        // the limit is 0, because the reserve holds one pack.
+        let is_waiting = |file: &FileId| {
+            self.files
+                .get(*file)
+                .is_some_and(|info| matches!(info.state, FileState::Unreferenced(_)))
+        };
+        let leaving_bytes = dead_bytes
+            + self.sum_file_bytes(list_files(None).filter(is_waiting))
+            + self.removals.get_pending_bytes();
+        if leaving_bytes <= window_bytes / 2 + self.get_cleaner_lead_bytes()
             && !self.reclaim.is_paused
-            && !self.is_waiting_for_removals()
         {
             self.clean_if_needed(&references);
         }
         self.update_pressure();
-    }
-
-    /// The reserve holds one pack of the cleaner, so the files that the last one emptied must be
-    /// gone before the next starts.
-    fn is_waiting_for_removals(&self) -> bool {
-        let has_leaving_file = self.reclaim.awaited_ticket.is_some() || !self.removals.is_idle();
-        self.get_pressure() >= Pressure::Exhausted && has_leaving_file
     }
 
     /// Returns the length of log at which snapshots are worth their cost. Every replica writes
@@ -93,7 +95,7 @@ impl LogStore {
 
     /// Returns about what the log writes in four seconds, if it can spare that much space.
     pub(super) fn get_turnover_bytes(&self) -> u64 {
-        if self.get_pressure() > Pressure::Normal {
+        if self.get_pressure() > Pressure::High {
             return 0;
         }
         let limit_bytes = self.options.turnover_bytes.min(self.get_capacity_bytes() / 16);

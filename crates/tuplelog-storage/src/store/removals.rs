@@ -20,17 +20,20 @@ pub(super) struct Removals {
     /// Such a file may be gone, so it must not be recycled.
     failed_files: Vec<FileId>,
     running_job_count: usize,
+    /// The length of the files that are queued, have failed or are being removed.
+    pending_bytes: u64,
 }
 
 impl Removals {
-    pub(super) fn is_idle(&self) -> bool {
-        self.queued_files.is_empty() && self.failed_files.is_empty() && self.running_job_count == 0
+    pub(super) fn get_pending_bytes(&self) -> u64 {
+        self.pending_bytes
     }
 }
 
 impl LogStore {
     pub(super) fn queue_removal(&mut self, file: FileId) {
         self.files.set_state(file, FileState::Removing);
+        self.removals.pending_bytes += self.files.get(file).map_or(0, |info| info.length);
         self.removals.queued_files.push_back(file);
     }
 
@@ -45,17 +48,18 @@ impl LogStore {
                 total_bytes += self.files.get(file).map_or(0, |info| info.length);
                 files.push(file);
             }
-            self.start_removal(files);
+            self.start_removal(files, total_bytes);
         }
     }
 
-    fn start_removal(&mut self, files: Vec<FileId>) {
+    fn start_removal(&mut self, files: Vec<FileId>, total_bytes: u64) {
         self.removals.running_job_count += 1;
         let work = move |file_system: &dyn FileSystem| (remove_files(file_system, &files), files);
-        self.submit_job(JobQueue::Background, Vec::new(), work, |store, (result, files)| {
+        self.submit_job(JobQueue::Background, Vec::new(), work, move |store, (result, files)| {
             store.removals.running_job_count -= 1;
             if store.check_job_result(result).is_some() {
                 files.into_iter().for_each(|file| store.files.remove(file));
+                store.removals.pending_bytes -= total_bytes;
                 (store.commit.is_out_of_space, store.reclaim.is_due) = (false, true);
                 store.measure_free_space();
             } else {

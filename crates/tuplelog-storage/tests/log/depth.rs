@@ -115,6 +115,39 @@ fn cleaner_runs_several_passes_at_once_on_different_files() {
 }
 
 #[test]
+fn cleaner_pauses_while_many_files_wait_for_their_removal() {
+    let mut driver = create_deep_log(&[SHARD], 1000);
+    let ids: Vec<_> = (0..2000).map(|_| driver.put_payload(SHARD, 16 << 10)).collect();
+    driver.run_until_idle();
+    // The first half of the segments becomes empty, and the second half needs the cleaner.
+    ids[..1000].iter().for_each(|id| driver.store.release_payload(SHARD, *id));
+    driver.put_payload(SHARD, 0);
+    driver.save_snapshot(SHARD);
+    let mut removals = Vec::new();
+    while removals.is_empty() {
+        let job = driver.store.poll_job().expect("the empty segments are removed");
+        let file_count = list_files(&driver.file_system, ".log").len();
+        let completion = job.run(&driver.file_system);
+        match list_files(&driver.file_system, ".log").len() < file_count {
+            true => removals.push(completion),
+            false => driver.store.handle_completion(completion),
+        }
+    }
+    removals.extend(
+        std::iter::from_fn(|| driver.store.poll_job()).map(|job| job.run(&driver.file_system)),
+    );
+    (ids[1000..].iter().filter(|id| id.0 % 8 != 0))
+        .for_each(|id| driver.store.release_payload(SHARD, *id));
+    driver.put_payload(SHARD, 0);
+    driver.advance_one_second();
+    driver.run_until_idle();
+    assert_eq!(driver.store.get_usage().cleaned_bytes, 0);
+    removals.into_iter().for_each(|completion| driver.store.handle_completion(completion));
+    driver.run_until_idle();
+    assert!(driver.store.get_usage().cleaned_bytes > 0);
+}
+
+#[test]
 fn cleaner_moves_the_payloads_that_only_a_transfer_keeps() {
     let mut driver = create_deep_log(&[SHARD], 1000);
     let ids: Vec<_> = (0..1000).map(|_| driver.put_payload(SHARD, 16 << 10)).collect();
