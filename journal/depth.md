@@ -1,0 +1,78 @@
+# Storage at the depth of the mission
+
+## Problem
+
+With 5 TB live, a server holds 50 million tuples in 6 replicas and about 25,000 files. No benchmark had been that deep. A review of
+release 0.1 on five busy cores found:
+
+| Tuples per server | 5 million | 16 million | 50 million |
+|---|---|---|---|
+| One scan of the cleaner, which moves 35 MB | 0.12 s | 0.39 s | 1.28 s |
+| Snapshots | 0.27 GB | 0.86 GB | 2.7 GB, every 45 s |
+| Restart | 2.8 s | 8.0 s | 19-33 s; 69 s after index builds |
+
+A reclaim pass took 13.6 ms on the engine thread at 25,000 files. The new `bench depth` reproduced it on 7501a6a (one engine, a busy machine):
+110 MB/s, 57 in the worst 20 s, amplification 2.9, stalls of 9.6 s, and a restart of 65 s.
+
+A faster cleaner alone could not meet an amplification of 1.7 in a quota of 24 GB. The log costs 1.0 and the survivors 0.25, so
+snapshots of 2.7 GB need 6 GB of log between them. But 12 GB live, the snapshots and a reserve of twice their size leave 3 GB, and puts
+wait at `Full` long before that. A restart also read that whole log twice.
+
+## Options for snapshots
+
+Only the last was built. The others were rejected by calculation.
+
+| Option | Why not, or why |
+|---|---|
+| Log the relocations | Frees the victims of the cleaner, but not the log window, the reserve or the replay. It would be a second mechanism beside snapshots. |
+| Serialize everything, write the changed chunks | 1-2 s of processor time per round, which grows with the live data. |
+| Rewrite changed blocks of 4,096 ids | 50,000 random takes dirty all 12,000 blocks. |
+| One differential against the base | Costs the square root of the base times the changes, and keeping the base in memory can double the state. |
+| **A chain of changed rows** | A byte of an increment costs at most three. Relocations are rows too. |
+
+Each increment names its predecessor, so the manifest keeps its format and old data is a chain of one part. `IdMap` records changes with one mask
+per page; comparing with a retained clone would have kept every old page alive. Rows that are added and removed between two snapshots cost nothing.
+
+The interval between snapshots follows their *overhead*, not their length. My first formula used the length. While a space fills with small tuples,
+an increment is as long as its log, so each interval would have been 12 times the last, with a replay of millions of puts at the end.
+
+## The other changes
+
+| Change | Reason | Effect |
+|---|---|---|
+| A list of 64-id groups for each file | The scan was the cleaner's limit | A pass visits only its victims. About 6 MB for 50 million dense ids. |
+| An index of files, used only as a hint | Counts from six sources are easy to get wrong | Each decision still derives the references of that file afresh, so a missed update can delay space but not lose data. |
+| Three passes at once | A pass has one request in flight | Not measured alone. |
+| One large whole snapshot per log at a time | The reserve was 5.4 GB of 24 | About 1 GB. |
+| Replicas load in parallel | | With one thread per core, the sixth replica on five cores took 3.3 s more by itself (busy machine). So there are more threads than cores. |
+| Blocks of pages in `IdMap` | A clone cost 5 ms per 10 million rows, twice per whole snapshot or transfer | 64 times fewer reference counts. Not timed alone. |
+
+The changes were measured together, not one by one. On the same busy machine as above, the first version gave 165 MB/s (limited by the
+scheduler: the engine used a third of a core), amplification 1.38, a longest call of 184 ms, and a restart of 25 s.
+
+## What went wrong
+
+- Frequent snapshots shortened the log, so a follower needed a whole state after a second of lag. The tail is now four whole snapshots
+  without pressure, which is the most that the old window gave.
+- The test that a repair grows the disk of its leader by at most a tenth failed with 22%. The old window had hidden that a transfer stopped the
+  cleaner for every file of its shard. The cleaner now moves the payloads of transfers too: 6%.
+- Two replication tests had passed by luck of their seed: one needed two frames in the last segment, the other that no two appends are swapped.
+- With six logs under one quota, the first quiet run stalled for 2.9 s. I guessed that `High` came too late, 0.7 GB before `Full`, and moved it to
+  a quarter of the whole quota, with more background threads. The stall became 5.5 s, and 8.2 s at 150 million, so that guess was at best incomplete.
+RESULT
+
+## The call path: studied and not built
+
+| Idea | Why not |
+|---|---|
+| Puts that return early and overlap across shards | A model check found four ordinary programs whose results change. |
+| Ordered write-behind puts | Correct, and 1.35-1.58 times on `mixed`, but only because it reads the key that it has just put. `put_and_take_each` and `start_exchange` already offer that. |
+| A reply before the commit | The death of a leader would restart a survivor. |
+| Direct delivery between workers | P4 would depend on determinism, for 3% at the mission's rate. |
+
+## Open
+
+- The cleaner orders files by bytes alone. A segment of 35-byte tuples is half headers, so it looks worth cleaning, although each moved row costs more in increments than it frees.
+- The logs of a server replace their chains independently, and under even load at about the same time.
+- Chunk shards write their whole state into each increment: about 240 MB per server with the mission's sizes, by estimate.
+- No run had 25,000 files; the quota of 24 GB gives about 1,000. A unit test has 2,300.
