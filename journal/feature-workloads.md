@@ -53,6 +53,17 @@ Wrong guesses: three alarms were errors of the new checks. A changed program may
 shows its divergence. A collective may begin with an empty exchange, which completes during the wait without a request. And a
 restored program has forgotten that it was asked to stop.
 
+## Planted bugs
+
+| Bug | Failing seeds |
+|---|---|
+| `overwrite-during-flush` (R27) | 3 of 200 |
+| `no-hold-after-resume` (R26) | 7 of 200 |
+| `forget-replayed-checkpoint` | 1 of 400 |
+
+The first version of `no-hold-after-resume` was missed by about 900 seeds, probably because it removed only one of two checks of the
+hold. `retention-from-standby-start` and the three bugs in R25 apply to the source, but no search for them has completed.
+
 ## The promotion of a standby
 
 The checker took a standby for recovered when it invoked the last call, which is before its promotion. The program learns of the

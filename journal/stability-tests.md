@@ -48,8 +48,30 @@ few KB, and some of the 17 are servers that returned after a complete replacemen
   The old policy had the same fault. At first any message cleared the failure, which left a job at 72% beside a server with 60% loss.
   Now only a request that the server completes as a leader does, and that seed keeps 90%.
 - **A server with 60% loss got four healthy ones evicted.** It alternated between up and down. While it was down, only the link from
-  the control leader counted, so each control leader in turn blamed itself.
+  the control leader counted, so each control leader in turn blamed itself. That seed passes at 2f5903b.
 - **Uniform loss of 3% of all messages moved a survivor** in about one seed of 1,000, because a lost probe made a link unreachable.
+  Repeating the probe left one such seed in 2,500. It passes at 2f5903b, but its variations were not run there.
+
+## Campaigns
+
+The machine was shared, and gave these runs about three cores, so they are far short of the 100,000 seeds that were planned.
+They ran on commits from 980460b to 2b97879.
+
+| Class | New seeds | Failed |
+|---|---|---|
+| protocol | 4,000 | 2: survivors moved under uniform loss (6000697, 6002641) |
+| features | 1,500 | 1: the same (1000010542) |
+| stability | 48 | 3: the server with 60% loss (2000001002), and two speeds |
+
+None lost data, gave a wrong answer or stalled. Still open:
+
+- 2000001067: beside a server that is stopped 90% of the time, the job has 81% of its speed, at 2f5903b too. The cause is not known.
+- 2000001058: 82% beside a server with 25% loss. It was not rerun after the second change to fetches.
+- 1000001595 at 18aeabe: the disk of the first server is restored to when it was the only control voter, and all servers then lose
+  power. Its old replica waits for a cluster map, and the other voters wait for its newer one. The control shard has no leader.
+
+In 18 minutes of impairments on real processes, nothing was violated, but one call took 52 s. It may have been a put of 5 MB on a
+link of 2 Mbit/s; the history was not kept.
 
 ## Wrong guesses
 
