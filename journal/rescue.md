@@ -25,7 +25,8 @@ in about 2,000 seeds:
 Further handles of a worker were missed twice. The audit found that they were held but not awaited, so a changed program committed calls before
 such a handle diverged. Reading the fix showed a deadlock too: a last put was always held and sent again, so a thread that owned two handles never reached
 the log of the second. A put that every shard of its parts has is now answered from the log, as for a standby. Whether the program will open a handle again
-cannot be known, so these waits end after 60 s. One lease would have been shorter than the start of some programs.
+cannot be known, so these waits end after 30 s. One lease would be shorter than a replay. With 60 s, the audit measured a stall of 65 s at every resume of a
+program that opens a new handle before its replay ends.
 
 The audit also lost a run to a program that could not read the old checkpoint: its log was empty, so it counted as checked at the open, a second before it
 failed. A process now reports when it first waits, or 10 s after its frontier. Waiting only for its next call would hold the job for ever behind an idle handle.

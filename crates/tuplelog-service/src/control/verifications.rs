@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use tuplelog_protocol::control::JobRun;
 use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::message::Response;
-use tuplelog_protocol::recovery_time::RECOVERY_DEADLINE;
-use tuplelog_state::control::ControlCommand;
+use tuplelog_state::control::{ControlCommand, ControlState};
 
 use super::ControlService;
 use super::clock::Uptime;
@@ -70,7 +69,8 @@ impl Verifications {
                 leader.propose(ControlCommand::EndVerification(run), None);
             }
             waiting.retain(|&origin, Waiter { parent, since }| {
-                let blocks_parent = now - *since.get_or_insert(now) >= RECOVERY_DEADLINE
+                let blocks_parent = now - *since.get_or_insert(now)
+                    >= ControlState::CHILD_VERIFICATION_TIMEOUT
                     && parent.is_some_and(|parent| leader.state().is_awaited(run, parent));
                 if blocks_parent {
                     leader.reply(origin, Ok(Response::Done));

@@ -11,13 +11,15 @@ use std::time::Duration;
 use tuplelog_protocol::control::JobRun;
 use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId};
 use tuplelog_protocol::message::{BusyCause, Refusal};
-use tuplelog_protocol::recovery_time::RECOVERY_DEADLINE;
 
 use super::jobs::Job;
 use super::processes::Process;
 use super::{Agent, ControlState, SlotKind};
 
 impl ControlState {
+    /// Longer than a replay under the default budget, and within the 60 s of a recovery (P6).
+    pub const CHILD_VERIFICATION_TIMEOUT: Duration = Duration::from_secs(30);
+
     /// Awaits each member of `job` that may have a log and that agents start, and each child.
     pub(super) fn begin_verification(&mut self, job: JobId) {
         let Some(record) = self.tables.jobs.get_mut(job) else { return };
@@ -71,7 +73,7 @@ impl ControlState {
     }
 
     /// Returns how long `run` waits, if it is active and awaits only children and members for which
-    /// no agent has a slot. An agent may be about to register, and a child may take a whole recovery.
+    /// no agent has a slot. An agent may be about to register, and a child may take a whole replay.
     pub fn get_verification_timeout(&self, run: JobRun) -> Option<Duration> {
         let job = self.tables.jobs.get(run.job).ok()?;
         let has_free_slot = |agent: &Agent| {
@@ -81,7 +83,7 @@ impl ControlState {
         let has_no_slot = !self.agents().values().any(has_free_slot);
         for process in self.iter_unverified(job) {
             if process.job != Some(run.job) {
-                timeout = timeout.max(RECOVERY_DEADLINE);
+                timeout = timeout.max(Self::CHILD_VERIFICATION_TIMEOUT);
             } else if process.agent.is_some() || !has_no_slot {
                 return None;
             }

@@ -168,7 +168,7 @@ fn r26_nothing_is_committed_before_a_child_handle_diverges() {
     let (mut cluster, [first, second]) = resume_job_with_child();
     cluster.put_tuple(first, &make_item(2));
     start_held_put(&mut cluster, second);
-    wait_for_seconds(&mut cluster, 55, 2);
+    wait_for_seconds(&mut cluster, 25, 2);
 
     let child = open_child(&mut cluster, "child");
     let result = cluster.run_call(child, make_put(make_item(-1)));
@@ -182,7 +182,7 @@ fn r26_abandoned_child_handle_delays_only_one_resume() {
     let (mut cluster, [first, second]) = resume_job_with_child();
     cluster.put_tuple(first, &make_item(2));
     start_held_put(&mut cluster, second);
-    wait_for_seconds(&mut cluster, 72, 2);
+    wait_for_seconds(&mut cluster, 42, 2);
     assert_eq!(cluster.poll_output(second), Some(Ok(CallOutput::Done)));
 
     stop_job(&mut cluster, &[first, second]);
@@ -201,7 +201,7 @@ fn r26_new_child_handle_that_precedes_the_replay_of_its_worker_is_released() {
     let child = open_child(&mut cluster, "new");
     [child, second].into_iter().for_each(|client| start_held_put(&mut cluster, client));
 
-    wait_for_seconds(&mut cluster, 62, 2);
+    wait_for_seconds(&mut cluster, 32, 2);
 
     assert_eq!(cluster.poll_output(child), Some(Ok(CallOutput::Done)));
     assert_eq!(cluster.poll_output(second), None);
