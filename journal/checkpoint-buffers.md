@@ -94,3 +94,36 @@ rendezvous directory when a server is lost. Checkpoints up to 2 MiB are hashed w
 A displaced process took any spare slot of its holder. In a test with four survivors, one got all 8 processes, and the
 slowest machine sets the step of a coupled job. A holder is now used only up to the load of an even spread; the others
 download their checkpoint once.
+
+## Results
+
+`bindings/latency/measure_checkpoints.py` has one worker and three agents. The pause is the median in milliseconds, after the
+first five checkpoints. The columns for 1 MB and 100 MB are from a quiet machine; that for 1 GB is from one with a load
+average above 100. The sealed copies were not measured again with this script.
+
+| | 1 MB | 100 MB | 1 GB |
+|---|---|---|---|
+| Python: a buffer, variables, a file | 0.3, 0.4, 0.4 | 11.2, 11.5, 11.6 | 92, 136, 153 |
+| C: bytes, variables, a file | 0.2, 0.2, 0.4 | 11.6, 11.5, 12.1 | 131, 103, 123 |
+| Fortran: variables, a file | 0.2, 0.4 | 12.3, 11.5 | 102, 108 |
+| Fortran: bytes | 0.7 | 64 | 493 |
+| the same, once the search for array descriptors was vectorized | | 25 | |
+
+The first checkpoint of 100 MB pauses 81 to 109 ms. All machines together spend 167 to 182 ms of processor time on a later one,
+where the goal was 150; 24 processes that checkpoint at once spend 283 ms each, and pause 16 ms. Their peak memory is 4.57 times
+the state, with the memory of the agents and programs themselves. A lone process has 6.5 times, because each of its two holders
+keeps a spare buffer for it alone.
+
+`bench rack-failure` on one quiet machine of 32 cores, with a `pid_max` of 32,768:
+
+| Processes | Offered rate | Runs | Recovery, s | Survivors restarted |
+|---|---|---|---|---|
+| 960 of 10 MB, the fault at 78 s | | 1 | 20.9, from a checkpoint of 9.2 s | 0 |
+| 6,400 | 75,000/s | 1 | 23.9 | 34 |
+| 6,400 | 95,000/s | 4 | 26.9 and 27.3; one run timed out after 170 s; in one, a worker opened a finished process | 816 and 121 |
+| 6,400 | the default, of which it carries 123,000/s | 1 | 34.2 | 135 |
+
+The machine had at most 23,400 threads. Release 0.1.0 recovered in 15 s at 95,000/s and restarted no survivor. Now the 18 cores
+of the workers are saturated, agents that only wait for a core are blamed as slow or unreachable, and their moves add load. At a
+sixteenth of the size, the agents used 0.38 cores with sealed copies and 0.61 with these buffers and the link probes, under a
+profiler; nearly all of that is wakeups. This is not solved.

@@ -9,6 +9,8 @@ the log makes any prefix of the history a valid starting point, so a checkpoint 
 
 ## From the worker to its agent
 
+`checkpoint-buffers.md` has since replaced the sealed copies and the quota, and `bulk-scheduler.md` the pacer.
+
 None of the rejected options was built.
 
 | Option | Verdict |

@@ -10,4 +10,4 @@ pub mod dispatch;
 pub mod engine;
 mod runtime;
 
-pub use runtime::{ServerError, ServerOptions, get_memory_bytes, run_server};
+pub use runtime::{ServerError, ServerOptions, run_server};

@@ -50,7 +50,7 @@ use self::event_loop::EventLoop;
 use self::mail::Mailboxes;
 use self::metrics::{Metrics, serve_metrics};
 use self::options::ServerConfig;
-pub use self::options::{ServerOptions, get_memory_bytes};
+pub use self::options::ServerOptions;
 use self::pacing::PacingConfig;
 use self::thread_layout::ThreadLayout;
 use self::threads::spawn_async_thread;

@@ -216,7 +216,7 @@ fn count_cores() -> NonZeroU32 {
 
 /// Returns the lowest limit of the cgroup of this process and its ancestors, such as a Slurm job, or
 /// else the memory of the machine.
-pub fn get_memory_bytes() -> u64 {
+fn get_memory_bytes() -> u64 {
     let pid = Pid::from_u32(std::process::id());
     let cgroup_limits = System::new().ok().and_then(|mut system| {
         let details = ProcessRefreshKind::nothing();

@@ -10,14 +10,13 @@ use tuplelog_protocol::call::CheckpointMark;
 use tuplelog_protocol::chunk::{CheckpointManifest, ChunkOwner, ChunkedValue, StoreChunk};
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::flush::{FLUSH_RENEWAL_INTERVAL, FlushRequest};
-use tuplelog_protocol::ids::{CheckpointId, ProcessId, ShardId};
+use tuplelog_protocol::ids::{CheckpointId, DigestBuilder, ProcessId, ShardId};
 use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::Request;
 
 use crate::checkpoint::{Durability, SavedCheckpoint};
 use crate::context::{CheckpointRequest, Context, Purpose};
 use crate::execution::upload::split_into_chunks;
-use crate::fetch::assembly::DigestBuilder;
 
 /// A small checkpoint needs no admission unless it stores this much more than its commit frees.
 const MAX_UNADMITTED_GROWTH_BYTES: u64 = 8 << 10;

@@ -1,8 +1,7 @@
 //! Joins downloaded chunks into a value, and verifies it.
 
 use bytes::Bytes;
-use tuplelog_protocol::ids::Digest;
-pub(crate) use tuplelog_protocol::ids::DigestBuilder;
+use tuplelog_protocol::ids::{Digest, DigestBuilder};
 
 use crate::error::Error;
 
