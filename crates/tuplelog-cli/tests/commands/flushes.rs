@@ -1,6 +1,6 @@
 //! What `status` shows of flushes.
 
-use tuplelog::{FieldType, template};
+use tuplelog::{FieldType, template, tuple};
 
 use crate::backlog::{create_item, create_payload};
 use crate::support::{TestCluster, wait_until};
@@ -23,7 +23,9 @@ fn status_warns_of_a_slow_recovery_until_a_flush_and_then_shows_its_round() {
     let row = &cluster.get_json("status")["slow_recoveries"][0];
     assert!(row["budget_seconds"] == 10 && row["replay_seconds"].as_u64().unwrap() > 10, "{row}");
 
-    process.checkpoint_and_wait(create_payload(0, 10_000_000)).unwrap();
+    // An idle handle would exceed its budget again 10 s later. A blocked one computes nothing.
+    process.checkpoint(create_payload(0, 10_000_000)).unwrap();
+    let blocked_thread = std::thread::spawn(move || process.take(&template!["end"]).unwrap());
     let status = wait_until("the warning ends", || {
         Some(cluster.get_json("status"))
             .filter(|status| status["serving"] == true && status["slow_recoveries"][0].is_null())
@@ -35,4 +37,6 @@ fn status_warns_of_a_slow_recovery_until_a_flush_and_then_shows_its_round() {
     let (text, _) = cluster.expect_exit("status", 0);
     println!("{text}");
     assert!(text.contains("a round takes") && text.contains("Suspension would take about"));
+    cluster.open_process("driver").put(tuple!["end"]).unwrap();
+    blocked_thread.join().unwrap();
 }
