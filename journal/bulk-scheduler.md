@@ -34,8 +34,8 @@ instead of all. A lower factor than four would hold large values at the floor on
 
 | The three controllers, and the client side of a flush, without tests | Before | After |
 |---|---|---|
-| Lines | 1,325 | 1,278 |
-| Tuning values | 46 | 27 |
+| Lines | 1,325 | 1,312 |
+| Tuning values | 46 | 30 |
 | Feedback loops on one disk | 2 | 1 |
 
 The estimate had been 900 deleted lines. About 600 were deleted, but admission, the queue of the chunk leader and the drivers for threads and for
