@@ -59,7 +59,21 @@ scheduler: the engine used a third of a core), amplification 1.38, a longest cal
 - Two replication tests had passed by luck of their seed: one needed two frames in the last segment, the other that no two appends are swapped.
 - With six logs under one quota, the first quiet run stalled for 2.9 s. I guessed that `High` came too late, 0.7 GB before `Full`, and moved it to
   a quarter of the whole quota, with more background threads. The stall became 5.5 s, and 8.2 s at 150 million, so that guess was at best incomplete.
-RESULT
+  The rates show that the disk filled while puts wrote only 1 GB more, and that puts slowed to 150-300 MB/s at the same point in runs that never
+  filled it. My second guess: the first burst of cleaning writes packs faster than the device discards their victims. So the cleaner now pauses while
+  removals lag, and segments are reused under `High` too. The effect of that is not measured; a busy machine did not reach the rate that causes the stall.
+
+## Results
+
+[Deep servers](../docs/depth-performance.md) has the figures from an idle machine, all from before that last change. The first quiet run at 50 million gave
+490 MB/s, 313 in the worst 20 s, amplification 1.36 and a restart of 6.5 s.
+
+Against 7501a6a, alternated three times on that machine, with all other changes of the release included:
+
+| Work | 7501a6a | Now |
+|---|---|---|
+| `put-take --batch 64`, operations per second | 765,000; 677,000; 654,000 | 676,000; 714,000; 707,000 |
+| `large-values`, MB/s | 1,006; 1,296; 1,097 | 1,088; 1,087; 1,279 |
 
 ## The call path: studied and not built
 
