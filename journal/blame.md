@@ -68,6 +68,49 @@ good agent. Trying agents with a penalty without a bound took 5,995 starts to fa
 A standby had a lease of its own, and gave it up after 10 s without a call. Both are gone: a replacement would repeat the same computation, later.
 A standby ends when its machine is silent or blamed, or at the job's `progress_timeout`.
 
+## Measurements
+
+Five servers and a ring of three workers, in network namespaces. Seconds that the job lost, over four to eleven runs of successive builds.
+
+| Fault of one worker machine | Lost | Test at 7501a6a |
+|---|---|---|
+| 60% loss each way | 5.8 to 12.1 | fails |
+| 15% loss each way | 6.4 to 8.4 | fails |
+| Packets above 1,400 bytes dropped | 8.3 to 9.2 | fails |
+| Two of five servers cut | 7.2 to 10.7 | fails |
+| Stopped for 450 ms of 500 | 5.5 to 5.7 | fails |
+| Three machines, each cut from another server | 9.0 to 14.8 | fails |
+
+The 14.8 s had two changes of the control leader, each of which starts every confirmation again. That server is now the last of equals to be evicted.
+
+On 20 servers and 80 worker machines, with `bench ensemble --processes 1280` and a cycle of 2.08 s. One run each; no fault of a worker machine copied a byte.
+
+| Fault | Disks | Result |
+|---|---|---|
+| 60% loss, twice | 25%; 54 to 60% | Blamed after 8 s both times; full speed after 11 and 10 s. No eviction. |
+| Silent for 5 s | 30% | 5.3 s lost, and nothing moved. |
+| Silent for 6 s while 6,400 processes finish a closed loop of 279,000 operations/s | 54 to 62% | Nothing was blamed for it. One server was evicted as slow for 12 s while they started. |
+| A server throttled to 2 Mbit/s for 40 s | 30% | 0.8 s lost. It counted as down, so its replicas were rebuilt. |
+| 25% loss, with standbys | 53 to 62% | **Missed:** blamed after 31 s, at half speed until then. |
+| The same for 24 s, with the fix below | 44 to 54% | **Missed:** never blamed. |
+| 10% loss, twice | 30%; 60% | **Missed:** never blamed, at about 83% of the speed. |
+
+The first miss came from the excuse of a saturated cluster: a round trip of 4 ms is normal there, so every busy machine was excused. Only servers
+have that excuse now, and a link is compared with the others to its server. In the second, the machine was in the cover for 4.5 s, and then about every other
+2 s. The likely cause is that its network rate, sampled over 0.5 s, was an outlier whenever its slower checkpoint transfer outlasted those of the others.
+
+With 800 agents on one machine whose cores were saturated, agents that were only starved of CPU were blamed, and 34 to 135 survivors restarted.
+
+## Size
+
+| | Before | After |
+|---|---|---|
+| Constants of health, probes, evacuation, quarantine and the silence rules | 38 | 19 |
+| Lines of those, the scheduler, leases and standbys, without tests | 2,493 | 2,621 |
+
+The lines did not shrink. The scheduler and the state lost 170, but probing by every agent, and the cover, cost more than the rules that they replace.
+Some constants became multiples of the probe interval or its window, and are not counted.
+
 ## Not built
 
 A blamed machine is not asked to checkpoint before its workers move. With loss or a small MTU it could not send the checkpoint. With a few

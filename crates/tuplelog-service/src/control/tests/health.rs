@@ -384,6 +384,18 @@ fn clients_without_an_agent_count_as_one_machine() {
 }
 
 #[test]
+fn saturated_server_is_evicted_if_it_is_unreachable() {
+    let mut harness = Harness::start_with_network(5, 3, 3);
+    let Network { loads, machine_qualities, .. } = &mut harness.network;
+    for server in (0..5).map(get_server) {
+        loads.insert(server, Load { operations_per_second: 10_000, bytes_per_second: 0 });
+        machine_qualities.insert(server, build_delay(10));
+    }
+    machine_qualities.insert(get_server(2), LinkQuality::Unreachable);
+    assert_eq!(harness.run_and_list_blamed(4.0), [get_server(2)]);
+}
+
+#[test]
 fn new_control_leader_continues_an_eviction() {
     let mut harness = Harness::start_with_network(5, 3, 3);
     harness.network.evictions.insert(StoreId(3), EvictionCause::Slow);

@@ -93,14 +93,14 @@ fn machine_gets_no_standby_while_any_server_hears_any_part_of_it() {
 #[test]
 fn delayed_report_causes_no_suspicion() {
     let mut harness = start_job(3, 2);
-    for _ in 0..2 {
-        harness.report_liveness(
-            harness.live_holders.iter().copied().collect(),
-            Duration::ZERO,
-            true,
-        );
-        harness.disconnect_machine(0);
-    }
+    let senders = Vec::from_iter(harness.live_holders.iter().copied());
+    harness.report_liveness(senders.clone(), Duration::ZERO, true);
+    harness.run_for_seconds(0.2);
+    // An older report, in which the machine was nearly silent, and one that omits it.
+    harness.report_liveness(senders, Duration::from_millis(900), true);
+    harness.run_for_seconds(0.1);
+    harness.disconnect_machine(0);
+    harness.report_liveness(harness.live_holders.iter().copied().collect(), Duration::ZERO, true);
     harness.run_for_seconds(0.5);
     assert_eq!(harness.list_standbys(), []);
 }
