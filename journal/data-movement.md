@@ -20,7 +20,19 @@ watched for 100 s. The server held 6 chunk replicas.
 | | now | 34 s | 6; 0 | 0 | 856 | up to 1.04 |
 | 4 s, oldest first | now | 15 s | 0; 0 | 0 | 550 | up to 1.09 |
 | 45 s, oldest first | 7501a6a | never | 43; 34 | at least 3 | 1,034 | up to 2.02 |
-| | now | 97 s | 12; 9 | 0 | 632 | up to 1.21, with three servers that had a further replica for a time |
+| | now | 97 s | 12; 9 | 0 | 632 | see below |
+
+That last run showed 1.21, but counted servers that had a further replica for a time. A later build repeated the cases and left those out:
+
+| Absence, lifetimes | Chunk shards | Last change | Replicas added; moved for good | Growth |
+|---|---|---|---|---|
+| 4 s, oldest first | 40 | 12 s | 0; 0 | 1.05 |
+| 10 s, oldest first and random | 40 | 35 s, 39 s | 6; 0 | 1.06, 1.05 |
+| 10 s, oldest first and random | 240 | 39 s, 33 s | 40; 7, and 37; 2 | every server got a replica |
+| 45 s, oldest first and random | 40 | 72 s, 68 s | 12; 10, and 13; 11 | 1.06, 1.03 |
+| for good | 40 | 56 s | 6; 6 | 1.02 |
+
+Nobody was evicted, and the load kept 98% of its rate in every second.
 
 After 10 s the server copied 354 MB, of the 460 that were written to its shards until it was current. After 45 s its replacements were
 complete, so it was refilled. The same model on a machine with a load of 150 did not cascade: the producers slowed to a fifth.
