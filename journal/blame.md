@@ -98,8 +98,10 @@ On 20 servers and 80 worker machines, with `bench ensemble --processes 1280` and
 The first miss came from the excuse of a saturated cluster: a round trip of 4 ms is normal there, so every busy machine was excused. Only servers
 have that excuse now, and a link is compared with the others to its server. In the second, the machine was in the cover for 4.5 s, and then about every other
 2 s. The likely cause is that its network rate, sampled over 0.5 s, was an outlier whenever its slower checkpoint transfer outlasted those of the others.
+The rate is now a mean over 4 s. That has not been run on separate machines.
 
 With 800 agents on one machine whose cores were saturated, agents that were only starved of CPU were blamed, and 34 to 135 survivors restarted.
+Reports of worker machines are now ignored while the timers of most agents are 10 ms late. That run has not been repeated.
 
 ## Size
 

@@ -193,12 +193,15 @@ impl LinkMonitor {
         repetitions.chain(self.rotation.as_ref().map(|rotation| rotation.turn_at)).min()
     }
 
+    pub fn get_mean_pause(&self) -> Duration {
+        self.rotation.as_ref().map_or(Duration::ZERO, |Rotation { pauses, .. }| {
+            pauses.iter().sum::<Duration>() / pauses.len() as u32
+        })
+    }
+
     /// Returns the links that are unreachable or have a recent sample.
     pub fn list_links(&self, now: Instant) -> Vec<(StoreId, LinkQuality)> {
-        let mean_pause =
-            self.rotation.as_ref().map_or(Duration::ZERO, |Rotation { pauses, .. }| {
-                pauses.iter().sum::<Duration>() / pauses.len() as u32
-            });
+        let mean_pause = self.get_mean_pause();
         let mut round_trips = Vec::from_iter(self.links.values().flat_map(Link::iter_round_trips));
         round_trips.sort_unstable();
         let median = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();

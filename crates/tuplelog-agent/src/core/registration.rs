@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::health::{LinkReport, Load, REPORT_INTERVAL, Reporter};
+use tuplelog_protocol::health::{LinkReport, Load, MIN_SLOW_DELAY, REPORT_INTERVAL, Reporter};
 use tuplelog_protocol::job::{AgentDescriptor, AssignmentList};
 use tuplelog_protocol::message::RequestId;
 
@@ -91,6 +91,7 @@ impl Registration {
             let report = LinkReport {
                 links: context.router.list_links(context.now),
                 load: self.load,
+                is_starved: context.router.get_mean_pause() >= MIN_SLOW_DELAY / 2,
                 has_isolated_worker: self
                     .isolation_signal_at
                     .is_some_and(|time| context.now - time < window),

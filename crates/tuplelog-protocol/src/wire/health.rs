@@ -33,6 +33,8 @@ pub struct LinkReport {
     pub load: Load,
     /// Whether a running worker of the sending agent reaches no server.
     pub has_isolated_worker: bool,
+    /// Whether the timers of the sending agent are late by half of [`MIN_SLOW_DELAY`] on average.
+    pub is_starved: bool,
 }
 
 /// Why a server should lead no shard.

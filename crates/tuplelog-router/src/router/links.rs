@@ -1,7 +1,7 @@
 //! Sends the probes of the [`LinkMonitor`](crate::links::LinkMonitor), and reports their results.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::health::{LinkQuality, LinkReport, REPORT_INTERVAL, Reporter};
@@ -44,6 +44,11 @@ impl Router {
     /// Returns the state of the links that were probed recently.
     pub fn list_links(&self, now: Instant) -> Vec<(StoreId, LinkQuality)> {
         self.links.list_links(now)
+    }
+
+    /// Returns how late the recent turns of [`Self::probe_servers`] were.
+    pub fn get_mean_pause(&self) -> Duration {
+        self.links.get_mean_pause()
     }
 
     /// Sends `report` to the next server in turn. With several unreachable links that one is likely to

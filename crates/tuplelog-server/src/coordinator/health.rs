@@ -87,7 +87,7 @@ impl LocalHealth {
         self.is_isolated =
             links.iter().map(|(_, quality)| *quality).min() == Some(LinkQuality::Unreachable);
         HealthReport {
-            own_report: LinkReport { links, load: self.load, has_isolated_worker: false },
+            own_report: LinkReport { links, load: self.load, ..LinkReport::default() },
             forwarded_reports: std::mem::take(&mut self.forwarded_reports).into_iter().collect(),
             eviction: self.eviction,
         }

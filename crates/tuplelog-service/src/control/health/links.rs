@@ -10,6 +10,7 @@ use tuplelog_state::control::ControlState;
 use super::HealthConfig;
 use super::cover::{Link, Machine, Topology};
 use super::evidence::Evidence;
+use super::silence::is_widespread;
 use crate::control::clock::Uptime;
 
 /// What is wrong with a link. A worse fault compares as greater.
@@ -45,7 +46,12 @@ pub(super) fn find_bad_links(
     };
     let server_reports = (topology.servers.iter())
         .map(|&store| (Machine::Server(store), true, &evidence.server_reports[&store].1));
+    // While most agents wait for a processor, their probes and their workers' connections time out too.
+    let starved_reports =
+        (evidence.iter_client_reports(state)).filter(|(.., report)| report.is_starved);
+    let is_starved = is_widespread(starved_reports.count(), topology.agents.len());
     let client_reports = (evidence.iter_client_reports(state))
+        .filter(|_| !is_starved)
         .filter(|(machine, ..)| !matches!(machine, Machine::Agent(id) if !topology.agents.contains_key(id)))
         .map(|(machine, reporter, report)| (machine, matches!(reporter, Reporter::Agent(_)), report));
     let (mut faults, mut delays, mut loads) = (BTreeMap::new(), Vec::new(), BTreeMap::new());

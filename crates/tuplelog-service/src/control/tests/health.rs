@@ -15,6 +15,7 @@ pub(super) struct Network {
     machine_qualities: BTreeMap<Machine, LinkQuality>,
     broken_links: BTreeSet<(Machine, Machine)>,
     loads: BTreeMap<Machine, Load>,
+    is_starved: bool,
     client_reports: Vec<(Reporter, LinkReport)>,
     evictions: BTreeMap<StoreId, EvictionCause>,
 }
@@ -55,6 +56,7 @@ impl Harness {
                 .collect(),
             load: loads.get(&source).copied().unwrap_or_default(),
             has_isolated_worker: false,
+            is_starved: self.network.is_starved,
         }
     }
 
@@ -314,6 +316,16 @@ fn last_report_of_a_dead_agent_moves_no_worker_and_rare_reports_do() {
         harness.run_for_seconds(8.0);
         assert_eq!(harness.list_moved_processes(), expected_processes);
     }
+}
+
+#[test]
+fn no_machine_is_blamed_while_most_agents_wait_for_a_processor() {
+    let mut harness = Harness::start_with_network(5, 9, 9);
+    harness.network.is_starved = true;
+    harness.break_links(4, 0..3);
+    assert_eq!(harness.run_and_list_blamed(30.0), []);
+    harness.network.is_starved = false;
+    assert_eq!(harness.run_and_list_blamed(6.0), [get_agent(4)]);
 }
 
 #[test]
