@@ -54,3 +54,41 @@ probe still waits for the restarted server to lead a third of the shards, and ch
 The first check of standbys reported 31 calls of a replaced incarnation. The recorder was wrong: it took `is_replaying == False`
 for a promotion, but that turns false at the end of the log, and that standby never completed its next call. A promotion is now
 recorded when that call returns.
+
+# Tests that changed after 7501a6a
+
+A model that wrote none of the changes compared the body of every test with 7501a6a, read the deleted tests beside their replacements,
+and read the changes to the limits, draws and excuses of the simulator, the fault harness and the checker.
+
+## Eased
+
+| Test | What was lost | Now |
+|---|---|---|
+| `weakest_server_of_a_saturated_cluster_is_not_evicted` | A server with 30 times the median delay under load had to be evicted. No case had an upper bound any more. | **Not restored.** The rule was deleted ([blame](blame.md)): in a saturated cluster, a busy server is evicted only if it is unreachable, which a new test asserts. |
+| `new_control_leader_continues_an_eviction` | It kept a doubled hold of 40 s, and then only the shortest. | **Not restored.** A new leader starts every penalty at 10 s. That can cost time after a relapse, but no answer. |
+| `delayed_report_causes_no_suspicion` | Both reports had the age 0, so none was delayed. | It sends an older report after a newer one, and one that omits the machine. |
+| `throttled_disks_that_are_too_slow_for_the_deadlines_rarely_delay_calls` | Deleted. The model of the bulk scheduler had no disk that is throttled after a burst. | `throttled_device_that_is_too_slow_*` has the old limits. |
+| `records_that_are_not_live_in_the_space_add_few_steps_to_an_index_build` | An exact count became a range. | It is exact again. |
+
+## As strict
+
+| Tests | Verdict |
+|---|---|
+| `every_connection_reaches_the_control_log_while_a_tuple_log_write_hangs` | It drops an option that was deleted with the inline write. The hang and the assertions are the same. |
+| The health tests, now on the whole control service | Each deleted case has a counterpart, most with more servers. A worker machine is blamed instead of a process. |
+| Three tests of full servers | Replaced by four. An equal disk that stays full is now bypassed, on purpose: two simulator seeds stalled without that. |
+| `job_finishes_although_half_of_its_agents_are_broken` | A process without a slot to try now restarts in place, so the exits no longer end. It asserts instead that 200 rounds of them do not fail the job. |
+| `quarantine_doubles_*`, `lease_expiry_reassigns_*` | They tested deleted rules. The replacements assert the new ones exactly. |
+| The other tests of the flush pacer, the disk window and the link pacer | The device model of the bulk scheduler has tighter limits on latency and utilization. Order, space and expiry keep their tests. |
+| `follower_with_stalled_disk_bounds_its_unwritten_entries` delivers in order | Stricter: the follower is offered more, and the bound is the same. |
+| `moved_cluster_with_a_lost_log_tail_*` waits for a second frame | Sound. It restores the precondition: damage to an only frame is a torn write. |
+| The storage model; the tail of a snapshot | The model now requires a chain without a gap, and still compares every payload. The tail is another exact value. |
+| `r07_replayed_put_*`, `Lineage`, the report of a replay, the pinned call hashes | Each asserts the new behaviour. The old hashes stay pinned. |
+| The tuple counts of `allreduce` | Exact, and now with the message of a member to itself. |
+| The checker, the reconnection test, the descriptor test, the upgrade test | Stricter. A standby has recovered only once it is promoted. |
+| The simulator's excuses for failing programs and noisy payloads, and its sampling of states | They apply only to the new classes of seeds. The first 400 seeds keep their limits, but one deleted draw changed their scenarios. |
+| The harness counts two impaired servers as an outage | Only in a new fault. The earlier faults keep their limits. |
+| The fault `corrupt-copies` changes the memory of the holders | Necessary: a holder now verifies what it receives, so the old injection could not reach a restore. |
+| The scenarios of R26 wait for idle workers, and 30 s for further handles | The same assertions, at the new bounds. |
+| `standby_does_not_wait_on_an_idle_machine_*` gives each agent one slot | Stricter: the idle machine has the only ordinary slot. |
+| `status_warns_of_a_slow_recovery_*` blocks its process after the checkpoint | Sound. An idle handle rightly exceeds its budget again, and the warning must still end. |
