@@ -48,3 +48,13 @@ With every step the median fell and the p99 did not, so the calls to the hottest
 Each client drew its relay from the faster half of all servers, and a relay sends a batch every 2 ms. With 63 relays that is 31,000 batches a second for
 the 22,000 calls of the hottest server, so forwarding saved it no packet. It had been tuned with 20 servers. All clients now rank the servers by a hash with the
 leader, and choose among the first 8.
+
+| Through a rack loss, 300,000/s offered; one run each | Carried | Lowest second before the fault; after it |
+|---|---|---|
+| 40 servers, 80 worker machines, any relay | 246,000 | 196,000; 167,000 |
+| 64 servers, 120 worker machines, 8 relays, and the new probes of links | 279,000 | 255,000; 197,000 |
+
+**The required 300,000/s is missed.** The second row differs from the closed loops above in machines, build and loop, so the gain of the 8 relays is argued and not
+measured. The rate reached 294,000 to 316,000 in the last 12 s, after the rack loss and the repair had moved leaders. That suggests that the machine of the hottest shard
+decides. In both runs the lowest second was the one in which the 320 workers restarted. Next to try: a latency histogram for each shard in the benchmark, leaders of hot shards on
+the machines with the lowest delay, and more than two uncommitted entries for a shard whose round trip exceeds a round.

@@ -53,7 +53,7 @@ in for the inheritance of `--cpus-per-task` in 23.11, and the step's allocation 
 | `--cpus-per-task=1` limits each step | `srun` gets none of the three variables that carry it. Passing the CPUs of the batch host would fail on unequal nodes | 1 CPU per node | 4 |
 | The default memory per CPU applies | `--mem=0` | 100 MB per CPU | the whole node |
 | A job whose processes have all finished is requeued | Such a job is `Suspended` until its workers exit. The script follows it to its end instead | requeued, which killed the postprocessing of the workers and still exited with 0 | postprocessing completed; no requeue |
-| No choice of network | Each node resolves `TUPLELOG_NETWORK` with `ip`, which already matches interfaces and subnets | the address of the host name | 10.77.0.1 for `ib0` and for `10.77.0.0/16`; an unknown interface ends the script at once |
+| No choice of network | Each node resolves `TUPLELOG_NETWORK` with `ip`, which already matches interfaces and subnets | the address of the host name | the address of that interface, for `ib0` and for its subnet; an unknown interface ends the script at once |
 | NFSv3 keeps the locks of a dead node | The lock of the directory is replaced when the heartbeats have stopped. A locked agent directory is renamed, which costs one lease | not run | taken over after the timeout of 20 s; renamed after 10 s |
 
 A live `flock` process without heartbeats stood in for the dead node; NFS was not run. With the locked agent directory and `--time=1`,
