@@ -175,10 +175,29 @@ Again the schedules found nothing, and directed variants of the known faults did
 | A model empties its restart directory before each write, and a replay restores there. | The lock file was gone, so the live worker committed the older state without an error. |
 | One rank passes another group size to `allreduce`, or mixes it with `broadcast` or `gather`. | The corrected program diverges. The docs admitted this only for the mixed calls. |
 
-Tried by hand without a finding: Fortran bounds of allocatable, pointer, component and dummy arrays; a forked child that checkpoints
+The first four are fixed, and their probes pass. The last remains, and the docs now state it. The fix of the hold has a cost: a worker
+that opens a new handle before its replay ends stalled its job for 65 s at each resume. That timeout was then halved.
+
+Tried by hand without a finding: a worker whose agent directory is hidden or read-only; Fortran bounds of allocatable, pointer, component and dummy arrays; a forked child that checkpoints
 beside its parent; a branch that is killed, run twice, or raced by a take, a resume or a restart of every server; accepted divergences
 in each collective and across the chunk threshold; the loss of a machine during the hold; and a branch of a job of 7501a6a with a
 broadcast in flight.
+
+### Repeat after the last fixes
+
+| Schedule at ae4193a | Seed | Faults | Calls | Lost workers | Promoted standbys | Longest recovery | Violations |
+|---|---|---|---|---|---|---|---|
+| Default | 21 | 22 | 225,409 | 537 | | 11.3 s | none |
+| Models | 22 | 14 | 215,704 | 725 | 58 | 16.1 s | none |
+| Upgrade from 7501a6a | 23 | 5 | 94,635 | 173 | | 9.8 s | none |
+| `--standby` | 24 | 13 | 179,014 | 730 | 432 | 10.3 s | none |
+
+No log had a panic. Every probe passed except `probe_forwarding`, which stops one of three servers for 60 of every 65 ms. That server kept
+its leaderships for the 30 s of the probe, in 5 of 5 runs. No result was wrong. 7501a6a evicted it in 4 s, and so did ae4193a with three
+agents instead of one. With one agent, 5 of the 9 links have that server at one end, so it set the median with which it was compared.
+57ec5b7 had passed this probe once, and failed it when it was run again.
+
+The byte counts also show that the probe passes through the eviction, even at 7501a6a. So it does not show that any call was forwarded.
 
 ### The survivor that was a standby
 
@@ -192,3 +211,5 @@ is unchanged, and a test shows that it still reports an ordinary worker that nev
   `Divergence` was right.
 - `probe_partial_exchange` failed once because none of its three exchanges was left partial; every result was right. It gives the client
   0.2 s to commit its take, at a load average of 190. The probe is unchanged.
+- `probe_job_events` required more than 0 seconds lost, but a recovery was rounded to 0.0. Its program now starts after 1 s, and the probe
+  requires that second.
