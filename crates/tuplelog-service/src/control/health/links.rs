@@ -84,15 +84,19 @@ fn find_slow_links(
     loads: &BTreeMap<Machine, Load>,
 ) -> impl Iterator<Item = Link> {
     let get_limit = |median: Duration| MIN_SLOW_DELAY.max(config.slowness_ratio * median);
-    let common_limit = get_limit(find_lower_median(delays.iter().map(|(_, delay)| *delay)));
-    let busy_machines = find_busy_machines(config, loads, common_limit > MIN_SLOW_DELAY);
-    tracing::trace!(?common_limit, ?busy_machines, ?loads);
     let mut delays_by_server = BTreeMap::<_, Vec<_>>::new();
     delays
         .iter()
         .for_each(|&((_, store), delay)| delays_by_server.entry(store).or_default().push(delay));
-    let limits = BTreeMap::from_iter(delays_by_server.into_iter().map(|(store, delays)| {
-        let median = find_lower_median(delays.into_iter());
+    let medians = BTreeMap::from_iter(
+        (delays_by_server.into_iter())
+            .map(|(store, delays)| (store, find_lower_median(delays.into_iter()))),
+    );
+    // Among three servers, most of all links can begin or end at the slow one.
+    let common_limit = get_limit(find_lower_median(medians.values().copied()));
+    let busy_machines = find_busy_machines(config, loads, common_limit > MIN_SLOW_DELAY);
+    tracing::trace!(?common_limit, ?busy_machines, ?loads);
+    let limits = BTreeMap::from_iter(medians.into_iter().map(|(store, median)| {
         let is_slow = median >= common_limit && !busy_machines.contains(&Machine::Server(store));
         (store, if is_slow { common_limit } else { common_limit.max(get_limit(median)) })
     }));

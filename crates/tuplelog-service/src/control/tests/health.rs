@@ -138,6 +138,13 @@ fn slow_server_is_evicted_for_twice_as_long_after_each_relapse() {
 }
 
 #[test]
+fn slow_server_among_three_is_evicted_although_it_has_most_links() {
+    let mut harness = Harness::start_with_network(3, 1, 1);
+    harness.network.machine_qualities.insert(get_server(2), build_delay(50));
+    assert_eq!(harness.run_and_list_blamed(4.0), [get_server(2)]);
+}
+
+#[test]
 fn faulty_worker_machine_loses_its_workers_and_no_server_is_evicted() {
     for (server_count, quality) in [(3, build_delay(50)), (20, LinkQuality::Unreachable)] {
         let mut harness = Harness::start_with_network(server_count, 80, 640);
