@@ -38,3 +38,9 @@ One run each, with four producers. Thousands of producers on so small a quota co
 
 If another program takes the last free byte, the servers wait and continue when it frees space; they keep no ballast file with which to drain by themselves.
 A client that sent 5,000 fetches for 4.5 GB and read nothing raised its server's peak memory to 219-228 MB, against 100-144 MB on the others.
+
+## The control log on a full quota
+
+On two cores, the test of small checkpoints at a quota of 256 MiB exceeded it by 1 to 3 MB in 8 of 12 runs. We first suspected the reuse of segments under high
+pressure; turning that off changed nothing. A listing of the files at the peak showed a new spare segment of 8 MB in the control log, which has no quota and doubles its
+segments. Under a quota they are now at most 1/256 of it.

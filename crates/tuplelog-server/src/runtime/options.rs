@@ -24,6 +24,9 @@ const MIN_DISK_QUOTA: ByteSize = ByteSize::mib(256);
 const MAX_SHARED_HEADROOM: ByteSize = ByteSize::gib(8);
 /// Under a small quota segments shrink, so that the share of each log holds this many.
 const MIN_SEGMENT_COUNT: u64 = 32;
+/// The control log grows at any pressure, by a segment at a time. The other logs can absorb this
+/// fraction of the quota when they are full.
+const CONTROL_SEGMENT_DIVISOR: u64 = 256;
 /// With fewer cores, a polling thread would occupy one that another thread of the call needs.
 const MIN_BUSY_POLL_CORE_COUNT: u32 = 4;
 /// Limits the options that delay a thread to half of the heartbeat interval of Raft.
@@ -185,6 +188,10 @@ impl ServerConfig {
         let mut host =
             HostConfig { replica_count: self.settings.replica_count, ..HostConfig::default() };
         if kind == ShardKind::Control {
+            if let Some(quota) = self.disk_quota {
+                let segment_limit_bytes = quota.0 / CONTROL_SEGMENT_DIVISOR;
+                host.storage.segment_bytes = host.storage.segment_bytes.min(segment_limit_bytes);
+            }
             return host;
         }
         // With one thread for each core, a last replica would load alone while the others idle.
