@@ -199,6 +199,10 @@ agents instead of one. With one agent, 5 of the 9 links have that server at one 
 
 The byte counts also show that the probe passes through the eviction, even at 7501a6a. So it does not show that any call was forwarded.
 
+e473b2a compares a server with the median server instead, and evicts it in about 3 s. On that commit the network probes, the lossy machine and
+the default, model and standby schedules (seeds 31, 32 and 34) passed: 624,180 calls, 49 faults, 2,248 lost workers, and a longest
+recovery of 14.5 s. The upgrade and the other probes were not repeated.
+
 ### The survivor that was a standby
 
 The last audit of 7501a6a reported a restarted survivor. That was an error of the recorder, which wrote "start" and "standby" as two
