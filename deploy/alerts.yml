@@ -1,4 +1,4 @@
-# Prometheus alert rules for the metrics of servers and of `tuplelog metrics`. See docs/deployment.md.
+# Prometheus alert rules for the metrics of servers and of `tuplelog metrics`. See docs/reference/metrics.md.
 groups:
   - name: tuplelog
     rules:

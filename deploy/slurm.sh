@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs a tuplelog job under Slurm, and requeues itself until the job ends. See docs/slurm.md.
+# Runs a tuplelog job under Slurm, and requeues itself until the job ends. See docs/operating/slurm.md.
 #
 #   sbatch --nodes=16 --time=12:00:00 slurm.sh DIRECTORY JOB_FILE [RUN_OPTION...]
 #
@@ -161,16 +161,11 @@ watch_batch_host() {
 }
 
 # Runs on each node. The agent restarts inside its task, because Slurm would kill the workers at the
-# end of the task. It reuses a data directory of the last allocation, and so its assignments,
-# unless that is still locked: NFSv3 keeps the locks of a dead node.
+# end of the task. It reuses a data directory of the last allocation, and so its assignments.
 supervise_agent() {
     local directory=$1 data_directory=$1/agents/$SLURM_NODEID rack
     rack=$(awk -v node="$SLURMD_NODENAME" '$1 == node { print $2 }' "$directory/slurm/racks")
     watch_batch_host "$directory/slurm/heartbeat" "$2" &
-    if [[ -e $data_directory/lock ]] && ! flock --wait 10 "$data_directory/lock" true; then
-        log_message "$data_directory is locked; renaming it"
-        mv "$data_directory" "$data_directory.$(date +%s)"
-    fi
     while true; do
         (run_in_network --source-ip tuplelog agent --cluster "$directory/agent.toml" \
             --rack "$rack" --data-dir "$data_directory" "${@:3}")

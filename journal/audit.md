@@ -217,3 +217,40 @@ is unchanged, and a test shows that it still reports an ordinary worker that nev
   0.2 s to commit its take, at a load average of 190. The probe is unchanged.
 - `probe_job_events` required more than 0 seconds lost, but a recovery was rounded to 0.0. Its program now starts after 1 s, and the probe
   requires that second.
+
+## The promises added after 9b88d96
+
+Again from the docs and the changelog, with a dev build, at a load average of 50 to 170. The new probes are `groups.py`, `holds.py`,
+`replays.py` and two in `restores.py`.
+
+| Finding | Commit | Now |
+|---|---|---|
+| One replay drifted, saved a peer checkpoint, and then diverged. Every correct successor restored that state, so the job failed. | b908161 | Fixed: a failed replay voids its copies. |
+| No hold began if every worker was lost while the servers stayed up. Three ranks committed calls of a changed program while the fourth diverged. | b908161 | Fixed. |
+| A held job on new machines did not fail within 90 s, because it waited for the old agents. | b908161 | Fixed, first without standbys and then with them. |
+| A member that was stopped before it had logged the abort of a collective diverged under every correction. 1 of about 50 random mismatches diverged too, presumably for that reason. | e05ff71 | Fixed: no member reports a mismatch until all have logged it. |
+| With the default `--max-failures`, a mismatched job was restarted forever. Its test had been given `--max-failures 1`. | e05ff71 | Fixed. |
+| The hold ended after 30 s while a further handle was in the middle of its log. | e05ff71 | Fixed. |
+| A wrong rank or size in a formed group fails only that member, and the others must keep their call. | b908161 | The docs state it. |
+| A held replay saves no peer checkpoint, and a job of one process is held after each crash. | de86805 | The docs state it. The probes of replays got a second process, without which they tested nothing. |
+| The newest job event has a provisional time until the next tick of the control leader. If all servers die before that, it gets the time of their restart. | de86805 | **Open.** `probe_job_events` failed in 3 of 14 runs, and is unchanged. |
+
+No finding came from groups of several jobs and launches, `declare-lost` with four kinds of old copy, suspensions of idle and cooperative
+workers, or `finish` during a replacement.
+
+### The whole audit at 4709eda
+
+| Schedule | Seed | Faults | Calls | Lost workers | Promoted standbys | Longest recovery | Violations |
+|---|---|---|---|---|---|---|---|
+| Default | 51 | 22 | 247,442 | 558 | | 12.7 s | none |
+| `--standby` | 51 | 13 | 180,942 | 804 | 481 | 13.6 s | none |
+| Models | 51 | 14 | 252,936 | 828 | 144 | 10.4 s | none |
+| Upgrade from 0.1.0 | 52 | 5 | 105,816 | 164 | | 12.6 s | none |
+
+No log had a panic. 103 of the 106 probes passed, and none saw a wrong answer or a lost tuple:
+
+- `probe_job_events` failed on the open finding above.
+- `probe_second_crash` failed twice through its own faults. Its timer killed a worker between the arguments of `print`, and a restarted
+  worker printed its `FencedError` before it was killed. It now writes each line at once, compares the same restores, and allows only that error.
+- `probe_partial_exchange` left none of its three exchanges partial, as in an earlier run. In 6 further runs, 10 of 18 exchanges
+  were. It now makes nine exchanges, with the same assertions.

@@ -52,9 +52,7 @@ among the servers. If it has most servers, nobody is blamed. That predicate, `is
 
 Confirmation is by machine and leaks, instead of by link and continuous. Under loss, which links are bad changes with every report.
 
-Load excuses delay as before, but a saturated cluster now excuses every busy server, where it had a second ratio of 25. A fault lowers the load of a
-closed loop, so the other queues vanish and the excuse ends. Worker machines report their network rate, because the download of 8
-checkpoints would otherwise get a recovering machine blamed, and then the next one.
+The first rules for load are described under [saturation](#saturation-is-not-a-fault), with what replaced them.
 
 ## Scheduler
 
@@ -68,7 +66,7 @@ good agent. Trying agents with a penalty without a bound took 5,995 starts to fa
 A standby had a lease of its own, and gave it up after 10 s without a call. Both are gone: a replacement would repeat the same computation, later.
 A standby ends when its machine is silent or blamed, or at the job's `progress_timeout`.
 
-## Measurements
+## Measurements of the first version
 
 Five servers and a ring of three workers, in network namespaces. Seconds that the job lost, over four to eleven runs of successive builds.
 
@@ -98,22 +96,122 @@ On 20 servers and 80 worker machines, with `bench ensemble --processes 1280` and
 The first miss came from the excuse of a saturated cluster: a round trip of 4 ms is normal there, so every busy machine was excused. Only servers
 have that excuse now, and a link is compared with the others to its server. In the second, the machine was in the cover for 4.5 s, and then about every other
 2 s. The likely cause is that its network rate, sampled over 0.5 s, was an outlier whenever its slower checkpoint transfer outlasted those of the others.
-The rate is now a mean over 4 s. That has not been run on separate machines.
+The rate is now a mean over 4 s. Both rules were replaced before that was run.
 
 With 800 agents on one machine whose cores were saturated, agents that were only starved of CPU were blamed, and 34 to 135 survivors restarted.
-Reports of worker machines are now ignored while the timers of most agents are 10 ms late. That run has not been repeated.
+Reports of worker machines were then ignored while the timers of most agents were 10 ms late.
+
+## Saturation is not a fault
+
+The first version restarted healthy workers: 100 of 1,100 in [the run with 1 TB](one-terabyte.md), and up to 816 of 6,080 on one saturated machine. It also evicted servers
+at the start of large jobs. The logs of the first run were not kept, so these causes come from reading the rules against its symptoms.
+
+| Cause | Now |
+|---|---|
+| Load excused a machine only at 1.5 times the median. When all read at 100 MB/s, nobody was excused, and the weakest had the queue. | Each agent reads its own interface counters and run-queue waits twice a second. It reports no sample of a saturated interval. No comparison with others is involved. |
+| A starved agent looked like a stopped one: both have late timers. | A stopped thread is in no run queue, so `schedstat` tells them apart. |
+| A probe without an echo for 2 s was a broken link, also when it waited for a handshake. | It is `Overdue`, which saturation at either end excuses. It is `Unreachable` only with a failed connection, since kernels keep a connection alive under any load. |
+| After a restart of all servers the leader is new too, and trusted the connections that had just been refused. | A server says that it is starting. |
+| One slow link needs a culprit, and confirmation is by machine. With 900 probers, unrelated stalls added up against one server. | A stall counts only at a machine whose share of stalls is five times that of the other links. A lone link needs a lasting delay. |
+| Handshakes were no load. | A server that accepts 100 connections a second is saturated. |
+
+A standing queue and a constant delay look alike from outside. What differs is the throughput: a queue forms when the load has risen, and a fault that matters makes it
+fall. So a busy server is excused unless its load is under half of its mean. The price is that a delay of a busy server is tolerated while it costs less than that.
+
+| Option | Judgement |
+|---|---|
+| No idle processor as the sign of saturation | Not built. It is always true on a machine that computes, and on a shared test machine. |
+| Stop the workers for a moment, and probe the idle link | Not built. It is the only conclusive test, but costs a saturated job its throughput. |
+| Count a stall in a burst if a later probe overtook it | Not built. A switch with shallow buffers drops without a queue, and a wrong restart is the worse error. |
+
+### Probe traffic
+
+A machine sends 5 probes a second, however many servers there are and however slow: a retry now takes a turn instead of adding one. That is too few to see 10% loss. So a
+probe that took 200 ms, and whose retry was prompt, raises the rate 6 times, and a second one 12 times, with empty probes. The search sustains itself only above 2% loss.
+
+The heartbeats are the larger part: 25 a second from each agent, to the five control servers. Sending them only while a job has standbys was built and removed. Leases expired
+in 2 of 1,500 seeds, and a machine that died in the first 2 s of a job got no standby.
+
+### What went wrong
+
+1. **A saturated server evicted itself while another was down.** It reported only its link without an echo, and "all links fail" was the test for isolation. The control leader
+   then changed every second or two. On separate machines that looked like an effect of a throttled server, and I suspected the virtual network, the disks and the planner. The same
+   symptom under a plain partition gave it away. Ten servers on one machine did not show it, because none was saturated.
+2. **The search for loss blamed whoever searched.** With a stall in 3% of all probes, a searching agent had more samples, and so more links with a stall: 30 of 100 variations of
+   seed 1000010542 restarted a survivor. Shares instead of links left 8 of 100. Counting a long stall once, and assuming one further stall in the background, left none of 300.
+3. **The workers of a machine with 60% loss took 9 s to resume.** The machine is not blamed while it is silent, so it was offered as a holder, which is the likely cause. Holders now
+   follow the table, which also replaces their own timeout. The job then had its speed after 12 and 11 s instead of 16.
+4. **Only quiet intervals could start the search,** and checkpoints fill half of them. In a local set-up with links of 400 Mbit/s, 10% loss was blamed within 25 s in 1 of 4 tries.
+   With every interval it was 4 of 5, after 12 to 22 s; 25% took 9 to 16 s before, and 9 to 13 s after. The host was overloaded, and the change has not run on separate machines.
+5. **A worker moved onto a machine that was about to be blamed** (seed 2000050182). Suspicion now ranks a machine last.
+
+### Measurements
+
+Twenty servers of 2 cores and 80 worker machines of 1 core, on a virtual network with an MTU of 60,000. Nothing was blamed in these runs, one of each, with the first build of this section.
+
+| Load, without a fault | Carried | Worst second |
+|---|---|---|
+| `put-take`, 6,400 processes, closed loop | 221,000 operations/s | 206,000 |
+| The same, offered 442,000 | 229,000 | 224,000 |
+| `broadcast` of 4 MiB, on 4 machines | 148 MB/s each | 91% of the mean |
+| `put-take` of 1 MiB, on 4 machines | 126 MB/s each | 87% |
+| `broadcast`, on all 80 | 999 MB/s | 82% |
+
+The bulk rows are closed loops of 64 and 320 processes, whose latency of up to 4 s shows the overload. Their seconds count 130 to 530 whole operations.
+
+`bench ensemble --processes 1200 --standby`, with a cycle of 2.15 s, after the loss of a rack. Disks were 57 to 68% used at the start of the first run, and 44 to 53% at that of the
+second. The figures are the seconds until the last slow cycle ended. Loss and delay apply to what the machine sends. `status` named the machine, no server was evicted, and no byte moved.
+
+| Fault of one worker machine | First build | With the fixes 1 to 3 and 5 |
+|---|---|---|
+| Sends nothing for 5 s | 2 s lost, nothing blamed | |
+| 60% loss | **16** | 12, 11 |
+| 25% loss | 12 | 10, **17** |
+| 10% loss; the job keeps 80 to 87% | **not blamed in 30** | **26, not blamed in 27** |
+| A delay of 50 ms | 11 | 12 |
+| Stopped for 450 ms of 500 | 11 | |
+| Packets above 1,400 bytes dropped | 13 | |
+| Three servers cut | 13 | |
+
+A server that was throttled to 2 Mbit/s cost the second run 1 s. None of its heartbeats passed, so its replicas were rebuilt after the repair delay, as for any silent server.
+
+A third run started with disks 70 to 77% used, and went to 80 to 91%. Its cycle was 5 to 8 s without any fault, which was not examined. It blamed both machines with 60% loss within 9 s, and those
+with 10% after 15 and 24 s. One healthy server was evicted for 10 s, on the word of a server that had returned from a partition and had one connection stuck for 15 s.
+
+Twenty-four local servers were killed and restarted twice under 1,200 handles on 20 agents. Nothing was blamed, and no worker restarted.
+
+Five local servers with `ulimit -n` 2,000 and 2,560 handles under 16 agents: `status` named the limit, and no link was ever bad. With 20,000 and 25,600, one server was evicted:
+clients timed out in its backlog before they could learn of the refusal. A server now reports that it refuses, and nothing was blamed in one further run. Before the first refusal, the
+backlog alone still made workers look isolated for 4 s. `status` is itself refused during such a run, and calls the cluster unavailable beside naming the limit.
+
+A repair with the default of 240 chunk shards, on disks capped at 16 MiB/s, beside 4,000 small operations/s. The share is of the whole cap.
+
+| Disks before | Copied | Time | Share | Small operations, worst second |
+|---|---|---|---|---|
+| 38 to 48% | 1,441 MB | 11.4 s | 40%; 70% for the first five sixths | 40% |
+| about 65 to 75% | 1,988 MB | 18.6 s | 34%; 74% for the first three quarters | 35% |
+
+So the target of half is missed by the tail, in which few targets still copy.
+
+`rack-failure --processes 6400 --servers 20 --rate 75000 --warmup-seconds 20 --seconds 32` on one machine of 32 cores restarted no survivor in three runs, and recovered in 23.0, 21.3
+and 23.0 s. The machine had no idle time, and carried 72,000 operations/s. Two of the runs evicted a server as slow. The 14.4 s of [the earlier figures](figures-recovery.md) had
+separate cores for the servers, and an older build: 7501a6a runs out of process ids at this size.
 
 ## Size
 
-| | Before | After |
-|---|---|---|
-| Constants of health, probes, evacuation, quarantine and the silence rules | 38 | 19 |
-| Lines of those, the scheduler, leases and standbys, without tests | 2,493 | 2,621 |
+The lines are those of the probes, the table, the decision, the scheduler, leases, standbys and the agents' state, with comments and without tests.
 
-The lines did not shrink. The scheduler and the state lost 170, but probing by every agent, and the cover, cost more than the rules that they replace.
-Some constants became multiples of the probe interval or its window, and are not counted.
+| | 7501a6a | First version | Now |
+|---|---|---|---|
+| Lines | 2,490 | 2,685 | 2,930 |
+| Tuning constants | 38 | 19 | 26 |
+
+Both goals, fewer lines and half the constants, are missed. Telling saturation from a fault added ten constants and removed three. The part that could go is the reports of
+workers, about 110 lines, but only they cover clients without an agent, and find a cut link among 200 servers before its turn.
 
 ## Not built
 
 A blamed machine is not asked to checkpoint before its workers move. With loss or a small MTU it could not send the checkpoint. With a few
 broken links it could, and the move would then save a replay of up to the replay budget.
+
+A machine whose link is saturated without a pause is judged only by its failed connections. Heavy loss ends that state, because TCP cannot keep the rate. A constant delay may not.

@@ -32,6 +32,10 @@ The price of one target is paid on disks whose every commit is slow. In the mode
 beside a flush, and 7 ms beside one that is due. Calls of 4 ms take 16 ms, where the old pacer kept them under 10 ms and used 89% of the disk
 instead of all. A lower factor than four would hold large values at the floor on any disk with an uneven latency.
 
+That was later corrected. The target is now twice the mean latency of the commits that met no bulk piece, and that mean counts as one to two
+times the lowest recent latency. An even disk of 4 ms gets a target of 8 ms, and an uneven one the factor of four as before. The test
+has the old idle latency and the old limit again.
+
 | The three controllers, and the client side of a flush, without tests | Before | After |
 |---|---|---|
 | Lines | 1,325 | 1,312 |
@@ -84,6 +88,17 @@ the last second now count. The hang was not reproduced before or after (2 and 4 
 1,541, 1,623 and 1,498 before, and a small p99 of 15.8, 14.9 and 13.9 ms against 13.0, 11.6 and 12.3. That is probably a loss. The suspects are the
 target of 3 ms, leaders that wait for followers, and a pause after each discard, which was charged more than the window. Only the last was
 changed, and it was not measured again.
+
+Five later runs of each, alternated on an idle machine, show no loss of throughput, and that the target explains the latency:
+
+| Build | Operations/s: median, range | Small p99, ms |
+|---|---|---|
+| 0.1.0 | 1,662; 1,536 to 1,755 | 11.6 to 12.3 |
+| A target of 3 ms | 1,721; 1,565 to 1,801 | 13.4 to 14.0 |
+| The same, without waiting for followers | 1,676; 1,610 to 1,787 | 13.4 to 14.3 |
+| No feedback | 1,746; 1,730 to 1,905 | 17.3 to 24.2 |
+
+The target is 2.5 ms again.
 
 ## The link of a worker machine: three wrong guesses
 

@@ -46,5 +46,5 @@ a cost either: the runs of Rust alone spread over 30%, and Fortran, which calls 
 array once on each side. The measurement needs repeating on an idle machine.
 
 On an idle 32-core machine, with a rotating order, C was at -2% (1 KB) and +14% (4 MB) of Rust, and Fortran at +1% and
-+1%; `docs/performance.md` has the ranges. C was slower than Fortran in all five runs at 4 MB, although Fortran calls it.
++1%; `figures-one-machine.md` has the ranges. C was slower than Fortran in all five runs at 4 MB, although Fortran calls it.
 The cause was not found. A timeout cut off the last three runs at 4 MB.

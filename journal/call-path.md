@@ -54,7 +54,7 @@ leader, and choose among the first 8.
 | 40 servers, 80 worker machines, any relay | 246,000 | 196,000; 167,000 |
 | 64 servers, 120 worker machines, 8 relays, and the new probes of links | 279,000 | 255,000; 197,000 |
 
-**The required 300,000/s is missed.** The second row differs from the closed loops above in machines, build and loop, so the gain of the 8 relays is argued and not
+**That missed the required 300,000/s**, which [forwarding.md](forwarding.md#calls-in-flight-as-the-trigger) then reached. The second row differs from the closed loops above in machines, build and loop, so the gain of the 8 relays is argued and not
 measured. The rate reached 294,000 to 316,000 in the last 12 s, after the rack loss and the repair had moved leaders. That suggests that the machine of the hottest shard
 decides. In both runs the lowest second was the one in which the 320 workers restarted. Next to try: a latency histogram for each shard in the benchmark, leaders of hot shards on
 the machines with the lowest delay, and more than two uncommitted entries for a shard whose round trip exceeds a round.

@@ -64,8 +64,8 @@ and read the changes to the limits, draws and excuses of the simulator, the faul
 
 | Test | What was lost | Now |
 |---|---|---|
-| `weakest_server_of_a_saturated_cluster_is_not_evicted` | A server with 30 times the median delay under load had to be evicted. No case had an upper bound any more. | **Not restored.** The rule was deleted ([blame](blame.md)): in a saturated cluster, a busy server is evicted only if it is unreachable, which a new test asserts. |
-| `new_control_leader_continues_an_eviction` | It kept a doubled hold of 40 s, and then only the shortest. | **Not restored.** A new leader starts every penalty at 10 s. That can cost time after a relapse, but no answer. |
+| `weakest_server_of_a_saturated_cluster_is_not_evicted` | A server with 30 times the median delay under load had to be evicted. No case had an upper bound any more. | Replaced ([blame](blame.md)). A busy server with 15 or 30 times the median delay must be evicted if its load has fallen to 40%, and must stay if the load has doubled. A fixed ratio cannot return: at twice the capacity the weakest server has the whole queue. The two old cases with an eviction at an unchanged load of 10,000 operations/s are therefore lost. |
+| `new_control_leader_continues_an_eviction` | It kept a doubled hold of 40 s, and then only the shortest. | Restored. The server echoes the duration, and the test reaches 40 s through two relapses. |
 | `delayed_report_causes_no_suspicion` | Both reports had the age 0, so none was delayed. | It sends an older report after a newer one, and one that omits the machine. |
 | `throttled_disks_that_are_too_slow_for_the_deadlines_rarely_delay_calls` | Deleted. The model of the bulk scheduler had no disk that is throttled after a burst. | `throttled_device_that_is_too_slow_*` has the old limits. |
 | `records_that_are_not_live_in_the_space_add_few_steps_to_an_index_build` | An exact count became a range. | It is exact again. |
@@ -92,3 +92,65 @@ and read the changes to the limits, draws and excuses of the simulator, the faul
 | The scenarios of R26 wait for idle workers, and 30 s for further handles | The same assertions, at the new bounds. |
 | `standby_does_not_wait_on_an_idle_machine_*` gives each agent one slot | Stricter: the idle machine has the only ordinary slot. |
 | `status_warns_of_a_slow_recovery_*` blocks its process after the checkpoint | Sound. An idle handle rightly exceeds its budget again, and the warning must still end. |
+
+# Tests that changed after 9b88d96
+
+A model that wrote none of the changes compared the body of every test and test helper with 9b88d96, and read the diffs of the simulator,
+the fault harness, the checker, the audit and the planted bugs.
+
+## Eased, and then restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| The fault `Throttle` | It failed with the 64 KiB packets of loopback, and was changed to 9,000 bytes. The fault was not wrong: IPoIB in connected mode has such packets, and a policer sees them on Ethernet before segmentation. A machine whose probes passed and whose uploads starved was never blamed. | The packets have 64 KiB again, and a worker reports such a link. The machine also shares one limit, which is stricter. |
+| The simulator's check of P6 | A worker that had been held for 27 s could be replaced for the rest of its life, whether or not a slot was needed. | Only while a started process lacks a worker, and for 5 s. That is the documented rotation of slots. |
+| `test_job_with_a_mismatched_collective_resumes_*` | It was given `--max-failures 1`. That hid a later bug: with the default, such a job was restarted forever. | It uses the default again. |
+
+## The three that the earlier reviews left weaker
+
+| Test | Now |
+|---|---|
+| `new_control_leader_continues_an_eviction` | Restored: the doubled hold of 40 s survives a change of leader. |
+| `weakest_server_of_a_saturated_cluster_is_not_evicted` | The upper bound is back, on a condition: a slow server is evicted if the throughput has fallen. At an unchanged throughput it stays, even at 300 times the median delay. The case of 150 ms against 3 ms at full rate, which had to be evicted, now has a fallen rate. |
+| `data_directory_of_format_1_is_readable` | Unchanged, and still covered by the comparison of whole snapshots. |
+
+## Weaker, because the behaviour changed
+
+| Test | What is no longer required |
+|---|---|
+| `processes_that_open_at_different_times_pause_together` | The first two checkpoints need not be aligned, and the later ones only lie on a common grid, not at equal times. |
+| `period_follows_the_whole_cost_*` | It asserts the steady period, for more costs, but not the first due times. |
+| `no_machine_is_blamed_while_most_agents_wait_for_a_processor` | Deleted. Saturation now excuses an overdue probe, but not a failed connection; a new test asserts both. |
+| `forwarding_lasts_while_forwarded_calls_are_slow_too` | Deleted with the rule that renewed forwarding. |
+| The planted bug `retention-from-standby-start` | It left the catalog, because no seed ever detected it. Only a scripted scenario covers it. |
+
+## As strict
+
+| Tests | Verdict |
+|---|---|
+| `throttled_device_that_is_too_slow_*` | The same limits on another model: an idle latency of 4 ms, and the floor of the flushes, 1/16. The earlier model (0.5 ms, 1/4) was run again and still passes. With 4 ms and 1/4 it fails narrowly, at 10.5 ms against 10. |
+| The tests that sent a `broadcast`, `gather` or `scatter` early, or to the sender itself | Those calls now wait for every member. The checker requires that, which is stricter. Two tests of calls that could not be aborted gave way to one that aborts every pair of calls. |
+| `large_result_is_stored_once` | Exact. A broadcast stores its value once more than before. |
+| The tests of a cancelled job, in Python and in the audit | They form the group first, and still wait for the stale messages. New probes cover a group that never formed. |
+| The scenarios of R26 | Stricter: they no longer wait for idle workers, and a process without a slot is checked instead of skipped. |
+| The scenarios of R8 | A kill keeps the copies of a replay, and a failure voids them. Both are asserted. |
+| `first_small_checkpoints_wait_at_the_disk_quota_*` | Sound. Its producers must stay blocked, so they have no deadline; the drain still has one. |
+| `moved_server_repairs_the_rendezvous_entry_*` | Sound. It writes after the copy, without which the copy is not old. |
+| `cleaner_runs_more_passes_at_once_*` | Exact counts for three quotas instead of one, and the same bound on cleaned bytes. |
+| The link tests; `machine_whose_load_explains_its_delay_*` | Repeated pauses count as stalls instead of a median delay, and saturation replaces the load of an agent. Each has its assertion. |
+| `r24_exit_of_a_standby_changes_nothing` | It ignores only the reported activity of the live worker. |
+| The simulator's aborted collectives | Their exits use the excuse of a failing program, which ends at its next new call. |
+| The upgrade test of format 2; the planner test of a full server | The first moved its assertions into a shared function, and the second gained a case. |
+
+## The audit's own changes
+
+Three probes were changed after they had failed: those of replays, `probe_second_crash` and `probe_partial_exchange`.
+[The audit](audit.md#the-promises-added-after-9b88d96) gives the reasons. These changes have had no second reader.
+
+## The audit's own changes
+
+| Probe | Second reading |
+|---|---|
+| `probe_second_crash` | As strict. Every restore line is still compared, and every traceback must be a `FencedError`. |
+| `probe_partial_exchange` | Stricter: nine exchanges instead of three, with the same assertions. |
+| `probes/replays.py` | Narrower. With a surviving rank, it no longer covers a job that loses all its workers, whose held replay saves no checkpoint and is repeated after a second crash. |

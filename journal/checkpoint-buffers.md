@@ -18,7 +18,8 @@ time, and encryption 6%. Each copy was a write-sealed `memfd`, which can never b
 | Total | 430 | 105, without TLS records |
 
 The write seal had a second fault: before Linux 6.7 a shared mapping of such a file fails with EPERM, so on 5.10 no holder
-ever had a copy, and nothing said so.
+ever had a copy, and nothing said so. The tests of the buffers, of their reuse, and of a recovery from a holder now pass on
+Debian's Linux 5.10.223 under QEMU. Linux 4.18 itself was not run.
 
 ## Options that were rejected
 

@@ -123,6 +123,65 @@ sequence number at each restart, and never count as failing. The job revision wa
 when the job starts to fail, so a worker that opened just then would start a second attempt with the wrong program.
 The trigger is the number of resumes.
 
+## Groups that form
+
+Version 2 as described above left two holes, and was changed before its release. A wrong `broadcast`, `gather` or `scatter`, or a wrong group size,
+could not be resumed. And outside a job, a second launch summed the messages of a killed one.
+
+**Every collective now synchronizes.** A broadcast is a reduction that selects the value of the root. `gather`, `scatter` and `alltoall` carry their values in
+the round among all members, up to 16 ranks, and follow a barrier above that. So the first round depends only on the size, every difference reaches every
+member before any has returned, and the table of which calls may be aborted together is gone.
+
+**The size cannot be agreed in messages**, because it decides who waits for whom. A member that waits for a rank that does not exist has a blocked call
+at the frontier of its log, and has already taken the messages of others.
+
+| Option | Judgement |
+|---|---|
+| Let a corrected program withdraw its blocked call | It must know that no member has completed, and a follower cannot. The queues are also misaligned afterwards. |
+| The number of resumes in the routing key | A job that is resumed while it suspends has workers with two numbers, and other launchers have none. |
+| Rank 0 decides every collective | Two commits for each allreduce, and a logged request that still cannot be withdrawn. |
+| An atomic rendezvous in the tuple shards | It solves both holes with N tuples, but adds a kind of waiter that owns a payload, and a frontier call that a replay may drop. |
+| The launch from process names, or from a variable | A reused value gives wrong numbers again. |
+| A gate in the memory of the control leader | It catches sizes without stored state, but two launches still share their queues. |
+| Membership in the control shard (built) | One commit for each group, before its first message. |
+
+The control leader holds the requests until each rank has one, and logs the members. A membership never changes and arrives with `open`, so a join needs no
+sequence number, no state in the checkpoint and no request in a replay. Until the group forms nothing is logged, so any correction resumes. The id of the
+group is in the routing key, which replaces the job there: a message can reach only the process that formed the group with its sender.
+
+A request can outlive its process, and a group that formed with a dead one would wait for it. So the leader first asks for all requests again.
+
+The price is that a name cannot be reused with other partners, as with an MPI communicator. Members that agree on a size that is too small form a valid
+group, which nothing can tell from an intended one.
+
+Fortran stores a result in place, so a root with another shape, or one `real32` array among `real64` ones, failed only at the copy, after the others had
+continued. Such a member now adds the layout that it needs to its signature, leaders pass it on, and whoever computes the total compares it.
+
+A replay first looked for an abort only where the program called a collective. The usual correction of a collective under a wrong `if` removes it, so
+now every call skips the aborted attempts before it.
+
+The audit found that a member which was paused or dead during the mismatch had not logged its abort when the job failed, so its corrected call diverged.
+Completing its attempt under the new program would need a proof, while R26 holds it, that the attempt has failed. Instead, the members make one more
+collective after their aborts, and only then report the error. The job thus runs the old program until all have aborted. That collective depends only on
+the abort record, and also agrees on the number of resumes, in case a suspension fell between two aborts.
+
+The version now belongs to the process instead of the space, so a new launch in an old space forms groups too.
+
+| Sequential commits, tuples | 16 ranks | 128 ranks | 6,400 ranks |
+|---|---|---|---|
+| `broadcast`, `gather`, `scatter` before | 1, 16 | 1, 128 | 2, 6,400 |
+| `broadcast` | 1, 256 | 2, 255 | 3, 13,040 |
+| `gather`, `scatter` | 1, 256 | 3, 383 | 5, 19,440 |
+
+These are the milliseconds for each of 200 calls with one integer from C, in three alternating runs on an idle 32-core machine with three servers. A
+`broadcast` or `gather` now costs what an `allreduce` does, which is about twice as much as before from 16 ranks on.
+
+| Before, after | 4 ranks | 16 ranks | 32 ranks |
+|---|---|---|---|
+| `broadcast` | 1.1-1.2, 1.3-1.5 | 1.6, 2.9-3.4 | 1.9, 3.5-3.7 |
+| `gather` | 1.1-1.2, 1.2-1.4 | 1.4-1.5, 3.0-3.4 | 1.6-1.7, 4.7-5.1 |
+| `allreduce` | 1.3-1.4, 1.2-1.4 | 2.8-3.3, 3.1-3.4 | 3.0-3.3, 3.0-3.2 |
+
 ## The stencil
 
 Its driver has 37 lines of code, and that for MPI with restart files has 49. Its README has the times.

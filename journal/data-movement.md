@@ -124,6 +124,10 @@ A full server first gave up one replica at a time, so as not to drain a disk tha
 taken by another program, its replicas had not all moved after a minute, and that of the control shard never could. A bypassed server that
 stays `Depleted` is now drained.
 
+That drain can move the control leader, whose successor took the server for healthy and cancelled the unfinished replacements. Of 16 runs of its test, 2 took 30 s longer
+and 2 had not ended after 90 s. A replacement now continues while the server that it replaces is `Exhausted`. That alone made it worse, 7 of 24: the control shard
+was left with four members, and waited for the full server as its fifth. A server without room no longer counts toward those five.
+
 Seed 4099562 had no full disk. A process restarted on a machine that could not reach the only data server, and was never reported.
 
 ## Descriptors
@@ -138,4 +142,16 @@ Reporting refusals in heartbeats was built and removed: `status` is a client, an
 
 `node declare-lost` asks for `--accept-data-loss` after servers were stopped in turn, because the first one missed an election. Comparing only
 the term of the last entry with data fixed that. It also made the test of a machine that is restored with its whole disk accept the loss of
-acknowledged takes: an old copy that was taken after an election has the same log. The change was dropped, and the error explains the case.
+acknowledged takes: an old copy that was taken after an election has the same log. The change was dropped.
+
+The two cases have identical disks, so only evidence from outside can separate them.
+
+| Option | Judgement |
+|---|---|
+| Hand over leadership at a stop, so that all logs end in one term | It removes the symptom for the old copy too. |
+| A flag "stopped cleanly" in the data directory | The copy has it. |
+| The final marks of the logs in the rendezvous directory | They still match the copy if the original ran again and was killed. |
+| A random token in both places, which the next start removes from the rendezvous directory | Chosen. |
+
+The token only backs `declare-lost`, and replaces no rollback marker, because one backup can restore both places. A server that has not been verified writes
+none, or a clean stop would make an old copy current. Servers that were killed, and clusters with only seeds, still get the refusal.

@@ -65,7 +65,7 @@ scheduler: the engine used a third of a core), amplification 1.38, a longest cal
 
 ## Results
 
-[Deep servers](../docs/depth-performance.md) has the figures from an idle machine, all from before that last change. The first quiet run at 50 million gave
+[Deep servers](figures-depth.md) has the figures from an idle machine, all from before that last change. The first quiet run at 50 million gave
 490 MB/s, 313 in the worst 20 s, amplification 1.36 and a restart of 6.5 s.
 
 Against 7501a6a, alternated three times on that machine, with all other changes of the release included:
@@ -74,6 +74,55 @@ Against 7501a6a, alternated three times on that machine, with all other changes 
 |---|---|---|
 | `put-take --batch 64`, operations per second | 765,000; 677,000; 654,000 | 676,000; 714,000; 707,000 |
 | `large-values`, MB/s | 1,006; 1,296; 1,097 | 1,088; 1,087; 1,279 |
+
+## The cleaner without steps
+
+After the last change above, one run at 50 million still had a call of 1.3 s. We expected a cleaner that was too slow, and traced the space of the six
+logs twice a second. It was the opposite. At `Normal` the logs kept 4 GB of tail and cleaned nothing. At `High` they dropped the tail, every client
+checkpointed, and the allowed garbage fell from 3/4 to 1/8, all in one second. Then 15 to 18 passes ran at once, the puts fell from 800 to 170 MB/s,
+the pressure returned to `Normal`, and the cycle of about 14 s began again. The steady need is 125 MB/s of copies, and the bursts made 330.
+
+| Variant, one run each on an idle machine | MB/s | Worst 20 s | Longest call | Passes at once |
+|---|---|---|---|---|
+| Before, until 12 GB were live | 514 | 392 | 1.3 s | not traced |
+| Before, for 60 s | 450 | | 186 ms | up to 18 |
+| The same with `--bulk-queue-size 32MiB`, in case the bulk scheduler starved the cleaner | 488 | | 363 ms | up to 17 |
+| **The tail and the allowed garbage fall linearly with the room, and the number of passes follows the excess divided by the room**, until 12 GB were live | 561 | 444 | 151 ms | up to 6 |
+
+The two rules replace the step, and were measured only together. The amplification fell from 1.41 to 1.33. The traced runs never reached `Full`, so
+that the call of 1.3 s was a refused put remains a guess. The rate still swings between 330 and 700 MB/s, because clients checkpoint only at `High`.
+
+Not built: counting the row of a payload as live bytes, so that segments of tiny tuples are never cleaned. It would leave 1.9 GB of headers in a quota of 24 GB.
+
+### Small calls
+
+They had been 14% slower at depth than in an empty space. A profile of both phases shows that the depth costs an engine 1.8 µs per call, in the
+directories of the indexes, of a call that takes 1,800 µs. We then suspected the benchmark: its deep phase began with the first use of most of the 48 indexes of
+tag and shard, and three busy servers had a p99 of 2.2 s there. It now builds them first, but the difference remained in two runs of two. In a third run, before that
+change, the deep phase was the faster one. So the phases vary by more than the target of 10%, and the cause of the difference is not known.
+
+### Final runs
+
+One verified run in each column. The first three had an idle machine with 32 cores. The last shared one with a load average of 130.
+
+| Tuples; quota of a server | 50 million; 24 GB | the same, `--rate 14650` | 150 million; 48 GB | 50 million; 12 GB; three servers |
+|---|---|---|---|---|
+| Puts, MB/s; in the worst 20 s | 561; 444 | 240; 237 | 583; 571 (30 s only) | |
+| Amplification | 1.33 | 1.99 | 1.88 | |
+| Longest call among the puts | 151 ms | 75 ms | 11.2 s | |
+| Small calls, thousand/s, empty; deep | 112; 132 | 132; 112 | 134; 127 | |
+| Their p99, ms | 8.9; 4.1 | 4.6; 5.9 | 4.7; 6.6 | |
+| First use of a shape, s; of a tag, ms | 1.4; 1.5 | 1.0; 2.3 | 4.8; 1.4 | 8.1; 3.3 |
+| p99 of a bystander meanwhile, ms | 21 | 11 | 15 | 193 |
+| `read_all`, s; longest call of a bystander, ms | 0.94; 31 | 0.54; 17 | 0.44; 19 | 0.74; 45 |
+| Restart of all, s | 7.5 | 7.9 | 16.9 | 18.7; of one, until it is current, 14.3 |
+
+- In the paced run, counted from its intended start, a put had a p99 of 85 ms and a maximum of 292 ms, because a process that is late stays late for several puts.
+- Its amplification is above the 1.7 that saturation meets. Small frames make the log fill new segments with zeros first, and the gradual cleaner starts earlier. Neither was isolated.
+- Calls of 150 to 170 ms at saturation came with no slow log write. On a busy machine the longest came in the first seconds of the puts, with slow passes in all data threads or engines,
+  which suggests first touches of fresh memory.
+- At 150 million, all 256 producers were refused at `Full` for 11.2 s. The six logs have 8 GB of snapshots, `High` begins at most 8 GiB before the reserve, and each log reserves
+  room only for its own whole snapshot. That they replaced their chains together is the likely cause, and was not traced.
 
 ## The call path: studied and not built
 

@@ -120,3 +120,53 @@ A plain UDP echo on the same machines, with 6,400 callers, the same sizes and an
 21 ms for each call, which needs two round trips, or three if forwarded, and a round. With replication traffic the round trip
 between servers was 8 to 18 ms. The next thing to try is to keep hot shards off the slower machines: one of them answered the echo in 16 ms
 when most took 2 to 5.
+
+## Calls in flight as the trigger
+
+64 servers carried only 279,000 of 300,000 calls/s, although no server used more than half of its processors. A private build sampled one call in 100 with its
+leader, latency and network delay, and read its settings from a table that advanced every 7 s. So all variants of a run had the same machines and the same
+leaders, which removed the 20% of noise between clusters. There were 64 servers of 3 cores and 100 worker machines of 2, with 6,400 processes in a closed loop
+of `mixed`. Each row is the last 4 s of one slot. The three hottest servers had 12%, 6% and 5% of the calls.
+
+| Variant | Thousand calls/s | Mean latency, ms: hottest; second; third; the rest | Forwarded: hottest; the rest |
+|---|---|---|---|
+| 20 ms and twice the median delay, twice | 290, 285 | 81; 35; 48; 11 | 60%; 0.5% |
+| 8 uncommitted entries instead of 2 | 331 | 65; 31; 38; 11 | 56%; 0% |
+| no rounds | 303 | 69; 23; 49; 12 | 49%; 1% |
+| rounds of 2 ms | 295 | 67; 20; 60; 13 | 50%; 1% |
+| 16 polls in a round, 4 entries | 287 | 74; 20; 32; 15 | 66%; 2% |
+| 6 ms, 4 entries | 309 | 52; 18; 30; 16 | 93%; 16% |
+| 6 ms without the ratio, 4 entries | 283 | 46; 21; 23; 20 | 92%; 20% |
+| a client's own share of calls above 3.5%, 4 entries, twice | 317, 319 | 49; 28; 30; 15 | 85%; 6% |
+| the same with rounds of 2 ms and batches every 1 ms | 361 | 24; 32; 63; 13 | 95%; 0% |
+| the same without rounds and with 4 relays | 376 | 34; 20; 55; 12 | 98%; 0% |
+| 8 ms and relays kept for 20 s, 8 entries; another run, 12 slots | 263 to 332 | 31 to 58; 21 to 31; 18 to 25; 15 to 20 | 78 to 91%; 18 to 21% |
+
+- Three servers with 23% of the calls caused two thirds of the waiting. A delay threshold is the set point of a feedback loop, so it *keeps* a queue of that length in
+  front of a hot server, and the appends to its followers wait in the same queue.
+- A lower threshold was our first guess, and gained little. The delay of an ordinary server exceeds 6 or 8 ms twice in a row often enough that a fifth of all calls
+  then took the extra hop.
+- Selecting by load had no false positives. A client's own share is the wrong measure of load, however: it takes 15 s to converge, and a process that exchanges halos
+  sends all its calls to a few servers that are not hot.
+
+So each reply states the call rate of its server. Rate times delay is the number of its calls in the network, and a client forwards when that is four times the
+median of the others. A hot server qualifies at the delay of an idle network, an ordinary one at four times that, and a lone process never. Since a returning client
+is forwarded again after one call, the renewal of relays is deleted.
+
+### Through a rack loss
+
+`rack-failure`, 6,400 processes, 325,000 calls/s offered, 64 KiB checkpoints, one tuple shard for each server. One run each, all verified, with no survivor restarted.
+
+| Servers; worker machines of 2 cores | Change | Thousand calls/s: before the fault; whole run; worst second | Replayed |
+|---|---|---|---|
+| 64 of 3 cores; 120 | the new trigger | 291; 277; 121 | 325 MB |
+| the same | and rounds of 2 ms | 320; 267; 76 | 318 MB |
+| 64 of 5 cores; 160 | and 4 uncommitted entries, and checkpoints once the log exceeds them | 327; **323**; 221 | 81 MB |
+| 40 of 5 cores; 160 | the same | 327; **315**; 146 | 38 MB |
+
+- The first two runs lost most when the 320 workers restarted. No worker had saved a peer checkpoint in 38 s, because a process that mostly waits skipped its periods: its own replay
+  would take 30 ms. But 320 such replays are fetched at once, 12% of them from the hottest server ([checkpoint-schedule.md](checkpoint-schedule.md)).
+- We had written that no server used more than one core. That counted only the process. The tunnel and the network stack of the virtual machine take another core, so machines of 3 cores were 65 to 85% busy, and
+  every step of a call waited for a processor.
+- The third row changes four things at once, and the budget did not allow separate runs. It carried what was offered, so its capacity is not known. The fourth did not catch up with its
+  backlog. The required 300,000/s is met; fewer than 40 servers were not tried.

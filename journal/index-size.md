@@ -50,7 +50,7 @@ sorting. Merging rewrites most leaves in each step, so a step gets slower as the
 
 ## Result
 
-The figures at 1ff263d are in `docs/recovery-performance.md`: 129 to 130 bytes with four indexes, a first use of 0.67 to 0.75 s, and a
+The figures at 1ff263d are in `figures-recovery.md`: 129 to 130 bytes with four indexes, a first use of 0.67 to 0.75 s, and a
 p99 of at most 1.4 times that at 1 million. Four new shapes at once, as in the old benchmark, took 3.2 s instead of 18 (one run).
 
 The old miss of the p99 was index builds inside the measured interval. With the new code and no warm-up, the shape that was answered during

@@ -43,7 +43,7 @@ each on a machine at load 25, so only large differences count.
 | `read_all` of 830,000, in apply | not measured | 90 ms |
 
 The price is the third set, about 1 µs for each call at this depth, of the 9 µs that a call costs one server. A tuple is now only in the
-indexes of its own tag, so a program with several tags gets some of that back. [The figures of whole servers](../docs/depth-performance.md) come from `bench depth`.
+indexes of its own tag, so a program with several tags gets some of that back. [The figures of whole servers](figures-depth.md) come from `bench depth`.
 
 **Wrong guess.** We expected 35 ns for each tuple of a build, and got 130. Of the whole profile, 29% was the first touch of new pages in this
 virtual machine, and the rest of a build is about 75 ns. Snapshots now decode straight into compact pages, but a restore did not get faster

@@ -1,6 +1,6 @@
 # The first run with 1 TB live, and what is still open
 
-`docs/cluster-performance.md` has the figures. The build was that of "Keep 4 MiB in flight for a peer transfer that is due", so it lacked the last three changes to the blame.
+`figures-separate-machines.md` has the figures. The build was that of "Keep 4 MiB in flight for a peer transfer that is due", so it lacked the last three changes to the blame.
 
 ## What held
 
@@ -24,10 +24,10 @@ held 13.4 to 19.1 GB.
 | `rack-failure --processes 6400 --servers 20 --rate 75000`, after starved agents stopped counting as evidence | No survivor restarted, against 34 before. But the recovery took 34.0 s where 0.1.0 took 14.4 s, on a host that made the CPUs wait for 278 s. Not alternated. The probes of 800 agents are the first suspect. |
 | Three runs of the fault harness that were meant to last an hour | They were ended after about 48 minutes, before their checks. They show nothing. |
 
-## Failures of tests under load that are not explained
+## Three tests that failed under load
 
-| Test | Symptom |
+| Test | Cause |
 |---|---|
-| `first_small_checkpoints_wait_at_the_disk_quota_while_polls_continue` | Twice, at loads above 100, a producer waited for its deadline of 120 s. Filling the last room takes 45 to 66 s, because admission slows geometrically. That fits, but a hang was not excluded. |
-| `deadline_holds_for_an_open_and_for_every_call_while_one_server_is_silent` | Once, at load 250, a put never failed. Its wait began again five times, as it does after a pause of the process. |
-| `moved_server_repairs_the_rendezvous_entry_that_its_old_copy_removed` | Once, at load 250, the entry was not repaired in time. |
+| `first_small_checkpoints_wait_at_the_disk_quota_while_polls_continue` | The test. Its producers had a deadline of 120 s, and must stay blocked while it fills the last room and polls. That took 43 s on two cores, and 58 s beside 14 busy loops. In both failures it had gone on to the drain, so nothing hung. Only the drain now limits their time. |
+| `deadline_holds_for_an_open_and_for_every_call_while_one_server_is_silent` | The client. Each pause of over 1 s began the deadline again, so a starved process never got its error. The warnings, all at 5 or 6 s, show that. Pauses are now subtracted. |
+| `moved_server_repairs_the_rendezvous_entry_that_its_old_copy_removed` | Not reproduced. The test had two races: it could take a temporary file for an entry, and it started the old copy before the original was known to the peers, which may then rightly prefer the copy. Both are closed. |

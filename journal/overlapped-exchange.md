@@ -31,3 +31,21 @@ The two builds differ in other changes too. At a load average of 60 to 70, the o
 10.1% for one cycle, and 3.2 and 2.3% for the default of four. The exchange accounts for about 0.3%. Much of the rest
 does not grow with the number of cycles. It is probably the last postprocessing, which nothing overlaps, and the
 chunked transfers of each assimilation; that was not profiled. The aim was 1.5%, and no idle machine was measured.
+
+## On an idle machine
+
+`tuplelog bench ocean` with its defaults, which run for 16.2 s in memory, alternately on an idle 32-core AMD EPYC:
+
+| | Median time blocked per exchange | Overhead |
+|---|---|---|
+| 7501a6a, which has the overlap | 0.20, 0.18, 0.18 ms | 2.36, 1.45, 1.45% |
+| Release 0.2.0 | 0.17, 0.17, 0.17 ms | 1.06, 1.21, 1.07% |
+
+Three earlier runs of 0.2.0 gave 1.12, 1.32 and 1.12%. So most of the excess above was the load of the machine, and the
+example needed no change. A trace of the calls divides the remaining 185 ms:
+
+| Part | Time |
+|---|---|
+| 160 exchanges | 27 ms |
+| 4 assimilations, in which each tile waits for a put and a take of 256 KiB | about 26 ms each |
+| The last postprocessing, which nothing overlaps: 4 MiB is put, and read 8 times | about 50 ms |

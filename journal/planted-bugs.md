@@ -68,6 +68,22 @@ At 002f2dc, with single replicas retired, seeds 0 to 199 found all eight. The la
 | finish-by-old-incarnation | 1 |
 | no-wait-for-peers | 6 |
 
-## Not covered
+## Bugs that the scenarios did not reach
 
-The simulator has no agents. The control service's tests cover those.
+Six bugs had been planted and never searched for to the end. Two were detected. The other four show that a feature which
+a seed uses is not therefore tested: each needs a coincidence that independent faults almost never produce.
+
+| Bug | Failing seeds before | What it needs | Added to the features class | After |
+|---|---|---|---|---|
+| keep-earlier-chunks | 30 of 200 | | | |
+| keep-diverged-hash | 3 of 200 | | | |
+| restore-only-last-increment | 0 of 600 | A state of over 16 KiB; smaller ones have at most one increment. | 1,500 small tuples in one shard, in a tenth of the seeds | 9 of 200 |
+| ignore-worker-lease | 0 of 2,000 | An agent that is dead for a lease, and no other fault that would excuse the move. | That as a lasting fault | 1 of 200 |
+| close-put-for-every-incarnation | 0 of 600 | One tuple of a put is taken and released before the put of another is recovered. | A worker loses one server when it starts such a put, and is killed 1.5 s later | 1 of 200 |
+| retention-from-standby-start | 0 of 600 | A trim between the open and the promotion of a standby, and then the limit within one step. | Nothing | |
+
+No seed detects the last one, in a further search of over 2,000 either, so it has left the catalog. The scripted scenario
+`r23_promoted_standby_counts_retention_from_the_trim_point_of_the_reply` fails with it.
+
+A lower limit for increments in the test configuration would have been cheaper than 1,500 tuples, but the reserve of the disk
+depends on that limit, so the seeds would have tested a system that nobody runs.

@@ -40,7 +40,7 @@ too low for eight busy workers on two cores, where only the pause and the delay 
 
 ## On separate machines
 
-`docs/cluster-performance.md` has the set-up and the new figures. The previous release ran beside them, on other machines of the same kind. Its
+`figures-separate-machines.md` has the set-up and the new figures. The previous release ran beside them, on other machines of the same kind. Its
 benchmark does not overlap the exchange, so its step without checkpoints is 221 ms instead of 205.
 
 | 120 x 100 MB | Previous: step, ms | Lost, s | New: step, ms | Lost, s |

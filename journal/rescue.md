@@ -36,6 +36,67 @@ during the wait has nothing to flush, and skips its suspension.
 
 On one busy machine, 400 workers that had been stopped without checkpoints were started, replayed and released 2.3 s after `job resume`.
 
+### One rule and one timeout
+
+Those patches left three timeouts (a lease, 10 s and 30 s), and ordinary programs paid them. The guarantee that matters is that *some* version
+can replay every log. So each wait was replaced by the evidence that it stood for.
+
+| Case | Before | Now | Argument |
+|---|---|---|---|
+| A handle has replayed a call | its next call, or 10 s | none | The program has read its checkpoint and accepted its log. |
+| It has neither a log nor a checkpoint | the same | none | Every version replays that. |
+| It has a checkpoint and an empty log | the same, for each handle | the next call or checkpoint of any handle of its worker | One thread cannot wait in two handles. |
+| A new name is opened before the worker has checked its logs | 30 s | none | The earlier execution did not use that name there, so no version replays it. |
+| Such a worker reaches a call, and has not reopened a handle | 30 s | none | That handle had the unique name of the last execution. |
+| A process has no slot | skipped after a lease, which could lose the run | it gets the slot of a verified worker | Nothing is skipped. |
+| A worker never calls after its checkpoint, never reopens a handle, or blocks its own replay in an old one | 10 or 30 s | 30 s | Only the program knows. |
+
+The one timeout runs only while no member is starting or replaying, and no worker that has yet to wait has an open handle within its log. A worker that crashes on a further handle therefore restarts it, and the ordinary
+failure limit ends the job; the separate rule that failed a held job is deleted. One protection is given up: a program that replays a call and then
+crashes before its next one no longer holds the others. It can replay every log, so its corrected version continues the job.
+
+The first version looked only at the log of the member. The first trial on a running cluster stalled for 30 s: one rank had stopped exactly at its
+checkpoint, so its logger was held, and its thread never reached its other handle. The hold is now kept for each worker. What remains unprotected is a second
+thread that opens an old handle late, in a worker that also uses unique names.
+
+| Rejected | Why |
+|---|---|
+| Hold until every worker waits in a call | The simplest, but one idle worker would cost 30 s at each resume. |
+| Never hold a further handle while its worker replays | A second thread would log calls of the new program. |
+| Wait for an open handle without a timeout | A handle whose calls all precede the checkpoint of its worker never replays them. |
+| Pass slots on at once, without the timeout | Agents of one allocation register seconds apart, and each early worker would start twice. |
+
+### A running job after a restart of its cluster
+
+An allocation that is killed leaves its job running, and nothing calls `resume`. With a changed program, the lost run recurred there. The state cannot
+show that every worker is gone, because agents report the exits one by one, and the first successor opens before the last report. But the leader
+knows whether it has heard any worker of the job. So an open after 5 s without a renewal, or before the first of a term, begins a hold. A renewal of an
+older incarnation ends it, so a false alarm after a change of leader costs one process at most one renewal interval. This hold keeps the peer checkpoints,
+since a job on one machine also gets it when that machine fails. Rereading it found two stalls. It awaited ranks that a cooperative stop had already
+ended, which cut that stop short, and it awaited a paused worker without a limit.
+
+The audit then killed every worker, or every worker machine, while the servers stayed up. The successors opened within the 5 s, and the run was lost. So a
+restart also begins a hold unless another member is still open on an agent that has been heard in the last second, and since any agent started. Holding
+every restart until the next renewal of a survivor would be simpler, but would turn a recovery of 0.2 s into one of up to 3 s. The promotion of a standby counts as a restart; the audit found that too. Workers that are killed one
+after another, each after the successor of the last has opened, remain single restarts.
+
+## A worker that finishes while it is replaced
+
+One overloaded `rack-failure` with 6,400 processes failed with "has already finished". Its logs were not kept, and the code has two ways to that error.
+Neither fails a job, because the exit of an ended assignment is ignored.
+
+- A replaced worker is starved until its successor has finished. The shards then know only that the process has ended. The load generator reported
+  that as a failure of the run, although it ignored `Fenced`.
+- A replaced worker commits its `finish` before the successor opens. Its agent then kills it, and the successor cannot open, so the code after `finish` may
+  run in neither. That would lose the generator's report, and another run of that series did time out. R10 now refuses this `finish`.
+
+## Idle workers in a suspension
+
+A worker that is blocked cannot save a checkpoint, so a suspension waited its whole timeout. Dropping each blocked worker at once would be wrong, because
+a coupled rank is blocked most of the time and reaches its checkpoint a moment later. So the suspension ends when *every* awaited worker has been
+idle for 2 s since the last one stopped, with its newest checkpoint durable. A process that has asked `is_suspend_requested`, or has ever called `suspend`, is
+never idle. A worker that polls and never saves a checkpoint still costs the timeout.
+
 ## Accepting a divergence (R25)
 
 | Option for the second hash chain | Judgement |

@@ -29,6 +29,12 @@ killed worker, and the next handle deletes it.
 
 A read lease (`F_SETLEASE`) is granted only while no process has the file open for writing, and is broken when one opens
 it. That covers a writer in a child process, which a scan of `/proc/self/fd` misses, and a write within one tick of the
-file's timestamps. NFS refuses a lease for other reasons too, and only the owner of a file may take one. Those cases use
-the scan and the timestamps, and were tested only by withholding the lease. A break sends SIGIO by default, which would
+file's timestamps. NFS refuses a lease for other reasons too, and only the owner of a file may take one. A break sends SIGIO by default, which would
 kill the worker, so the signal is changed to SIGURG.
+
+Without a lease, the first version scanned only its own descriptors, and NFS answered the second `fstat` from its cache. Now
+it scans the descriptors and shared mappings of every process that it may inspect, makes the server answer
+(`AT_STATX_FORCE_SYNC`), and compares the contents with a second read. On NFSv3, with two mounts that share no cache, it
+refused a file that another process had open, and one that was rewritten in place through the other mount. A writer on
+another machine that is idle during the read cannot be seen: NFSv3 has no open state. Refusing every file without a lease
+would close that, and would also refuse the restart files of most clusters.

@@ -61,7 +61,7 @@ whose `Fenced` event was still queued; it now handles all events first. The 200 
 
 **Destructive faults in the simulator (seed 67418).** It was not as strict as the promise was worded. In that seed only one
 replica of the shard lost synced data. The second was sound, and was lost because the system retires a whole store for damage
-that predates the replica. The precondition is right for the system that was built, so `docs/guarantees.md` now states that
+that predates the replica. The precondition is right for the system that was built, so `docs/concepts/guarantees.md` now states that
 limit. It is also stronger than it has to be: a corrupt byte that lands in garbage marks the disk for the rest of the run, and
 blocks every later destructive fault. Two damaged disks that share no shard, or two of five replicas, are promised and were
 never simulated, before the change or after it.

@@ -1,7 +1,7 @@
 # Runs on separate machines
 
 The last three sections, and `forwarding.md`, supersede the open questions of the earlier ones.
-`docs/cluster-performance.md` has the set-up and the final figures. This is what the runs found. A
+`figures-separate-machines.md` has the set-up and the final figures. This is what the runs found. A
 figure is one run unless it says otherwise. No run found a wrong, lost or repeated tuple.
 
 ## The limit is the virtual network
@@ -119,7 +119,7 @@ every request slower than 1.3 s.
   of the others. That was the benchmark's fault; paced workers now wait 1 s before they exit.
 - **The election.** Clients heard of the new leader after 0.9 to 1.2 s. With turns (650 and 750 ms) it is
   0.65 to 1.05 s. A narrower random range would split more votes. The two rows differ in their machines,
-  and the longest call did not clearly improve: its remaining causes are in `docs/cluster-performance.md`.
+  and the longest call did not clearly improve: its remaining causes are in `figures-separate-machines.md`.
 - One of the two 1.7 s runs was killed 1.8 s late, because my command reached the rack late. The rack now
   looks up the announced time by itself.
 

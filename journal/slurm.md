@@ -54,10 +54,13 @@ in for the inheritance of `--cpus-per-task` in 23.11, and the step's allocation 
 | The default memory per CPU applies | `--mem=0` | 100 MB per CPU | the whole node |
 | A job whose processes have all finished is requeued | Such a job is `Suspended` until its workers exit. The script follows it to its end instead | requeued, which killed the postprocessing of the workers and still exited with 0 | postprocessing completed; no requeue |
 | No choice of network | Each node resolves `TUPLELOG_NETWORK` with `ip`, which already matches interfaces and subnets | the address of the host name | the address of that interface, for `ib0` and for its subnet; an unknown interface ends the script at once |
-| NFSv3 keeps the locks of a dead node | The lock of the directory is replaced when the heartbeats have stopped. A locked agent directory is renamed, which costs one lease | not run | taken over after the timeout of 20 s; renamed after 10 s |
+| NFSv3 keeps the locks of a dead node | The lock of the directory is replaced when the heartbeats have stopped. A locked agent directory was renamed; now the agent itself probes a lock from another boot, and takes it over under a new id, which costs one lease | not run | taken over after the timeout of 20 s; renamed after 10 s |
 
 A live `flock` process without heartbeats stood in for the dead node; NFS was not run. With the locked agent directory and `--time=1`,
 one `sbatch` finished a job of 160 allreduces in two allocations, with the right sums.
+
+After the script had stopped renaming locked agent directories, and with the new groups, one `sbatch --time=2` on three `slurmd` finished a job of 130
+allreduces in two allocations, with the right sums. No lock was held in that run.
 
 ## Remaining limits
 

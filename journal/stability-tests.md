@@ -63,15 +63,7 @@ They ran on commits from 980460b to 2b97879.
 | features | 1,500 | 1: the same (1000010542) |
 | stability | 48 | 3: the server with 60% loss (2000001002), and two speeds |
 
-None lost data, gave a wrong answer or stalled. Still open:
-
-- 2000001067: beside a server that is stopped 90% of the time, the job has 81% of its speed, at 2f5903b too. The cause is not known.
-- 2000001058: 82% beside a server with 25% loss. It was not rerun after the second change to fetches.
-- 1000001595 at 18aeabe: the disk of the first server is restored to when it was the only control voter, and all servers then lose
-  power. Its old replica waits for a cluster map, and the other voters wait for its newer one. The control shard has no leader.
-
-In 18 minutes of impairments on real processes, nothing was violated, but one call took 52 s. It may have been a put of 5 MB on a
-link of 2 Mbit/s; the history was not kept.
+None lost data or gave a wrong answer. [Seed campaigns](seed-campaigns.md) explains these failures, and has the later runs.
 
 ## Wrong guesses
 
@@ -87,5 +79,4 @@ variations were not run on the old code.
 
 ## Not modelled
 
-The feedback loop of a disk is in the real file system, so simulated copies are limited only by their pieces in flight. The fault
-harness has no delay, because the kernel that it was developed on lacks `netem`; the simulator has it.
+The feedback loop of a disk is in the real file system, so simulated copies are limited only by their pieces in flight.

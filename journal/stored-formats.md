@@ -53,3 +53,8 @@ such an effect on advisory state, remove the field and add a new one: the upgrad
 
 The format is a scoped thread-local, because serde passes no context to a field. 7501a6a recorded 6,000 more commands for the test,
 some after segments of format 1. The test now also checks the invariants of the control state after each command.
+
+## Test data of format 3
+
+Release 0.2.0 recorded 10,000 commands of the three state machines, the increments of the tuple shards, and the cluster of the test of format 2. The
+logs of tuple and chunk shards had none since format 1. The program beside the logs ran as an example of `tuplelog-state`, in that directory.

@@ -12,7 +12,7 @@ fn main() {
     if env::var_os("CARGO_FEATURE_BUNDLE_COMMAND").is_none() {
         return;
     }
-    for source in ["crates", "examples", "Cargo.toml", "Cargo.lock"] {
+    for source in ["crates", "examples", "tools", "Cargo.toml", "Cargo.lock"] {
         println!("cargo::rerun-if-changed=../../{source}");
     }
     let get_variable = |name| env::var_os(name).expect("Cargo sets it for build scripts");

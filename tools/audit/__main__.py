@@ -13,7 +13,12 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from audit.campaign import run_campaign, run_model_campaign, run_standby_campaign
+from audit.campaign import (
+    run_campaign,
+    run_model_campaign,
+    run_short_campaign,
+    run_standby_campaign,
+)
 from audit.checks import measure_recovery_times
 from audit.history import History
 from audit.probes import PROBE_GROUPS, find_probes
@@ -81,6 +86,8 @@ def run_audit(directory: Path, arguments: argparse.Namespace) -> bool:
         probes = executor.submit(run_probes, directory, [p for p in parts if p in PROBE_GROUPS])
         if "campaign" in parts:
             campaigns["campaign"] = run_campaign(directory, arguments.seed)
+        if "short" in parts:
+            campaigns["short"] = run_short_campaign(directory / "short", arguments.seed)
         if "standbys" in parts:
             campaigns["standbys"] = run_standby_campaign(directory / "standbys", arguments.seed)
         if "models" in parts:
@@ -108,7 +115,9 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="audit/run.sh [WHEEL]", description=__doc__)
     parser.add_argument("--seed", type=int, default=random.getrandbits(32), help="of the faults")
     parser.add_argument("--keep", action="store_true", help="keep the files of a run that passes")
-    parser.add_argument("--only", nargs="+", choices=PARTS, default=PARTS, help="parts to run")
+    parser.add_argument(
+        "--only", nargs="+", choices=[*PARTS, "short"], default=PARTS, help="parts to run"
+    )
     parser.add_argument(
         "--upgrade-from", type=Path, metavar="OLD_WHEEL", help="check only an upgrade to WHEEL"
     )

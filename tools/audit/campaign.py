@@ -114,6 +114,10 @@ def run_campaign(
     return history, failures
 
 
+def run_short_campaign(directory: Path, seed: int) -> tuple[History, list[str]]:
+    return run_campaign(directory, seed, GROUP_SIZES, FaultInjector.get_short_schedule)
+
+
 def run_standby_campaign(directory: Path, seed: int) -> tuple[History, list[str]]:
     get_schedule = FaultInjector.get_standby_schedule
     history, failures = run_campaign(directory, seed, GROUP_SIZES, get_schedule, ["--standby"])

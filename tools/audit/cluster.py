@@ -26,6 +26,10 @@ class Node(NamedTuple):
     ip: str
     data_directory: Path
 
+    def get_command(self) -> list[str]:
+        """Returns the arguments of this running node."""
+        return Path(f"/proc/{self.pid}/cmdline").read_text().split("\0")[:-1]
+
     def remove_rollback_markers(self) -> None:
         """Removes the markers of this stopped server, as a reboot does."""
         for directory in Path("/dev/shm").glob("tuplelog-markers-*"):
@@ -54,11 +58,15 @@ def is_running(pid: int) -> bool:
     return Path(f"/proc/{pid}").exists()
 
 
+def wait_for_exit(pids: list[int]) -> None:
+    if not wait_until(lambda: not any(map(is_running, pids)), COMMAND_TIMEOUT_SECONDS):
+        raise TimeoutError(f"the processes {pids} did not exit")
+
+
 def kill_processes(pids: Iterable[int]) -> None:
     pids = list(pids)
     send_signal(pids, signal.SIGKILL)
-    if not wait_until(lambda: not any(map(is_running, pids)), COMMAND_TIMEOUT_SECONDS):
-        raise TimeoutError(f"the processes {pids} did not exit after SIGKILL")
+    wait_for_exit(pids)
 
 
 @contextlib.contextmanager
@@ -130,6 +138,12 @@ class Cluster:
         """Creates the cluster, or starts its nodes that are not running."""
         self.run_checked("local", "start", "--dir", str(self.directory), *options)
 
+    def start_node(self, name: str, arguments: list[str]) -> int:
+        """Starts one node without `local start`, which starts all. Returns its pid."""
+        log_path = self.directory / f"logs/{name}.log"
+        command = ["sh", "-c", '"$@" >> "$0" 2>&1 & echo $!', str(log_path), *arguments]
+        return int(subprocess.check_output(command, cwd=self.directory))
+
     def stop(self) -> None:
         self.run_checked("local", "stop", "--dir", str(self.directory))
 
@@ -153,6 +167,9 @@ class Cluster:
 
     def get_status(self) -> dict[str, Any]:
         return dict(json.loads(self.run_checked("status", "--json")))
+
+    def inspect_process(self, name: str) -> dict[str, Any]:
+        return dict(json.loads(self.run_checked("process", "inspect", name, "--json")))
 
     def get_store_ids(self) -> dict[str, str]:
         return {server["name"]: server["store"] for server in self.get_status()["servers"]}

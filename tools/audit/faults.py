@@ -77,6 +77,15 @@ class FaultInjector:
             self.kill_holders,
         ]
 
+    def get_short_schedule(self) -> list[Callable[[], None]]:
+        return [
+            self.kill_workers,
+            self.kill_rack,
+            self.partition_servers,
+            self.kill_all_servers,
+            self.restart_suspended_cluster,
+        ]
+
     def get_standby_schedule(self) -> list[Callable[[], None]]:
         return [
             self.kill_workers,

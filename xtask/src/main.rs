@@ -4,18 +4,22 @@ mod command;
 mod planted_bugs;
 mod python;
 
+use std::path::Path;
+use std::thread;
+
 use anyhow::Result;
 use clap::Parser;
 
 use crate::command::{
-    build_workspace, create_command, get_target_directory, run_cargo, run_command,
+    build_workspace, create_command, get_target_directory, get_workspace_root, run_cargo,
+    run_command,
 };
 use crate::python::Python;
 
 /// Development commands of tuplelog.
 #[derive(Parser)]
 enum Task {
-    /// Run everything that CI runs: formatting, lints, tests and a short fault schedule.
+    /// Run everything that CI runs: formatting, lints, tests, and short runs under faults.
     Test,
     /// Run only the format checks and the lints, of Rust and of Python.
     Lint,
@@ -23,6 +27,8 @@ enum Task {
     Python,
     /// Run only the tests of the installed C and Fortran clients.
     Bindings,
+    /// Build the wheel, install it, and audit it under a short fault schedule.
+    Audit,
     /// Check that the simulator detects deliberate bugs.
     PlantedBugs(planted_bugs::Arguments),
     /// Run a local cluster under faults, and check what its clients saw. See `faults --help`.
@@ -38,13 +44,21 @@ fn main() -> Result<()> {
     match Task::parse() {
         Task::Test => {
             let python = Python::install_tools()?;
-            run_lints(&python)?;
+            // The release build overlaps only the other builds, so that it disturbs no test.
+            let wheel = thread::scope(|scope| {
+                let wheel = scope.spawn(|| python.build_wheel());
+                run_lints(&python)?;
+                build_workspace()?;
+                wheel.join().expect("the build does not panic")
+            })?;
             run_cargo("test --workspace --no-fail-fast")?;
             run_faults(&[])?;
             run_faults(&["--standby".into()])?;
             python.run_tests()?;
-            run_binding_tests(&python)
+            run_binding_tests(&python)?;
+            run_audit(&wheel)
         }
+        Task::Audit => run_audit(&Python::install_tools()?.build_wheel()?),
         Task::Lint => run_lints(&Python::install_tools()?),
         Task::Python => {
             let python = Python::install_tools()?;
@@ -68,6 +82,11 @@ fn run_faults(arguments: &[String]) -> Result<()> {
     build_workspace()?;
     let harness = get_target_directory().join("debug/tuplelog-faults");
     run_command(create_command(harness, "run").args(arguments))
+}
+
+fn run_audit(wheel: &Path) -> Result<()> {
+    let mut command = create_command(get_workspace_root().join("tools/audit/run.sh"), "");
+    run_command(command.arg(wheel).args(["--only", "short", "--seed", "1"]))
 }
 
 fn run_binding_tests(python: &Python) -> Result<()> {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::{env, fs};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use crate::command::{
     build_workspace, create_command, get_target_directory, get_workspace_root, run_command,
@@ -45,10 +45,21 @@ impl Python {
         Ok(())
     }
 
-    /// Runs `command` so that it finds the package and the `tuplelog` command of the workspace.
+    /// Builds the wheel as `pip install` does, and returns its path.
+    pub fn build_wheel(&self) -> Result<PathBuf> {
+        let directory = get_target_directory().join("wheel");
+        let _ = fs::remove_dir_all(&directory);
+        let mut command = create_command(&self.interpreter, "-m pip wheel --quiet --no-deps .");
+        // These settings would only make the build slower.
+        command.env("CARGO_PROFILE_RELEASE_LTO", "off").env("CARGO_PROFILE_RELEASE_DEBUG", "false");
+        run_command(command.arg("--wheel-dir").arg(&directory))?;
+        Ok(fs::read_dir(directory)?.next().context("pip has built no wheel")??.path())
+    }
+
+    /// Runs `command` so that it finds the package, the `tuplelog` of the workspace, and this `python3`.
     pub fn run_with_package(&self, command: &mut Command) -> Result<()> {
         let inherited_path = env::var_os("PATH").unwrap_or_default();
-        let directories = [get_target_directory().join("debug")];
+        let directories = ["debug", "venv/bin"].map(|name| get_target_directory().join(name));
         let path =
             env::join_paths(directories.into_iter().chain(env::split_paths(&inherited_path)));
         // An inherited value would hide an agent that fails to set it.

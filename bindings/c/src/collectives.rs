@@ -9,7 +9,7 @@ use crate::calls::run_matching_call;
 use crate::field::{Field, convert_each};
 use crate::matches::Matches;
 use crate::pointer::{borrow_slice, borrow_text, decode_enumerator};
-use crate::process::Handle;
+use crate::process::{Handle, run_with_handle};
 use crate::status::{Status, reject_argument};
 
 /// How `tuplelog_allreduce` and `tuplelog_reduce` combine values.
@@ -28,7 +28,7 @@ pub enum OperationCode {
 /// group is that of the process in its job.
 #[repr(C)]
 pub struct GroupView {
-    /// The name of the group in its space.
+    /// The name of the group.
     pub name: *const c_char,
     /// The index of the caller, from 0.
     pub rank: i64,
@@ -43,11 +43,12 @@ fn convert_rank(number: i64, name: &str) -> Result<u32> {
 
 /// Runs `call`, and returns each of its values as a tuple of one field.
 unsafe fn run_collective(
-    handle: Option<&mut Handle>,
+    mut handle: Option<&mut Handle>,
     group: Option<&GroupView>,
     matches: Option<&mut MaybeUninit<Matches>>,
     call: impl FnOnce(&mut Process, &Group) -> Result<Vec<Value>>,
 ) -> Status {
+    let layout = handle.as_mut().and_then(|handle| handle.result_layout.take());
     run_matching_call(handle, matches, |process| {
         let group = match group {
             Some(&GroupView { name, rank, size }) => {
@@ -57,7 +58,23 @@ unsafe fn run_collective(
             }
             None => process.default_group()?,
         };
+        let group = layout.into_iter().fold(group, Group::with_result_layout);
         Ok(call(process, &group)?.into_iter().map(|value| Tuple(vec![value])))
+    })
+}
+
+/// Declares the type of the variable for the result of the next collective, and of an array also its
+/// element type and shape. If that is a broadcast or a reduction with another result, all members abort
+/// it, so that a corrected program can resume. The value of `destination` is not read.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tuplelog_expect_result(
+    process: Option<&mut Handle>,
+    destination: Field,
+) -> Status {
+    run_with_handle(process, |handle| {
+        // SAFETY: the contract is the same.
+        handle.result_layout = unsafe { destination.get_layout() }?;
+        Ok(())
     })
 }
 

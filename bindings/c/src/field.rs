@@ -5,7 +5,7 @@ use std::mem::MaybeUninit;
 use std::ptr;
 
 use tuplelog::limits::{MAX_FIELD_COUNT, MAX_TUPLE_BYTES};
-use tuplelog::{Array, Bytes, FieldType, Pattern, Result, Template, Tuple, Value};
+use tuplelog::{Array, Bytes, FieldType, Pattern, Result, ResultLayout, Template, Tuple, Value};
 
 use crate::array::{ELEMENT_TYPES, Layout, ORDERS};
 use crate::pointer::{
@@ -161,6 +161,16 @@ impl Field {
                 Array::new(element_type, order, shape.to_vec(), convert_data(data))?.into()
             }
         })
+    }
+
+    /// Returns `None` for `TUPLELOG_TYPE_ANY`. It does not read the value.
+    pub(crate) unsafe fn get_layout(&self) -> Result<Option<ResultLayout>> {
+        // SAFETY: the contract is the same.
+        let Layout { element_type, shape, .. } = unsafe { self.borrow_layout() }?;
+        Ok(self.get_type()?.map(|field_type| match field_type {
+            FieldType::Array => ResultLayout::Array(element_type, shape.to_vec()),
+            _ => ResultLayout::Scalar(field_type),
+        }))
     }
 
     unsafe fn copy_pattern(&self) -> Result<Pattern> {

@@ -18,6 +18,8 @@ pub struct Handle {
     pub(crate) process: Process,
     /// Present once a variable has been added.
     pub(crate) next_checkpoint: Option<CheckpointBuilder>,
+    /// The argument of `tuplelog_expect_result`, until the next collective.
+    pub(crate) result_layout: Option<tuplelog::ResultLayout>,
     /// Keeps the result of `tuplelog_restart_path` valid.
     pub(crate) restart_path: Option<CString>,
     /// The restored checkpoint, once a variable has been restored from it.
@@ -109,6 +111,7 @@ pub unsafe extern "C" fn tuplelog_open(
         *output = Box::into_raw(Box::new(Handle {
             process,
             next_checkpoint: None,
+            result_layout: None,
             restart_path: None,
             variables: None,
             has_panicked: false,

@@ -277,7 +277,13 @@ fn fortran_transfer_of_an_allocatable_component_is_refused_and_the_checkpoint_st
 #[ignore = "run it with `cargo xtask bindings`"]
 fn fortran_array_keeps_its_elements_and_bounds_or_is_refused() {
     let cluster = TestCluster::start();
-    Program::start(&mut cluster.create_command("properties-fortran", "worker")).expect_success();
+    let programs = ["0", "1"].map(|rank| {
+        let mut command = cluster.create_command("properties-fortran", &format!("worker-{rank}"));
+        Program::start(command.envs([("TUPLELOG_RANK", rank), ("TUPLELOG_SIZE", "2")]))
+    });
+    for program in programs {
+        program.expect_success();
+    }
 }
 
 #[test]
@@ -421,6 +427,13 @@ fn stencil_with_a_killed_rank_prints_the_totals_of_an_undisturbed_run() {
 #[test]
 #[ignore = "run it with `cargo xtask bindings`"]
 fn ensemble_member_resumes_after_one_of_its_mpi_ranks_is_killed() {
+    /// Open MPI refuses to run as root, and to start more ranks than there are physical cores.
+    const OPEN_MPI_VARIABLES: [(&str, &str); 4] = [
+        ("OMPI_ALLOW_RUN_AS_ROOT", "1"),
+        ("OMPI_ALLOW_RUN_AS_ROOT_CONFIRM", "1"),
+        ("OMPI_MCA_rmaps_base_oversubscribe", "1"),
+        ("PRTE_MCA_rmaps_default_mapping_policy", ":oversubscribe"),
+    ];
     const SCRIPT: &str = r#"
         mpifort "$1/model.f90" "$1/stencil_mpi.f90" -o plain
         mpifort "$1/model.f90" "$1/stencil_member.f90" -o member \
@@ -431,13 +444,14 @@ fn ensemble_member_resumes_after_one_of_its_mpi_ranks_is_killed() {
     fs::create_dir(&directory).unwrap();
     let mut command = Command::new("sh");
     command.args(["-ec", SCRIPT, "sh", &format!("{BINDINGS_DIRECTORY}/../examples/stencil")]);
-    let output = Program::start(command.current_dir(&directory)).expect_success();
+    let output =
+        Program::start(command.envs(OPEN_MPI_VARIABLES).current_dir(&directory)).expect_success();
     assert_eq!(output.lines().count(), 8, "{output}");
 
     let mut command = cluster.create_command("/bin/sh", "worker-0");
     let script =
         "exec mpiexec -n 1 ./member 800 50 : -n 1 sh -c 'echo $$ >pid; exec ./member 800 50'";
-    command.args(["-c", script]).current_dir(&directory);
+    command.args(["-c", script]).envs(OPEN_MPI_VARIABLES).current_dir(&directory);
     let (mut member, mut process) = (Program::start(&mut command), cluster.open_process());
     let group = Group::new("worker", 1, 2).unwrap();
     for (index, line) in output.lines().enumerate() {

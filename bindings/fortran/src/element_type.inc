@@ -206,8 +206,10 @@ contains
     integer, intent(out), optional :: stat
     integer(int8), allocatable, target :: storage(:)
     type(c_matches) :: matches
-    call collective(process, view_elements(elements, extents, storage), arguments, matches, group, &
-                    stat)
+    type(c_field) :: field
+    field = view_elements(elements, extents, storage)
+    call expect_result(process, field)
+    call collective(process, field, arguments, matches, group, stat)
     if (matches%tuple_count == 0) return
     call copy_only_array(matches, elements, extents, stat)
     call close_after_failed_copy(process, stat)

@@ -1,4 +1,4 @@
-!> The Fortran 2008 client of tuplelog, over the C library. docs/api.md describes it.
+!> The Fortran 2008 client of tuplelog, over the C library. docs/coding/api.md describes it.
 module tuplelog
   use tuplelog_c_api
   use tuplelog_calls

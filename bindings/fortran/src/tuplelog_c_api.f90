@@ -198,6 +198,13 @@ module tuplelog_c_api
       type(c_matches), intent(out) :: matches
     end function
 
+    integer(c_int) function c_expect_result(process, destination) &
+        bind(c, name="tuplelog_expect_result")
+      import
+      type(c_ptr), value :: process
+      type(c_field), value :: destination
+    end function
+
     integer(c_int) function c_barrier(process, group) &
         bind(c, name="tuplelog_barrier")
       import

@@ -10,7 +10,7 @@ module tuplelog_collectives
   public :: tuplelog_barrier, tuplelog_broadcast, tuplelog_allreduce
   public :: tuplelog_gather, tuplelog_allgather, tuplelog_scatter
   public :: tuplelog_reduce, tuplelog_minloc, tuplelog_maxloc, tuplelog_alltoall
-  public :: broadcast_field, allreduce_field, reduce_field, close_after_failed_copy
+  public :: broadcast_field, allreduce_field, reduce_field, expect_result, close_after_failed_copy
 
   !> Each member gives the same `name` and `size`, and its own `rank`, from 0.
   type, public :: tuplelog_group
@@ -60,6 +60,7 @@ contains
     type(c_field) :: field
     type(c_matches) :: matches
     if (get_rank(process, group) == root) field = view_value(value, tuple)
+    call expect_result(process, c_field(get_field_type(value)))
     call broadcast_field(process, field, [root], matches, group, stat)
     call receive_value(process, matches, value, stat)
   end subroutine
@@ -72,6 +73,7 @@ contains
     integer, intent(out), optional :: stat
     type(tuplelog_tuple), target :: tuple
     type(c_matches) :: matches
+    call expect_result(process, c_field(get_field_type(value)))
     call allreduce_field(process, view_value(value, tuple), [operation], matches, group, stat)
     call receive_value(process, matches, value, stat)
   end subroutine
@@ -84,6 +86,7 @@ contains
     integer, intent(out), optional :: stat
     type(tuplelog_tuple), target :: tuple
     type(c_matches) :: matches
+    call expect_result(process, c_field(get_field_type(value)))
     call reduce_field(process, view_value(value, tuple), [operation, root], matches, group, stat)
     call receive_value(process, matches, value, stat)
   end subroutine
@@ -120,6 +123,7 @@ contains
     type(c_field) :: field
     type(c_ptr) :: group_view
     field = view_value(value, tuple)
+    call expect_result(process, c_field(get_field_type(value)))
     group_view = convert_group(group, storage)
     if (operation == tuplelog_operation_min) then
       call report_status(c_minloc(get_handle(process), field, group_view, matches), stat)
@@ -239,6 +243,14 @@ contains
     call report_status(c_reduce(get_handle(process), field, int(arguments(1), c_int32_t), &
                                 int(arguments(2), c_int64_t), convert_group(group, storage), &
                                 matches), stat)
+  end subroutine
+
+  !> Makes every member abort the next collective, unless its result fits `destination`.
+  subroutine expect_result(process, destination)
+    type(tuplelog_process), intent(inout) :: process
+    type(c_field), intent(in) :: destination
+    ! The collective reports an invalid handle.
+    if (c_expect_result(get_handle(process), destination) /= tuplelog_status_ok) return
   end subroutine
 
   subroutine receive_value(process, matches, value, stat)

@@ -84,8 +84,7 @@ contains
     call tuplelog_maxloc(process, number, rank, group)
     if (number /= 13 .or. rank /= 3) error stop "maxloc differs"
 
-    call tuplelog_broadcast(process, parts, 0, tuplelog_group("both", 0, 2))
-    call tuplelog_broadcast(process, grid, 0, tuplelog_group("both", 1, 2), stat)
+    call tuplelog_broadcast(process, grid, 0, tuplelog_group("pair", 1, 2), stat)
     if (stat /= tuplelog_status_collective) error stop "an array of another type is accepted"
     call tuplelog_finish(process, stat)
     if (stat == tuplelog_status_ok) error stop "finish freed a value that the program never got"

@@ -1,5 +1,6 @@
 ! Seeded arrays of every element type and rank, with any bounds and strides, through a put, a
 ! collective and a checkpoint. Each comes back with its elements and bounds, or is refused.
+! It runs as two ranks, which draw the same arrays.
 program properties
   use, intrinsic :: iso_c_binding, only: c_bool
   use, intrinsic :: iso_fortran_env, only: int8, int32, int64, real32, real64
@@ -7,7 +8,6 @@ program properties
   implicit none
   integer, parameter :: seed_count = 6
   type(tuplelog_process) :: process
-  type(tuplelog_group) :: root = tuplelog_group("pair", 0, 2), peer = tuplelog_group("pair", 1, 2)
   ! The bounds of an array, and the first index, last index and step of a section of it.
   integer :: l(4), u(4), f(4), e(4), s(4)
   integer :: seed, stat, seed_length, i

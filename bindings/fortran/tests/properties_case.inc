@@ -8,12 +8,11 @@ block
   local(DIMENSIONS) = saved
   part = saved(SECTION)
 
-  call tuplelog_put(process, tuplelog_fields("array"), saved(SECTION))
-  call tuplelog_take(process, tuplelog_fields("array"), copy)
+  call tuplelog_put(process, tuplelog_fields("array", tuplelog_rank(process)), saved(SECTION))
+  call tuplelog_take(process, tuplelog_fields("array", tuplelog_rank(process)), copy)
   call expect_true(EQUAL(copy, part), "take")
-  call tuplelog_broadcast(process, saved(SECTION), 0, root)
-  local(SECTION) = reshape(cshift(pack(part, .true.), 1), shape(part))
-  call tuplelog_broadcast(process, local(SECTION), 0, peer)
+  if (tuplelog_rank(process) == 1) local(SECTION) = reshape(cshift(pack(part, .true.), 1), shape(part))
+  call tuplelog_broadcast(process, local(SECTION), 0)
   call tuplelog_allreduce(process, local(SECTION), OPERATION, tuplelog_group("self", 0, 1))
   call expect_true(EQUAL(local, saved), "collective")
 

@@ -6,6 +6,7 @@ a collective sends the elements, and the received array must compute the same bi
 
 import contextlib
 import os
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy
@@ -77,20 +78,17 @@ def compute_results(array: Any) -> list[bytes]:
     return [numpy.asarray(result).tobytes() for result in results]
 
 
-def send_array(process: Process, array: Any) -> list[Any]:
-    """Return `array` as each call returns it."""
-    first, second = Group("pair", 0, 2), Group("pair", 1, 2)
-    process.put(("array", array))
-    process.broadcast(array, 0, first)
-    process.gather(array, 0, second)
-    gathered = process.gather(0, 0, first)
-    assert gathered is not None
+def send_array(process: Process, rank: int, array: Any) -> list[Any]:
+    """Return `array` as each call returns it. The other rank of the pair must call this too."""
+    pair = Group("pair", rank, 2)
+    process.put(("array", rank, array))
+    gathered = process.gather(array, 0, pair) or [array, array]
     operation: Any = "or" if array.dtype.kind == "b" else "sum"
     return [
-        process.take(("array", ANY))[1],
-        process.broadcast(None, 0, second),
-        gathered[1],
-        process.allgather(array, Group("single", 0, 1))[0],
+        process.take(("array", rank, ANY))[2],
+        process.broadcast(array, 1, pair),
+        *gathered,
+        process.allgather(array, pair)[1],
         process.allreduce(array, operation, Group("single", 0, 1)),
     ]
 
@@ -107,12 +105,15 @@ def test_array_computes_the_same_bits_after_a_recovery_or_is_refused(
             arrays[str(index)] = array
             continue
         with pytest.raises(TypeError, match="dtype"):
-            send_array(process, array)
+            send_array(process, 0, array)
         with pytest.raises(TypeError, match="dtype"):
             process.checkpoint({"array": array})
     assert process.sequence == 0
     process.checkpoint(arrays, wait=True)
-    received = {name: send_array(process, array) for name, array in arrays.items()}
+    with open_process("peer") as peer, ThreadPoolExecutor() as executor:
+        sending = executor.submit(lambda: [send_array(peer, 1, array) for array in arrays.values()])
+        received = {name: send_array(process, 0, array) for name, array in arrays.items()}
+        sending.result()
 
     with contextlib.closing(open_process("worker")) as successor:
         restored = successor.restore_variables()
@@ -121,7 +122,7 @@ def test_array_computes_the_same_bits_after_a_recovery_or_is_refused(
             assert restored[name].dtype == array.dtype, name
             assert describe_elements(restored[name]) == describe_elements(array), name
             assert compute_results(restored[name]) == compute_results(array), name
-            replayed = send_array(successor, restored[name])
+            replayed = send_array(successor, 0, restored[name])
             for live, repeated in zip(received[name], replayed, strict=True):
                 assert describe_elements(live) == describe_elements(array), name
                 assert compute_results(repeated) == compute_results(live), name

@@ -1,11 +1,13 @@
 """Collectives and the exchange in two phases."""
 
 import contextlib
+import itertools
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any
 
@@ -51,6 +53,21 @@ with tuplelog.open() as process:
     print("finished in incarnation", process.incarnation)
 """
 
+# The arguments are the size of the group, and a step in which rank 2 makes another call.
+RESUMED_WORKER = """
+import os, numpy, tuplelog
+
+with tuplelog.open() as process:
+    group, cells = tuplelog.Group("ocean", process.rank, {}), numpy.ones(3)
+    for step in range(3):
+        is_wrong = (step, process.rank) == ({}, 2)
+        cells = process.{} if is_wrong else process.allreduce(cells, "sum", group)
+    # The next incarnation must skip the failed attempt too.
+    if process.record(os.getpid()) == os.getpid():
+        os.kill(os.getpid(), 9)
+    print("cells", cells.tolist())
+"""
+
 
 def run_group(open_process: Opener, size: int, program: Callable[[Process, Group], None]) -> None:
     def run_member(rank: int) -> None:
@@ -75,14 +92,17 @@ def test_job_gets_no_message_of_a_cancelled_job(job_cluster: Path, space: str) -
         import sys, tuplelog
         with tuplelog.open() as process:
             operand = int(sys.argv[1])
-            if (operand, process.rank) == (100, 3):
-                process.take(("never",))
             group = tuplelog.Group("ocean", process.rank, 4)
+            process.barrier(group)
+            if (operand, process.rank) == (100, 3):
+                process.put(("stopped",))
+                process.take(("never",))
             print("sums", [process.allreduce(operand + step, "sum", group) for step in range(3)])
     """
     command = ["-n", "4", "--", sys.executable, "-c", program]
     run_job(job_cluster, space, "--name", "first", "--detach", *command, "100")
     with tuplelog.open(job_cluster, space, "observer") as observer:
+        assert observer.read(("stopped",), timeout=60)
         for sender in range(3):
             assert observer.read((ANY, ANY, 3, sender, *ANY_MESSAGE[4:]), timeout=60)
     run_command("job", "cancel", "--cluster", job_cluster, find_job(job_cluster, space))
@@ -90,6 +110,46 @@ def test_job_gets_no_message_of_a_cancelled_job(job_cluster: Path, space: str) -
     output = run_job(job_cluster, space, "--name", "second", *command, "1")
 
     assert output.count("sums [4, 8, 12]") == 4, output
+
+
+@pytest.mark.parametrize("completed_count", [0, 1])
+@pytest.mark.parametrize("name", ["ocean", "/ocean"])
+def test_launch_without_a_job_gets_no_message_of_a_killed_launch(
+    cluster: Path, space: str, name: str, completed_count: int
+) -> None:
+    program = """if True:
+        import signal, sys, tuplelog
+        cluster, space, name, launch, rank, operand, call_count = sys.argv[1:]
+        with tuplelog.open(cluster, space, f"{launch}-{rank}") as process:
+            group = tuplelog.Group(name, int(rank), 4)
+            for step in range(int(call_count)):
+                print(process.allreduce(int(operand) + step, "sum", group))
+            if launch == "first":
+                print("ready", flush=True)
+                process.allreduce(int(operand), "sum", group) if rank != "3" else signal.pause()
+    """
+
+    def start_member(*arguments: object) -> subprocess.Popen[str]:
+        command = [sys.executable, "-c", program, cluster, space, name, *arguments]
+        return subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True)
+
+    with contextlib.ExitStack() as stack:
+        for rank in range(4):
+            member = stack.enter_context(start_member("first", rank, 100, completed_count))
+            stack.callback(member.kill)
+            if rank == 3:
+                assert member.stdout
+                assert "ready\n" in member.stdout
+        time.sleep(2)
+
+    with contextlib.ExitStack() as stack:
+        members = []
+        for rank in [3, 0, 1, 2]:
+            members.append(stack.enter_context(start_member("second", rank, 1, 3)))
+            stack.callback(members[-1].kill)
+            time.sleep(1 if rank == 3 else 0)
+        outputs = [member.communicate(timeout=60)[0].split() for member in members]
+    assert outputs == [["4", "8", "12"]] * 4
 
 
 def test_group_with_a_leading_slash_includes_processes_outside_the_job(
@@ -100,41 +160,157 @@ def test_group_with_a_leading_slash_includes_processes_outside_the_job(
         with tuplelog.open() as process:
             process.broadcast("value", 0, tuplelog.Group("/coupler", 0, 2))
     """
-    run_job(job_cluster, space, "--", sys.executable, "-c", program)
+    run_job(job_cluster, space, "--detach", "--", sys.executable, "-c", program)
     with tuplelog.open(job_cluster, space, "observer") as observer:
         assert observer.broadcast(None, 0, Group("/coupler", 1, 2)) == "value"
 
 
 @pytest.mark.parametrize(
-    "wrong_call",
-    ["allreduce(numpy.ones(4))", "allreduce(numpy.ones(9000))", "allreduce(cells, 'max')"],
+    ("wrong_step", "wrong_call"),
+    [
+        (1, "allreduce(numpy.ones(4), 'sum', group)"),
+        (1, "allreduce(numpy.ones(9000), 'sum', group)"),
+        (1, "allreduce(cells, 'max', group)"),
+        (1, "broadcast(cells, 2, group)"),
+        (1, "gather(cells, 0, group)"),
+        (0, "scatter([cells] * 3, 2, group)"),
+        (0, "allreduce(cells, 'sum', tuplelog.Group('ocean', 2, 4))"),
+        (0, "allreduce(cells, 'sum', tuplelog.Group('ocean', 1, 3))"),
+        (1, "allreduce(cells, 'sum', tuplelog.Group('ocean', 2, 200))"),
+    ],
 )
 def test_job_with_a_mismatched_collective_resumes_with_a_corrected_program(
-    job_cluster: Path, space: str, tmp_path: Path, wrong_call: str
+    job_cluster: Path, space: str, tmp_path: Path, wrong_step: int, wrong_call: str
 ) -> None:
-    program = """if True:
-        import os, numpy, tuplelog
-        with tuplelog.open() as process:
-            cells = numpy.ones(3)
-            for step in range(3):
-                cells = process.{} if (step, process.rank) == (1, 2) else process.allreduce(cells)
-            # The next incarnation must skip the failed attempt too.
-            if process.record(os.getpid()) == os.getpid():
-                os.kill(os.getpid(), 9)
-            print("cells", cells.tolist())
-    """
     path = tmp_path / "model.py"
-    path.write_text(program.format(wrong_call))
+    path.write_text(RESUMED_WORKER.format(3, wrong_step, wrong_call))
     with pytest.raises(subprocess.CalledProcessError) as failure:
         run_job(job_cluster, space, "-n", "3", "--", sys.executable, path)
     assert "CollectiveError" in failure.value.stdout
-    path.write_text(program.format("allreduce(cells)"))
+    check_corrected_job(job_cluster, space, path)
 
-    job = find_job(job_cluster, space)
-    run_command("job", "resume", "--cluster", job_cluster, job)
-    output = run_command("job", "attach", "--cluster", job_cluster, job)
 
+def test_job_that_waits_for_a_nonexistent_rank_resumes_with_a_corrected_program(
+    job_cluster: Path, space: str, tmp_path: Path
+) -> None:
+    path = tmp_path / "model.py"
+    path.write_text(RESUMED_WORKER.format(4, None, "barrier()"))
+    run_job(job_cluster, space, "-n", "3", "--detach", "--", sys.executable, path)
+    options = ["--cluster", str(job_cluster), find_job(job_cluster, space)]
+    deadline = time.monotonic() + 60
+    while "absent ones are [3]" not in run_command("job", "logs", *options):
+        assert time.monotonic() < deadline
+        time.sleep(0.5)
+    run_command("job", "suspend", "--timeout", "0s", *options)
+    check_corrected_job(job_cluster, space, path)
+
+
+def check_corrected_job(cluster: Path, space: str, path: Path) -> None:
+    path.write_text(RESUMED_WORKER.format(3, None, "barrier()"))
+    job = find_job(cluster, space)
+    run_command("job", "resume", "--cluster", cluster, job)
+    output = run_command("job", "attach", "--cluster", cluster, job)
     assert output.count("cells [27.0, 27.0, 27.0]") == 3, output
+    with tuplelog.open(cluster, space, "observer") as observer:
+        assert observer.read_all(ANY_MESSAGE) == []
+
+
+@pytest.mark.parametrize("size", [3, 17])
+def test_every_pair_of_different_calls_is_aborted_and_then_corrected(
+    open_process: Opener, size: int
+) -> None:
+    last = size - 1
+    calls: list[Callable[[Process, Group], object]] = [
+        lambda process, group: process.broadcast(1, 0, group),
+        lambda process, group: process.broadcast(1, last, group),
+        lambda process, group: process.gather(1, 0, group),
+        lambda process, group: process.scatter([1] * size, last, group),
+        lambda process, group: process.alltoall([1] * size, group),
+        lambda process, group: process.allgather(1, group),
+        lambda process, group: process.reduce(1, "sum", 0, group),
+        lambda process, group: process.barrier(group),
+    ]
+
+    def run_member(rank: int) -> None:
+        group = Group("test", rank, size)
+        process = open_process(f"member-{rank}")
+        for index, pair in enumerate(itertools.combinations(calls, 2)):
+            with (
+                contextlib.closing(process),
+                pytest.raises(tuplelog.CollectiveError, match="aborted"),
+            ):
+                pair[rank == index % size](process, group)
+            process = open_process(f"member-{rank}")
+            assert process.allreduce(rank + index, "max", group) == last + index
+            process.checkpoint(b"", wait=True)
+        assert process.read_all((ANY, ANY, rank, *ANY_MESSAGE[3:])) == []
+        process.close()
+
+    with ThreadPoolExecutor(size) as executor:
+        list(executor.map(run_member, range(size)))
+
+
+@pytest.mark.parametrize("size", [3, 18])
+def test_no_member_reports_a_mismatch_before_a_crashed_one_has_aborted(
+    cluster: Path, space: str, open_process: Opener, size: int
+) -> None:
+    program = f"""if True:
+        import sys, tuplelog
+        process, group = tuplelog.open(*sys.argv[1:], "member-1"), tuplelog.Group("test", 1, {size})
+        process.barrier(group)
+        process.gather(1, 0, group)
+    """
+    has_crashed = threading.Event()
+
+    def run_member(rank: int) -> None:
+        group = Group("test", rank, size)
+        with contextlib.closing(open_process(f"member-{rank}")) as process:
+            process.barrier(group)
+            assert has_crashed.wait(60)
+            with pytest.raises(tuplelog.CollectiveError, match="aborted"):
+                process.gather(1, 0, group) if rank == 1 else process.barrier(group)
+
+    def run_corrected_member(process: Process, group: Group) -> None:
+        process.barrier(group)
+        assert process.allreduce(1, "sum", group) == size
+
+    with ThreadPoolExecutor(size) as executor, open_process("observer") as observer:
+        survivors = [executor.submit(run_member, rank) for rank in range(size) if rank != 1]
+        with subprocess.Popen([sys.executable, "-c", program, cluster, space]) as crashed:
+            gather = f"gather(root 0) of {size} ranks, version 2"
+            is_sent = observer.read((ANY, ANY, 0, 1, gather, *ANY_MESSAGE[5:]), timeout=60)
+            crashed.kill()
+        has_crashed.set()
+        early_results, _ = wait(survivors, timeout=2)
+        run_member(1)
+    assert is_sent
+    assert not early_results
+    assert not any(survivor.exception() for survivor in survivors)
+    run_group(open_process, size, run_corrected_member)
+
+
+def test_correction_may_move_or_remove_an_aborted_collective(open_process: Opener) -> None:
+    def call_extra_barrier(process: Process, group: Group) -> None:
+        if group.rank == 1:
+            process.put(("term", 1))
+        with pytest.raises(tuplelog.CollectiveError, match="aborted"):
+            process.allreduce(1, "sum", group) if group.rank == 1 else process.barrier(group)
+
+    def call_different_roots(process: Process, group: Group) -> None:
+        process.put(("term", group.rank))
+        assert process.allreduce(1, "sum", group) == 2
+        with pytest.raises(tuplelog.CollectiveError, match="aborted"):
+            process.gather(1, group.rank, group)
+
+    def finish_without_gather(process: Process, group: Group) -> None:
+        process.put(("term", group.rank))
+        assert process.allreduce(1, "sum", group) == 2
+        process.finish()
+
+    for program in [call_extra_barrier, call_different_roots, finish_without_gather]:
+        run_group(open_process, 2, program)
+    with open_process("observer") as observer:
+        assert sorted(observer.read_all(("term", int))) == [("term", 0), ("term", 1)]
 
 
 def test_overflow_outside_a_job_is_attempted_again_by_the_next_open(open_process: Opener) -> None:
@@ -147,16 +323,6 @@ def test_overflow_outside_a_job_is_attempted_again_by_the_next_open(open_process
 
     for program in [overflow_sum, overflow_sum, widen_sum, widen_sum]:
         run_group(open_process, 18, program)
-
-
-def test_corrected_receiver_gets_the_message_of_a_completed_call(
-    process: Process, open_process: Opener
-) -> None:
-    process.broadcast("value", 0, Group("test", 0, 2))
-    with pytest.raises(tuplelog.CollectiveError, match="cannot be aborted"):
-        open_process("receiver").scatter(None, 0, Group("test", 1, 3))
-    with open_process("receiver") as receiver:
-        assert receiver.broadcast(None, 0, Group("test", 1, 2)) == "value"
 
 
 def test_operands_of_different_types_and_orders_are_combined(open_process: Opener) -> None:
@@ -242,13 +408,16 @@ def test_invalid_arguments_make_no_call(process: Process) -> None:
 
 
 def test_wildcards_cannot_take_a_message(process: Process, open_process: Opener) -> None:
-    process.broadcast("value", 0, Group("test", 0, 2))
-    assert len(process.read_all(ANY_MESSAGE)) == 1
-    with pytest.raises(ValueError, match="tuples of collectives"):
-        process.try_take(ANY_MESSAGE)
-    assert process.try_take((str, *[float] * 18)) is None
-    with open_process("receiver") as receiver:
-        assert receiver.broadcast(None, 0, Group("test", 1, 2)) == "value"
+    def broadcast_value(member: Process, group: Group) -> None:
+        member.barrier(group)
+        if group.rank == 1:
+            assert process.read((ANY, ANY, 1, 0, *ANY_MESSAGE[4:]), timeout=60)
+            with pytest.raises(ValueError, match="tuples of collectives"):
+                process.try_take(ANY_MESSAGE)
+            assert process.try_take((str, *[float] * 18)) is None
+        assert member.broadcast("value", 0, group) == "value"
+
+    run_group(open_process, 2, broadcast_value)
 
 
 def test_exchange_copies_its_arrays_and_proceeds_without_its_caller(

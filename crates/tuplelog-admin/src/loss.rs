@@ -42,8 +42,8 @@ pub enum LossError {
     #[error(
         "store {store} may have the only current copy of shard {shard}; start every server whose \
          data still exists, or pass --accept-data-loss to continue without the writes that only \
-         this store has. If the servers were stopped in turn and no remaining data directory has \
-         been restored from a copy, there are none"
+         this store has. There are none if a majority of the replicas remains and none of their \
+         data directories has been restored from a copy"
     )]
     OnlyCurrentCopy { store: StoreId, shard: ShardId },
     #[error("shard {shard} still waits for store {store}; see the server logs")]
@@ -84,7 +84,9 @@ impl Admin {
     ) -> Result<(), LossError> {
         let reports = self.collect_verification_reports().await?;
         let store = find_store(&reports, reference)?;
-        let declaration = LossDeclaration { store, scope, accepts_data_loss };
+        let latest_copies =
+            reports.iter().filter_map(|(&store, it)| it.is_latest_copy.then_some(store)).collect();
+        let declaration = LossDeclaration { store, scope, accepts_data_loss, latest_copies };
         let is_running = reports.contains_key(&store);
         let unverified = reports.values().flat_map(|report| &report.unverified_replicas);
         let affected: Vec<_> = unverified.filter(|own| declaration.applies_to(own)).collect();

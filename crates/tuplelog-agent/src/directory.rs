@@ -1,6 +1,6 @@
 //! The data directory of an agent: its id, its lock, and one record and FIFO per worker.
 
-use std::fs::{self, File, TryLockError};
+use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -8,13 +8,17 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
 use tuplelog_protocol::job::{AssignmentId, Launch};
-use tuplelog_transport::create_trusted_directory;
+use tuplelog_transport::{DirectoryLock, create_trusted_directory};
 
 use crate::error::AgentError;
 use crate::process::ProcessRecord;
+use crate::procfs::{read_boot_id, read_if_present};
 
 const WORKERS_DIRECTORY: &str = "workers";
 const FIFOS_DIRECTORY: &str = "fifos";
+const ID_FILE: &str = "id";
+/// Names the boot of the last holder of the lock.
+const BOOT_FILE: &str = "boot";
 /// The child of a killed agent holds the lock until it has called `exec`.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -49,34 +53,29 @@ impl WorkerMetadata {
 #[derive(Debug)]
 pub struct DataDirectory {
     path: PathBuf,
-    _lock: File,
+    lock: DirectoryLock,
 }
 
 impl DataDirectory {
-    /// Creates the directory if needed, for its owner alone, and locks it.
+    /// Creates the directory if needed, for its owner alone, and locks it. It takes over the lock of
+    /// another machine or boot whose agent is silent.
     pub fn lock(path: &Path) -> Result<Self, AgentError> {
         let path = std::path::absolute(path).map_err(AgentError::for_path(path))?;
         for name in [WORKERS_DIRECTORY, FIFOS_DIRECTORY] {
             create_trusted_directory(&path.join(name), 0o700)
                 .map_err(AgentError::for_path(&path))?;
         }
-        let lock = File::create(path.join("lock")).map_err(AgentError::for_path(&path))?;
-        let deadline = Instant::now() + LOCK_TIMEOUT;
-        loop {
-            match lock.try_lock() {
-                Ok(()) => return Ok(Self { path, _lock: lock }),
-                Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
-                    std::thread::sleep(Duration::from_millis(5));
-                }
-                Err(TryLockError::WouldBlock) => return Err(AgentError::Locked(path)),
-                Err(TryLockError::Error(source)) => return Err(AgentError::File { path, source }),
-            }
-        }
+        let lock = acquire_lock(&path).map_err(AgentError::for_path(&path))?;
+        Ok(Self { lock: lock.ok_or_else(|| AgentError::Locked(path.clone()))?, path })
+    }
+
+    pub(crate) fn answer_lock_probe(&self) {
+        self.lock.answer_probe();
     }
 
     /// Returns the id of the agent, which is chosen on first use. A lost id costs one lease.
     pub(crate) fn load_agent_id(&self) -> Result<AgentId, AgentError> {
-        let path = self.path.join("id");
+        let path = self.path.join(ID_FILE);
         if let Some(id) = fs::read_to_string(&path).ok().and_then(|text| text.parse().ok()) {
             return Ok(AgentId(id));
         }
@@ -126,6 +125,32 @@ impl DataDirectory {
     }
 }
 
+/// A holder in this boot is alive, because the kernel would have released its lock. One in another boot
+/// may only be paused, so it keeps the agent id, and neither agent can signal the workers of the other.
+fn acquire_lock(directory: &Path) -> io::Result<Option<DirectoryLock>> {
+    let (boot_id, boot_path) = (read_boot_id()?, directory.join(BOOT_FILE));
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    let mut lock = DirectoryLock::acquire(directory, None)?;
+    while lock.is_none() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(5));
+        lock = DirectoryLock::acquire(directory, None)?;
+    }
+    let holder_boot_id = read_if_present(&boot_path)?;
+    if holder_boot_id.as_ref() == Some(&boot_id) {
+        return Ok(lock);
+    }
+    if lock.is_none() && holder_boot_id.is_some() {
+        lock = DirectoryLock::acquire(directory, Some(DirectoryLock::PROBE_TIMEOUT))?;
+        if lock.is_some() {
+            fs::write(directory.join(ID_FILE), "")?;
+        }
+    }
+    if lock.is_some() {
+        fs::write(boot_path, boot_id)?;
+    }
+    Ok(lock)
+}
+
 /// Reads the worker records in `data_directory`, in order of process id. The list is complete if
 /// the caller holds the [`DataDirectory`], but a worker that is still starting has no handle.
 pub fn list_workers(
@@ -152,6 +177,18 @@ mod tests {
     use std::os::unix::fs::{PermissionsExt, chown};
 
     use super::*;
+
+    #[test]
+    fn silent_holder_loses_the_lock_and_keeps_its_id_only_in_another_boot() {
+        let path = tempfile::tempdir().unwrap();
+        let holder = DataDirectory::lock(path.path()).unwrap();
+        let old_id = holder.load_agent_id().unwrap();
+        assert!(matches!(DataDirectory::lock(path.path()), Err(AgentError::Locked(_))));
+
+        fs::write(path.path().join(BOOT_FILE), "the boot of a dead machine").unwrap();
+
+        assert_ne!(DataDirectory::lock(path.path()).unwrap().load_agent_id().unwrap(), old_id);
+    }
 
     #[test]
     fn directory_that_another_user_created_first_is_refused() {

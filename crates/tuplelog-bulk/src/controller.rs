@@ -11,13 +11,19 @@ impl Share {
     pub const FULL: Self = Self(1.0);
 }
 
+/// The mean latency without bulk transfers spans about this many calls.
+const IDLE_SAMPLE_COUNT: u32 = 16;
+
 /// The tuning of a [`LatencyController`].
 #[derive(Clone, Copy, Debug)]
 pub struct ControllerConfig {
     /// The share settles where the latency, averaged over time, has this value.
     pub target_latency: Duration,
-    /// On a slow device the target is this many times the lowest recent latency.
+    /// On a slow device the target is this many times the latency without bulk transfers.
     pub target_slowdown: u32,
+    /// That latency is between one and this many times the lowest recent one. Its mean may be old,
+    /// whereas a single fast call gets through any load.
+    pub max_idle_ratio: u32,
     /// A latency is recent for one to two times this long.
     pub minimum_period: Duration,
     /// The floor of the share. It is relative to the device, so it never disables the feedback.
@@ -35,7 +41,8 @@ impl ControllerConfig {
     pub const fn new(target_latency: Duration) -> Self {
         Self {
             target_latency,
-            target_slowdown: 4,
+            target_slowdown: 2,
+            max_idle_ratio: 2,
             minimum_period: Duration::from_secs(10),
             min_share: Share(1.0 / 64.0),
             time_constant: Duration::from_millis(500),
@@ -57,6 +64,8 @@ pub struct LatencyController {
     /// The lowest latencies of the previous and the current period.
     minimums: [Duration; 2],
     period_ends_at: Instant,
+    /// The moving average of the latency of the calls that met no bulk transfer.
+    idle_latency: Duration,
 }
 
 impl LatencyController {
@@ -65,15 +74,32 @@ impl LatencyController {
         assert!(!config.target_latency.is_zero() && !config.time_constant.is_zero(), "{config:?}");
         assert!(Share(0.0) < config.min_share && config.min_share <= Share::FULL, "{config:?}");
         assert!(config.max_latency_ratio > 1.0, "the share could never fall: {config:?}");
-        let minimums = [Duration::MAX; 2];
-        Self { config, share: Share::FULL, sampled_at: now, minimums, period_ends_at: now }
+        assert!(config.target_slowdown > 1 && config.max_idle_ratio > 0, "{config:?}");
+        let (minimums, idle_latency) = ([Duration::MAX; 2], Duration::ZERO);
+        Self {
+            config,
+            share: Share::FULL,
+            sampled_at: now,
+            minimums,
+            period_ends_at: now,
+            idle_latency,
+        }
+    }
+
+    /// Like [`Self::record_latency`], for a call during which no piece was in flight.
+    pub fn record_idle_latency(&mut self, now: Instant, latency: Duration) {
+        self.idle_latency =
+            (self.idle_latency * (IDLE_SAMPLE_COUNT - 1) + latency) / IDLE_SAMPLE_COUNT;
+        self.record_latency(now, latency);
     }
 
     /// Learns the `latency` of a small call that has ended at `now`.
     pub fn record_latency(&mut self, now: Instant, latency: Duration) {
         let min_latency = self.update_minimum(now, latency);
         let config = &self.config;
-        let target = config.target_latency.max(min_latency.saturating_mul(config.target_slowdown));
+        let idle_latency =
+            self.idle_latency.clamp(min_latency, min_latency * config.max_idle_ratio);
+        let target = config.target_latency.max(idle_latency * config.target_slowdown);
         let interval = (now - self.sampled_at).min(latency.max(config.max_sample_interval));
         let ratio = latency.div_duration_f64(target).min(config.max_latency_ratio);
         // The time before `interval` had no calls.

@@ -70,6 +70,12 @@ impl<T> BulkScheduler<T> {
         self.waiting.values().map(|(length, _)| length).sum()
     }
 
+    /// Returns whether no piece has been in flight after `time`.
+    pub fn is_idle_since(&self, time: Instant) -> bool {
+        self.in_flight_bytes == 0
+            && self.last_completion.as_ref().is_none_or(|(_, completed_at)| *completed_at <= time)
+    }
+
     /// Returns the piece with the earliest deadline, if it may start now.
     pub fn poll_grant(&mut self, now: Instant, share: Share) -> Option<(T, Grant)> {
         self.poll_timeout(now, share).filter(|start_at| *start_at <= now)?;

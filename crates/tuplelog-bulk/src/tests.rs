@@ -17,6 +17,7 @@ struct Device {
     /// A throttled device serves this much of its time at once, and queues only beyond it.
     burst_time: Duration,
     deadline: Duration,
+    min_due_share: Share,
 }
 
 impl Device {
@@ -26,7 +27,10 @@ impl Device {
         let (step, mut now) = (MILLISECOND / 20, Instant::now());
         let piece_time = Duration::from_secs_f64(PIECE_BYTES as f64 / self.bytes_per_second);
         let mut controller = LatencyController::new(ControllerConfig::new(TARGET_LATENCY), now);
-        let mut scheduler = BulkScheduler::new(SchedulerConfig::new(WINDOW_BYTES));
+        let mut scheduler = BulkScheduler::new(SchedulerConfig {
+            min_due_share: self.min_due_share,
+            ..SchedulerConfig::new(WINDOW_BYTES)
+        });
         let (mut in_flight, mut drained_at) = (VecDeque::new(), now);
         scheduler.push_piece(now + self.deadline, PIECE_BYTES, ());
         let [_, result] = [(); 2].map(|()| {
@@ -55,9 +59,18 @@ impl Device {
     }
 }
 
+fn create_device(bytes_per_second: f64, deadline: Duration) -> Device {
+    Device {
+        bytes_per_second,
+        idle_latency: MILLISECOND / 2,
+        burst_time: Duration::ZERO,
+        deadline,
+        min_due_share: SchedulerConfig::new(WINDOW_BYTES).min_due_share,
+    }
+}
+
 fn measure_device(bytes_per_second: f64, deadline: Duration) -> (f64, Duration) {
-    Device { bytes_per_second, idle_latency: MILLISECOND / 2, burst_time: Duration::ZERO, deadline }
-        .measure_steady_state()
+    create_device(bytes_per_second, deadline).measure_steady_state()
 }
 
 #[test]
@@ -91,8 +104,11 @@ fn due_transfer_fills_a_slow_device_with_a_short_queue() {
 #[test]
 fn throttled_device_that_is_too_slow_for_the_deadlines_rarely_delays_calls() {
     for deadline in [DISTANT_DEADLINE, Duration::ZERO] {
-        let (idle_latency, burst_time) = (MILLISECOND / 2, 100 * MILLISECOND);
-        let device = Device { bytes_per_second: 60e6, idle_latency, burst_time, deadline };
+        let (idle_latency, burst_time) = (4 * MILLISECOND, 100 * MILLISECOND);
+        // The floor of the flushes at a chunk leader.
+        let min_due_share = Share(1.0 / 16.0);
+        let device =
+            Device { idle_latency, burst_time, min_due_share, ..create_device(60e6, deadline) };
         let (utilization, latency) = device.measure_steady_state();
         assert!(utilization > 0.67 && latency < 10 * MILLISECOND, "{utilization} {latency:?}");
     }
@@ -100,13 +116,20 @@ fn throttled_device_that_is_too_slow_for_the_deadlines_rarely_delays_calls() {
 
 #[test]
 fn device_whose_calls_are_always_slow_is_filled() {
-    let device = Device {
-        bytes_per_second: 100e6,
-        idle_latency: 20 * MILLISECOND,
-        burst_time: Duration::ZERO,
-        deadline: DISTANT_DEADLINE,
-    };
+    let device =
+        Device { idle_latency: 20 * MILLISECOND, ..create_device(100e6, DISTANT_DEADLINE) };
     assert!(device.measure_steady_state().0 > 0.95);
+}
+
+#[test]
+fn uneven_latency_without_transfers_does_not_lower_the_share() {
+    let mut now = Instant::now();
+    let mut controller = LatencyController::new(ControllerConfig::new(TARGET_LATENCY), now);
+    for latency_ms in [2, 12, 7, 3].repeat(1000) {
+        now += 10 * MILLISECOND;
+        controller.record_idle_latency(now, latency_ms * MILLISECOND);
+    }
+    assert!(controller.get_share(now) > Share(0.95));
 }
 
 #[test]

@@ -176,6 +176,7 @@ fn workloads_on_a_given_cluster_verify_every_tuple_and_delete_their_space() {
     };
     for workload in [
         "put-take --seconds 1",
+        "put-take --seconds 1 --server-share 0.5",
         "put-take --seconds 1 --batch 16 --on-agents --generators 2",
         "mixed --seconds 1 --keys 100 --rate 200",
         "hot-key --seconds 1",

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::Call;
-use tuplelog_protocol::datagram::{PacketNumber, PathId, PathNotice, PathRequest};
+use tuplelog_protocol::datagram::{PacketNumber, PathId, PathNotice, PathRequest, PathSample};
 use tuplelog_protocol::message::{
     ClientMessage, ClientMessageBody, Request, RequestId, ServerMessage,
 };
@@ -29,8 +29,8 @@ pub enum ClientOutput {
 pub struct DatagramReply {
     /// The reply.
     pub message: ServerMessage,
-    /// The latency of the call without its time on the server, if the server reports that.
-    pub network_delay: Option<Duration>,
+    /// Absent if the server forbids forwarding, or if the call was repeated.
+    pub sample: Option<PathSample>,
 }
 
 enum Keys {
@@ -121,16 +121,16 @@ impl ClientPath {
     /// Opens `datagram`. Returns `None` if it is an echo, or is forged, damaged or replayed.
     pub fn handle_datagram(&mut self, now: Instant, datagram: &mut [u8]) -> Option<DatagramReply> {
         let Keys::Present(cipher) = &mut self.keys else { return None };
-        let Packet::Message(TimedReply { message, service_micros }) =
-            cipher.open_packet(datagram)?
-        else {
+        let Packet::Message(TimedReply { message, load }) = cipher.open_packet(datagram)? else {
             self.validation = Validation::Valid;
             return None;
         };
         let ServerMessage::Reply { id, .. } = message else { return None };
-        let network_delay = (self.complete_call(now, id).zip(service_micros))
-            .map(|(latency, micros)| latency.saturating_sub(Duration::from_micros(micros)));
-        Some(DatagramReply { message, network_delay })
+        let sample = self.complete_call(now, id).zip(load).map(|(latency, load)| PathSample {
+            network_delay: latency.saturating_sub(Duration::from_micros(load.service_micros)),
+            call_rate: load.call_rate,
+        });
+        Some(DatagramReply { message, sample })
     }
 
     /// Reports the overdue calls. That also tests the connection, which fails if the server is gone.

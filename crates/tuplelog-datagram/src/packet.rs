@@ -38,6 +38,14 @@ impl<T: Serialize> Packet<T> {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TimedReply<M> {
     pub message: M,
-    /// How long the request was on the machine of the server, if that reports it.
-    pub service_micros: Option<u64>,
+    /// Absent if the server forbids forwarding.
+    pub load: Option<ServerLoad>,
+}
+
+/// What a client needs to tell a congested network from a slow server.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ServerLoad {
+    /// How long the request was on the machine of the server.
+    pub service_micros: u64,
+    pub call_rate: u32,
 }

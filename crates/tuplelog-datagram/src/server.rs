@@ -8,7 +8,7 @@ use tuplelog_protocol::datagram::{PacketNumber, PathId, PathNotice, PathOffer};
 use tuplelog_protocol::message::{ClientMessage, RequestId, ServerMessage};
 
 use crate::cipher::Cipher;
-use crate::packet::{Packet, TimedReply, WINDOW_CALL_COUNT};
+use crate::packet::{Packet, ServerLoad, TimedReply, WINDOW_CALL_COUNT};
 
 /// What an authentic datagram asks of the server.
 #[derive(Debug)]
@@ -63,17 +63,19 @@ impl ServerPath {
         (!is_pending).then_some(ServerMessage::Path(PathNotice::NotPending(id)))
     }
 
-    /// Returns the datagram for `message`, or `None` if it must use the connection. With `sent_at`,
-    /// the client learns how much of its latency was the server's, and so how much the network's.
+    /// Returns the datagram for `message`, or `None` if it must use the connection. With the
+    /// `call_rate` of the server, the client gets a `PathSample` and may forward its calls.
     pub fn seal_reply(
         &mut self,
-        sent_at: Option<Instant>,
+        now: Instant,
+        call_rate: Option<u32>,
         message: &ServerMessage,
     ) -> Option<Vec<u8>> {
         let ServerMessage::Reply { id, .. } = message else { return None };
         let arrived_at = self.remove_pending(*id)?;
-        let service_micros = sent_at.map(|time| (time - arrived_at).as_micros() as u64);
-        self.cipher.seal_packet(&Packet::Message(TimedReply { message, service_micros }))
+        let service_micros = (now - arrived_at).as_micros() as u64;
+        let load = call_rate.map(|call_rate| ServerLoad { service_micros, call_rate });
+        self.cipher.seal_packet(&Packet::Message(TimedReply { message, load }))
     }
 
     /// Treats the request `id`, which the server has dropped, as lost.

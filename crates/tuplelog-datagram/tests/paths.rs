@@ -29,12 +29,12 @@ fn create_call(number: u64, payload_bytes: usize) -> Arc<ClientMessage> {
         operation: Operation::Record(Some(Payload(vec![7; payload_bytes].into()))),
     };
     let body = ClientMessageBody::Shard(ShardId::tuple(0), Request::Call(call));
-    Arc::new(ClientMessage { id: RequestId { handle: 0, number }, body })
+    Arc::new(ClientMessage { id: RequestId(number), body })
 }
 
 fn create_reply(number: u64, payload_bytes: usize) -> ServerMessage {
     let result = Ok(Response::Payloads(vec![Some(Payload(vec![8; payload_bytes].into()))]));
-    ServerMessage::Reply { id: RequestId { handle: 0, number }, pressure: Pressure::Normal, result }
+    ServerMessage::Reply { id: RequestId(number), pressure: Pressure::Normal, result }
 }
 
 struct TestPath {
@@ -111,7 +111,7 @@ impl TestPath {
         let request = self.send_call(number);
         assert!(self.is_accepted_by_server(&request));
         self.now += service_time;
-        self.server.seal_reply(Some(self.now), &create_reply(number, 1024)).unwrap()
+        self.server.seal_reply(self.now, Some(5000), &create_reply(number, 1024)).unwrap()
     }
 
     fn complete_call(&mut self, number: u64, latency: Duration) {
@@ -147,7 +147,8 @@ fn call_takes_two_datagrams_and_measures_the_network_without_the_server() {
     let arrived_at = path.now + Duration::from_millis(2);
     let reply = path.client.handle_datagram(arrived_at, &mut datagram).unwrap();
     assert_eq!(reply.message, create_reply(1, 1024));
-    assert_eq!(reply.network_delay, Some(Duration::from_millis(2)));
+    let sample = reply.sample.unwrap();
+    assert_eq!((sample.network_delay, sample.call_rate), (Duration::from_millis(2), 5000));
     path.assert_idle();
 }
 
@@ -164,7 +165,7 @@ fn messages_above_the_limit_of_the_path_and_other_requests_use_the_connection() 
     }
     let request = path.send_call(2);
     assert!(path.is_accepted_by_server(&request));
-    assert_eq!(path.server.seal_reply(None, &create_reply(2, 1170)), None);
+    assert_eq!(path.server.seal_reply(path.now, None, &create_reply(2, 1170)), None);
     assert!(path.client.handle_message(path.now, create_reply(2, 1170)).is_some());
     path.assert_idle();
 }
@@ -206,7 +207,7 @@ fn blocked_call_is_not_repeated_and_gets_its_reply_on_the_connection() {
     assert!(path.is_accepted_by_server(&request));
     path.recover_call();
     path.assert_idle();
-    assert_eq!(path.server.seal_reply(None, &create_reply(1, 0)), None);
+    assert_eq!(path.server.seal_reply(path.now, None, &create_reply(1, 0)), None);
     path.complete_call(2, Duration::ZERO);
 }
 
@@ -217,7 +218,7 @@ fn late_reply_is_no_loss_and_lengthens_the_timeout() {
     path.client.handle_timeout(path.now);
     path.expect_message();
     assert!(path.client.handle_datagram(path.now, &mut reply).is_some());
-    let notice = PathNotice::NotPending(RequestId { handle: 0, number: 1 });
+    let notice = PathNotice::NotPending(RequestId(1));
     path.client.handle_message(path.now, ServerMessage::Path(notice));
     path.assert_idle();
     path.send_call(2);
@@ -254,8 +255,8 @@ fn damaged_truncated_reflected_and_duplicated_datagrams_are_ignored() {
     assert!(path.is_accepted_by_server(&request));
     assert!(!path.is_accepted_by_server(&request));
 
-    let reply = path.server.seal_reply(None, &create_reply(1, 0)).unwrap();
-    assert_eq!(path.server.seal_reply(None, &create_reply(1, 0)), None);
+    let reply = path.server.seal_reply(path.now, None, &create_reply(1, 0)).unwrap();
+    assert_eq!(path.server.seal_reply(path.now, None, &create_reply(1, 0)), None);
     assert!(!path.is_accepted_by_server(&reply));
     assert!(path.client.handle_datagram(path.now, &mut reply.clone()).is_some());
     assert!(path.client.handle_datagram(path.now, &mut reply.clone()).is_none());

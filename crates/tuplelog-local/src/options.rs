@@ -14,7 +14,7 @@ pub(crate) const OPTIONS_FILE: &str = "options.json";
 pub(crate) const MAX_NODE_COUNT: u32 = 1024;
 
 /// The size and settings of a local cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LocalOptions {
     /// The number of servers, named `server-0`, `server-1` and so on.
     pub server_count: u32,

@@ -24,6 +24,10 @@ pub const MAX_INLINE_BYTES: usize = 4 << 20;
 pub const MAX_PAGE_LENGTH: usize = 4096;
 /// The most watches that one process has on one shard.
 pub const WATCH_SLOT_COUNT: u8 = 8;
+/// The most members of a group.
+pub const MAX_GROUP_SIZE: u32 = 1 << 20;
+/// The most groups of one process.
+pub const MAX_GROUP_COUNT: usize = 4096;
 /// The longest name of a space, process, job, node or rack, in bytes.
 pub const MAX_NAME_BYTES: usize = 128;
 /// The largest frame on a connection.

@@ -91,10 +91,7 @@ fn create_put(tuple: &Tuple) -> ClientMessage {
     let new_tuple =
         NewTuple { key: tuple.into(), body: TupleBody::Inline(Payload(tuple.encode())) };
     let request = Request::Call(Call { header, operation: Operation::Put(vec![new_tuple].into()) });
-    ClientMessage {
-        id: RequestId { handle: 0, number: 1 },
-        body: ClientMessageBody::Shard(ShardId::tuple(0), request),
-    }
+    ClientMessage { id: RequestId(1), body: ClientMessageBody::Shard(ShardId::tuple(0), request) }
 }
 
 proptest! {

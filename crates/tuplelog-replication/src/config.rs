@@ -50,7 +50,7 @@ impl Default for HostConfig {
             storage: Default::default(),
             state_memory_limit_bytes: u64::MAX,
             entry_target_bytes: 256 << 10,
-            pipeline_entry_count: 2,
+            pipeline_entry_count: 4,
             uncommitted_limit_bytes: 64 << 20,
             waits_for_followers: false,
             transfer_piece_bytes: 1 << 20,

@@ -1,6 +1,7 @@
 //! Many Raft groups over one log: proposals, catch-up, membership and the detection of old disks.
 //!
-//! [`ReplicaHost`] does no I/O and reads no clock. `docs/replication.md` gives the safety argument.
+//! [`ReplicaHost`] does no I/O and reads no clock. `docs/internals/replication.md` gives the
+//! safety argument.
 //! This crate depends on `tuplelog-protocol`, `tuplelog-state` and `tuplelog-storage`.
 
 mod config;
@@ -11,6 +12,7 @@ mod event;
 mod host;
 mod job;
 mod lag_limit;
+mod lateness;
 mod leadership;
 mod marks;
 mod membership;

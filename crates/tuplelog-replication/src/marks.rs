@@ -108,7 +108,7 @@ mod tests {
     }
 
     #[test]
-    fn newer_replica_on_old_disk_is_judged_by_its_own_marks() {
+    fn newer_replica_on_old_disk_is_compared_with_its_own_marks() {
         let mut marks = PeerMarks::default();
         marks.record_mark(build_member(1), build_mark(5));
         assert_eq!(marks.get_highest_mark(build_member(2)), None);

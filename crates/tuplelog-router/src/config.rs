@@ -47,19 +47,19 @@ pub struct RouterConfig {
     /// The measurement of links.
     pub probes: ProbeConfig,
 
-    /// Calls to a server are forwarded if they and their replies spend this long in the network.
+    /// Calls to a server are forwarded if its rate times its network delay, which is the number of
+    /// its calls in the network, reaches this. With fewer, batches would save no packet.
+    pub min_in_flight_count: f64,
+    /// That number must also be this many times the median of the other servers.
+    pub congestion_ratio: f64,
+    /// A shorter network delay is less than what a relay adds.
     pub min_congestion_delay: Duration,
-    /// That delay must also be this many times the median of the other servers.
-    pub congestion_ratio: u32,
     /// The number of servers among which the clients of one leader choose their relays.
     pub relay_candidate_count: usize,
     /// The number of relays that a call tries before it is sent directly.
     pub max_forward_count: u32,
     /// The mean time for which a client keeps a relay.
     pub relay_duration: Duration,
-    /// A forwarded call that takes this long starts that time again. A direct one would soon be
-    /// overdue, and its recovery and route queries would add several packets to the queue.
-    pub relay_renewal_latency: Duration,
     /// The lower limit of the time after which a forwarded call is sent again.
     pub min_forward_timeout: Duration,
     /// The upper limit of that time.
@@ -91,12 +91,12 @@ impl Default for RouterConfig {
             query_pause: Duration::from_millis(750),
             suspicion_duration: Duration::from_secs(10),
             probes: ProbeConfig::default(),
-            min_congestion_delay: Duration::from_millis(20),
-            congestion_ratio: 2,
+            min_in_flight_count: 24.0,
+            congestion_ratio: 4.0,
+            min_congestion_delay: Duration::from_millis(2),
             relay_candidate_count: 8,
             max_forward_count: 2,
             relay_duration: Duration::from_secs(5),
-            relay_renewal_latency: Duration::from_millis(100),
             min_forward_timeout: Duration::from_millis(400),
             max_forward_timeout: Duration::from_secs(4),
             forward_batch_interval: Duration::from_millis(2),

@@ -1,8 +1,9 @@
 //! The interface between the client side of the protocol and whatever carries its messages.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
+use tuplelog_protocol::datagram::PathSample;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::message::{Channel, ClientMessage, ServerMessage};
 
@@ -25,8 +26,8 @@ pub trait Endpoint {
     /// Handles a message from the server of `from`.
     fn handle_message(&mut self, now: Instant, from: StoreId, message: ServerMessage);
 
-    /// Learns how long a call to `store` and its reply were in the network, before that reply.
-    fn handle_network_delay(&mut self, _now: Instant, _store: StoreId, _delay: Duration) {}
+    /// Learns what a reply of `store` has revealed about the network, before that reply.
+    fn handle_path_sample(&mut self, _now: Instant, _store: StoreId, _sample: PathSample) {}
 
     /// Learns that a connection broke or could not be opened, and that its messages may be lost.
     fn handle_disconnect(&mut self, now: Instant, store: StoreId, channel: Channel);

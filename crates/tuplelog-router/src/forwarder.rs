@@ -16,9 +16,6 @@ use tuplelog_protocol::message::{
 use crate::config::RouterConfig;
 use crate::endpoint::{Endpoint, Transmit};
 
-/// The handle in the ids of the requests of a forwarder.
-const HANDLE: u32 = u32::MAX;
-
 /// The answer of a leader to a forwarded call.
 #[derive(Debug)]
 pub struct ForwardedReply<T> {
@@ -54,8 +51,8 @@ pub struct Forwarder<T> {
 }
 
 impl<T> Forwarder<T> {
-    /// Creates a forwarder. `first_number` must differ widely from that of any earlier forwarder
-    /// whose replies can still reach this one.
+    /// Creates a forwarder. `first_number` must differ widely from the request ids of any other
+    /// sender whose replies can reach this one.
     pub fn new(now: Instant, first_number: u64) -> Self {
         Self {
             config: RouterConfig::default(),
@@ -74,7 +71,7 @@ impl<T> Forwarder<T> {
         let ForwardedCall { leader, shard, call } = call;
         let number = self.first_number + self.entries.len() as u64;
         let body = ClientMessageBody::Shard(shard, Request::Call(call));
-        let message = Arc::new(ClientMessage { id: RequestId { handle: HANDLE, number }, body });
+        let message = Arc::new(ClientMessage { id: RequestId(number), body });
         let entry = Entry { token, created_at: now, message: Arc::downgrade(&message) };
         self.entries.push_back(Some(entry));
         self.batch.push_back(Transmit { store: leader, channel: Channel::Interactive, message });
@@ -101,8 +98,7 @@ impl<T> Endpoint for Forwarder<T> {
 
     fn handle_message(&mut self, now: Instant, _: StoreId, message: ServerMessage) {
         if let ServerMessage::Reply { id, pressure, result } = message
-            && id.handle == HANDLE
-            && let Some(index) = id.number.checked_sub(self.first_number)
+            && let Some(index) = id.0.checked_sub(self.first_number)
             && let Some(entry) = self.entries.get_mut(index as usize).and_then(Option::take)
         {
             self.replies.push_back(ForwardedReply { token: entry.token, pressure, result });

@@ -4,11 +4,14 @@
 //! that is stuck. A link gets no new probe while one is unanswered. Agents and servers probe all servers in
 //! turn, at a rate that does not grow with the cluster. Workers are too many for that, and probe a
 //! server only after a connection to it has failed.
+//!
+//! A sample counts from when its probe was due, so it includes the pauses of this machine.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::iter::repeat_n;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::health::{LinkQuality, MIN_SLOW_DELAY};
+use tuplelog_protocol::health::{LinkQuality, MIN_SLOW_DELAY, find_lower_median};
 use tuplelog_protocol::ids::StoreId;
 
 /// The tuning of the probes. `journal/blame.md` gives the reasons for the defaults.
@@ -16,10 +19,10 @@ use tuplelog_protocol::ids::StoreId;
 pub struct ProbeConfig {
     /// More than a jumbo frame, so that a link that drops full-size packets fails the probe.
     pub payload_bytes: usize,
-    /// The mean time between two turns. Each probes the next server, and one slow link again. It
-    /// is also the upper limit of a sample, so that one stall counts only once.
+    /// The mean time between two probes, and the upper limit of a reported delay. A retransmission of
+    /// TCP takes this long, and a sample of half of it is a stall.
     pub interval: Duration,
-    /// A sample counts for this long, and a link is unreachable after this long without an echo.
+    /// A sample counts for this long, and a probe is overdue after this long without an echo.
     pub window: Duration,
 }
 
@@ -33,17 +36,23 @@ impl Default for ProbeConfig {
     }
 }
 
-impl ProbeConfig {
-    fn get_turns_per_window(&self) -> usize {
-        self.window.div_duration_f64(self.interval) as usize
-    }
-}
+/// The number of windows for which a stuck request counts against its link.
+const STUCK_WINDOW_COUNT: u32 = 8;
+/// The samples of a link that is probed in every other turn of a window.
+const FULL_SAMPLE_COUNT: usize = 5;
+/// The probe rate after none, one and more losses in the window, as multiples of the usual one. The further
+/// probes are empty. They find further losses, and so continue, only above a loss of about 2%.
+const RATE_RATIOS: [u32; 3] = [1, 6, 12];
 
 #[derive(Debug)]
 struct PendingProbe {
     started_at: Instant,
     repeat_at: Instant,
     is_repeated: bool,
+    /// When a connection to the server last failed.
+    failed_at: Option<Instant>,
+    /// Whether `repeat_at` is the end of the pause after a failure.
+    is_paused: bool,
 }
 
 /// A probe to send.
@@ -54,21 +63,33 @@ pub(crate) struct Probe {
     pub is_repetition: bool,
 }
 
+#[derive(Debug)]
+struct Sample {
+    echo_at: Instant,
+    delay: Duration,
+    /// It may have measured the queues of this machine. It is then not reported, and only steers the probes.
+    is_saturated: bool,
+}
+
 #[derive(Debug, Default)]
 struct Link {
-    /// The arrival and the round-trip time of each echo in the window, oldest first.
-    samples: VecDeque<(Instant, Duration)>,
+    /// The echoes in the window, oldest first.
+    samples: VecDeque<Sample>,
     probe: Option<PendingProbe>,
     /// Until then the server is known to be down or to refuse connections.
     ignored_until: Option<Instant>,
+    /// Until then the link is overdue, whatever its probes show.
+    stuck_until: Option<Instant>,
 }
 
 #[derive(Debug)]
 struct Rotation {
     stores: VecDeque<StoreId>,
     turn_at: Instant,
-    /// How late the turns of three windows were. A paused machine sees prompt echoes whenever it runs.
-    pauses: VecDeque<Duration>,
+    /// The last two losses: samples of an interval or more whose retry was prompt, unlike one in a queue.
+    losses: [Option<(StoreId, Instant)>; 2],
+    /// Whether the last turn probed a slow link again, which every other one may do.
+    was_retry: bool,
 }
 
 #[derive(Debug)]
@@ -76,11 +97,14 @@ pub(crate) struct LinkMonitor {
     config: ProbeConfig,
     links: BTreeMap<StoreId, Link>,
     rotation: Option<Rotation>,
+    /// Whether the machine was saturated between the last two calls of `set_saturation`, and the last call.
+    saturation: Option<(bool, Instant)>,
+    echo_at: Option<Instant>,
 }
 
 impl LinkMonitor {
     pub fn new(config: ProbeConfig) -> Self {
-        Self { config, links: BTreeMap::new(), rotation: None }
+        Self { config, links: BTreeMap::new(), rotation: None, saturation: None, echo_at: None }
     }
 
     /// Probes `stores` in turn from now on.
@@ -89,7 +113,8 @@ impl LinkMonitor {
         let rotation = self.rotation.get_or_insert_with(|| Rotation {
             stores: VecDeque::new(),
             turn_at: now,
-            pauses: vec![Duration::ZERO; 3 * self.config.get_turns_per_window()].into(),
+            losses: [None; 2],
+            was_retry: false,
         });
         rotation.stores.retain(|store| stores.contains(store));
         for store in stores {
@@ -107,28 +132,73 @@ impl LinkMonitor {
         self.rotation.as_ref().is_some_and(|rotation| rotation.stores.contains(&store))
     }
 
+    /// If `is_saturated`, the samples since the last call and until the next are not reported. Those
+    /// between two bursts are.
+    pub fn set_saturation(&mut self, now: Instant, is_saturated: bool) {
+        let previous = self.saturation.replace((is_saturated, now)).filter(|_| is_saturated);
+        let Some((_, start)) = previous else { return };
+        let samples = self.links.values_mut().flat_map(|link| &mut link.samples);
+        samples.for_each(|sample| sample.is_saturated |= sample.echo_at >= start);
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        matches!(self.saturation, Some((true, _)))
+    }
+
+    /// Returns whether a probe is overdue, and no server has sent an echo meanwhile. The links alone do
+    /// not show that, because a saturated machine lists only those without an echo.
+    pub fn is_cut_off(&self, now: Instant) -> bool {
+        self.echo_at.is_none_or(|time| now - time >= self.config.window)
+            && self.list_links(now).iter().any(|(_, quality)| *quality >= LinkQuality::Overdue)
+    }
+
     pub fn record_echo(&mut self, now: Instant, store: StoreId, is_repetition: bool) {
+        self.echo_at = Some(now);
+        let is_saturated = self.is_saturated();
         let Some(link) = self.links.get_mut(&store) else { return };
         let Some(probe) = link.probe.take_if(|probe| probe.is_repeated || !is_repetition) else {
             return;
         };
-        if self.rotation.is_none() {
-            self.links.remove(&store);
-        } else if !is_repetition {
-            link.samples.push_back((now, (now - probe.started_at).min(self.config.interval)));
+        let Some(rotation) = &mut self.rotation else {
+            return self.links.retain(|own, link| *own != store || link.is_stuck(now));
+        };
+        if is_repetition {
+            return;
         }
+        let (delay, interval) = (now - probe.started_at, self.config.interval);
+        // One faulty server does not keep the rate high.
+        let is_new_store = rotation.losses[0].is_none_or(|(last_store, _)| last_store != store);
+        if is_new_store
+            && delay < MIN_SLOW_DELAY
+            && link.samples.back().is_some_and(|last| last.delay >= interval)
+        {
+            rotation.losses = [Some((store, now)), rotation.losses[0]];
+        }
+        link.samples.push_back(Sample { echo_at: now, delay, is_saturated });
     }
 
     /// Probes `store` after a pause. A probe that is stuck blocks its connection, so the pause lets
-    /// the small messages on the next one pass, among them the report of the fault.
+    /// the small messages on the next one pass, among them the report of the fault. Further failures
+    /// do not prolong it: they continue for seconds after an outage, which would then seem to last.
     pub fn record_disconnect(&mut self, now: Instant, store: StoreId) {
         let (link, repeat_at) =
             (self.links.entry(store).or_default(), now + self.config.window / 2);
         if link.is_idle(now) {
-            link.probe = Some(PendingProbe { started_at: now, repeat_at, is_repeated: false });
-        } else if let Some(probe) = &mut link.probe {
-            probe.repeat_at = repeat_at;
+            link.start_probe(now, repeat_at);
         }
+        if let Some(probe) = &mut link.probe {
+            probe.failed_at = Some(now);
+            if !std::mem::replace(&mut probe.is_paused, true) {
+                probe.repeat_at = repeat_at;
+            }
+        }
+    }
+
+    /// Records that a request keeps failing on a link that passes probes, as under a policer that drops
+    /// its larger packets. That counts for long enough to meet the failure of the next request.
+    pub fn record_stuck_request(&mut self, now: Instant, store: StoreId) {
+        self.links.entry(store).or_default().stuck_until =
+            Some(now + STUCK_WINDOW_COUNT * self.config.window);
     }
 
     /// Forgets the link to `store`, whose failures have a known cause, and does not probe it before `end`.
@@ -141,50 +211,47 @@ impl LinkMonitor {
         let ProbeConfig { payload_bytes, window, .. } = self.config;
         let mut probes = Vec::new();
         for (&store, link) in &mut self.links {
-            while link.samples.pop_front_if(|(time, _)| now - *time >= window).is_some() {}
+            while link.samples.pop_front_if(|row| now - row.echo_at >= window).is_some() {}
             if let Some(probe) = link.probe.as_mut().filter(|probe| probe.repeat_at <= now) {
-                (probe.repeat_at, probe.is_repeated) = (now + window, true);
+                (probe.repeat_at, probe.is_repeated, probe.is_paused) = (now + window, true, false);
                 probes.push(Probe { store, payload_bytes, is_repetition: true });
             }
         }
-        if let Some(next_store) = self.take_turn(now, random) {
-            let slow_store = self.find_slow_link(now).filter(|store| *store != next_store);
-            // Full-size probes of all machines would keep the link of a slow server saturated.
-            for (store, length) in
-                slow_store.map(|store| (store, 0)).into_iter().chain([(next_store, payload_bytes)])
-            {
-                let probe = PendingProbe {
-                    started_at: now,
-                    repeat_at: now + window / 2,
-                    is_repeated: false,
-                };
-                self.links.entry(store).or_default().probe = Some(probe);
-                probes.push(Probe { store, payload_bytes: length, is_repetition: false });
-            }
-        }
+        probes.extend(self.take_turn(now, random));
         probes
     }
 
     /// The interval varies, so that a periodic stall is sampled in every phase.
-    fn take_turn(&mut self, now: Instant, random: &mut fastrand::Rng) -> Option<StoreId> {
-        let rotation = self.rotation.as_mut().filter(|rotation| rotation.turn_at <= now)?;
-        rotation.pauses.pop_front();
-        rotation.pauses.push_back((now - rotation.turn_at).min(self.config.interval));
-        rotation.turn_at = now + self.config.interval.mul_f64(0.5 + random.f64());
-        let is_idle = |store| self.links.get(store).is_none_or(|link| link.is_idle(now));
-        let index = rotation.stores.iter().position(is_idle)?;
-        let store = rotation.stores.remove(index)?;
-        rotation.stores.push_back(store);
-        Some(store)
+    fn take_turn(&mut self, now: Instant, random: &mut fastrand::Rng) -> Option<Probe> {
+        let due_at = self.rotation.as_ref().map(|row| row.turn_at).filter(|time| *time <= now)?;
+        let slow_store = self.find_slow_link(now);
+        let Rotation { stores, turn_at, losses, was_retry } = self.rotation.as_mut()?;
+        let slow_store = slow_store.filter(|_| !*was_retry);
+        *was_retry = slow_store.is_some();
+        let losses = losses.iter().flatten().filter(|(_, time)| now - *time < self.config.window);
+        let rate_ratio = RATE_RATIOS[losses.count()];
+        *turn_at = now + self.config.interval.mul_f64(0.5 + random.f64()) / rate_ratio;
+        let is_idle = |store: &StoreId| self.links.get(store).is_none_or(|link| link.is_idle(now));
+        let store = slow_store.or_else(|| {
+            let store = stores.remove(stores.iter().position(is_idle)?)?;
+            stores.push_back(store);
+            Some(store)
+        })?;
+        let started_at = now - (now - due_at).min(self.config.interval);
+        self.links.entry(store).or_default().start_probe(started_at, now + self.config.window / 2);
+        // Full-size probes of all machines would keep the link of a slow server saturated.
+        let is_full_size = slow_store.is_none() && random.u32(..rate_ratio) == 0;
+        let payload_bytes = if is_full_size { self.config.payload_bytes } else { 0 };
+        Some(Probe { store, payload_bytes, is_repetition: false })
     }
 
     /// Among many servers, a slow link would leave the window before its next turn.
     fn find_slow_link(&self, now: Instant) -> Option<StoreId> {
-        let slow_links =
-            self.links.iter().filter(|(_, link)| link.is_idle(now) && link.has_slow_sample());
-        let (echo_at, store) =
-            slow_links.filter_map(|(store, link)| Some((link.samples.back()?.0, *store))).min()?;
-        (now - echo_at >= 2 * self.config.interval).then_some(store)
+        let slow_links = self.links.iter().filter_map(|(&store, link)| {
+            let &Sample { echo_at, delay, .. } = link.samples.back()?;
+            (delay >= MIN_SLOW_DELAY && link.is_idle(now)).then_some((echo_at, store))
+        });
+        slow_links.min().map(|(_, store)| store)
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -193,45 +260,66 @@ impl LinkMonitor {
         repetitions.chain(self.rotation.as_ref().map(|rotation| rotation.turn_at)).min()
     }
 
-    pub fn get_mean_pause(&self) -> Duration {
-        self.rotation.as_ref().map_or(Duration::ZERO, |Rotation { pauses, .. }| {
-            pauses.iter().sum::<Duration>() / pauses.len() as u32
-        })
-    }
-
-    /// Returns the links that are unreachable or have a recent sample.
+    /// Returns the links that have an overdue probe or a recent sample.
     pub fn list_links(&self, now: Instant) -> Vec<(StoreId, LinkQuality)> {
-        let mean_pause = self.get_mean_pause();
-        let mut round_trips = Vec::from_iter(self.links.values().flat_map(Link::iter_round_trips));
-        round_trips.sort_unstable();
-        let median = round_trips.get(round_trips.len() / 2).copied().unwrap_or_default();
+        let ProbeConfig { interval, window, .. } = self.config;
+        let common_median = find_lower_median(
+            self.links.values().filter_map(|link| link.iter_delays().next_back()),
+        );
         let assess_link = |link: &Link| {
-            if link.probe.as_ref().is_some_and(|probe| now - probe.started_at >= self.config.window)
-            {
-                return Some(LinkQuality::Unreachable);
+            if let Some(probe) = link.probe.as_ref().filter(|row| now - row.started_at >= window) {
+                // The next connection fails within the timeout of TCP.
+                let has_failed = probe.failed_at.is_some_and(|time| now - time < 3 * window);
+                return Some(if has_failed {
+                    LinkQuality::Unreachable
+                } else {
+                    LinkQuality::Overdue
+                });
             }
-            // A slow link has a sample every other turn. Filled up to that count with the median, one
-            // retransmission makes a link slow, and one wait in a queue does not.
-            let missing_count =
-                (self.config.get_turns_per_window() / 2).saturating_sub(link.samples.len());
-            let total = link.iter_round_trips().sum::<Duration>() + median * missing_count as u32;
-            let mean = total / (link.samples.len() + missing_count) as u32;
-            (!link.samples.is_empty()).then_some(LinkQuality::Delay(mean_pause + mean))
+            if link.is_stuck(now) {
+                return Some(LinkQuality::Overdue);
+            }
+            // A sample also stands for the retries that had to wait for it. Filled up with the other
+            // links, one wait in a queue does not make a link slow.
+            let repeat_delay = |delay: Duration| {
+                repeat_n(delay, 1 + delay.div_duration_f64(2 * interval) as usize)
+            };
+            let mut delays = Vec::from_iter(link.iter_delays().flat_map(repeat_delay));
+            delays.resize(delays.len().max(FULL_SAMPLE_COUNT), common_median);
+            let count_samples = |min_delay| {
+                link.iter_delays().filter(|delay| *delay >= min_delay).take(u8::MAX.into()).count()
+                    as u8
+            };
+            link.iter_delays().next().map(|_| LinkQuality::Delay {
+                median: find_lower_median(delays.into_iter()).min(interval),
+                sample_count: count_samples(Duration::ZERO),
+                stall_count: count_samples(interval / 2),
+            })
         };
         self.links.iter().filter_map(|(&store, link)| Some((store, assess_link(link)?))).collect()
     }
 }
 
 impl Link {
+    fn start_probe(&mut self, started_at: Instant, repeat_at: Instant) {
+        self.probe = Some(PendingProbe {
+            started_at,
+            repeat_at,
+            is_repeated: false,
+            failed_at: None,
+            is_paused: false,
+        });
+    }
+
     fn is_idle(&self, now: Instant) -> bool {
         self.probe.is_none() && self.ignored_until.is_none_or(|end| end <= now)
     }
 
-    fn has_slow_sample(&self) -> bool {
-        self.iter_round_trips().any(|round_trip| round_trip >= MIN_SLOW_DELAY)
+    fn is_stuck(&self, now: Instant) -> bool {
+        self.stuck_until.is_some_and(|end| now < end)
     }
 
-    fn iter_round_trips(&self) -> impl Iterator<Item = Duration> {
-        self.samples.iter().map(|(_, round_trip)| *round_trip)
+    fn iter_delays(&self) -> impl DoubleEndedIterator<Item = Duration> {
+        self.samples.iter().filter(|sample| !sample.is_saturated).map(|sample| sample.delay)
     }
 }

@@ -26,6 +26,14 @@ pub struct Stall {
     pub cause: Option<BusyCause>,
 }
 
+/// The failure of a bulk connection that carried a request, which has had no reply since.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct BulkFailure {
+    pub store: StoreId,
+    /// When `store` first answered a probe afterwards.
+    pub echo_at: Option<Instant>,
+}
+
 #[derive(Debug)]
 pub(crate) struct PendingRequest {
     pub message: Arc<ClientMessage>,
@@ -46,6 +54,9 @@ pub(crate) struct PendingRequest {
     pub failure_count: u32,
     pub timeout_count: u32,
     pub forward_count: u32,
+    pub bulk_failure: Option<BulkFailure>,
+    /// Whether a fetch tries the leader before the other replicas.
+    pub prefers_leader: bool,
 }
 
 impl PendingRequest {
@@ -64,6 +75,8 @@ impl PendingRequest {
             failure_count: 0,
             timeout_count: 0,
             forward_count: 0,
+            bulk_failure: None,
+            prefers_leader: false,
         }
     }
 
@@ -105,6 +118,7 @@ impl PendingRequest {
                         **request,
                         ControlRequest::AdmitFlush(_)
                             | ControlRequest::AwaitVerification(..)
+                            | ControlRequest::JoinGroup(_)
                             | ControlRequest::PollAssignments { .. }
                     ) =>
             {
@@ -161,6 +175,13 @@ impl PendingRequest {
         self.busy_cause == Some(BusyCause::Full)
             && matches!(&self.message.body, ClientMessageBody::Shard(_, Request::ClaimedPut(claim, part))
                 if claim.get_pressure_limit() == Pressure::Full && matches!(**part, PutPart::Chunk(_)))
+    }
+
+    /// Returns whether the request has now failed again, although a probe had shown that its link works.
+    pub fn record_bulk_failure(&mut self, store: StoreId) -> bool {
+        self.bulk_failure.take_if(|failure| failure.store != store);
+        let failure = self.bulk_failure.get_or_insert(BulkFailure { store, echo_at: None });
+        failure.echo_at.is_some_and(|time| time <= self.sent_at)
     }
 
     pub fn back_off(&mut self, config: &RouterConfig, now: Instant, random: &mut fastrand::Rng) {

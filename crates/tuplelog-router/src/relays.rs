@@ -2,14 +2,16 @@
 //!
 //! A server with a hot key spends its network on one small packet for each call and each reply. A
 //! relay sends the calls of many clients in one packet. That cannot help a slow disk or a busy
-//! processor, so only network delay counts. Clients return to the direct path after a while, so only
-//! as many use relays as keep the queue short.
+//! processor, so only the calls in the network count: the rate of the server times its network delay.
+//! Delay alone would select the wrong servers, because it varies as much as a hot key raises it.
+//! Clients return to the direct path after a while, to measure it again.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxBuildHasher;
+use tuplelog_protocol::datagram::PathSample;
 use tuplelog_protocol::ids::StoreId;
 
 use crate::config::RouterConfig;
@@ -38,6 +40,7 @@ struct Server {
     /// Of the calls that waited for no tuple.
     latencies: Samples,
     network_delays: Samples,
+    call_rate: u32,
     /// Whether its network delay was measured since it last failed to answer.
     is_responsive: bool,
     /// The server through which calls go to this one, and until when.
@@ -47,6 +50,10 @@ struct Server {
 impl Server {
     fn get_relay(&self, now: Instant) -> Option<(StoreId, Instant)> {
         self.relay.filter(|(_, end)| now < *end)
+    }
+
+    fn count_calls_in_flight(&self, delay: Duration) -> f64 {
+        f64::from(self.call_rate) * delay.as_secs_f64()
     }
 
     fn is_usable_as_relay(&self, now: Instant) -> bool {
@@ -67,42 +74,32 @@ impl Relays {
     }
 
     /// Records how long `leader` took for a call that waited for no tuple.
-    pub fn record_latency(
-        &mut self,
-        config: &RouterConfig,
-        now: Instant,
-        leader: StoreId,
-        latency: Duration,
-        random: &mut fastrand::Rng,
-    ) {
-        let server = self.0.entry(leader).or_default();
-        server.latencies.push(latency);
-        if latency >= config.relay_renewal_latency
-            && let Some((relay, _)) = server.get_relay(now - latency)
-        {
-            server.relay = Some((relay, draw_relay_end(config, now, random)));
-        }
+    pub fn record_latency(&mut self, leader: StoreId, latency: Duration) {
+        self.0.entry(leader).or_default().latencies.push(latency);
     }
 
-    /// Records the network `delay` of a call to `store`, and starts forwarding if it is high.
-    pub fn record_network_delay(
+    /// Records the `sample` of a call to `store`, and starts forwarding if its path is congested.
+    pub fn record_path_sample(
         &mut self,
         config: &RouterConfig,
         now: Instant,
         store: StoreId,
-        delay: Duration,
+        sample: PathSample,
         random: &mut fastrand::Rng,
     ) {
         let server = self.0.entry(store).or_default();
-        server.network_delays.push(delay);
-        server.is_responsive = true;
+        server.network_delays.push(sample.network_delay);
+        (server.call_rate, server.is_responsive) = (sample.call_rate, true);
         let delay = server.network_delays.get_minimum();
+        let in_flight_count = server.count_calls_in_flight(delay);
         if delay >= config.min_congestion_delay
+            && in_flight_count >= config.min_in_flight_count
             && server.get_relay(now).is_none()
-            && let Some((relay, median_delay)) = self.draw_relay(config, now, store, random)
-            && delay >= config.congestion_ratio * median_delay
+            && let Some(median_count) = self.compute_median_in_flight_count(now, store)
+            && in_flight_count >= config.congestion_ratio * median_count
+            && let Some(relay) = self.draw_relay(config, now, store, random)
         {
-            let end = draw_relay_end(config, now, random);
+            let end = now + config.relay_duration.mul_f64(0.5 + random.f64());
             self.0.entry(store).or_default().relay = Some((relay, end));
         }
     }
@@ -118,7 +115,7 @@ impl Relays {
     ) -> Option<StoreId> {
         let (mut relay, end) = self.0.get(&leader)?.get_relay(now)?;
         if !self.0[&relay].is_usable_as_relay(now) {
-            (relay, _) = self.draw_relay(config, now, leader, random)?;
+            relay = self.draw_relay(config, now, leader, random)?;
             self.0.get_mut(&leader)?.relay = Some((relay, end));
         }
         Some(relay)
@@ -131,30 +128,39 @@ impl Relays {
         }
     }
 
+    fn list_usable_relays(
+        &self,
+        now: Instant,
+        leader: StoreId,
+    ) -> impl Iterator<Item = (StoreId, &Server)> {
+        (self.0.iter().map(|(&store, server)| (store, server)))
+            .filter(move |&(store, server)| store != leader && server.is_usable_as_relay(now))
+    }
+
+    fn compute_median_in_flight_count(&self, now: Instant, leader: StoreId) -> Option<f64> {
+        let mut counts: Vec<_> = (self.list_usable_relays(now, leader))
+            .map(|(_, server)| server.count_calls_in_flight(server.network_delays.get_latest()))
+            .collect();
+        let index = counts.len().checked_sub(1)? / 2;
+        Some(*counts.select_nth_unstable_by(index, f64::total_cmp).1)
+    }
+
     /// Draws from the faster half of a few servers that all clients rank alike for `leader`. With
-    /// more relays, each batch would have too few calls to save a packet. Also returns the median
-    /// delay of all the other servers.
+    /// more relays, each batch would have too few calls to save a packet.
     fn draw_relay(
         &self,
         config: &RouterConfig,
         now: Instant,
         leader: StoreId,
         random: &mut fastrand::Rng,
-    ) -> Option<(StoreId, Duration)> {
-        let mut others: Vec<_> = (self.0.iter())
-            .filter(|&(&store, server)| store != leader && server.is_usable_as_relay(now))
-            .map(|(&store, server)| (server.network_delays.get_latest(), store))
+    ) -> Option<StoreId> {
+        let mut others: Vec<_> = (self.list_usable_relays(now, leader))
+            .map(|(store, server)| (server.network_delays.get_latest(), store))
             .collect();
-        others.sort_unstable();
-        let &(median_delay, _) = others.get(others.len().saturating_sub(1) / 2)?;
         others.sort_by_key(|&(_, store)| FxBuildHasher.hash_one((leader, store)));
         others.truncate(config.relay_candidate_count);
         others.sort_unstable();
         others.truncate(others.len().div_ceil(2));
-        random.choice(others).map(|(_, relay)| (relay, median_delay))
+        random.choice(others).map(|(_, relay)| relay)
     }
-}
-
-fn draw_relay_end(config: &RouterConfig, now: Instant, random: &mut fastrand::Rng) -> Instant {
-    now + config.relay_duration.mul_f64(0.5 + random.f64())
 }

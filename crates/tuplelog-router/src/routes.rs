@@ -74,9 +74,14 @@ impl Routes {
         &mut self,
         detector: &FailureDetector,
         shard: ShardId,
+        prefers_leader: bool,
     ) -> Option<StoreId> {
-        let replicas = self.shards.get(&shard)?.replicas.iter().copied();
-        let mut responsive = replicas.filter(|store| !detector.has_unresolved_failure(*store));
+        let route = self.shards.get(&shard)?;
+        let is_responsive = |store: &StoreId| !detector.has_unresolved_failure(*store);
+        if prefers_leader && route.leader.is_some_and(|leader| is_responsive(&leader)) {
+            return route.leader;
+        }
+        let mut responsive = route.replicas.iter().copied().filter(is_responsive);
         let index =
             self.replica_rotation.wrapping_add(1).checked_rem(responsive.clone().count())?;
         self.replica_rotation = self.replica_rotation.wrapping_add(1);

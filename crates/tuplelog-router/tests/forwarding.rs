@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::{Call, CallHeader, Operation};
 use tuplelog_protocol::cluster::{Pressure, ShardRoute};
+use tuplelog_protocol::datagram::PathSample;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 use tuplelog_protocol::message::{
     Channel, ClientMessageBody, ForwardedCall, Refusal, Request, RequestId, Response, ServerMessage,
@@ -29,6 +30,10 @@ fn create_reply(id: RequestId, result: Result<Response, Refusal>) -> ServerMessa
     ServerMessage::Reply { id, pressure: Pressure::Normal, result }
 }
 
+fn create_sample(network_delay: Duration) -> PathSample {
+    PathSample { network_delay, call_rate: 1200 }
+}
+
 struct Client {
     router: Router,
     now: Instant,
@@ -40,7 +45,7 @@ impl Client {
     /// Returns a client that has made puts with these network delays on the two servers.
     fn new(slow_latencies_ms: &[u64], fast_latency_ms: u64) -> Self {
         let mut client =
-            Self { router: Router::new(0, 1), now: Instant::now(), is_network_slow: true };
+            Self { router: Router::new(1), now: Instant::now(), is_network_slow: true };
         let routes = vec![create_route(0, 1, SLOW), create_route(1, 1, FAST)];
         client.router.handle_routes(client.now, FAST, routes);
         client.complete_call(1, Operation::Put(Default::default()), fast_latency_ms);
@@ -64,7 +69,7 @@ impl Client {
         let Transmit { store, message, .. } = self.send_call(shard_number, operation);
         self.now += Duration::from_millis(latency_ms);
         let delay = Duration::from_millis(if self.is_network_slow { latency_ms } else { 1 });
-        self.router.handle_network_delay(self.now, store, delay);
+        self.router.handle_path_sample(self.now, store, create_sample(delay));
         self.router.handle_message(self.now, store, create_reply(message.id, Ok(Response::Done)));
         assert!(self.router.poll_completion().is_some());
     }
@@ -100,7 +105,7 @@ fn clients_of_a_large_cluster_share_a_few_relays() {
         let mut client = Client::new(&[], 5);
         for store in 2..64 {
             let delay = Duration::from_micros(random.u64(3000..6000));
-            client.router.handle_network_delay(client.now, StoreId(store), delay);
+            client.router.handle_path_sample(client.now, StoreId(store), create_sample(delay));
         }
         (0..2).for_each(|_| client.complete_call(0, Operation::Put(Default::default()), 100));
         client.send_put().store
@@ -133,7 +138,11 @@ fn time_on_the_server_causes_no_forwarding() {
 fn call_to_a_stalled_leader_tries_two_relays_and_forwarding_outlasts_the_stall() {
     let mut client = Client::new(&[100, 100], 5);
     for (store, delay_ms) in [(StoreId(2), 5), (StoreId(3), 6)] {
-        client.router.handle_network_delay(client.now, store, Duration::from_millis(delay_ms));
+        client.router.handle_path_sample(
+            client.now,
+            store,
+            create_sample(Duration::from_millis(delay_ms)),
+        );
     }
     let id = client.send_put().message.id;
     client.now += Duration::from_millis(400);
@@ -148,14 +157,20 @@ fn call_to_a_stalled_leader_tries_two_relays_and_forwarding_outlasts_the_stall()
 }
 
 #[test]
-fn forwarding_lasts_while_forwarded_calls_are_slow_too() {
-    for (latency_ms, expected_store) in [(300, FAST), (5, SLOW)] {
-        let mut client = Client { is_network_slow: false, ..Client::new(&[100, 100], 5) };
-        for _ in 0..30 {
-            client.complete_call(0, Operation::Put(Default::default()), latency_ms);
-            client.now += Duration::from_secs(1);
-        }
-        assert_eq!(client.send_put().store, expected_store);
+fn hot_server_gets_forwarded_calls_at_a_delay_at_which_others_do_not() {
+    for (call_rate, median_rate, delay_micros, expected_store) in [
+        (40_000, 4000, 3000, FAST),
+        (4000, 4000, 9000, SLOW),
+        (40_000, 20_000, 3000, SLOW),
+        (300, 10, 3000, SLOW),
+        (400_000, 4000, 1000, SLOW),
+    ] {
+        let mut client = Client::new(&[], 5);
+        let sample = PathSample { network_delay: Duration::from_millis(3), call_rate: median_rate };
+        client.router.handle_path_sample(client.now, FAST, sample);
+        let sample = PathSample { network_delay: Duration::from_micros(delay_micros), call_rate };
+        (0..2).for_each(|_| client.router.handle_path_sample(client.now, SLOW, sample));
+        assert_eq!(client.send_put().store, expected_store, "{sample:?}");
     }
 }
 

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::cluster::ShardRoute;
 use tuplelog_protocol::health::{LinkQuality, LinkReport, MIN_SLOW_DELAY, Reporter};
-use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 use tuplelog_protocol::message::{
-    Channel, ClientMessageBody, Response, ServerMessage, ServerRequest,
+    Channel, ClientMessageBody, Request, Response, ServerMessage, ServerRequest,
 };
 use tuplelog_router::{Endpoint, Router};
 
@@ -15,7 +16,9 @@ const STEP: Duration = Duration::from_millis(1);
 #[derive(Clone, Copy, PartialEq)]
 enum Fault {
     Delay(Duration),
+    DelaysEveryTenthMessage,
     DropsLargeMessages,
+    DropsBulkMessages,
     Disconnects,
     RefusesConnections,
 }
@@ -28,13 +31,14 @@ struct Fixture {
     replies: Vec<(Instant, StoreId, ServerMessage)>,
     /// Counts only full-size probes.
     probe_count: usize,
+    message_count: usize,
     reports: Vec<LinkReport>,
     isolation_count: usize,
 }
 
 impl Fixture {
     fn start_worker(server_count: u64) -> Self {
-        let (now, mut router) = (Instant::now(), Router::new(0, 0));
+        let (now, mut router) = (Instant::now(), Router::new(0));
         router.handle_servers(now, (0..server_count).map(StoreId).collect());
         router.report_failures_as(Reporter::Client(0));
         let running_stores = (0..server_count).map(StoreId).collect();
@@ -46,13 +50,14 @@ impl Fixture {
             running_stores,
             replies,
             probe_count: 0,
+            message_count: 0,
             reports,
             isolation_count: 0,
         }
     }
 
     fn start_agent(server_count: u64) -> Self {
-        let mut fixture = Self { router: Router::new(0, 0), ..Self::start_worker(server_count) };
+        let mut fixture = Self { router: Router::new(0), ..Self::start_worker(server_count) };
         // Discovery has found only the first server.
         fixture.router.handle_servers(fixture.now, vec![StoreId(0)]);
         fixture.router.probe_servers(fixture.now, Vec::new());
@@ -80,9 +85,14 @@ impl Fixture {
             let (store, body) = (transmit.store, &transmit.message.body);
             let is_probe = matches!(body, ClientMessageBody::Server(ServerRequest::Echo(payload)) if !payload.0.is_empty());
             self.probe_count += usize::from(is_probe);
+            self.message_count += 1;
             let delay = match self.faults.get(&store) {
                 Some(Fault::Delay(delay)) => *delay,
+                Some(Fault::DelaysEveryTenthMessage) if self.message_count.is_multiple_of(10) => {
+                    205 * STEP
+                }
                 Some(Fault::DropsLargeMessages) if is_probe => continue,
+                Some(Fault::DropsBulkMessages) if transmit.channel == Channel::Bulk => continue,
                 Some(Fault::Disconnects | Fault::RefusesConnections) => {
                     self.fail_connection(store);
                     continue;
@@ -115,9 +125,21 @@ impl Fixture {
     }
 
     fn list_bad_links(&self) -> Vec<u64> {
-        let links = self.router.list_links(self.now).into_iter();
-        let bad_links = links.filter(|(_, quality)| *quality >= LinkQuality::Delay(MIN_SLOW_DELAY));
-        bad_links.map(|(store, _)| store.0).collect()
+        self.list_links(|median, _| median >= MIN_SLOW_DELAY)
+    }
+
+    /// Lists the links without an echo, and those whose median and stall count satisfy `is_late`.
+    fn list_links(&self, is_late: impl Fn(Duration, u8) -> bool) -> Vec<u64> {
+        let mut links = self.router.build_link_report(self.now).links;
+        links.retain(|(_, quality)| match *quality {
+            LinkQuality::Delay { median, stall_count, .. } => is_late(median, stall_count),
+            LinkQuality::Overdue | LinkQuality::Unreachable => true,
+        });
+        links.into_iter().map(|(store, _)| store.0).collect()
+    }
+
+    fn list_stalled_links(&self) -> Vec<u64> {
+        self.list_links(|_, stall_count| stall_count > 0)
     }
 }
 
@@ -127,8 +149,11 @@ fn small_replies_do_not_excuse_a_stuck_probe() {
     fixture.inject_fault(0, Fault::DropsLargeMessages);
     fixture.run_for(10_000);
     assert!(fixture.reports.len() >= 16);
-    assert!(
-        fixture.reports.iter().all(|row| row.links == [(StoreId(0), LinkQuality::Unreachable)])
+    let mut links = Vec::from_iter(fixture.reports.iter().map(|report| &report.links[..]));
+    links.dedup();
+    assert_eq!(
+        links,
+        [LinkQuality::Unreachable, LinkQuality::Overdue].map(|own| [(StoreId(0), own)])
     );
     fixture.faults.clear();
     fixture.run_for(7_000);
@@ -188,9 +213,7 @@ fn one_lost_probe_is_no_fault_and_a_delay_beyond_its_repetition_is_one() {
     fixture.run_for(3_000);
     for _ in 0..50 {
         fixture.run_for(100);
-        assert!(
-            fixture.router.list_links(fixture.now).len() < 3 || fixture.list_bad_links() == [0]
-        );
+        assert!(fixture.list_links(|_, _| true).len() < 3 || fixture.list_bad_links() == [0]);
     }
     assert_eq!(fixture.list_bad_links(), [0]);
 }
@@ -200,10 +223,114 @@ fn repeated_pauses_make_every_link_slow_and_one_long_pause_does_not() {
     let mut fixture = Fixture::start_agent(3);
     fixture.now += Duration::from_secs(60);
     fixture.run_for(1_000);
-    assert_eq!(fixture.list_bad_links(), []);
+    assert_eq!((fixture.list_bad_links().len(), fixture.list_stalled_links().len()), (0, 1));
     for _ in 0..6 {
         fixture.now += Duration::from_millis(450);
         fixture.run_for(50);
     }
+    assert_eq!(fixture.list_stalled_links(), [0, 1, 2]);
+}
+
+#[test]
+fn loss_of_every_tenth_packet_shows_on_several_of_many_links() {
+    let mut fixture = Fixture::start_agent(100);
+    fixture.faults.extend((0..100).map(|store| (StoreId(store), Fault::DelaysEveryTenthMessage)));
+    fixture.run_for(4_000);
+    for index in 0..40 {
+        fixture.run_for(500);
+        // Checkpoints saturate the machine for half of the time.
+        fixture.router.set_saturation(fixture.now, index % 4 == 3);
+        assert!(fixture.list_stalled_links().len() >= 2, "report {index}");
+    }
+}
+
+#[test]
+fn loss_during_a_burst_starts_the_search_and_is_not_reported() {
+    let mut fixture = Fixture::start_agent(20);
+    fixture.router.set_saturation(fixture.now, true);
+    fixture.faults.extend((0..20).map(|store| (StoreId(store), Fault::DelaysEveryTenthMessage)));
+    fixture.run_for(4_000);
+    assert_eq!(fixture.list_stalled_links(), []);
+    fixture.router.set_saturation(fixture.now, false);
+    fixture.run_for(700);
+    assert!(fixture.list_stalled_links().len() >= 2);
+}
+
+#[test]
+fn probe_rate_does_not_grow_with_the_servers_or_with_their_delay() {
+    for (server_count, slow_count) in [(5, 0), (200, 0), (200, 1), (200, 20), (200, 200)] {
+        let mut fixture = Fixture::start_agent(server_count);
+        let fault = Fault::Delay(Duration::from_millis(300));
+        fixture.faults.extend((0..slow_count).map(|store| (StoreId(store), fault)));
+        fixture.message_count = 0;
+        fixture.run_for(100_000);
+        assert!(fixture.message_count <= 560, "{} probes", fixture.message_count);
+    }
+}
+
+#[test]
+fn saturated_machine_reports_only_the_samples_between_its_bursts() {
+    let mut fixture = Fixture::start_agent(3);
+    fixture.router.set_saturation(fixture.now, false);
+    fixture.faults.extend((0..3).map(|store| (StoreId(store), Fault::Delay(150 * STEP))));
+    for _ in 0..2 {
+        fixture.run_for(500);
+        fixture.router.set_saturation(fixture.now, true);
+        assert_eq!(
+            (fixture.list_links(|_, _| true).len(), fixture.list_stalled_links()),
+            (3, vec![])
+        );
+    }
+    fixture.router.set_saturation(fixture.now, false);
+    fixture.run_for(2_000);
     assert_eq!(fixture.list_bad_links(), [0, 1, 2]);
+}
+
+#[test]
+fn saturated_machine_is_not_cut_off_by_the_loss_of_one_server() {
+    let mut fixture = Fixture::start_agent(3);
+    fixture.router.set_saturation(fixture.now, true);
+    fixture.inject_fault(0, Fault::Disconnects);
+    fixture.run_for(5_000);
+    assert_eq!(fixture.list_links(|_, _| true), [0]);
+    assert!(!fixture.router.is_cut_off(fixture.now));
+    fixture.faults.extend((1..3).map(|store| (StoreId(store), Fault::DropsLargeMessages)));
+    fixture.run_for(2_100);
+    assert!(fixture.router.is_cut_off(fixture.now));
+}
+
+#[test]
+fn worker_reports_a_link_that_passes_probes_while_an_upload_keeps_failing() {
+    let mut fixture = Fixture::start_worker(3);
+    let (shard, leader) = (ShardId::chunk(0), StoreId(1));
+    let route = ShardRoute { shard, term: Term(1), leader: Some(leader), replicas: vec![leader] };
+    fixture.router.handle_routes(fixture.now, leader, vec![route]);
+    fixture.faults.insert(leader, Fault::DropsBulkMessages);
+    fixture.router.send(fixture.now, shard, Request::ReleaseChunks(Vec::new()));
+    let fail_upload = |fixture: &mut Fixture| {
+        fixture.router.handle_disconnect(fixture.now, leader, Channel::Bulk);
+        fixture.run_for(1_500);
+    };
+    (0..2).for_each(|_| fail_upload(&mut fixture));
+    assert_eq!(fixture.reports, []);
+    (0..3).for_each(|_| fail_upload(&mut fixture));
+    assert_eq!(fixture.reports.last().unwrap().links, [(leader, LinkQuality::Overdue)]);
+    fixture.faults.clear();
+    fail_upload(&mut fixture);
+    fixture.run_for(20_000);
+    assert_eq!(fixture.reports.last().unwrap().links, []);
+}
+
+#[test]
+fn late_failures_of_connections_do_not_prolong_an_outage() {
+    let mut fixture = Fixture::start_agent(3);
+    fixture.inject_fault(0, Fault::Disconnects);
+    fixture.run_for(4_000);
+    assert_eq!(fixture.list_bad_links(), [0]);
+    fixture.faults.clear();
+    for _ in 0..6 {
+        fixture.fail_connection(StoreId(0));
+        fixture.run_for(200);
+    }
+    assert!(fixture.list_bad_links().is_empty());
 }

@@ -33,7 +33,7 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let (mut router, now) = (Router::new(0, 1), Instant::now());
+        let (mut router, now) = (Router::new(1), Instant::now());
         router.handle_servers(now, STORES.to_vec());
         Self { router, now, route: create_route(1, Some(STORES[0])), silent_store: None }
     }
@@ -216,7 +216,7 @@ fn cancelled_request_is_neither_repeated_nor_completed() {
 #[test]
 fn route_queries_reach_every_server_whatever_their_number() {
     for server_count in 1..=12 {
-        let (mut router, mut now) = (Router::new(0, 1), Instant::now());
+        let (mut router, mut now) = (Router::new(1), Instant::now());
         let mut unasked_stores: Vec<_> = (0..server_count).map(StoreId).collect();
         router.handle_servers(now, unasked_stores.clone());
         router.send(now, SHARD, Request::ListReleases);
@@ -375,4 +375,24 @@ fn dead_follower_that_a_route_still_lists_delays_only_one_fetch() {
         fixture.reply(receivers[receivers.len() - 1], id, Ok(Response::Done));
     }
     assert_eq!(delayed_count, 1);
+}
+
+#[test]
+fn fetch_that_prefers_the_leader_avoids_the_followers_until_the_leader_fails() {
+    let mut fixture = Fixture::new();
+    fixture.route.shard = ShardId::chunk(0);
+    fixture.router.handle_routes(fixture.now, STORES[0], vec![fixture.route.clone()]);
+    let owner = ChunkOwner::Checkpoint(CheckpointId::default());
+    let request = Request::FetchChunk(ChunkId { process: ProcessId(1), owner, part: 0 });
+    let list_receivers = |fixture: &mut Fixture| {
+        let (now, shard) = (fixture.now, fixture.route.shard);
+        let id = fixture.router.send_to_leader_first(now, shard, request.clone());
+        let receivers = fixture.advance(2000);
+        fixture.reply(receivers[receivers.len() - 1], id, Ok(Response::Done));
+        receivers
+    };
+    (0..3).for_each(|_| assert_eq!(list_receivers(&mut fixture), [STORES[0]]));
+    fixture.silent_store = Some(STORES[0]);
+    assert_eq!(list_receivers(&mut fixture).len(), 2);
+    (0..3).for_each(|_| assert_ne!(list_receivers(&mut fixture)[0], STORES[0]));
 }

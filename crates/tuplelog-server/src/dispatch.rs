@@ -98,8 +98,8 @@ pub enum Delivery {
     Pressure(Pressure),
     /// A newer map for the data directory, which must get it before the engines do.
     Map(Arc<ClusterMap>),
-    /// The control shard no longer depends on the store that founded it.
-    Founded,
+    /// The control shard no longer depends on the store that bootstrapped it.
+    Bootstrapped,
 }
 
 /// Connects the coordinator to the engines and the clients of its server.
@@ -161,7 +161,7 @@ impl Dispatcher {
                     self.broadcast_input(|| EngineInput::Map(Arc::clone(&map)));
                 }
                 CoordinatorEvent::LossDeclared(declaration) => {
-                    self.broadcast_input(|| EngineInput::Loss(declaration));
+                    self.broadcast_input(|| EngineInput::Loss(declaration.clone()));
                 }
                 CoordinatorEvent::EvictionChanged(cause) => {
                     self.broadcast_input(|| EngineInput::Eviction(cause));
@@ -170,7 +170,7 @@ impl Dispatcher {
                     self.broadcast_input(|| EngineInput::CheckpointReserve(reserve_bytes));
                 }
                 CoordinatorEvent::LeadersChanged(routes) => self.announce_leaders(&routes),
-                CoordinatorEvent::Founded => self.deliveries.push_back(Delivery::Founded),
+                CoordinatorEvent::Bootstrapped => self.deliveries.push_back(Delivery::Bootstrapped),
             }
         }
         self.deliveries.pop_front()

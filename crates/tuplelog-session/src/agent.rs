@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId};
-use tuplelog_protocol::peer::{CheckpointCopy, CheckpointLabel, CopyQuery};
+use tuplelog_protocol::peer::{CheckpointCopy, CheckpointLabel, CopyQuery, TransferCost};
 
 /// A request to the agent. The driver answers each `Save` and `Restore` with one [`AgentEvent`], in
 /// order.
@@ -36,8 +36,8 @@ pub enum AgentEvent {
     Released(CheckpointId),
     /// A private copy of the match, which has not been verified.
     Restored(Option<CheckpointCopy>),
-    /// An agent on another machine has the checkpoint `id`. That took `cpu_time` on both machines.
-    Held { id: CheckpointId, cpu_time: Duration },
+    /// An agent on another machine has the checkpoint `id`.
+    Held { id: CheckpointId, cost: TransferCost },
     /// The holder of this checkpoint no longer has it.
     CopyLost(CheckpointId),
     /// The machine is short of memory. Until `ResumeSharing` or `Disconnected`, checkpoints are
@@ -54,15 +54,17 @@ pub enum AgentEvent {
 /// The tuning of peer checkpoints.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PeerCheckpointConfig {
-    /// The time since the Unix epoch when the session is created. Checkpoints are due at multiples
-    /// of their period on that clock, so that coupled processes pause together.
+    /// The time since the Unix epoch when the session is created. Checkpoints are aligned on that
+    /// clock, so that coupled processes pause together.
     pub unix_time: Duration,
-    /// The shortest period. Every other is this one times a power of two.
+    /// The shortest period.
     pub min_period: Duration,
     /// The period is about this many times the whole cost of a checkpoint (R30).
     pub period_per_cost: u32,
-    /// The period is about this many times the delay until a holder has a checkpoint, or longer.
+    /// The period is at least this many times the mean delay until a holder has a checkpoint.
     pub period_per_transfer: u32,
+    /// Checkpoints are due at multiples of at least this many pauses, if the period is that long.
+    pub alignment_per_pause: u32,
     /// How long a recovery waits for the agent before it uses the durable checkpoint.
     pub restore_timeout: Duration,
     /// The delay before the newest checkpoint is offered again to an agent that was not running.
@@ -76,9 +78,15 @@ impl PeerCheckpointConfig {
             unix_time,
             min_period: Duration::from_secs(2),
             period_per_cost: 50,
-            period_per_transfer: 2,
+            period_per_transfer: 4,
+            alignment_per_pause: 100,
             restore_timeout: Duration::from_secs(20),
             reconnect_delay: Duration::from_secs(1),
         }
+    }
+
+    pub(crate) fn assert_valid(&self) {
+        assert!(self.min_period >= Duration::from_millis(1), "{self:?}");
+        assert!(self.period_per_cost > 1 && self.period_per_transfer > 1, "{self:?}");
     }
 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tuplelog_protocol::group::GroupSpec;
+use tuplelog_protocol::ids::GroupId;
 use tuplelog_protocol::tuple::{Template, Tuple};
 use tuplelog_protocol::value::Value;
 
@@ -26,13 +28,16 @@ pub enum Call {
     ReadAll { template: Template, max_count: Option<u64> },
     /// Logs a value. The output is `Value`: the value of the first execution of this call.
     Record(Value),
+    /// Waits until the group has formed. It has no sequence number, and sends no request if the process
+    /// is a member. The output is `Group`.
+    JoinGroup(GroupSpec),
     /// Starts a sequence of calls that `AbortAttempt` may void. It has no sequence number, and the
     /// output is `Done`, unless the log has an attempt that started here and was aborted. A replay
     /// then skips those calls, and the output is the `Value` of the abort.
     BeginAttempt,
     /// Like `Record`, but removes the calls since `BeginAttempt` from the hash chain, so that a
     /// changed program need not repeat them. Their effects stand, so the caller must know that they
-    /// have influenced no process, and must end this incarnation.
+    /// have influenced no process, and its later calls must not depend on their results.
     AbortAttempt(Value),
     /// Logs whether the job is suspending. The output is `Value`, a bool. From then on the suspension
     /// waits for a checkpoint with `Durability::Final`, and for no other.
@@ -55,4 +60,6 @@ pub enum CallOutput {
     Tuples(Vec<Tuple>),
     /// The recorded value.
     Value(Value),
+    /// The group that the process has joined.
+    Group(GroupId),
 }

@@ -39,6 +39,8 @@ pub(crate) enum Purpose {
     Lease,
     /// Waits for the other processes of a resumed job (R26).
     Verification,
+    /// Waits for the other members of a group.
+    Join,
     /// The incarnation waits for its commit, so that no call precedes it (R19).
     FrontierReport,
     LiveReport,
@@ -92,12 +94,16 @@ pub(crate) struct Context {
     pub is_held: bool,
     /// Whether the program has asked for `is_suspend_requested`, and so will call `suspend`.
     pub is_cooperative: bool,
+    /// See [`WorkerActivity::is_stoppable`](tuplelog_protocol::cluster::WorkerActivity::is_stoppable).
+    pub is_stoppable: bool,
     pub router: Router,
     pub backpressure: Backpressure,
     pub rollback_detector: RollbackDetector,
     pub random: fastrand::Rng,
     pub events: VecDeque<Event>,
     pub agent_requests: VecDeque<AgentRequest>,
+    /// A message for the user.
+    pub warning: Option<String>,
     pending: FxHashMap<RequestId, PendingRequest>,
     /// When a shard last answered a part of a transfer, behind which other requests may be queued.
     last_progress_at: Instant,
@@ -115,7 +121,7 @@ struct PendingRequest {
 impl Context {
     pub fn new(options: SessionOptions, now: Instant) -> Self {
         let mut random = fastrand::Rng::with_seed(options.seed);
-        let mut router = Router::new(0, random.u64(..));
+        let mut router = Router::new(random.u64(..));
         let client = Reporter::Client(random.u64(..));
         router.report_failures_as(
             options.assignment.or(options.standby).map_or(client, Reporter::Worker),
@@ -130,6 +136,7 @@ impl Context {
             open_token: 0,
             is_held: false,
             is_cooperative: false,
+            is_stoppable: false,
             router,
             backpressure: Backpressure::default(),
             rollback_detector: RollbackDetector::default(),
@@ -137,6 +144,7 @@ impl Context {
             random,
             events: VecDeque::new(),
             agent_requests: VecDeque::new(),
+            warning: None,
             pending: FxHashMap::default(),
             last_progress_at: now,
         }
@@ -148,13 +156,10 @@ impl Context {
         self.open_token = opened.lineage.get_current_token();
         self.incarnation =
             if self.is_standby() { opened.incarnation.next() } else { opened.incarnation };
-        if let Some(run) = opened.run.filter(|_| opened.is_held && !self.is_read_only()) {
+        if opened.is_held && !self.is_read_only() {
             self.is_held = true;
-            let parent = self.options.worker.filter(|&worker| worker != opened.process);
-            self.send_control(
-                ControlRequest::AwaitVerification(run, parent),
-                Purpose::Verification,
-            );
+            let request = ControlRequest::AwaitVerification(self.process, self.incarnation);
+            self.send_control(request, Purpose::Verification);
         }
     }
 
@@ -188,13 +193,19 @@ impl Context {
                 purpose,
                 Purpose::Watch { .. }
                     | Purpose::Verification
+                    | Purpose::Join
                     | Purpose::Checkpoint(CheckpointRequest::Admission)
             ),
         };
         let unanswered_since = (!may_block).then_some(self.now);
         let sequence =
             if let Request::Call(call) = &request { Some(call.header.sequence) } else { None };
-        let id = self.router.send(self.now, shard, request);
+        let id = match &purpose {
+            Purpose::Fetch(fetch) if fetch.prefers_leader() => {
+                self.router.send_to_leader_first(self.now, shard, request)
+            }
+            _ => self.router.send(self.now, shard, request),
+        };
         self.pending.insert(id, PendingRequest { shard, purpose, unanswered_since, sequence });
     }
 

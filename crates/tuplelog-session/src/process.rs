@@ -3,10 +3,8 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tuplelog_protocol::control::{
-    ControlRequest, ControlResponse, JobRun, Opened, RecoveryProgress,
-};
-use tuplelog_protocol::ids::{CheckpointId, Digest, Incarnation, JobId, ShardId};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened, RecoveryProgress};
+use tuplelog_protocol::ids::{CheckpointId, Digest, Incarnation, Sequence, ShardId};
 use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_protocol::peer::CheckpointLabel;
 use tuplelog_protocol::value::Value;
@@ -28,9 +26,6 @@ use crate::supervision::Supervision;
 /// An unanswered `finish` also goes through the agent at this interval. It may have committed just
 /// before the worker was cut off, and a finished process is never moved to another machine.
 const FINISH_RELAY_INTERVAL: Duration = Duration::from_secs(2);
-/// A held process counts as verified when it first waits, or this long after its frontier. A changed
-/// program that cannot read its checkpoint fails after the open, although its log may be empty (R26).
-const VERIFICATION_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -51,9 +46,7 @@ pub(crate) enum Stage {
 pub(crate) struct Process {
     pub stage: Stage,
     pub executor: CallExecutor,
-    pub run: Option<JobRun>,
-    pub group_job: Option<JobId>,
-    pub is_format_2_space: bool,
+    pub resume_count: Option<u64>,
     checkpointer: Checkpointer,
     supervision: Supervision,
     long_strings: LongStringReporter,
@@ -67,9 +60,10 @@ pub(crate) struct Process {
     restored: Option<(CheckpointId, Digest)>,
     /// The label of that peer checkpoint.
     restored_label: Option<CheckpointLabel>,
+    /// The last call that the newest checkpoint includes.
+    saved_sequence: Sequence,
     has_reported_live: bool,
-    /// Present from the frontier of a held process until it reports that it is verified.
-    verified_at: Option<Instant>,
+    has_reported_waiting: bool,
     /// A suspension with a lower revision ended before the open.
     job_revision: u64,
     is_suspend_requested: bool,
@@ -86,9 +80,7 @@ impl Process {
         Self {
             stage: Stage::Restoring,
             executor,
-            run: opened.run,
-            group_job: opened.group_job,
-            is_format_2_space: opened.is_format_2_space,
+            resume_count: opened.resume_count,
             checkpointer: Checkpointer::new(context, opened),
             supervision,
             long_strings: LongStringReporter::default(),
@@ -97,8 +89,9 @@ impl Process {
             promotion: None,
             restored: opened.checkpoint.map(|manifest| (manifest.mark.id, manifest.digest)),
             restored_label: None,
+            saved_sequence: Sequence(0),
             has_reported_live: false,
-            verified_at: None,
+            has_reported_waiting: false,
             job_revision: opened.job_revision,
             is_suspend_requested: false,
             relay_finish_at: None,
@@ -151,6 +144,7 @@ impl Process {
             self.stage = Stage::Held;
             return Ok(());
         }
+        assert!(!self.is_replaying(context), "a finish would drop logged calls (R9)");
         context.cancel(|_| true);
         let Context { process, incarnation, .. } = *context;
         context.send_control(ControlRequest::Finish { process, incarnation }, Purpose::Finish);
@@ -180,8 +174,13 @@ impl Process {
         }
         let last_call = self.executor.last_call();
         if !self.can_checkpoint(context) {
-            self.checkpointer.keep_replayed(context.now, last_call, data);
+            self.checkpointer.keep_replayed(context, last_call, data, durability);
             return Ok(None);
+        }
+        self.saved_sequence = last_call.sequence;
+        // A program that saves its state has read the old one, whether or not it waits (R26).
+        if context.is_held {
+            report_progress(context, RecoveryProgress::Waiting, Purpose::LiveReport);
         }
         Ok(Some(self.checkpointer.start(context, last_call, data, durability)))
     }
@@ -196,7 +195,9 @@ impl Process {
         }
         let is_due = match self.can_checkpoint(context) {
             true => self.checkpointer.is_due(context, now),
-            false => self.checkpointer.is_due_in_replay(),
+            false => {
+                self.checkpointer.is_due_in_replay(context, now, self.executor.last_call().sequence)
+            }
         };
         self.checkpointer.schedule.record_answer(is_due);
         is_due
@@ -212,6 +213,10 @@ impl Process {
 
     pub fn is_sharing_checkpoints(&self) -> bool {
         self.checkpointer.is_sharing()
+    }
+
+    pub fn get_spare_buffer_length(&self) -> Option<u64> {
+        self.checkpointer.get_spare_buffer_length().filter(|_| self.stage != Stage::Restoring)
     }
 
     pub fn is_awaiting_agent(&self) -> bool {
@@ -246,6 +251,7 @@ impl Process {
                     return Err(context.convert_refusal(Refusal::Fenced { current }));
                 }
                 self.checkpointer.handle_promotion(&opened);
+                self.executor.groups.memberships = opened.memberships;
             }
             Purpose::Gather => match (&mut self.restore, &mut self.promotion) {
                 (Some(restore), _) => restore.handle_response(context, shard, response)?,
@@ -253,6 +259,7 @@ impl Process {
                 _ => unreachable!("a gather ends with its last response"),
             },
             Purpose::Step(request) => self.executor.handle_response(shard, request, response)?,
+            Purpose::Join => self.executor.groups.handle_response(context, response)?,
             Purpose::Watch { slot } => {
                 let Response::Hint { idle_taker_count } = response else {
                     return Err(reject_response(shard, "a hint"));
@@ -350,7 +357,6 @@ impl Process {
                 .filter(|_| self.stage != Stage::Finishing && !context.is_held),
             self.long_strings.poll_timeout(),
             self.relay_finish_at,
-            self.verified_at.filter(|_| self.stage == Stage::Idle),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -386,14 +392,23 @@ impl Process {
             if !context.is_read_only() {
                 self.checkpointer.handle_frontier(context);
             }
-            self.verified_at = context.is_held.then(|| context.now + VERIFICATION_DELAY);
         }
-        let is_waiting = self.stage != Stage::Idle || self.checkpointer.is_awaited();
-        if self.verified_at.take_if(|due_at| is_waiting || *due_at <= context.now).is_some() {
-            report_progress(context, RecoveryProgress::Verified, Purpose::LiveReport);
+        if context.is_held && !self.has_reported_waiting && self.is_waiting_for_hold() {
+            self.has_reported_waiting = true;
+            report_progress(context, RecoveryProgress::Waiting, Purpose::LiveReport);
         }
         self.checkpointer.advance(context);
+        context.is_stoppable = self.has_reported_live
+            && !context.is_cooperative
+            && self.checkpointer.is_flushed()
+            && (self.stage == Stage::Calling
+                || self.executor.last_call().sequence == self.saved_sequence);
         Ok(())
+    }
+
+    /// Returns whether a call of a held process is blocked until the hold ends.
+    fn is_waiting_for_hold(&self) -> bool {
+        self.stage == Stage::Held || (self.stage == Stage::Calling && self.executor.is_beyond_log())
     }
 
     /// Continues what the promotion has held up, once that is complete.
@@ -428,7 +443,7 @@ impl Process {
     }
 
     fn start_replay(&mut self, context: &mut Context, source: Source, log: GatheredLog) {
-        self.restore = None;
+        (self.restore, self.saved_sequence) = (None, log.restore_point.sequence);
         let restored_checkpoint = match source {
             Source::Durable(data) => data,
             Source::Peer(copy) => {
@@ -465,7 +480,8 @@ fn is_reporting_frontier(context: &Context) -> bool {
 
 fn report_progress(context: &mut Context, progress: RecoveryProgress, purpose: Purpose) {
     let Context { process, incarnation, .. } = *context;
-    if incarnation > Incarnation(1) && !context.is_read_only() {
+    let is_recovery = incarnation > Incarnation(1);
+    if (is_recovery || progress == RecoveryProgress::Waiting) && !context.is_read_only() {
         let request = ControlRequest::ReportRecovery { process, incarnation, progress };
         context.send_control(request, purpose);
     }

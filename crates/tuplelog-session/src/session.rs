@@ -1,10 +1,11 @@
 //! The entry point of the crate: it takes the inputs, and turns a fatal error into the last event.
 
 use std::fmt;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
-use tuplelog_protocol::ids::{CheckpointId, Incarnation, JobId, ProcessId, Sequence, StoreId};
+use tuplelog_protocol::datagram::PathSample;
+use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId, Sequence, StoreId};
 use tuplelog_protocol::limits::MAX_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::{Channel, Refusal, ServerMessage};
 use tuplelog_protocol::tuple::{ArgumentError, validate_name};
@@ -82,7 +83,7 @@ impl Session {
     }
 
     /// Starts to store `data` as the state after the last call, and returns the id of the
-    /// checkpoint. During replay, and in a standby, it stores nothing and returns `None` (R8).
+    /// checkpoint. During replay, and in a standby, it flushes nothing and returns `None` (R8).
     ///
     /// It replaces any checkpoint whose upload has not started. It is durable once
     /// [`Event::CheckpointCommitted`] names this id or a higher one.
@@ -97,12 +98,20 @@ impl Session {
         check_length("checkpoint", data.len(), MAX_CHECKPOINT_BYTES)?;
         let result = process.start_checkpoint(context, data, durability);
         self.stall_monitor.start_checking(now);
-        result.inspect_err(|error| self.fail(error.clone()))
+        let id = result.inspect_err(|error| self.fail(error.clone()))?;
+        self.advance(now, |_| {});
+        Ok(id)
     }
 
     /// Returns whether checkpoints currently go to the agent.
     pub fn is_sharing_checkpoints(&self) -> bool {
         self.process.as_ref().is_some_and(Process::is_sharing_checkpoints)
+    }
+
+    /// Returns the expected length of the next checkpoint, if that will have no buffer to overwrite
+    /// (R27). Allocating one beforehand shortens its pause.
+    pub fn get_spare_buffer_length(&self) -> Option<u64> {
+        self.process.as_ref()?.get_spare_buffer_length()
     }
 
     /// Drops the data of the newest checkpoint if nothing needs it on this machine, so that the next
@@ -148,9 +157,9 @@ impl Session {
     }
 
     /// Returns a message for the user when a fault has held up the program for 5 s, and then every
-    /// 30 s. Waiting for a tuple causes none.
+    /// 30 s. Waiting for a tuple causes none, but waiting long for a group to form does.
     pub fn poll_warning(&mut self) -> Option<String> {
-        self.stall_monitor.poll_warning()
+        self.stall_monitor.poll_warning().or_else(|| self.context.warning.take())
     }
 
     /// Fails the session for a cause that only the driver sees, such as a rejected certificate.
@@ -210,20 +219,19 @@ impl Session {
         self.context.incarnation
     }
 
-    /// Returns the job that created the process, itself or through a worker. It never changes, and is
-    /// `None` for a job that is older than control format 3.
-    pub fn group_job(&self) -> Option<JobId> {
-        self.process.as_ref()?.group_job
+    /// Returns whether the collectives of the process have version 1, which forms no groups.
+    pub fn has_version_1_collectives(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.executor.groups.memberships.is_none())
     }
 
-    /// Returns whether the space is older than control format 3.
-    pub fn is_format_2_space(&self) -> bool {
-        self.process.as_ref().is_some_and(|process| process.is_format_2_space)
+    /// Returns whether the log continues with an attempt that [`Call::BeginAttempt`] would skip.
+    pub fn is_at_aborted_attempt(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.executor.is_at_aborted_attempt())
     }
 
     /// Returns how often the job of the process, or of its worker, had been resumed at the open.
     pub fn resume_count(&self) -> Option<u64> {
-        Some(self.process.as_ref()?.run?.resume_count)
+        self.process.as_ref()?.resume_count
     }
 
     /// Returns the sequence number of the last completed call.
@@ -235,6 +243,11 @@ impl Session {
     /// [`Self::incarnation`] is the one that the promotion would start.
     pub fn is_standby(&self) -> bool {
         self.context.is_standby()
+    }
+
+    /// Returns whether new calls wait until the job has been verified (R26).
+    pub fn is_held(&self) -> bool {
+        self.context.is_held
     }
 
     /// Returns whether the frontier call has yet to complete.
@@ -331,8 +344,8 @@ impl Endpoint for Session {
         self.advance(now, |context| context.router.handle_message(now, from, message));
     }
 
-    fn handle_network_delay(&mut self, now: Instant, store: StoreId, delay: Duration) {
-        self.context.router.handle_network_delay(now, store, delay);
+    fn handle_path_sample(&mut self, now: Instant, store: StoreId, sample: PathSample) {
+        self.context.router.handle_path_sample(now, store, sample);
     }
 
     fn handle_disconnect(&mut self, now: Instant, store: StoreId, channel: Channel) {

@@ -5,6 +5,7 @@
 //! tests each shard on which another is blocked.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::ids::ShardId;
@@ -42,8 +43,8 @@ enum StallCause {
 #[derive(Default)]
 pub(crate) struct StallMonitor {
     check_at: Option<Instant>,
-    /// When the last pause of the process ended. No stall counts from before it.
-    resumed_at: Option<Instant>,
+    /// The pauses of the process during the longest stall. They do not count toward its duration.
+    pauses: Vec<Range<Instant>>,
     warned_at: Option<Instant>,
     /// `None` while no request is blocked.
     health_check_at: Option<Instant>,
@@ -85,17 +86,20 @@ impl StallMonitor {
             return Ok(());
         };
         if now - check_at > MAX_CHECK_LATENESS {
-            self.resumed_at = Some(now);
+            self.pauses.push(check_at - CHECK_INTERVAL..now);
         }
         let deadline = context.options.deadline.map(|deadline| deadline.max(MIN_DEADLINE));
         if let Some(deadline) = deadline {
             self.check_blocked_shards(context, executor, deadline / HEALTH_CHECKS_PER_DEADLINE);
         }
         let Some((since, shard, cause)) = find_longest_stall(context, executor) else {
+            self.pauses.clear();
             return Ok(());
         };
         self.start_checking(now);
-        let duration = now - self.resumed_at.map_or(since, |resumed_at| resumed_at.max(since));
+        self.pauses.retain(|pause| pause.end > since);
+        let paused_time = self.pauses.iter().map(|pause| pause.end - pause.start.max(since)).sum();
+        let duration = (now - since).saturating_sub(paused_time);
         let cause = match (cause, &self.connection_refusal) {
             (StallCause::NoLeader | StallCause::NoAnswer, Some((refused_at, refusal)))
                 if *refused_at >= since =>

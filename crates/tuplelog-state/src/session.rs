@@ -66,6 +66,8 @@ impl SessionRow {
 
     /// Makes `header`, which [`SessionTable::check_call`] has accepted, the last call.
     pub(crate) fn record_call(&mut self, header: &CallHeader) {
+        assert!(header.incarnation >= self.incarnation, "a fenced call was applied: {header:?}");
+        assert!(self.check_call(header).is_ok(), "a stale call was applied (R1): {header:?}");
         self.incarnation = header.incarnation;
         self.last_call = LastCall { sequence: header.sequence, call_hash: header.call_hash };
     }
@@ -174,12 +176,21 @@ impl<T: Clone + Default> SessionTable<T> {
 
     /// Returns the session of `process`, whose request one of the checks has accepted.
     pub(crate) fn get_or_create(&mut self, process: ProcessId) -> &mut Session<T> {
-        Arc::make_mut(self.sessions.entry(process).or_default())
+        Arc::make_mut(self.sessions.entry(process).or_insert_with(|| {
+            let is_finished = self.finished_processes.contains(&process.0);
+            assert!(!is_finished, "the row of process {process} was recreated (R14)");
+            Arc::default()
+        }))
     }
 
     /// Applies `update`, which [`Self::accepts_feed`] has accepted, to the existing rows. Returns
     /// the sessions that it dropped, in order of id.
     pub(crate) fn apply_feed(&mut self, update: &FeedUpdate) -> Vec<(ProcessId, T)> {
+        assert!(
+            self.accepts_feed(update),
+            "the feed skips or repeats version {}",
+            self.feed_cursor
+        );
         self.feed_cursor = update.to;
         for &(process, checkpoint) in &update.checkpoints {
             if let Some(session) = self.get_mut(process) {

@@ -1,7 +1,7 @@
-//! Replays the logs in `testdata`, which earlier releases generated, applied and took snapshots of.
+//! Replays the logs in `testdata`, which releases generated, applied and took snapshots of.
 //!
 //! If a test fails, a change has altered the encoding or the effect of stored data. Never write the
-//! files again; see "Formats" in `docs/storage.md`.
+//! files again; see "Formats" in `docs/internals/storage.md`.
 
 use std::collections::BTreeSet;
 
@@ -54,6 +54,26 @@ fn control_logs_of_format_1_apply_as_released() {
 #[test]
 fn control_logs_of_format_2_apply_as_released() {
     replay_logs::<ControlState>(include_bytes!("../testdata/format-2/control.bin"));
+}
+
+#[test]
+fn logs_of_release_0_2_apply_as_released() {
+    replay_logs::<ControlState>(include_bytes!("../testdata/format-3/control.bin"));
+    replay_logs::<TupleState>(include_bytes!("../testdata/format-3/tuple.bin"));
+    replay_logs::<ChunkState>(include_bytes!("../testdata/format-3/chunk.bin"));
+}
+
+#[test]
+fn tuple_increments_of_release_0_2_restore_the_state_of_their_log() {
+    let logs = Bytes::from_static(include_bytes!("../testdata/format-3/tuple.bin"));
+    let chains = Bytes::from_static(include_bytes!("../testdata/format-3/tuple-increments.bin"));
+    let logs: Vec<Vec<Segment>> = codec::decode(&logs).unwrap();
+    for (segments, chain) in logs.iter().zip(codec::decode::<Vec<Vec<Payload>>>(&chains).unwrap()) {
+        let increments = Vec::from_iter(chain[1..].iter().map(|increment| increment.0.clone()));
+        let state = TupleState::restore_snapshot_chain(&segments[0].1.0, &increments).unwrap();
+        let expected = TupleState::restore_snapshot(&segments.last().unwrap().1.0).unwrap();
+        assert!(encode_snapshot(&state) == encode_snapshot(&expected));
+    }
 }
 
 /// Replicas restore the snapshots of different segments, and apply the rest of the log and then a

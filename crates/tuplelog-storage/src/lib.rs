@@ -4,7 +4,7 @@
 //!
 //! [`LogStore::open`] recovers synchronously. After that the store does no I/O: it yields
 //! [`DiskJob`]s, which may run on any thread and in any order, and takes their
-//! [`DiskCompletion`]s. `docs/storage.md` describes the formats and the safety argument.
+//! [`DiskCompletion`]s. `docs/internals/storage.md` describes the formats and the safety argument.
 //!
 //! This crate depends on `tuplelog-protocol` and `tuplelog-collections`. It does not interpret
 //! entries or snapshots.

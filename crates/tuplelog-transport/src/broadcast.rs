@@ -18,7 +18,7 @@ impl Dialer {
         request: ServerRequest,
         timeout: Duration,
     ) -> Result<Vec<(StoreId, Response)>, ConnectError> {
-        let id = RequestId { handle: 0, number: 0 };
+        let id = RequestId(0);
         let message = ClientMessage { id, body: ClientMessageBody::Server(request) };
         let request_server = async |store| {
             let purpose = Purpose::Requests(Channel::Interactive);

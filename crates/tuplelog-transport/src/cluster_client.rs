@@ -63,7 +63,7 @@ impl ClusterClient {
     pub fn new(dialer: Dialer) -> Self {
         let (commands, receiver) = mpsc::unbounded_channel();
         let mut task = Task {
-            driver: Driver::new(dialer, Router::new(0, fastrand::u64(..))),
+            driver: Driver::new(dialer, Router::new(fastrand::u64(..))),
             commands: receiver,
             replies: BTreeMap::new(),
             request_ids: BTreeMap::new(),

@@ -121,7 +121,7 @@ pub struct ClusterPaths {
     pub agent_file: PathBuf,
     /// The cluster file of servers.
     pub server_file: PathBuf,
-    /// An empty file. The server that renames it founds the control shard.
+    /// An empty file. The server that renames it bootstraps the control shard.
     pub bootstrap_token: PathBuf,
 }
 

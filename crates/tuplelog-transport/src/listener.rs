@@ -59,6 +59,11 @@ impl Listener {
         self.local_address
     }
 
+    /// Returns the counter of the connections that were refused at the descriptor limit.
+    pub fn get_refusal_counter(&self) -> Arc<AtomicU64> {
+        Arc::clone(&self.refusal_count)
+    }
+
     /// Waits for a TCP connection. Errors are logged and retried. Cancel-safe.
     pub async fn accept(&self) -> Incoming {
         let permit = self.handshake_permits.clone().acquire_owned().await;

@@ -180,6 +180,11 @@ impl BufferPool {
         Some(SharedBytes { file: file.clone(), length: data.len() })
     }
 
+    /// Returns whether [`Self::take_buffer`] would reuse a buffer.
+    pub fn has_spare(&self) -> bool {
+        self.0.iter().any(is_spare)
+    }
+
     /// Returns the memory of all these buffers.
     pub fn sum_capacity(&self) -> u64 {
         self.0.iter().map(|file| file.capacity as u64).sum()

@@ -115,25 +115,8 @@ pub(crate) fn find_source_ip(address: SocketAddr) -> io::Result<IpAddr> {
 }
 
 pub(crate) fn measure_queue_delay(socket: &TcpStream) -> io::Result<Duration> {
-    use std::os::fd::AsRawFd;
-
-    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
-    // SAFETY: `tcp_info` holds only integers. The descriptor is open, and the pointer and `length`
-    // describe `info`.
-    let (status, info) = unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        let (descriptor, pointer) = (socket.as_raw_fd(), (&raw mut info).cast());
-        (
-            libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut length),
-            info,
-        )
-    };
-    let microseconds = info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt);
-    if status == 0 {
-        Ok(Duration::from_micros(microseconds.into()))
-    } else {
-        Err(io::Error::last_os_error())
-    }
+    let info = read_tcp_info(socket)?;
+    Ok(Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()))
 }
 
 fn create_socket(

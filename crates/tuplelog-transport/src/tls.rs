@@ -11,6 +11,9 @@ use rustls::unbuffered::{
 use crate::error::ConnectionError;
 use crate::frame::{FrameDecoder, FrameQueue};
 
+/// Queued segments are encrypted until a write has this size.
+const MIN_WRITE_BYTES: usize = 16 << 10;
+
 /// One end of a TLS connection.
 pub(crate) enum Tls {
     Client(UnbufferedClientConnection),
@@ -101,9 +104,12 @@ fn handle_status<Data>(
         ConnectionState::EncodeTlsData(record) => append_record(record, buffers.ciphertext),
         // `ciphertext` is sent in order, which is all that rustls needs to know.
         ConnectionState::TransmitTlsData(transmit) => transmit.done(),
-        ConnectionState::WriteTraffic(traffic) => {
-            if let Some(queue) = &mut buffers.queue {
-                append_encrypted(traffic, queue, buffers.ciphertext)?;
+        ConnectionState::WriteTraffic(mut traffic) => {
+            // The header of a large payload is a segment of its own, and shares the write of the next.
+            while let Some(queue) = buffers.queue.as_mut().filter(|queue| queue.queued_bytes() > 0)
+                && buffers.ciphertext.len() < MIN_WRITE_BYTES
+            {
+                append_encrypted(&mut traffic, queue, buffers.ciphertext)?;
             }
             return Ok(Progress::NeedsInput);
         }
@@ -122,7 +128,7 @@ fn append_record<Data>(mut record: EncodeTlsData<'_, Data>, ciphertext: &mut Vec
 
 /// The first attempt has no room, and so learns the exact size.
 fn append_encrypted<Data>(
-    mut traffic: WriteTraffic<'_, Data>,
+    traffic: &mut WriteTraffic<'_, Data>,
     queue: &mut FrameQueue,
     ciphertext: &mut Vec<u8>,
 ) -> Result<(), rustls::Error> {

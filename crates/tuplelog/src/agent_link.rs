@@ -34,6 +34,8 @@ pub(crate) struct AgentLink {
     pool: CheckpointPool,
     /// Whether `pool` is enabled.
     is_sharing: bool,
+    /// Whether a spare buffer has been requested since the last checkpoint took its own.
+    has_requested_spare: bool,
 }
 
 impl AgentLink {
@@ -52,7 +54,7 @@ impl AgentLink {
                 let _ = sender.send((AgentEvent::Disconnected, None));
             }
         });
-        Self { requests, events, task, pool, is_sharing: false }
+        Self { requests, events, task, pool, is_sharing: false, has_requested_spare: false }
     }
 
     /// Gives the session the events that have arrived. A later one wakes `driver`.
@@ -60,6 +62,7 @@ impl AgentLink {
         while let Poll::Ready(Some((event, replaced))) =
             self.events.poll_recv(&mut Context::from_waker(driver.waker()))
         {
+            self.has_requested_spare &= !matches!(event, AgentEvent::Saved(_));
             driver.endpoint_mut().handle_agent_event(Instant::now(), event);
             if let Some(replaced) = replaced.filter(|data| data.len() > MAX_INLINE_BYTES) {
                 spawn_blocking(|| drop(replaced));
@@ -71,6 +74,15 @@ impl AgentLink {
         if self.is_sharing != session.is_sharing_checkpoints() {
             self.is_sharing = !self.is_sharing;
             self.pool.set_enabled(self.is_sharing);
+        }
+        if !self.has_requested_spare
+            && let Some(length) = session.get_spare_buffer_length()
+            && length > MAX_INLINE_BYTES as u64
+        {
+            self.has_requested_spare = true;
+            let pool = self.pool.clone();
+            // After a failure, the checkpoint itself allocates, and reports the cause.
+            spawn_blocking(move || pool.allocate_spare(length as usize));
         }
         while let Some(request) = session.poll_agent_request() {
             let _ = self.requests.send(request);
@@ -171,8 +183,9 @@ impl AgentConnection<'_> {
                     AgentEvent::Refused
                 }
             }
-            AgentMessage::Held { id, cpu_time } => {
-                AgentEvent::Held { id, cpu_time: cpu_time + self.save_cpu_time }
+            AgentMessage::Held { id, mut cost } => {
+                cost.cpu_time += self.save_cpu_time;
+                AgentEvent::Held { id, cost }
             }
             AgentMessage::Released(id) => AgentEvent::Released(id),
             AgentMessage::CopyLost(id) => AgentEvent::CopyLost(id),

@@ -10,7 +10,7 @@ use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId, Sequence};
 use tuplelog_session::{Call, CallOutput, Durability, OpenMode, Session, SessionOptions};
 use tuplelog_transport::Dialer;
 
-use crate::collectives::check_take_templates;
+use crate::collectives::{TupleSpace, check_take_templates};
 use crate::fork::ProcessLocal;
 use crate::options::{GroupPosition, WorkerEnvironment};
 use crate::restart_file::{RestartFiles, read_restart_file};
@@ -106,15 +106,34 @@ impl AsyncProcess {
     ) -> Result<T> {
         self.check_no_exchange()?;
         check_take_templates(&call)?;
+        self.skip_aborted_attempts().await?;
+        self.run_session_call(call, convert).await
+    }
+
+    pub(crate) async fn run_session_call<T>(
+        &mut self,
+        call: Call,
+        convert: impl FnOnce(CallOutput) -> Option<T>,
+    ) -> Result<T> {
         let start = |session: &mut Session| session.start_call(Instant::now(), call);
         let output = self.driver.get()?.run(start, |_, progress| progress.output.take()).await?;
         Ok(convert(output).expect("a session completes each call with the documented output"))
+    }
+
+    /// A corrected program may have no collective where the log has an aborted one.
+    async fn skip_aborted_attempts(&mut self) -> Result<()> {
+        if self.inspect_session(Session::is_at_aborted_attempt) {
+            // The box keeps the future of every other call small.
+            Box::pin(self.begin_attempt()).await?;
+        }
+        Ok(())
     }
 
     /// Starts `call` and sends its first requests. The background task does the rest.
     pub(crate) async fn start_overlapped_call(&mut self, call: Call) -> Result<()> {
         self.check_no_exchange()?;
         check_take_templates(&call)?;
+        self.skip_aborted_attempts().await?;
         let start = |session: &mut Session| {
             let sequence = session.sequence();
             session.start_call(Instant::now(), call)?;
@@ -141,7 +160,7 @@ impl AsyncProcess {
     }
 
     /// The session would refuse a call only until the exchange completes, which is not deterministic.
-    fn check_no_exchange(&self) -> Result<()> {
+    pub(crate) fn check_no_exchange(&self) -> Result<()> {
         if self.exchange_start.is_some() {
             let message = "an exchange is in progress; call wait_exchange first";
             return Err(ArgumentError::Other(message.into()).into());
@@ -175,6 +194,9 @@ impl AsyncProcess {
         durability: Durability,
     ) -> Result<()> {
         self.check_no_exchange()?;
+        if durability == Durability::Final {
+            self.skip_aborted_attempts().await?;
+        }
         if durability != Durability::Eventual && self.inspect_session(Session::needs_promotion) {
             let start = |session: &mut Session| session.start_promotion(Instant::now());
             self.driver.get()?.run(start, |_, progress| progress.output.take()).await?;

@@ -195,20 +195,20 @@ define_calls! {
     /// Returns once every member of `group` has called it.
     ///
     /// In every collective, `None` is the group of the process in its job. All members must call the
-    /// same collectives in the same order; see [`Error::Collective`](crate::Error::Collective).
+    /// same collectives in the same order, and none returns before all have; see [`Error::Collective`](crate::Error::Collective).
     fn barrier(group: Option<&Group>) -> () {
-        process.join_group(group)?.barrier()
+        process.create_member(group)?.barrier()
     }
 
     /// Returns the `value` of rank `root`. That of another member is ignored.
     fn broadcast(value: Option<Value>, root: u32, group: Option<&Group>) -> Value {
-        process.join_group(group)?.broadcast(value, root)
+        process.create_member(group)?.broadcast(value, root)
     }
 
     /// Returns the reduction of the values of all members, after promotion to a common type. The
     /// order of the operations depends only on the size of the group, so the bits are reproducible.
     fn allreduce(value: impl Into<Value>, operation: Reduction, group: Option<&Group>) -> Value {
-        process.join_group(group)?.allreduce(value.into(), operation)
+        process.create_member(group)?.allreduce(value.into(), operation)
     }
 
     /// Like [`allreduce`](Self::allreduce), but members other than rank `root` get `None`.
@@ -218,38 +218,38 @@ define_calls! {
         root: u32,
         group: Option<&Group>
     ) -> Option<Value> {
-        process.join_group(group)?.reduce(value.into(), operation, root)
+        process.create_member(group)?.reduce(value.into(), operation, root)
     }
 
     /// Returns the least value of all members, and the lowest rank that has it. For arrays, both are
     /// arrays, element by element.
     fn minloc(value: impl Into<Value>, group: Option<&Group>) -> (Value, Value) {
-        process.join_group(group)?.locate_extremum(value.into(), Reduction::Min)
+        process.create_member(group)?.locate_extremum(value.into(), Reduction::Min)
     }
 
     /// Like [`minloc`](Self::minloc), for the greatest value.
     fn maxloc(value: impl Into<Value>, group: Option<&Group>) -> (Value, Value) {
-        process.join_group(group)?.locate_extremum(value.into(), Reduction::Max)
+        process.create_member(group)?.locate_extremum(value.into(), Reduction::Max)
     }
 
     /// Sends `values[rank]` to each rank, and returns what each rank has sent to this member.
     fn alltoall(values: Vec<Value>, group: Option<&Group>) -> Vec<Value> {
-        process.join_group(group)?.alltoall(values)
+        process.create_member(group)?.alltoall(values)
     }
 
     /// Returns the values of all members in rank order to rank `root`, and `None` to the others.
     fn gather(value: impl Into<Value>, root: u32, group: Option<&Group>) -> Option<Vec<Value>> {
-        process.join_group(group)?.gather(value.into(), root)
+        process.create_member(group)?.gather(value.into(), root)
     }
 
     /// Returns the values of all members in rank order.
     fn allgather(value: impl Into<Value>, group: Option<&Group>) -> Vec<Value> {
-        process.join_group(group)?.allgather(value.into())
+        process.create_member(group)?.allgather(value.into())
     }
 
     /// Returns `values[rank]` of rank `root`. The `values` of another member are ignored.
     fn scatter(values: Vec<Value>, root: u32, group: Option<&Group>) -> Value {
-        process.join_group(group)?.scatter(values, root)
+        process.create_member(group)?.scatter(values, root)
     }
 }
 
@@ -384,11 +384,11 @@ fn expect_done(output: CallOutput) -> Option<()> {
     matches!(output, CallOutput::Done).then_some(())
 }
 
-fn expect_tuple(output: CallOutput) -> Option<Option<Tuple>> {
+pub(crate) fn expect_tuple(output: CallOutput) -> Option<Option<Tuple>> {
     if let CallOutput::Tuple(tuple) = output { Some(tuple) } else { None }
 }
 
-fn expect_tuples(output: CallOutput) -> Option<Vec<Tuple>> {
+pub(crate) fn expect_tuples(output: CallOutput) -> Option<Vec<Tuple>> {
     if let CallOutput::Tuples(tuples) = output { Some(tuples) } else { None }
 }
 

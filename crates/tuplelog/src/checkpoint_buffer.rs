@@ -57,6 +57,18 @@ impl CheckpointPool {
         Ok(buffer)
     }
 
+    /// Makes sure that a spare buffer has its pages, so that a checkpoint of `length` bytes only copies.
+    pub fn allocate_spare(&self, length: usize) -> io::Result<()> {
+        // A program that uses the default pool would never use or free the buffer.
+        let is_unused = Self::get_default().update_buffers(|buffers| buffers.sum_capacity() > 0);
+        if !is_unused && !self.update_buffers(|buffers| buffers.has_spare()) {
+            let mut buffer = self.create_buffer(&[], length)?;
+            buffer.get_prefix_mut(length)?.fill(0);
+            self.freeze_buffer(buffer, length);
+        }
+        Ok(())
+    }
+
     /// A disabled pool forgets what `update` adds, so that buffer is never reused.
     fn update_buffers<T>(&self, update: impl FnOnce(&mut BufferPool) -> T) -> T {
         update(self.lock_buffers().as_mut().unwrap_or(&mut BufferPool::default()))
@@ -220,6 +232,19 @@ mod tests {
         }
         buffer.append_with(usize::MAX, |_| unreachable!()).unwrap_err();
         buffer.into()
+    }
+
+    #[test]
+    fn checkpoint_takes_the_spare_buffer_that_was_allocated_while_another_is_read() {
+        let pool = CheckpointPool::default();
+        pool.set_enabled(true);
+        let flushed = write_checkpoint(&pool, 1);
+        let sum_capacity = || pool.update_buffers(|buffers| buffers.sum_capacity());
+        let capacity = sum_capacity();
+        (0..2).for_each(|_| pool.allocate_spare(flushed.len()).unwrap());
+        assert_eq!(sum_capacity(), 2 * capacity);
+        let newest = write_checkpoint(&pool, 2);
+        assert_eq!((sum_capacity(), flushed[0], newest[0]), (2 * capacity, 1, 2));
     }
 
     #[test]

@@ -57,7 +57,7 @@ pub use array_order::iterate_in_other_order;
 pub use async_process::AsyncProcess;
 pub use bytes::Bytes;
 pub use checkpoint_buffer::CheckpointBuffer;
-pub use collectives::{Group, Reduction};
+pub use collectives::{Group, Reduction, ResultLayout};
 #[doc(hidden)]
 pub use fork::defer_fork;
 pub use options::OpenOptions;

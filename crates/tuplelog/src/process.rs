@@ -26,7 +26,7 @@ const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// After an interrupted or failed take, the drop waits as [`AsyncProcess::close`] does.
 pub struct Process {
     process: AsyncProcess,
-    executor: ProcessLocal<Executor>,
+    executor: ProcessLocal<BlockingExecutor>,
 }
 
 impl fmt::Debug for Process {
@@ -40,7 +40,7 @@ impl Process {
         opening: impl Future<Output = Result<AsyncProcess>>,
         interrupt_hook: Option<InterruptHook>,
     ) -> Result<Self> {
-        let mut executor = Executor::start(interrupt_hook).map_err(|cause| {
+        let mut executor = BlockingExecutor::start(interrupt_hook).map_err(|cause| {
             Error::Configuration(format!("cannot start the client: {cause}; check `ulimit -a`"))
         })?;
         let process = executor.block_on(opening)?;
@@ -77,7 +77,7 @@ impl Drop for Process {
     /// The background thread does the I/O, because `block_on` would panic in async code.
     fn drop(&mut self) {
         if let Some(withdrawal) = self.process.finish_withdrawal()
-            && let Ok(Executor { thread, .. }) = self.executor.get()
+            && let Ok(BlockingExecutor { thread, .. }) = self.executor.get()
         {
             let (sender, receiver) = mpsc::channel();
             thread.runtime().spawn(async move {
@@ -91,12 +91,12 @@ impl Drop for Process {
     }
 }
 
-struct Executor {
+struct BlockingExecutor {
     interrupt_check: Option<InterruptCheck>,
     thread: BackgroundThread,
 }
 
-impl Executor {
+impl BlockingExecutor {
     fn start(interrupt_hook: Option<InterruptHook>) -> io::Result<Self> {
         let thread = BackgroundThread::spawn()?;
         let _context = thread.runtime().enter();

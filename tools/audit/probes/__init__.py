@@ -17,8 +17,11 @@ PROBE_GROUPS = (
     "restores",
     "checkpoints",
     "collectives",
+    "groups",
     "variables",
     "rescue",
+    "holds",
+    "replays",
     "generations",
     "aging",
 )

@@ -21,7 +21,7 @@ if delays:
     threading.Timer(float(delays[0]), os.kill, (os.getpid(), 9)).start()
 process = tuplelog.open()
 state = process.restored_checkpoint or bytes(1)
-print("restored", state[0], len(set(state)), flush=True)
+os.write(1, b"restored %d %d\\n" % (state[0], len(set(state))))
 time.sleep(60 if delays else 0)
 while True:
     _, step = process.take(("step", int))
@@ -93,7 +93,10 @@ def probe_second_crash(space: Space) -> None:
             assert wait_until(lambda: not path.read_text(), 60)
             space.wait_for_output(f"restored {step}", 1)
             time.sleep(6)
-            restores = space.control_job("logs").splitlines()[start_count:]
+            # A restarted worker may notice its fence before it is killed.
+            output = space.control_job("logs")
+            assert output.count("Traceback") == output.count("FencedError"), output
+            restores = [line for line in output.splitlines() if "restored" in line][start_count:]
             assert set(restores) == {f"[worker-0] restored {step} 1"}, restores
 
 

@@ -1,7 +1,6 @@
 """Peer checkpoints that are lost, stale, or from a history that a restore has discarded."""
 
 import contextlib
-import json
 import shutil
 import sys
 import time
@@ -54,9 +53,7 @@ class Accumulator(contextlib.ExitStack):
         return int(pid), state
 
     def inspect_process(self) -> dict[str, Any]:
-        return dict(
-            json.loads(self.cluster.run_checked("process", "inspect", "worker-0", "--json"))
-        )
+        return self.cluster.inspect_process("worker-0")
 
     def partition_agents(self) -> tuple[Node, list[Node]]:
         """Returns the agent of the worker, and the others."""

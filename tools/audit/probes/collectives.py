@@ -28,11 +28,15 @@ process = tuplelog.open()
 value, first_rank = int(sys.argv[1]), int(sys.argv[2])
 def run_member(name, rank, size):
     with tuplelog.open(name=f"{process.name}-{name}-{rank}-{size}") as member:
+        group = tuplelog.Group(f"{name}-{size}", rank, size)
+        member.barrier(group)
+        if rank < first_rank:
+            member.take(("never",))
         member.put(("started", value))
-        result = calls[name](member, tuplelog.Group(f"{name}-{size}", rank, size), value)
+        result = calls[name](member, group, value)
         member.put(("result", value, name, size, rank, repr(result)))
 groups = [*((name, 4) for name in calls), ("allreduce", 17)]
-members = [(name, rank, size) for name, size in groups for rank in range(first_rank, size)]
+members = [(name, rank, size) for name, size in groups for rank in range(size)]
 with ThreadPoolExecutor(len(members)) as executor:
     list(executor.map(run_member, *zip(*members)))
 process.finish()
@@ -55,11 +59,14 @@ MISMATCHES = (
     "process.reduce(ones)",
     "process.barrier()",
     "process.alltoall([1, 2, 3])",
+    "process.broadcast(ones, 2)",
+    "process.gather(ones, 0)",
+    "process.allreduce(ones, 'sum', tuplelog.Group('worker', 2, 4))",
 )
 
 
 def probe_cancelled_collectives(space: Space) -> None:
-    """Rank 0 of each group is missing in the first job, whose members send 100 instead of 1."""
+    """Rank 0 of each group stops in the first job, whose members send 100 instead of 1."""
     job_file = space.create_directory() / "job.toml"
 
     def submit_job(name: str, value: int, first_rank: int) -> None:
@@ -69,7 +76,7 @@ def probe_cancelled_collectives(space: Space) -> None:
 
     submit_job("first", 100, 1)
     space.wait_for_tuples(("started", 100), MEMBER_COUNT - GROUP_COUNT)
-    space.wait_for_tuples(("result", 100, "scatter", int, int, str), 3)
+    space.wait_for_tuples((tuplelog.ANY, tuplelog.ANY, 0, *(tuplelog.ANY,) * 16), 8 * 3 + 16)
     space.control_job("cancel")
     submit_job("second", 1, 0)
     space.wait_for_job()

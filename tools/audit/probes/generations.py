@@ -9,20 +9,18 @@ from itertools import pairwise
 from audit.cluster import kill_processes
 from audit.probes.space import Space, create_command
 
-#: Tuples and a broadcast are in flight at every stop: each rank lags three steps behind the
-#: queue that it fills, and rank 0 broadcasts one step early. `constants` records each change.
+#: Tuples are in flight at every stop: each rank lags three steps behind the queue that it fills.
+#: `constants` records each change.
 MODEL = """
 import json, os, sys, time, numpy, tuplelog
 constant, is_last = int(sys.argv[1]), sys.argv[2] == "last"
 process = tuplelog.open()
 rank, size = process.rank, process.size
-ahead = tuplelog.Group("ahead", rank, size)
+group = tuplelog.Group("model", rank, size)
 state = process.restore_variables() or {"step": 0, "value": rank, "constants": "{}"}
 step, value, constants = state["step"], state["value"], json.loads(state["constants"])
 def get_state():
     return {"step": step, "value": value, "constants": json.dumps(constants)}
-if step == 0 and rank == 0:
-    process.broadcast(0, 0, ahead)
 while not (is_last and list(constants.values())[-1:] == [constant] and step % 10 == 0):
     if process.allreduce(int(process.is_suspend_requested()), "max"):
         process.suspend(get_state())
@@ -33,7 +31,7 @@ while not (is_last and list(constants.values())[-1:] == [constant] and step % 10
         _, _, sent_step, values = process.take(("queue", rank, int, numpy.ndarray))
         assert sent_step == step - 3, (sent_step, step)
         value += int(values[-1])
-    assert process.broadcast(step + 1, 0, ahead) == step + (rank == 0)
+    assert process.broadcast(step + rank, 0, group) == step
     value = (value * constant + 1) % 1_000_003
     step += 1
     if step % 7 == 0:
@@ -153,7 +151,7 @@ with tuplelog.open() as process:
     events = space.get_events()
     kill_processes(node.pid for node in space.cluster.get_nodes("server"))
     space.cluster.start()
-    assert space.get_events() == events
+    assert (later_events := space.get_events()) == events, f"{events}, then {later_events}"
     for name, cause in (("worker-1", "9"), ("worker-2", "17")):
         own = [event for event in events if event.get("process") == name]
         assert all(event["time"] and event["host"] for event in own), own

@@ -105,7 +105,7 @@ def interrupt_call(
 def probe_partial_exchange(space: Space) -> None:
     """The take commits and a put is lost, unless the failed server leads the shard of the take."""
     partial_count = 0
-    for index in range(3):
+    for index in range(9):
         tuples = [(f"out{index}", key, key) for key in range(100)]
         template, incoming = ("in", 0, int), ("in", 0, index)
         with space.open(f"peer-{index}") as peer:
@@ -114,7 +114,7 @@ def probe_partial_exchange(space: Space) -> None:
         def exchange(process: tuplelog.Process) -> list[Any]:
             return process.put_and_take_each(tuples, [template])  # noqa: B023
 
-        interrupt_call(space, index, f"rank-{index}", exchange)
+        interrupt_call(space, index % 3, f"rank-{index}", exchange)
         is_partial = len(space.read_all((f"out{index}", int, int))) < len(tuples)
         partial_count += is_partial and not space.read_all(template)
         with space.open(f"rank-{index}") as process:

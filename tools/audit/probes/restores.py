@@ -1,9 +1,10 @@
 """Restored machines, copied clusters, and servers that have lost their file lock."""
 
 import contextlib
-import subprocess
+import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
+from itertools import product
 
 import tuplelog
 from audit.cluster import (
@@ -12,6 +13,8 @@ from audit.cluster import (
     is_running,
     kill_processes,
     pause_processes,
+    send_signal,
+    wait_for_exit,
     wait_until,
 )
 from audit.probes.space import SERVER_OPTIONS, Space, create_block, expect_error
@@ -29,7 +32,7 @@ class Servers(contextlib.ExitStack):
         self.cluster.start("--", *SERVER_OPTIONS)
         self.space, self.nodes = Space(self.cluster, space.name), self.cluster.get_nodes("server")
         self.pids = [node.pid for node in self.nodes]
-        self._commands = [Path(f"/proc/{pid}/cmdline").read_text() for pid in self.pids]
+        self._commands = [node.get_command() for node in self.nodes]
         self.callback(self.reboot, 0, 1, 2)
         with self.space.open("producer") as producer:
             producer.put_many(BLOCKS)
@@ -37,10 +40,15 @@ class Servers(contextlib.ExitStack):
 
     def start(self, *indexes: int) -> None:
         for index in indexes:
-            log_path = self.cluster.directory / f"logs/{self.nodes[index].name}.log"
-            arguments = self._commands[index].split("\0")[:-1]
-            command = ["sh", "-c", '"$@" >> "$0" 2>&1 & echo $!', str(log_path), *arguments]
-            self.pids[index] = int(subprocess.check_output(command, cwd=self.cluster.directory))
+            name = self.nodes[index].name
+            self.pids[index] = self.cluster.start_node(name, self._commands[index])
+
+    def stop(self, *indexes: int) -> None:
+        """Stops the servers cleanly, in turn."""
+        for index in indexes:
+            send_signal([self.pids[index]], signal.SIGTERM)
+            wait_for_exit([self.pids[index]])
+            time.sleep(2)
 
     def reboot(self, *indexes: int) -> None:
         """Leaves the servers stopped."""
@@ -80,6 +88,59 @@ def probe_lost_server_after_reboot(space: Space) -> None:
             servers.space.open(deadline=5)
         servers.cluster.run_checked("node", "declare-lost", servers.nodes[0].name)
         assert servers.space.read_all(TEMPLATE) == BLOCKS, "the blocks differ"
+
+
+def probe_lost_server_after_clean_stops(space: Space) -> None:
+    """Server 0 misses the takes, and one of the servers that have them is lost."""
+    for lost_index in (1, 2):
+        with Servers(Space(space.cluster, f"{space.name}-{lost_index}")) as servers:
+            servers.stop(0)
+            with servers.space.open("taker") as taker:
+                taker.take_each([("block", index, bytes) for index in range(1, len(BLOCKS))])
+            servers.stop(1, 2)
+            servers.reboot(0, 1, 2)
+            servers.start(0, 3 - lost_index)
+            time.sleep(3)
+            servers.cluster.run_checked("node", "declare-lost", servers.nodes[lost_index].name)
+            assert servers.space.read_all(TEMPLATE) == BLOCKS[:1], "the blocks differ"
+
+
+def declare_only_current_copy(space: Space, is_copy_clean: bool, is_last_stop_clean: bool) -> None:
+    """Server 0 misses the takes, server 1 forgets them, and server 2 is declared lost."""
+    name = f"{space.name}-{is_copy_clean}-{is_last_stop_clean}"
+    with Servers(Space(space.cluster, name)) as servers:
+        directory = servers.nodes[1].data_directory
+        backup = directory.with_name("backup")
+        if is_copy_clean:
+            servers.stop(0, 1)
+            copy_directory(directory, backup)
+            servers.start(1)
+        else:
+            servers.stop(0)
+            with pause_processes([servers.pids[1]]):
+                copy_directory(directory, backup)
+        with servers.space.open("taker") as taker:
+            taker.take_each([("block", index, bytes) for index in range(1, len(BLOCKS))])
+        if is_last_stop_clean:
+            servers.stop(1, 2)
+        servers.reboot(0, 1, 2)
+        copy_directory(backup, directory)
+        # No start or clean stop of the old copy may vouch for it.
+        for attempt in range(3):
+            servers.start(0, 1)
+            time.sleep(3)
+            result = servers.cluster.run("node", "declare-lost", servers.nodes[2].name)
+            assert "--accept-data-loss" in result.stderr, f"attempt {attempt}: {result}"
+            assert result.returncode == 1, f"attempt {attempt}: {result}"
+            servers.stop(0, 1)
+            servers.reboot(0, 1)
+        servers.start(0, 1, 2)
+        assert servers.space.read_all(TEMPLATE) == BLOCKS[:1], "the blocks differ"
+
+
+def probe_old_copy_after_clean_stops(space: Space) -> None:
+    for is_copy_clean, is_last_stop_clean in product((True, False), repeat=2):
+        declare_only_current_copy(space, is_copy_clean, is_last_stop_clean)
 
 
 def probe_lost_file_lock(space: Space) -> None:

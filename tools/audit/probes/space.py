@@ -65,8 +65,12 @@ class Space:
         assert is_reached, f"fewer than {count} of {template}: {self.control_job('logs')[-3000:]}"
 
     def wait_for_output(self, text: str, count: int) -> None:
-        is_reached = wait_until(lambda: self.control_job("logs").count(text) >= count, 60)
-        assert is_reached, f"fewer than {count} of {text!r}: {self.control_job('logs')[-3000:]}"
+        def get_output() -> str:
+            # The command fails until the first worker has started.
+            return self.cluster.run("job", "logs", self.name).stdout
+
+        is_reached = wait_until(lambda: get_output().count(text) >= count, 60)
+        assert is_reached, f"fewer than {count} of {text!r}: {get_output()[-3000:]}"
 
     @contextlib.contextmanager
     def start_own_cluster(self, *options: str) -> Iterator["Space"]:

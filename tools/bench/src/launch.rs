@@ -4,6 +4,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use tuplelog_local::NodeRole;
 use tuplelog_protocol::job::{Launch, ProcessGroup, environment};
 
 use crate::driver::Bench;
@@ -33,7 +34,7 @@ impl Generators {
         }
         let ranks = groups.iter().flat_map(|g| (0..g.generator_count).map(move |rank| (g, rank)));
         // If a start fails, the earlier children exit because their standard input is closed.
-        let children = ranks.map(|(group, rank)| spawn_child(target, group, rank));
+        let children = ranks.map(|(group, rank)| spawn_child(bench, group, rank));
         Ok(Self::Children(children.collect::<Result<_>>()?))
     }
 
@@ -96,8 +97,12 @@ fn create_process_group(target: &Target, group: &Group) -> Result<ProcessGroup> 
     })
 }
 
-fn spawn_child(target: &Target, group: &Group, rank: u32) -> Result<Child> {
-    Command::new(&target.executable)
+fn spawn_child(bench: &Bench, group: &Group, rank: u32) -> Result<Child> {
+    let target = &bench.target;
+    let mut command = Command::new(&target.executable);
+    let core_assignment = bench.options.get_core_assignment().unwrap_or_default();
+    core_assignment.restrict_command(&mut command, NodeRole::Agent)?;
+    command
         .args([GENERATOR_SUBCOMMAND, "--exit-with-driver", &serde_json::to_string(group)?])
         .env(environment::CLUSTER, &target.cluster_path)
         .env(environment::SPACE, &target.space.name)

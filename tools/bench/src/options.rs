@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::value_parser;
+use tuplelog_local::CoreAssignment;
 use tuplelog_protocol::limits::{MAX_CHECKPOINT_BYTES, MAX_INLINE_BYTES, MAX_TUPLE_BYTES};
 
 use crate::data::Sizes;
@@ -57,6 +58,10 @@ pub struct CommonOptions {
     /// The number of operating system processes that generate the load [default: half the cores]
     #[arg(long, value_name = "COUNT")]
     pub generators: Option<NonZero<u32>>,
+    /// Run the servers of the local cluster on this share of the cores, and the generators on the
+    /// rest, so that no server waits for a core behind thousands of processes
+    #[arg(long, value_name = "FRACTION", value_parser = parse_share)]
+    pub server_share: Option<f64>,
     /// Run the generators under the agents of the given cluster, not on this machine
     #[arg(long)]
     pub on_agents: bool,
@@ -99,6 +104,11 @@ impl CommonOptions {
         self.generators.map_or(default_count, NonZero::get).min(worker_count)
     }
 
+    /// Returns the division of the cores that `server_share` asks for.
+    pub fn get_core_assignment(&self) -> Option<CoreAssignment> {
+        self.server_share.map(|server_share| CoreAssignment::Split { server_share })
+    }
+
     /// Returns a group of `worker_count` workers that follow `pattern` with these options.
     pub fn create_group(&self, name: &str, pattern: Pattern, worker_count: u32) -> Group {
         let share = f64::from(worker_count) / f64::from(self.processes);
@@ -116,6 +126,7 @@ impl CommonOptions {
             compute_time: Duration::ZERO,
             uses_processor: false,
             second_crash: None,
+            storm_lead: None,
             checkpoint_bytes: self.checkpoint_bytes,
             checkpoint_policy: CheckpointPolicy::WhenDue,
             history_directory: self.history_dir.clone(),
@@ -154,6 +165,11 @@ pub fn set_defaults(
         Some((_, value)) => argument.default_value(value),
         None => argument,
     }
+}
+
+fn parse_share(text: &str) -> Result<f64, &'static str> {
+    let share = text.parse().ok().filter(|share| 0.0 < *share && *share < 1.0);
+    share.ok_or("expected a number above 0 and below 1")
 }
 
 fn parse_sizes(text: &str) -> Result<Sizes, String> {

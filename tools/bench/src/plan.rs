@@ -93,6 +93,8 @@ pub struct Group {
     pub uses_processor: bool,
     pub checkpoint_bytes: usize,
     pub checkpoint_policy: CheckpointPolicy,
+    /// Every worker also saves its state this long before the fault.
+    pub storm_lead: Option<Duration>,
     pub second_crash: Option<SecondCrash>,
     /// Where each worker records its calls, on its own machine.
     pub history_directory: Option<PathBuf>,

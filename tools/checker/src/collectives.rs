@@ -29,7 +29,7 @@ pub(crate) fn check_collectives(processes: &[Process], report: &mut Report) {
             let problem = match expected.map(Outcome::Sums) {
                 Some(expected) if expected == *outcome => continue,
                 Some(expected) => format!("instead of {expected:?}"),
-                None => "before a member that it depends on had called it".into(),
+                None => "before every member had called it".into(),
             };
             let description = format!("{call} returned {outcome:?} {problem}");
             report.add_violation(Check::CollectiveResult, description);
@@ -37,23 +37,22 @@ pub(crate) fn check_collectives(processes: &[Process], report: &mut Report) {
     }
 }
 
-/// Returns `None` if a member that the result depends on had not called by `return_ns`.
+/// Returns `None` if a member had not called by `return_ns`.
 fn compute_sums(own: &Collective, return_ns: u64, members: &Members) -> Option<Vec<i64>> {
     let get_operand = |rank: u32| {
         let (member, call) = members.get(&rank)?;
         (call.logical.invoke_ns <= return_ns).then_some(member.operand)
     };
-    let list_operands = || (0..own.size).map(get_operand).collect::<Option<Vec<_>>>();
+    let operands = (0..own.size).map(get_operand).collect::<Option<Vec<_>>>()?;
+    let (root_operand, offset) = (*operands.get(own.root as usize)?, i64::from(own.rank));
     let elements = match own.operation {
-        Operation::Barrier => list_operands().map(|_| Vec::new())?,
+        Operation::Barrier => Vec::new(),
         Operation::Gather | Operation::Reduce if own.rank != own.root => Vec::new(),
-        Operation::Allreduce | Operation::Reduce => vec![list_operands()?.iter().sum()],
-        Operation::Gather | Operation::Allgather => list_operands()?,
-        Operation::Broadcast => vec![get_operand(own.root)?],
-        Operation::Scatter => vec![get_operand(own.root)? + i64::from(own.rank)],
-        Operation::Alltoall => {
-            list_operands()?.iter().map(|operand| operand + i64::from(own.rank)).collect()
-        }
+        Operation::Allreduce | Operation::Reduce => vec![operands.iter().sum()],
+        Operation::Gather | Operation::Allgather => operands,
+        Operation::Broadcast => vec![root_operand],
+        Operation::Scatter => vec![root_operand + offset],
+        Operation::Alltoall => operands.iter().map(|operand| operand + offset).collect(),
     };
     Some(elements.into_iter().map(|element| element * i64::from(own.element_count)).collect())
 }

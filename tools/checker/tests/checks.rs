@@ -364,8 +364,7 @@ fn collective_returns_what_its_members_have_passed() {
             |times, sums| find_failures(&[create_member(0, operation, times, sums), root.clone()]);
         assert_eq!(check([10, 50], sums), []);
         assert_eq!(check([10, 50], &[7]), [Check::CollectiveResult]);
-        let is_independent = matches!(operation, Operation::Gather | Operation::Reduce);
-        assert_eq!(check([10, 20], sums).is_empty(), is_independent, "{operation:?}");
+        assert_eq!(check([10, 20], sums), [Check::CollectiveResult], "{operation:?}");
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod clock;
 mod corrupt_copies;
+mod delay;
 mod disk;
 mod full_disk;
 mod harness;

@@ -25,8 +25,10 @@ impl PrivateNetwork {
         fs::write("/proc/self/setgroups", "deny")?;
         fs::write("/proc/self/uid_map", format!("0 {} 1", user.as_raw()))?;
         fs::write("/proc/self/gid_map", format!("0 {} 1", group.as_raw()))?;
-        run_script(Command::new("ip").args(["-batch", "-"]), "link set lo up\n")?;
         let network = Self(());
+        // The rules that delay packets have to precede the table of local addresses.
+        network
+            .run_ip("link set lo up\nrule add priority 2 table local\nrule delete priority 0\n")?;
         network.heal_links()?;
         Ok(network)
     }
@@ -53,10 +55,14 @@ impl PrivateNetwork {
         ))
     }
 
-    /// Like [`Self::drop_packets`], for the packets from `address` too.
-    pub fn drop_packets_both_ways(&self, address: Ipv4Addr, expression: &str) -> Result<()> {
-        self.drop_packets(address, expression)?;
-        self.run_nft(&format!("add rule ip faults input ip saddr {address} {expression} drop\n"))
+    /// Like [`Self::drop_packets`], for the packets from and to `addresses`. They share any rate limit.
+    pub fn drop_packets_both_ways(&self, addresses: &[Ipv4Addr], expression: &str) -> Result<()> {
+        let addresses = Vec::from_iter(addresses.iter().map(Ipv4Addr::to_string)).join(", ");
+        ["saddr", "daddr"].into_iter().try_for_each(|field| {
+            self.run_nft(&format!(
+                "add rule ip faults input ip {field} {{ {addresses} }} {expression} drop\n"
+            ))
+        })
     }
 
     pub fn heal_links(&self) -> Result<()> {
@@ -65,6 +71,10 @@ impl PrivateNetwork {
              add chain ip faults input { type filter hook input priority 0; }\n\
              flush chain ip faults input\n",
         )
+    }
+
+    pub fn run_ip(&self, script: &str) -> Result<()> {
+        run_script(Command::new("ip").args(["-batch", "-"]), script)
     }
 
     fn run_nft(&self, script: &str) -> Result<()> {

@@ -65,7 +65,7 @@ impl Injector<'_> {
             }
             PersistentFault::CutWorkersButNotAgent => {
                 record.suspected_machines.push(agent.ip.to_string());
-                self.network.drop_packets_both_ways(get_worker_address(agent.ip), "")?;
+                self.network.drop_packets_both_ways(&[get_worker_address(agent.ip)], "")?;
             }
             PersistentFault::DropLargePackets => impairments.push((server, Impairment::SmallMtu)),
             PersistentFault::LosePackets => impairments.push((server, Impairment::Loss(3))),

@@ -156,7 +156,7 @@ impl StoreHost {
             StoreEvent::HolderResponse { exchange, copy } => match self.exchanges.remove(&exchange)
             {
                 Some(StoreAction::Push { copy: sent, .. }) => {
-                    let result = copy.map(|_| Duration::ZERO).ok_or_else(|| "failed".into());
+                    let result = copy.map(|_| Default::default()).ok_or_else(|| "failed".into());
                     self.store.handle_push_result(now, sent.header.label, result);
                 }
                 Some(StoreAction::Find { search, holder, .. }) => {
@@ -218,7 +218,7 @@ impl StoreHost {
                         environment.increment_count("finish relayed by an agent");
                         AgentEvent::Finished
                     }
-                    AgentMessage::Held { id, cpu_time } => AgentEvent::Held { id, cpu_time },
+                    AgentMessage::Held { id, cost } => AgentEvent::Held { id, cost },
                     AgentMessage::StopSharing => {
                         environment.increment_count("sharing stopped for lack of memory");
                         AgentEvent::StopSharing

@@ -31,8 +31,8 @@ impl ClientPaths {
                 if let Some(path) = self.0.get_mut(&store)
                     && let Some(reply) = path.handle_datagram(now, &mut datagram)
                 {
-                    if let Some(delay) = reply.network_delay {
-                        endpoint.handle_network_delay(now, store, delay);
+                    if let Some(sample) = reply.sample {
+                        endpoint.handle_path_sample(now, store, sample);
                     }
                     endpoint.handle_message(now, store, reply.message);
                 }

@@ -8,26 +8,32 @@ use std::pin::pin;
 use std::slice;
 use std::task::{Context, Poll, Waker};
 
-use tuplelog::collectives::{Member, Scope, TupleSpace};
+use tuplelog::collectives::{Member, TupleSpace, Version};
 use tuplelog::{Array, Error, Group, Reduction, Result, Template, Tuple, Value};
 use tuplelog_checker::history::{Collective, Operation};
-use tuplelog_session::Call;
+use tuplelog_protocol::ids::GroupId;
+use tuplelog_session::{Call, CallOutput};
+
+use crate::program::list_tuples;
 
 /// What follows the calls that a collective has completed.
 pub(crate) enum Progress {
     NextCall(Call),
     /// The sum of the elements of each array of the result.
     Complete(Result<Vec<i64>>),
+    /// The attempt was mismatched, and the log has its abort.
+    Aborted,
 }
 
 /// Answers calls from `outputs`, and then stops at the first new one.
 struct RecordedSpace<'a> {
-    outputs: slice::Iter<'a, Vec<Tuple>>,
+    outputs: slice::Iter<'a, CallOutput>,
     next_call: Option<Call>,
+    has_aborted: bool,
 }
 
 impl RecordedSpace<'_> {
-    async fn run_call(&mut self, call: Call) -> Vec<Tuple> {
+    async fn run_call(&mut self, call: Call) -> CallOutput {
         if let Some(output) = self.outputs.next() {
             return output.clone();
         }
@@ -38,32 +44,60 @@ impl RecordedSpace<'_> {
 
 impl TupleSpace for RecordedSpace<'_> {
     async fn exchange(&mut self, tuples: Vec<Tuple>, templates: &[Template]) -> Result<Vec<Tuple>> {
-        Ok(self.run_call(Call::PutAndTakeEach(tuples, templates.to_vec())).await)
+        let output = self.run_call(Call::PutAndTakeEach(tuples, templates.to_vec())).await;
+        Ok(list_tuples(&output).to_vec())
     }
 
     async fn read_match(&mut self, template: &Template) -> Result<Tuple> {
-        Ok(self.run_call(Call::Read { template: template.clone(), timeout: None }).await.remove(0))
+        let output = self.run_call(Call::Read { template: template.clone(), timeout: None }).await;
+        Ok(list_tuples(&output)[0].clone())
+    }
+
+    async fn join_group(&mut self, group: &Group) -> Result<GroupId> {
+        match self.run_call(Call::JoinGroup(group.into())).await {
+            CallOutput::Group(id) => Ok(id),
+            output => panic!("a join returned {output:?}"),
+        }
     }
 
     async fn begin_attempt(&mut self) -> Result<()> {
+        while let CallOutput::Value(_) = self.run_call(Call::BeginAttempt).await {}
         Ok(())
     }
 
-    async fn abort_attempt(&mut self, group: &str, cause: &str) -> Result<()> {
-        panic!("a collective of group {group:?} failed: {cause}")
+    async fn abort_attempt(&mut self, group: &Group, _: &str) -> Result<()> {
+        self.run_call(Call::AbortAttempt(group.name().into())).await;
+        self.has_aborted = true;
+        Ok(())
     }
 
     fn fail_handle(&mut self, _: Error) {}
 }
 
-/// Evaluates `collective`, whose calls so far have returned `outputs`.
-pub(crate) fn evaluate_collective(collective: &Collective, outputs: &[Vec<Tuple>]) -> Progress {
-    let mut space = RecordedSpace { outputs: outputs.iter(), next_call: None };
+/// Evaluates `collective`, whose calls so far have returned `outputs`. With `has_mismatch`, rank 0 calls
+/// another operation until its log has the abort of that attempt, as if its program were then corrected.
+pub(crate) fn evaluate_collective(
+    collective: &Collective,
+    has_mismatch: bool,
+    outputs: &[CallOutput],
+) -> Progress {
+    let mut first_outputs = outputs.iter().take_while(|output| list_tuples(output).is_empty());
+    let must_abort =
+        has_mismatch && !first_outputs.any(|output| matches!(output, CallOutput::Value(_)));
+    let operation = match collective.operation {
+        operation if !must_abort || collective.rank > 0 => operation,
+        Operation::Allreduce => Operation::Scatter,
+        _ => Operation::Allreduce,
+    };
+    let collective = &Collective { operation, ..collective.clone() };
+    let mut space = RecordedSpace { outputs: outputs.iter(), next_call: None, has_aborted: false };
     let poll =
         pin!(run_collective(&mut space, collective)).poll(&mut Context::from_waker(Waker::noop()));
     match poll {
         Poll::Pending => Progress::NextCall(space.next_call.expect("only a call is awaited")),
+        Poll::Ready(Err(_)) if must_abort && space.has_aborted => Progress::Aborted,
         Poll::Ready(result) => {
+            assert!(!must_abort, "a mismatched collective was not aborted: {result:?}");
             Progress::Complete(result.map(|values| values.iter().map(sum_elements).collect()))
         }
     }
@@ -75,7 +109,7 @@ async fn run_collective(
 ) -> Result<Vec<Value>> {
     let Collective { rank, size, operation, root, operand, element_count, .. } = *collective;
     let member =
-        Member { space, group: Group::new(&*collective.group, rank, size)?, scope: Scope::Space };
+        Member { space, group: Group::new(&*collective.group, rank, size)?, version: Version::V2 };
     let create_array = |offset: u32| {
         let elements = vec![operand + i64::from(offset); element_count as usize];
         Value::from(Array::from_elements(&[element_count.into()], &elements).expect("it is 1-D"))

@@ -51,7 +51,7 @@ impl Disk {
             damages: vec![None; logs.len()],
             logs,
             is_old: false,
-            // The founder of the control shard exists before any map.
+            // The bootstrap server of the control shard exists before any map.
             newest_replica: ReplicaId(1),
             voters: BTreeSet::new(),
             failed_replicas: BTreeSet::new(),

@@ -30,7 +30,12 @@ pub(crate) fn select_declarations(
     report: &VerificationReport,
 ) -> Vec<LossDeclaration> {
     let declarations: Vec<_> = (environment.losses.iter())
-        .map(|(&store, &scope)| LossDeclaration { store, scope, accepts_data_loss: true })
+        .map(|(&store, &scope)| LossDeclaration {
+            store,
+            scope,
+            accepts_data_loss: true,
+            latest_copies: Vec::new(),
+        })
         .filter(|loss| report.unverified_replicas.iter().any(|replica| loss.applies_to(replica)))
         .collect();
     if declarations.is_empty() || environment.random.u32(..REPORTS_PER_DECLARATION) > 0 {

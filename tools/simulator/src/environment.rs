@@ -138,6 +138,8 @@ pub(crate) struct Environment {
     pub is_faulty: bool,
     /// The links that drop everything, from the first node to the second.
     pub cut_links: BTreeSet<(Node, Node)>,
+    /// The link that each worker has lost for the short rest of its execution.
+    pub lost_worker_links: BTreeSet<(Node, Node)>,
     /// Every store that ever ran, as in a rendezvous directory with stale entries.
     pub stores: BTreeMap<StoreId, usize>,
     /// The data that faults have destroyed, which the operator may declare lost.
@@ -172,6 +174,7 @@ impl Environment {
             scenario,
             is_faulty: true,
             cut_links: BTreeSet::new(),
+            lost_worker_links: BTreeSet::new(),
             stores: BTreeMap::new(),
             losses: BTreeMap::new(),
             lasting_fault: None,
@@ -283,6 +286,7 @@ impl Environment {
 
     fn is_link_cut(&self, from: Node, to: Node) -> bool {
         self.cut_links.contains(&(from, to))
+            || self.lost_worker_links.contains(&(from, to))
             || self.hardware.as_ref().is_some_and(|hardware| {
                 self.find_hosts(from, to).is_some_and(|(from, to)| hardware.is_link_cut(from, to))
             })

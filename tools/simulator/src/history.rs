@@ -1,4 +1,4 @@
-//! Records what workers send and receive, for the checker that also judges real clusters.
+//! Records what workers send and receive, for the checker that also checks real clusters.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -135,7 +135,9 @@ pub(crate) fn describe_call(call: &Call) -> history::Call {
         Call::Record(value) => history::Call::Record(get_integer(value)),
         Call::Spawn { name, .. } => history::Call::Spawn(name.clone()),
         Call::Finish => history::Call::Finish,
-        Call::BeginAttempt | Call::AbortAttempt(_) => unreachable!("no collective fails"),
+        Call::BeginAttempt | Call::AbortAttempt(_) | Call::JoinGroup(_) => {
+            unreachable!("it is a part of a collective")
+        }
         Call::IsSuspendRequested => history::Call::IsSuspendRequested,
     }
 }
@@ -143,6 +145,7 @@ pub(crate) fn describe_call(call: &Call) -> history::Call {
 pub(crate) fn describe_output(output: &CallOutput) -> Outcome {
     match output {
         CallOutput::Done => Outcome::Done,
+        CallOutput::Group(_) => unreachable!("it is a part of a collective"),
         CallOutput::Value(Value::Bool(flag)) => Outcome::Flag(*flag),
         CallOutput::Value(value) => Outcome::Value(get_integer(value)),
         CallOutput::Tuple(_) | CallOutput::Tuples(_) => {

@@ -39,6 +39,8 @@ pub(crate) enum LastingFaultKind {
     /// The agent of the workers is not cut off.
     IsolatedWorkers,
     IsolatedMachine,
+    /// For longer than two leases. Its workers continue, and none may be replaced.
+    DeadAgent,
 }
 
 impl LastingFaultKind {
@@ -68,6 +70,7 @@ impl LastingFaultKind {
             Self::BrokenMachineLink => "lasting fault: link between a machine and a server",
             Self::IsolatedWorkers => "lasting fault: workers cut off without their agent",
             Self::IsolatedMachine => "lasting fault: worker machine cut off",
+            Self::DeadAgent => "lasting fault: agent dead without its workers",
         }
     }
 }
@@ -203,6 +206,10 @@ impl World {
         };
         if kind == LastingFaultKind::FullDisk {
             self.servers[index].fill_disk();
+        }
+        if let (LastingFaultKind::DeadAgent, Some(index)) = (kind, fault.machine_index) {
+            let restart_at = self.environment.now + 3 * self.environment.scenario.settings.lease;
+            self.machines[index].kill_agent(&mut self.environment, restart_at);
         }
         tracing::debug!(?fault, "lasting fault");
         self.environment.increment_count(kind.get_name());

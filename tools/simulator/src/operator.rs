@@ -30,7 +30,7 @@ impl Operator {
     pub fn new(environment: &mut Environment) -> Self {
         environment.set_timer(Node::Operator, environment.now);
         Self {
-            router: Router::new(0, environment.random.u64(..)),
+            router: Router::new(environment.random.u64(..)),
             known_store_count: 0,
             next_poll_at: environment.now,
             pending_requests: BTreeMap::new(),

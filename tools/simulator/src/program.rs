@@ -21,7 +21,7 @@ use crate::Violation;
 use crate::collective::{Progress, evaluate_collective};
 use crate::history::{describe_call, describe_output};
 use crate::scenario::{Scenario, choose};
-use crate::script::{BALLAST_BYTES, BALLAST_TAG, Label, Script, Step};
+use crate::script::{BALLAST_BYTES, BALLAST_TAG, Label, RESIDENT_TAG, Script, Step};
 
 /// Encoded tuples above this size go to the chunk shards.
 const CHUNK_THRESHOLD_BYTES: u32 = 512;
@@ -52,12 +52,15 @@ pub(crate) struct Program {
     result_hash: u64,
     /// The outputs of the calls that the current collective has completed.
     #[serde(skip)]
-    collective_outputs: Vec<Vec<Tuple>>,
+    collective_outputs: Vec<CallOutput>,
     #[serde(skip)]
     pub version: Version,
     /// Whether the last call has reported a suspension.
     #[serde(skip)]
     pub must_suspend: bool,
+    /// Whether the last call has aborted a collective, which ends the execution.
+    #[serde(skip)]
+    pub has_aborted: bool,
 }
 
 pub(crate) fn format_process_name(index: usize) -> String {
@@ -77,8 +80,17 @@ pub(crate) fn list_tuples(output: &CallOutput) -> &[Tuple] {
     match output {
         CallOutput::Tuple(tuple) => tuple.as_slice(),
         CallOutput::Tuples(tuples) => tuples,
-        CallOutput::Done | CallOutput::Value(_) => &[],
+        CallOutput::Done | CallOutput::Group(_) | CallOutput::Value(_) => &[],
     }
+}
+
+/// Returns the number of tuples that `call` stores on chunk shards.
+pub(crate) fn count_chunked_tuples(call: &Call) -> usize {
+    let (Call::Put(tuples) | Call::PutAndTakeEach(tuples, _)) = call else { return 0 };
+    tuples
+        .iter()
+        .filter(|tuple| codec::encode(tuple).len() > CHUNK_THRESHOLD_BYTES as usize)
+        .count()
 }
 
 fn generate_payload(random: &mut Rng, scenario: &Scenario) -> Bytes {
@@ -96,6 +108,7 @@ fn create_tuples(labels: Vec<Label>, random: &mut Rng, scenario: &Scenario) -> V
     let create_tuple = |(tag, key, qualifier)| {
         let payload = match tag {
             BALLAST_TAG => generate_bytes(random, BALLAST_BYTES),
+            RESIDENT_TAG => generate_bytes(random, 1),
             _ => generate_payload(random, scenario),
         };
         tuple![tag, key, qualifier, payload]
@@ -140,13 +153,14 @@ impl Program {
             Step::Spawn(index) => {
                 Call::Spawn { name: format_process_name(index), command: vec!["child".into()] }
             }
-            Step::Collective(collective) => {
-                match evaluate_collective(&self.bind_operand(&collective), &self.collective_outputs)
-                {
+            Step::Collective { collective, has_mismatch } => {
+                match evaluate_collective(
+                    &self.bind_operand(&collective),
+                    has_mismatch,
+                    &self.collective_outputs,
+                ) {
                     Progress::NextCall(call) => call,
-                    Progress::Complete(result) => {
-                        unreachable!("{collective:?} made no call: {result:?}")
-                    }
+                    _ => unreachable!("{collective:?} has ended"),
                 }
             }
             Step::Finish => Call::Finish,
@@ -170,8 +184,8 @@ impl Program {
     /// Describes the next call for the history. A collective starts with its first call.
     pub fn describe_invocation(&self, script: &Script, call: &Call) -> Option<history::Call> {
         match self.get_step(script) {
-            Step::Collective(_) if self.is_in_collective() => None,
-            Step::Collective(collective) => {
+            Step::Collective { .. } if self.is_in_collective() => None,
+            Step::Collective { collective, .. } => {
                 Some(history::Call::Collective(self.bind_operand(collective)))
             }
             _ => Some(describe_call(call)),
@@ -189,16 +203,18 @@ impl Program {
         script: &Script,
         output: &CallOutput,
     ) -> Result<Option<Outcome>, Violation> {
-        let Step::Collective(collective) = self.get_step(script) else {
+        let Step::Collective { collective, has_mismatch } = self.get_step(script) else {
             self.complete_call(script, output);
             return Ok(Some(describe_output(output)));
         };
-        self.collective_outputs.push(list_tuples(output).to_vec());
-        let Progress::Complete(result) =
-            evaluate_collective(&self.bind_operand(collective), &self.collective_outputs)
-        else {
-            return Ok(None);
-        };
+        self.collective_outputs.push(output.clone());
+        let progress = evaluate_collective(
+            &self.bind_operand(collective),
+            *has_mismatch,
+            &self.collective_outputs,
+        );
+        self.has_aborted = matches!(progress, Progress::Aborted);
+        let Progress::Complete(result) = progress else { return Ok(None) };
         let sums = result.map_err(|error| Violation(error.to_string()))?;
         self.collective_outputs.clear();
         self.complete_call(script, &CallOutput::Value(codec::encode(&sums).into()));

@@ -49,6 +49,8 @@ impl ScenarioClass {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Workload {
     pub has_collectives: bool,
+    /// Whether some collectives are aborted, and succeed after their members have restarted.
+    pub has_mismatched_collectives: bool,
     /// Whether a program computes between the start of an exchange and its wait.
     pub has_overlapped_exchanges: bool,
     pub checkpoint_format: CheckpointFormat,
@@ -59,6 +61,10 @@ pub(crate) struct Workload {
     pub has_noisy_payloads: bool,
     /// Whether a program polls for a suspension between its rounds, and then stops by itself.
     pub has_cooperative_stops: bool,
+    /// Whether one tuple shard holds so many tuples that its snapshots are chains of increments.
+    pub has_deep_shard: bool,
+    /// Whether workers are often killed in a put of several chunked tuples, of which others have taken one.
+    pub has_interrupted_puts: bool,
 }
 
 /// The parameters of one run.
@@ -136,6 +142,11 @@ impl Scenario {
             has_program_changes,
             has_cooperative_stops: random.u8(..3) == 0,
             has_noisy_payloads: self.agent_count > 0 && !has_program_changes && random.bool(),
+            // The small limits suit a few tuples.
+            has_deep_shard: retention_limit_bytes == default_limits.retention_limit_bytes
+                && self.tuple_limits == TupleLimits::PRODUCTION,
+            has_mismatched_collectives: self.seed.is_multiple_of(3),
+            has_interrupted_puts: self.seed.is_multiple_of(4),
         };
         self.control = draw_control_config(random);
         let suspension_count =
@@ -149,6 +160,10 @@ impl Scenario {
         if self.workload.has_noisy_payloads {
             // A read-only replay accepts no divergence.
             self.fault_kinds.retain(|kind| *kind != FaultKind::ReplayReadOnly);
+        }
+        if self.agent_count > 1 && !has_program_changes && random.u8(..8) == 0 {
+            self.lasting_fault = Some(LastingFaultKind::DeadAgent);
+            self.fault_phase_duration = Duration::from_secs(choose(random, [0, 4]));
         }
         self
     }

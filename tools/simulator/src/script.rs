@@ -22,6 +22,12 @@ pub(crate) const BALLAST_TAG: &str = "ballast";
 pub(crate) const BALLAST_BYTES: usize = 8 << 10;
 const BALLAST_BATCH_LENGTH: usize = 8;
 
+/// The tag of the small tuples that stay in one shard throughout a job.
+pub(crate) const RESIDENT_TAG: &str = "resident";
+/// No template with a wildcard tag has this key.
+const RESIDENT_KEY: i64 = -1;
+const RESIDENT_COUNT: i64 = 1500;
+
 /// The fields `(tag, key, qualifier)` of a tuple. Its fourth field is a payload.
 pub(crate) type Label = (&'static str, i64, i64);
 
@@ -49,7 +55,11 @@ pub(crate) enum Step {
     /// Spawns the process with this index.
     Spawn(usize),
     /// The program replaces the operand with one that depends on its state.
-    Collective(Collective),
+    Collective {
+        collective: Collective,
+        /// Whether its first attempt fails on every member.
+        has_mismatch: bool,
+    },
     Finish,
 }
 
@@ -94,6 +104,10 @@ pub(crate) fn generate_scripts(scenario: &Scenario) -> Vec<Script> {
         has_combined_calls: !scenario.seed.is_multiple_of(2),
     };
     generator.add(0, Step::PutCounter);
+    if scenario.workload.has_deep_shard {
+        let labels = (0..RESIDENT_COUNT).map(|index| (RESIDENT_TAG, RESIDENT_KEY, index));
+        generator.add(0, Step::Put(labels.collect()));
+    }
     for round in 0..i64::from(scenario.round_count) {
         let add_round = choose(
             &mut generator.random,
@@ -113,11 +127,16 @@ pub(crate) fn generate_scripts(scenario: &Scenario) -> Vec<Script> {
         }
         while scenario.workload.has_collectives && generator.random.bool() {
             let quota_bytes = scenario.quota_bytes_per_log.unwrap_or(u64::MAX);
-            generator
-                .add_collective(scenario.workload.limits.retention_limit_bytes.min(quota_bytes));
+            let limit_bytes = scenario.workload.limits.retention_limit_bytes.min(quota_bytes);
+            let has_mismatch = scenario.workload.has_mismatched_collectives && round % 4 == 0;
+            generator.add_collective(limit_bytes, has_mismatch);
         }
     }
     generator.add(0, take_one(template!["counter", generator.increment_count]));
+    if scenario.workload.has_deep_shard {
+        let template = template![RESIDENT_TAG, RESIDENT_KEY, ANY, ANY];
+        generator.add(0, Step::Take { template, count: RESIDENT_COUNT as u64 });
+    }
     generator.scripts.iter_mut().for_each(|script| script.steps.push(Step::Finish));
     generator.scripts
 }
@@ -245,13 +264,14 @@ impl Generator {
 
     /// A program cannot checkpoint within a collective, so all that one retains must fit into the
     /// half of `limit_bytes` that the schedule leaves.
-    fn add_collective(&mut self, limit_bytes: u64) {
+    fn add_collective(&mut self, limit_bytes: u64, has_mismatch: bool) {
+        let attempt_count = 1 + u64::from(has_mismatch);
         let random = &mut self.random;
         // The groups differ in size, and overlap.
         let size = random.u32(2..=self.worker_count as u32);
         let is_affordable = |element_count: &u32| {
             let message_bytes = u64::from(*element_count) * 8 + COLLECTIVE_MESSAGE_OVERHEAD_BYTES;
-            2 * u64::from(size + 1) * message_bytes <= limit_bytes / 2
+            attempt_count * 2 * u64::from(size + 1) * message_bytes <= limit_bytes / 2
         };
         let element_counts = [1, 1, 1, 100, 100, SHARED_ELEMENT_COUNT];
         let Some(element_count) = Some(choose(random, element_counts)).filter(is_affordable) else {
@@ -262,7 +282,7 @@ impl Generator {
             let group = format!("first-{size}");
             let collective =
                 Collective { group, rank, size, operation, root, operand: 0, element_count };
-            self.add(rank as usize, Step::Collective(collective));
+            self.add(rank as usize, Step::Collective { collective, has_mismatch });
         }
     }
 

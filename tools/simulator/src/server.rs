@@ -64,7 +64,7 @@ pub(crate) struct Server {
     pub layout: EngineLayout,
     pub disk: Disk,
     /// The store that holds the bootstrap token, until the control shard has another voter.
-    founding_store: Option<StoreId>,
+    bootstrap_store: Option<StoreId>,
     /// Whether a fault may have made an I/O operation fail since the server started.
     pub expects_io_error: bool,
     pub is_destroyed: bool,
@@ -84,12 +84,12 @@ impl Server {
         let layout =
             EngineLayout { tuple_engine_count: draw_count(), chunk_engine_count: draw_count() };
         let disk = Disk::format(environment, layout);
-        let founding_store = (index == 0).then_some(disk.store);
+        let bootstrap_store = (index == 0).then_some(disk.store);
         let server = Self {
             index,
             layout,
             disk,
-            founding_store,
+            bootstrap_store,
             expects_io_error: false,
             is_destroyed: false,
             boot_count: 0,
@@ -247,7 +247,7 @@ impl Server {
             Ok(engines) => engines,
             Err(failure) => return self.handle_failure(environment, &failure),
         };
-        if self.founding_store == Some(store) {
+        if self.bootstrap_store == Some(store) {
             engines[0].engine.handle_input(now, EngineInput::Map(create_bootstrap_map(store)));
         }
         let name = format!("server-{}", self.index);
@@ -268,7 +268,7 @@ impl Server {
             coordinator,
             dispatcher: Dispatcher::new(layout, quota_bytes),
             pressure: Pressure::Normal,
-            forwarder: Forwarder::new(now, u64::from(self.boot_count) << 32),
+            forwarder: Forwarder::new(now, u64::from(self.boot_count + 1) << 32),
             known_store_count: 0,
             connection_ids: BTreeMap::new(),
             connections: Vec::new(),
@@ -595,13 +595,14 @@ impl Server {
                     }
                 }
                 Delivery::Pressure(pressure) => {
+                    tracing::debug!(?pressure, "the pressure changes");
                     if process.pressure < Pressure::Full && Pressure::Full <= pressure {
                         environment.increment_count("server became full");
                     }
                     process.pressure = pressure;
                 }
                 Delivery::Map(map) => self.disk.record_map(&map),
-                Delivery::Founded => self.founding_store = None,
+                Delivery::Bootstrapped => self.bootstrap_store = None,
             }
         }
     }

@@ -48,7 +48,7 @@ impl Submitter {
         let now = environment.now;
         environment.set_timer(Node::Submitter, now);
         Self {
-            router: Router::new(0, environment.random.u64(..)),
+            router: Router::new(environment.random.u64(..)),
             known_store_count: 0,
             next_request_at: Some(now),
             job: None,

@@ -3,7 +3,8 @@
 //! The cluster may kill or fence a worker only if the operator has stopped its job, its lease may have
 //! expired, or its machine has lost links for good. The check derives that from the injected faults
 //! alone, not from the servers. With standbys, a much shorter silence suffices, and a standby may end
-//! at any time before its promotion.
+//! at any time before its promotion. In a hold that has stalled, a worker may have to yield its slot
+//! to a process that has yet to check its log (R26).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -19,6 +20,10 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(4);
 /// The silence after which a server no longer reports a sender.
 const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
+/// A hold stalls after 30 s. The rest is the allowance for a delayed reply to the open.
+const STALLED_HOLD_DURATION: Duration = Duration::from_secs(27);
+/// The time in which the agent of a held worker learns that this has yielded its slot.
+const YIELD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// For how long faults may have kept the renewals of a lease from the control leader.
 #[derive(Clone, Copy, Default)]
@@ -61,6 +66,8 @@ struct WorkerHistory {
     machine_index: usize,
     phase: WorkerPhase,
     silence: Silence,
+    held_since: Option<Instant>,
+    may_yield_until: Option<Instant>,
     may_be_replaced: bool,
 }
 
@@ -116,6 +123,8 @@ impl SupervisionHistory {
             machine_index,
             phase,
             silence: self.machines[machine_index].silence,
+            held_since: None,
+            may_yield_until: None,
             // The exit report of the first start may still be on its way.
             may_be_replaced: is_repeated
                 || self.is_job_stopping
@@ -130,6 +139,14 @@ impl SupervisionHistory {
         worker.phase = phase;
         if phase == WorkerPhase::Finishing {
             self.finishing_processes.insert(worker.assignment.process);
+        }
+    }
+
+    /// Records that `execution` is held. `is_slot_needed` tells whether another process lacks a worker.
+    pub fn record_hold(&mut self, execution: usize, now: Instant, is_slot_needed: bool) {
+        let Some(worker) = self.workers.get_mut(&execution) else { return };
+        if now - *worker.held_since.get_or_insert(now) >= STALLED_HOLD_DURATION && is_slot_needed {
+            worker.may_yield_until = Some(now + YIELD_TIMEOUT);
         }
     }
 
@@ -209,8 +226,9 @@ impl SupervisionHistory {
             // A finished process has only the lease of its agent.
             WorkerPhase::Finishing => may_have_been_lost,
         };
+        let may_yield = worker.may_yield_until.is_some_and(|end| environment.now <= end);
         ensure!(
-            worker.may_be_replaced || may_be_unassigned,
+            worker.may_be_replaced || may_be_unassigned || may_yield,
             "P6: worker {} ({:?}) was replaced, although its lease was valid and its job ran",
             worker.assignment,
             worker.phase

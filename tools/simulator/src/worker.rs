@@ -18,7 +18,9 @@ use crate::client_paths::ClientPaths;
 use crate::environment::{Address, Environment, Event, Node};
 use crate::finish::FinishHistory;
 use crate::history::{History, describe_checkpoint};
-use crate::program::{Program, SPACE_NAME, build_space_settings, format_process_name};
+use crate::program::{
+    Program, SPACE_NAME, build_space_settings, count_chunked_tuples, format_process_name,
+};
 use crate::program_change::{InstalledVersion, OriginalCalls};
 use crate::script::{Script, Step, generate_scripts};
 use crate::supervision::{SupervisionHistory, WorkerPhase};
@@ -28,6 +30,8 @@ pub(crate) const SIGKILL: ExitCause = ExitCause::Signal(9);
 pub(crate) const SIGTERM: ExitCause = ExitCause::Signal(15);
 /// The time in which a shim notices and records the exit of its worker.
 const MEAN_EXIT_DELAY: Duration = Duration::from_millis(5);
+/// The time in which the receiver of one tuple of an interrupted put can take it and release its chunk.
+const INTERRUPTED_PUT_DURATION: Duration = Duration::from_millis(1500);
 
 pub(crate) struct LogicalProcess {
     pub script: Script,
@@ -52,7 +56,7 @@ struct Execution {
     next_call_at: Option<Instant>,
     /// When the program stops computing, and waits for the exchange that it has started.
     wait_at: Option<Instant>,
-    /// When a standby is killed in the middle of its promotion.
+    /// When it is killed in the middle of a promotion or a put.
     crash_at: Option<Instant>,
     /// The checkpoint that was committed when this execution started.
     min_restored_call_count: usize,
@@ -131,6 +135,14 @@ impl Job {
         for LogicalProcess { script, .. } in &mut self.processes {
             script.steps.drain(end_index.min(script.coupled_rounds.end)..script.coupled_rounds.end);
         }
+    }
+
+    fn has_started_process_without_execution(&self) -> bool {
+        self.processes.iter().enumerate().any(|(index, process)| {
+            process.original.invoked_count > 0
+                && !process.finish.is_finished()
+                && self.executions.values().all(|execution| execution.process_index != index)
+        })
     }
 
     pub fn list_executions(&self) -> Vec<usize> {
@@ -256,7 +268,6 @@ impl Job {
     ) -> Result<(), Violation> {
         let Some(execution) = self.executions.get_mut(&index) else { return Ok(()) };
         if execution.crash_at.is_some_and(|time| time <= environment.now) {
-            environment.increment_count("fault: standby killed during its promotion");
             self.end_execution(environment, index, SIGKILL);
             return Ok(());
         }
@@ -274,6 +285,10 @@ impl Job {
         environment.advance_endpoint(&mut execution.session);
         self.handle_session_events(environment, index)?;
         self.start_call_if_due(environment, index)?;
+        if self.executions.get(&index).is_some_and(|execution| execution.session.is_held()) {
+            let is_slot_needed = self.has_started_process_without_execution();
+            self.supervision.record_hold(index, environment.now, is_slot_needed);
+        }
         self.handle_session_events(environment, index)?;
         if let Some(execution) = self.executions.get_mut(&index) {
             let node = Node::Worker(index);
@@ -322,6 +337,7 @@ impl Job {
             && execution.session.needs_promotion()
             && environment.random.u8(..3) == 0
         {
+            environment.increment_count("fault: standby killed during its promotion");
             let latency = environment.scenario.network_latency + environment.scenario.disk_latency;
             execution.crash_at = Some(now + environment.draw_duration(8 * latency));
         }
@@ -370,6 +386,17 @@ impl Job {
         }
         let is_overlapped = scenario.workload.has_overlapped_exchanges
             && matches!(program.get_step(&process.script), Step::PutAndTakeEach(..));
+        if scenario.workload.has_interrupted_puts
+            && !(session.is_replaying() || session.is_standby())
+            && count_chunked_tuples(&call) > 1
+            && environment.draw_fault(0.5)
+        {
+            environment.increment_count("fault: worker killed in a partly applied put");
+            let server_index = environment.random.choice(environment.stores.values());
+            let link = server_index.map(|&own| (Node::Worker(index), Node::Server(own)));
+            environment.lost_worker_links.extend(link);
+            execution.crash_at.get_or_insert(now + INTERRUPTED_PUT_DURATION);
+        }
         session.start_call(now, call).map_err(describe_refusal)?;
         if is_overlapped {
             environment.increment_count("overlapped exchange");
@@ -451,6 +478,11 @@ impl Job {
                     let step = program.get_step(&process.script).clone();
                     let Some(outcome) = program.handle_output(&process.script, &output)? else {
                         execution.next_call_at = Some(environment.now);
+                        if program.has_aborted {
+                            environment.increment_count("collective aborted");
+                            self.supervision.record_program_failure(index);
+                            self.end_execution(environment, index, ExitCause::Code(1));
+                        }
                         continue;
                     };
                     self.history.record_event(
@@ -494,7 +526,9 @@ impl Job {
                     };
                     execution.next_call_at = Some(returned_at + compute_time);
                     match step {
-                        Step::Collective(_) => environment.increment_count("collective completed"),
+                        Step::Collective { .. } => {
+                            environment.increment_count("collective completed")
+                        }
                         Step::Spawn(child_index) => self.spawn_process(environment, child_index),
                         Step::Finish => {
                             process.finish.record_acknowledgement(incarnation)?;

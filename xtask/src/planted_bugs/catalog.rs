@@ -28,13 +28,6 @@ const SESSION: &str = "crates/tuplelog-state/src/session.rs";
 const DETERMINANTS: &str = "crates/tuplelog-state/src/tuple/determinants.rs";
 const CHECKPOINT: &str = "crates/tuplelog-session/src/checkpoint/mod.rs";
 
-/// Removes the second defense against a wrong `RetentionLimit`, which would hide a bug in the first.
-const NO_RETENTION_ALLOWANCE: Substitution = Substitution {
-    path: CHECKPOINT,
-    original: "if self.schedule.measure_bytes_since_declined() <= limit_bytes {",
-    replacement: "if false {",
-};
-
 pub const PLANTED_BUGS: &[PlantedBug] = &[
     // A replica counts its entries, and sends its acknowledgements, once it has queued the write.
     PlantedBug {
@@ -159,6 +152,16 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
             replacement: "#[serde(skip)] pub row: SessionRow,",
         }],
     },
+    // A tuple shard is restored without the rows of the earlier increments of its snapshot.
+    PlantedBug {
+        name: "restore-only-last-increment",
+        class: Features,
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-state/src/tuple/snapshots.rs",
+            original: "for increment in increments {",
+            replacement: "for increment in increments.iter().rev().take(1) {",
+        }],
+    },
     // Neither the rollback marker nor a peer can show that a disk is an old copy.
     PlantedBug {
         name: "vote-with-old-disk",
@@ -192,7 +195,7 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
     // A worker moves when only its agent is silent.
     PlantedBug {
         name: "ignore-worker-lease",
-        class: Protocol,
+        class: Features,
         substitutions: &[Substitution {
             path: "crates/tuplelog-service/src/control/health/evidence.rs",
             original: "self.processes.record_message(id, Duration::ZERO, now);",
@@ -272,8 +275,8 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         class: Features,
         substitutions: &[Substitution {
             path: "crates/tuplelog-state/src/control/processes.rs",
-            original: "is_held: owner.is_some_and(",
-            replacement: "is_held: false && owner.is_some_and(",
+            original: "is_held: self.is_held(id)",
+            replacement: "is_held: false && self.is_held(id)",
         }],
     },
     // A process whose replay ends at the retention limit has no checkpoint to flush, and fails.
@@ -283,23 +286,15 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
         substitutions: &[
             Substitution {
                 path: CHECKPOINT,
-                original: "self.replayed.take()\n",
-                replacement: "None\n",
+                original: "if self.replayed.is_none() {",
+                replacement: "if true {",
             },
-            NO_RETENTION_ALLOWANCE,
-        ],
-    },
-    // A promoted standby counts retention from the trim point at its start (R23).
-    PlantedBug {
-        name: "retention-from-standby-start",
-        class: Features,
-        substitutions: &[
+            // The second defense against a wrong `RetentionLimit` would hide a bug in the first.
             Substitution {
                 path: CHECKPOINT,
-                original: "self.schedule.record_trim(usage);",
-                replacement: "let _ = usage; self.replayed = None;",
+                original: "if self.schedule.measure_bytes_since_declined() <= limit_bytes {",
+                replacement: "if false {",
             },
-            NO_RETENTION_ALLOWANCE,
         ],
     },
     // A replay that accepts a divergence continues with its own call hash (R25).

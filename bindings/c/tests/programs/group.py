@@ -3,6 +3,7 @@
 import sys
 
 import numpy
+import pytest
 
 import tuplelog
 
@@ -22,6 +23,9 @@ if sys.argv[1] == "collectives":
     assert process.alltoall([2, 12, 22, 32], group) == [20, 21, 22, 23]
     assert process.reduce(2, "sum", 1, group) is None
     assert (process.minloc(12, group), process.maxloc(12, group)) == ((10, 0), (13, 3))
+    # The Fortran member stores the result in an array of float32.
+    with pytest.raises(tuplelog.CollectiveError, match=r"stores it in Float32 \[2, 3\].*aborted"):
+        process.broadcast(numpy.ones((2, 3)), 0, tuplelog.Group("pair", 0, 2))
 elif sys.argv[1] == "variables":
     variables = process.restore_variables()
     assert variables is not None

@@ -32,6 +32,9 @@ pub struct StoreConfig {
     pub max_push_count: usize,
     /// The most of those that go to one holder, so that one that hangs does not stop the others.
     pub max_push_count_per_holder: usize,
+    /// The mean duration of transfers spans about this many checkpoints of each worker. With fewer, the
+    /// periods that follow from it oscillate.
+    pub mean_duration_round_count: u32,
     /// How long a holder that was full or did not answer gets no copy.
     pub failed_holder_delay: Duration,
     /// How long a search waits for the control leader, and then for the holders.
@@ -56,6 +59,7 @@ impl StoreConfig {
             finish_relay_timeout: Duration::from_secs(3),
             max_push_count: 4,
             max_push_count_per_holder: 1,
+            mean_duration_round_count: 8,
             failed_holder_delay: Duration::from_secs(5),
             search_timeout: Duration::from_secs(4),
             improvement_timeout: Duration::from_secs(1),
@@ -65,6 +69,7 @@ impl StoreConfig {
     pub(super) fn assert_valid(&self) {
         let fractions = [self.reserve_fraction, self.spare_fraction];
         assert!(fractions.iter().all(|fraction| (0.0..=1.0).contains(fraction)), "{self:?}");
+        assert!(self.mean_duration_round_count > 0, "{self:?}");
         assert!(self.report_interval < self.confirmation_timeout, "{self:?}");
         assert!((1..=self.max_push_count).contains(&self.max_push_count_per_holder), "{self:?}");
     }

@@ -1,7 +1,7 @@
 //! What the parts of a checkpoint store share: the time, the copies and the actions.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::peer::{AgentMessage, CheckpointCopy, CopyQuery, Holder};
@@ -41,6 +41,15 @@ pub enum StoreAction<D> {
     Find { search: SearchId, holder: Holder, query: CopyQuery },
     /// Download that match, and verify it.
     Fetch { search: SearchId, holder: Holder, query: CopyQuery },
+}
+
+/// What the runtime has measured of a [`StoreAction::Push`] that succeeded. The fields are those of
+/// [`TransferCost`](tuplelog_protocol::peer::TransferCost).
+#[derive(Clone, Copy, Debug, Default)]
+#[allow(missing_docs, reason = "the fields are described there")]
+pub struct PushCost {
+    pub cpu_time: Duration,
+    pub queue_delay: Duration,
 }
 
 pub(super) struct Context<D> {

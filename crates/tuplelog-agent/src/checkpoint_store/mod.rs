@@ -28,7 +28,7 @@ use tuplelog_protocol::peer::{
 
 pub use self::config::StoreConfig;
 use self::context::Context;
-pub use self::context::{SearchId, StoreAction, StorePurpose, WorkerId};
+pub use self::context::{PushCost, SearchId, StoreAction, StorePurpose, WorkerId};
 use self::copies::{Entry, Origin};
 use self::finishes::FinishRelay;
 use self::memory::MemoryBudget;
@@ -79,10 +79,11 @@ impl<D: Clone> CheckpointStore<D> {
         deadline: Duration,
     ) {
         let context = &mut self.context;
+        context.now = now;
         let entry = Entry { copy: copy.clone(), origin: Origin::Worker(worker), stored_at: now };
         if !self.memory.is_stopped(worker) && context.copies.insert_entry(entry) {
             context.notify_worker(worker, AgentMessage::Saved);
-            self.replicator.enqueue_copy(context, worker, copy, now + deadline);
+            self.replicator.enqueue_copy(context, Some(worker), copy, now + deadline);
         } else {
             context.notify_worker(worker, AgentMessage::Refused);
         }
@@ -184,13 +185,12 @@ impl<D: Clone> CheckpointStore<D> {
         self.context.copies.list_headers()
     }
 
-    /// Ends a [`StoreAction::Push`], with the processor time that it took on both machines, or with
-    /// the cause of its failure.
+    /// Ends a [`StoreAction::Push`], with its cost or with the cause of its failure.
     pub fn handle_push_result(
         &mut self,
         now: Instant,
         label: CheckpointLabel,
-        result: Result<Duration, String>,
+        result: Result<PushCost, String>,
     ) {
         self.context.now = now;
         self.replicator.handle_result(&mut self.context, label, result);

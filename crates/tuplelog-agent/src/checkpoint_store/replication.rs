@@ -5,34 +5,44 @@
 //!
 //! A worker lends its buffer from `Save` to `Released`, and no transfer reads it at any other time
 //! (R27). So a copy that a holder has lost is sent again only after the worker has saved it again.
+//!
+//! Only one holder has the newest checkpoint. So when the machine of a process falls silent, the leader
+//! names holders for that copy too, and the loss of a second machine does not lengthen the replay.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::ids::{AgentId, CheckpointId, ProcessId};
 use tuplelog_protocol::peer::{
-    AgentMessage, CheckpointCopy, CheckpointLabel, Holder, ProcessHolders,
+    AgentMessage, CheckpointCopy, CheckpointLabel, Holder, ProcessHolders, TransferCost,
 };
 
 use super::context::Context;
-use super::{StoreAction, WorkerId};
+use super::copies::Origin;
+use super::{PushCost, StoreAction, WorkerId};
 
-/// A checkpoint that its worker does not overwrite until it is released.
+/// A checkpoint that is not overwritten until it is released.
 struct Loan<D> {
-    worker: WorkerId,
+    /// `None` for a copy from another agent, which its reference count protects (R28).
+    worker: Option<WorkerId>,
     copy: CheckpointCopy<D>,
+    lent_at: Instant,
+    /// The time from `lent_at` until the start of its last push.
+    wait_time: Duration,
     deadline: Instant,
 }
 
 impl<D> Loan<D> {
     fn release(self, context: &mut Context<D>) {
-        context.notify_worker(self.worker, AgentMessage::Released(self.copy.header.label.id));
+        if let Some(worker) = self.worker {
+            context.notify_worker(worker, AgentMessage::Released(self.copy.header.label.id));
+        }
     }
 }
 
 /// The last transfer of a process that succeeded.
 struct HeldCopy {
-    worker: WorkerId,
+    worker: Option<WorkerId>,
     id: CheckpointId,
     holder: AgentId,
     stored_at: Instant,
@@ -45,21 +55,32 @@ pub(super) struct Replicator<D> {
     held_copies: BTreeMap<ProcessId, HeldCopy>,
     /// When each holder that failed may be tried again.
     failed_holders: BTreeMap<AgentId, Instant>,
+    /// The moving average of the time from a loan until a holder has the copy.
+    mean_duration: Duration,
     /// Why the last push failed, if it did.
     pub last_failure: Option<String>,
 }
 
 impl<D: Clone> Replicator<D> {
     pub fn new() -> Self {
-        let (holders, waiting, pushes, held_copies, failed_holders) = Default::default();
-        Self { holders, waiting, pushes, held_copies, failed_holders, last_failure: None }
+        let (holders, waiting, pushes, held_copies, failed_holders, mean_duration) =
+            Default::default();
+        Self {
+            holders,
+            waiting,
+            pushes,
+            held_copies,
+            failed_holders,
+            mean_duration,
+            last_failure: None,
+        }
     }
 
     /// Queues `copy`. It takes over the deadline of a waiting one that it replaces.
     pub fn enqueue_copy(
         &mut self,
         context: &mut Context<D>,
-        worker: WorkerId,
+        worker: Option<WorkerId>,
         copy: CheckpointCopy<D>,
         mut deadline: Instant,
     ) {
@@ -68,7 +89,10 @@ impl<D: Clone> Replicator<D> {
             deadline = deadline.min(replaced.deadline);
             replaced.release(context);
         }
-        self.waiting.insert(process, Loan { worker, copy, deadline });
+        self.waiting.insert(
+            process,
+            Loan { worker, copy, lent_at: context.now, wait_time: Duration::ZERO, deadline },
+        );
     }
 
     /// Adopts the answer to a report that was sent at `reported_at`. A copy that no holder reports has
@@ -87,12 +111,32 @@ impl<D: Clone> Replicator<D> {
                 && processes.get(process).and_then(|plan| plan.held_id) < Some(held.id)
         });
         for (process, HeldCopy { worker, id, .. }) in unconfirmed {
-            if context.copies.contains_copy(process, id) {
+            if let Some(worker) = worker.filter(|_| context.copies.contains_copy(process, id)) {
                 context.notify_worker(worker, AgentMessage::CopyLost(id));
             }
         }
+        processes.iter().for_each(|(&process, plan)| self.forward_copy(context, process, plan));
         self.holders = processes.into_iter().map(|(id, plan)| (id, plan.holders)).collect();
         self.release_dropped_copies(context);
+    }
+
+    /// Queues the copy of `process` that another agent has sent here, if no other holder has it.
+    fn forward_copy(
+        &mut self,
+        context: &mut Context<D>,
+        process: ProcessId,
+        plan: &ProcessHolders,
+    ) {
+        let sent_id = plan.held_id.max(self.held_copies.get(&process).map(|held| held.id));
+        if let Some(entry) = context.copies.get_entry(process)
+            && entry.origin == Origin::Peer
+            && sent_id < Some(entry.get_id())
+            && !self.waiting.contains_key(&process)
+            && !self.pushes.contains_key(&process)
+        {
+            let (copy, now) = (entry.copy.clone(), context.now);
+            self.enqueue_copy(context, None, copy, now);
+        }
     }
 
     /// Sends none of the waiting checkpoints that the store has dropped.
@@ -120,15 +164,23 @@ impl<D: Clone> Replicator<D> {
         &mut self,
         context: &mut Context<D>,
         CheckpointLabel { process, id, .. }: CheckpointLabel,
-        result: Result<Duration, String>,
+        result: Result<PushCost, String>,
     ) {
         let (holder, loan) = self.pushes.remove(&process).expect("a push has one result");
         assert_eq!(loan.copy.header.label.id, id, "a process has one push at a time");
         self.last_failure = result.clone().err();
-        if let Ok(cpu_time) = result {
+        if let Ok(PushCost { cpu_time, queue_delay }) = result {
+            let weight =
+                context.config.mean_duration_round_count * self.holders.len().max(1) as u32;
+            self.mean_duration =
+                (self.mean_duration * (weight - 1) + (context.now - loan.lent_at)) / weight;
+            let (wait_time, mean_duration) = (loan.wait_time, self.mean_duration);
+            let cost = TransferCost { cpu_time, wait_time, mean_duration, queue_delay };
             let (worker, holder, stored_at) = (loan.worker, holder.agent, context.now);
             self.held_copies.insert(process, HeldCopy { worker, id, holder, stored_at });
-            context.notify_worker(worker, AgentMessage::Held { id, cpu_time });
+            if let Some(worker) = worker {
+                context.notify_worker(worker, AgentMessage::Held { id, cost });
+            }
             return loan.release(context);
         }
         self.failed_holders.insert(holder.agent, context.now + context.config.failed_holder_delay);
@@ -149,7 +201,8 @@ impl<D: Clone> Replicator<D> {
                 })
                 .min()
         {
-            let loan = self.waiting.remove(&process).expect("the process has just been found");
+            let mut loan = self.waiting.remove(&process).expect("the process has just been found");
+            loan.wait_time = context.now - loan.lent_at;
             context.actions.push_back(StoreAction::Push {
                 holder,
                 copy: loan.copy.clone(),

@@ -28,6 +28,7 @@ fn build_copy(process: u64, counter: u64, data: u64) -> CheckpointCopy<u64> {
         part_counts: Default::default(),
         open_token: 1,
         untrimmed_log: Default::default(),
+        is_unchecked: false,
     };
     CheckpointCopy { header: CopyHeader::compute(label, &[0; 100]), data }
 }
@@ -67,7 +68,7 @@ fn end_push(store: &mut Store, is_stored: bool) -> (u64, u64) {
     let mut actions = Vec::from(std::mem::take(&mut store.context.actions));
     actions.retain(|action| matches!(action, StoreAction::Push { .. }));
     let [StoreAction::Push { holder, copy, .. }] = &actions[..] else { panic!("{actions:?}") };
-    let result = if is_stored { Ok(Duration::ZERO) } else { Err("failed".into()) };
+    let result = if is_stored { Ok(Default::default()) } else { Err("failed".into()) };
     store.handle_push_result(store.context.now, copy.header.label, result);
     (holder.agent.0, copy.header.label.id.counter)
 }
@@ -128,6 +129,27 @@ fn failed_holder_is_skipped_and_reported() {
 }
 
 #[test]
+fn copy_from_another_agent_is_forwarded_once_if_no_named_holder_has_it() {
+    let mut store = create_store();
+    assert!(receive_copy(&mut store, 1, 2));
+    let build_plan = |counter| ProcessHolders {
+        holders: vec![build_holder(1)],
+        held_id: Some(build_id(counter)),
+    };
+    let has_push = |store: &Store| {
+        store.context.actions.iter().any(|it| matches!(it, StoreAction::Push { .. }))
+    };
+    apply_plan(&mut store, build_plan(2));
+    assert!(!has_push(&store));
+
+    (0..2).for_each(|_| apply_plan(&mut store, build_plan(1)));
+
+    assert_eq!(end_push(&mut store, true), (1, 2));
+    apply_plan(&mut store, build_plan(1));
+    assert!(!has_push(&store) && take_messages(&mut store).is_empty());
+}
+
+#[test]
 fn r27_buffer_is_released_only_when_no_transfer_reads_it() {
     use AgentMessage::{Held, Released, Saved};
     let mut store = create_store();
@@ -136,8 +158,8 @@ fn r27_buffer_is_released_only_when_no_transfer_reads_it() {
     assert_eq!(end_push(&mut store, false), (1, 1));
     assert_eq!(take_messages(&mut store), [Released(build_id(1))]);
     assert_eq!(end_push(&mut store, true), (2, 3));
-    let (id, cpu_time) = (build_id(3), Duration::ZERO);
-    assert_eq!(take_messages(&mut store), [Held { id, cpu_time }, Released(id)]);
+    let (id, cost) = (build_id(3), Default::default());
+    assert_eq!(take_messages(&mut store), [Held { id, cost }, Released(id)]);
 }
 
 #[test]

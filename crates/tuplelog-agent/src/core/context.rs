@@ -33,7 +33,7 @@ pub(super) struct Context {
 
 impl Context {
     pub fn new(now: Instant, config: AgentConfig, seed: u64) -> Self {
-        let mut router = Router::new(0, seed);
+        let mut router = Router::new(seed);
         router.probe_servers(now, Vec::new());
         Self { now, config, router, actions: VecDeque::new(), purposes: BTreeMap::new() }
     }

@@ -97,9 +97,9 @@ impl Agent {
         self.registration.isolation_signal_at = Some(now);
     }
 
-    /// Learns how fast the machine sends and receives, which may explain the delay of its links.
-    pub fn set_network_rate(&mut self, bytes_per_second: u64) {
-        self.registration.load.bytes_per_second = bytes_per_second;
+    /// Learns whether the processors or the link of the machine were saturated since the last call.
+    pub fn set_saturation(&mut self, now: Instant, is_saturated: bool) {
+        self.context.router.set_saturation(now, is_saturated);
     }
 
     /// Cancels the request of the checkpoint store for `purpose`, and sends `request` if there is one.

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
-use tuplelog_protocol::health::{LinkReport, Load, MIN_SLOW_DELAY, REPORT_INTERVAL, Reporter};
+use tuplelog_protocol::health::{LinkReport, REPORT_INTERVAL, Reporter};
 use tuplelog_protocol::job::{AgentDescriptor, AssignmentList};
 use tuplelog_protocol::message::RequestId;
 
@@ -41,7 +41,6 @@ pub(super) struct Registration {
     heartbeat_at: Instant,
     /// When a worker last signalled that it reaches no server.
     pub isolation_signal_at: Option<Instant>,
-    pub load: Load,
 }
 
 impl Registration {
@@ -56,7 +55,6 @@ impl Registration {
             report_at: now,
             heartbeat_at: now,
             isolation_signal_at: None,
-            load: Load::default(),
         }
     }
 
@@ -89,12 +87,10 @@ impl Registration {
             // The worker repeats its signal with each of its reports, and the agent samples it as often.
             let window = 3 * REPORT_INTERVAL;
             let report = LinkReport {
-                links: context.router.list_links(context.now),
-                load: self.load,
-                is_starved: context.router.get_mean_pause() >= MIN_SLOW_DELAY / 2,
                 has_isolated_worker: self
                     .isolation_signal_at
                     .is_some_and(|time| context.now - time < window),
+                ..context.router.build_link_report(context.now)
             };
             context.router.send_link_report(
                 context.now,

@@ -1,39 +1,51 @@
 //! Samples the state of the machine that the link reports of its agent include.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::time::Instant;
 
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
-use tuplelog_protocol::health::REPORT_INTERVAL;
+use tuplelog_protocol::health::{Load, REPORT_INTERVAL};
+use tuplelog_transport::StarvationMeter;
 
-use crate::procfs::read_network_bytes;
+use crate::procfs::read_network_counters;
 
-/// The mean network rate spans several checkpoint periods. Within one, a machine that loses packets is
-/// still sending when the others have finished, and would look busier than they do.
-const SAMPLE_WEIGHT: f64 = 1.0 / 8.0;
+/// A call on a connection has a request, a reply and their acknowledgements.
+const PACKETS_PER_CALL: u64 = 4;
 
 pub(super) struct MachineSample {
-    /// Whether a worker has created the isolation file since the last sample.
+    /// Whether a worker has created the isolation file since the last sample, with a processor to run on.
     pub has_isolated_worker: bool,
-    pub network_bytes_per_second: u64,
+    pub is_saturated: bool,
 }
 
 /// Sends a sample in each report interval, and removes the file at `isolation_path`.
 pub(super) async fn watch_machine(isolation_path: PathBuf, sender: mpsc::Sender<MachineSample>) {
-    let (mut last_bytes, mut last_time) = (u64::MAX, Instant::now());
-    let mut mean_rate = 0.0;
+    let (mut last_counters, mut last_time) = (HashMap::<_, [u64; 2]>::new(), Instant::now());
+    let mut meter = StarvationMeter::default();
     loop {
         tokio::time::sleep(REPORT_INTERVAL).await;
         let path = isolation_path.clone();
-        let task = spawn_blocking(|| (std::fs::remove_file(path).is_ok(), read_network_bytes()));
-        let Ok((has_isolated_worker, bytes)) = task.await else { return };
-        let (bytes, time) = (bytes.unwrap_or(0), Instant::now());
-        let rate = bytes.saturating_sub(last_bytes) as f64 / (time - last_time).as_secs_f64();
-        (last_bytes, last_time) = (bytes, time);
-        mean_rate += SAMPLE_WEIGHT * (rate - mean_rate);
-        let sample =
-            MachineSample { has_isolated_worker, network_bytes_per_second: mean_rate as u64 };
-        let _ = sender.try_send(sample);
+        let task = spawn_blocking(|| (std::fs::remove_file(path).is_ok(), read_network_counters()));
+        let Ok((has_isolation_file, counters)) = task.await else { return };
+        let (counters, time) = (counters.unwrap_or_default(), Instant::now());
+        let [bytes_per_second, packets_per_second] = [0, 1].map(|index| {
+            // A bond, a VLAN or a tunnel counts the same traffic again.
+            let increases = counters.iter().filter_map(|(name, counts)| {
+                counts[index].checked_sub(last_counters.get(name)?[index])
+            });
+            let increase = increases.max().unwrap_or(0);
+            (increase as f64 / (time - last_time).as_secs_f64()) as u64
+        });
+        (last_counters, last_time) = (counters, time);
+        let operations_per_second = packets_per_second / PACKETS_PER_CALL;
+        let (load, is_starved) =
+            (Load { operations_per_second, bytes_per_second }, meter.check_starvation());
+        tracing::debug!(?load, is_starved);
+        let _ = sender.try_send(MachineSample {
+            has_isolated_worker: has_isolation_file && !is_starved,
+            is_saturated: is_starved || load.reaches_limit(Load::MIN_BUSY),
+        });
     }
 }

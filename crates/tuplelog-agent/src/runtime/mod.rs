@@ -64,6 +64,7 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
     executor.map_err(AgentError::Runtime)?.block_on(async {
         info!(?descriptor, "the agent has started");
         tokio::spawn(warn_until_discovery(dialer.clone()));
+        tokio::spawn(answer_lock_probes(Arc::clone(&launcher.directory)));
         let workers = records.iter().map(|record| record.metadata.get_assignment_id());
         let (config, seed) = (AgentConfig::default(), fastrand::u64(..));
         let agent = Agent::new(Instant::now(), config, descriptor, workers, seed);
@@ -79,6 +80,14 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
         }
         runtime.run_event_loop().await
     })
+}
+
+async fn answer_lock_probes(directory: Arc<DataDirectory>) {
+    loop {
+        tokio::time::sleep(tuplelog_transport::DirectoryLock::POLL_INTERVAL).await;
+        let directory = Arc::clone(&directory);
+        let _ = tokio::task::spawn_blocking(move || directory.answer_lock_probe()).await;
+    }
 }
 
 /// An agent may start long before the servers, so a wrong cluster file is no error.
@@ -127,7 +136,7 @@ impl Runtime<'_> {
                 }
                 Some(sample) = samples.recv() => {
                     let agent = self.driver.endpoint_mut();
-                    agent.set_network_rate(sample.network_bytes_per_second);
+                    agent.set_saturation(Instant::now(), sample.is_saturated);
                     if sample.has_isolated_worker {
                         agent.handle_isolated_worker(Instant::now());
                     }

@@ -60,7 +60,6 @@ struct Recovery {
     recovery_seconds: f64,
     checkpoint_bytes: u64,
     replayed_call_count: u64,
-    replayed_bytes: u64,
 }
 
 #[tokio::main(worker_threads = 1)]
@@ -249,30 +248,26 @@ impl Monitor<'_> {
     ) -> Recovery {
         let (checkpoint_bytes, checkpoint_sequence) = (old.checkpoint.as_ref())
             .map_or((0, Sequence(0)), |manifest| (manifest.length, manifest.mark.sequence));
-        let (frontier, replayed_bytes) = match new.replay {
-            Some(RecoveryProgress::Replaying { frontier, replay_bytes, .. }) => {
-                (frontier, replay_bytes)
-            }
-            _ => (checkpoint_sequence, 0),
+        let frontier = match new.replay {
+            Some(RecoveryProgress::Replaying { frontier, .. }) => frontier,
+            _ => checkpoint_sequence,
         };
         let recovery = Recovery {
             process: new.name.clone(),
             recovery_seconds: killed_at.elapsed().as_secs_f64(),
             checkpoint_bytes,
             replayed_call_count: frontier.0.saturating_sub(checkpoint_sequence.0),
-            replayed_bytes,
         };
         let origin = match old.checkpoint {
             Some(_) => format!("its {} checkpoint", ByteSize(checkpoint_bytes)),
             None => "its start".to_owned(),
         };
         self.display.print_line(&format!(
-            "  {:4.1} s  {:<9} {:<16} replayed {} call(s), {}, from {origin}",
+            "  {:4.1} s  {:<9} {:<16} replayed {} call(s) from {origin}",
             recovery.recovery_seconds,
             new.name,
             describe_role(&new.name),
             recovery.replayed_call_count,
-            ByteSize(replayed_bytes),
         ));
         recovery
     }

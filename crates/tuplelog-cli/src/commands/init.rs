@@ -42,7 +42,8 @@ pub struct SettingsOptions {
     /// A process has crashed when it and its agent are silent for this long, 3s to 24h [default: 10s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     lease: Option<Duration>,
-    /// The replicas of a server are rebuilt when it is silent for this long [default: 30s]
+    /// The replicas of a server are rebuilt when it is silent for this long, plus the time that
+    /// their copy would take [default: 30s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     repair_delay: Option<Duration>,
 }

@@ -49,7 +49,7 @@ pub enum Command {
     Top(top::Arguments),
     /// Print the state of jobs, agents and recoveries in the text format of Prometheus
     Metrics(metrics::Arguments),
-    /// List, follow, suspend, resume and cancel jobs
+    /// List, follow, suspend, change, branch, resume and cancel jobs
     #[command(subcommand)]
     Job(job::Arguments),
     /// Create, inspect and delete spaces
@@ -61,7 +61,7 @@ pub enum Command {
     /// Put, take, read and list tuples
     #[command(subcommand)]
     Tuple(tuple::Arguments),
-    /// List servers and agents; drain and remove servers
+    /// List, drain and activate servers and agents; remove servers
     #[command(subcommand)]
     Node(node::Arguments),
     /// Run a benchmark that verifies every result

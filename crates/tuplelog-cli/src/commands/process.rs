@@ -174,7 +174,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
                 "{name:?} is not abandoned: its job starts it when it is resumed or has a free slot; \
                  use `tuplelog job cancel`, or pass --force to let the job end without this process"
             );
-            admin.request_control(ControlRequest::Finish { process: id, incarnation }).await?;
+            admin.request_control(ControlRequest::ForceFinish { process: id, incarnation }).await?;
             admin.wait_for_feed(report_pending_shards).await?;
             global.print_report(
                 &json!({ "finished": name }),

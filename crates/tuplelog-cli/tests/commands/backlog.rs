@@ -13,7 +13,7 @@ use tuplelog_local::{LocalCluster, LocalOptions};
 use crate::support::{EXECUTABLE, TestCluster, wait_until};
 
 pub const SERVERS: [&str; 3] = ["server-0", "server-1", "server-2"];
-const PRODUCER_COUNT: usize = 4;
+pub const PRODUCER_COUNT: usize = 4;
 const BATCH_BYTES: usize = 128 << 10;
 
 /// Starts three servers with two tuple logs and one chunk log each, and the words of `arguments`.
@@ -126,10 +126,13 @@ impl Producers {
         item_count: i64,
         payload_bytes: usize,
     ) -> Self {
+        let open_producer = |index| open_process(cluster, &format!("producer-{index}"));
+        Self::start_on((0..producer_count).map(open_producer).collect(), item_count, payload_bytes)
+    }
+
+    pub fn start_on(processes: Vec<Process>, item_count: i64, payload_bytes: usize) -> Self {
         let next_id = Arc::new(AtomicI64::new(0));
         let batch_length = (BATCH_BYTES / payload_bytes.max(200)).max(1) as i64;
-        let open_producer = |index| open_process(cluster, &format!("producer-{index}"));
-        let processes: Vec<_> = (0..producer_count).map(open_producer).collect();
         let spawn_producer = |mut process: Process| {
             let next_id = next_id.clone();
             thread::spawn(move || {

@@ -109,7 +109,7 @@ fn cluster_is_found_through_seeds_alone_even_when_one_is_down() {
     ["first", "second", "third"].iter().for_each(|name| install_files(parent, name, &["server"]));
     install_files(parent, "worker", &["agent", "client"]);
     install_files(parent, "operator", &["client"]);
-    // With a founder for each copy of the token, the cluster would never become healthy.
+    // With a bootstrap for each copy of the token, the cluster would never become healthy.
     for name in ["first", "second", "third"] {
         let copy_path = parent.join(name).join("bootstrap-token");
         fs::copy(parent.join("files/bootstrap-token"), copy_path).unwrap();
@@ -132,7 +132,7 @@ fn cluster_is_found_through_seeds_alone_even_when_one_is_down() {
     let wait_until_healthy =
         || wait_until("it is healthy", || (get_json("status")["healthy"] == true).then_some(()));
 
-    // A server that is not a seed starts first, and must leave the founding to the first seed.
+    // A server that is not a seed starts first, and must leave the bootstrap to the first seed.
     let third = start_server("third", &format!("{network}.3"));
     let (first, _second) = (start_server("first", &seeds[0]), start_server("second", &seeds[1]));
     let _agent = Background::spawn(&mut build_machine_command(

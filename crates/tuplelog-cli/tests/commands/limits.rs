@@ -97,9 +97,13 @@ fn first_small_checkpoints_wait_at_the_disk_quota_while_polls_continue() {
     const CHECKPOINT_BYTES: usize = 64 << 10;
     const THREAD_COUNT: usize = 32;
     run_within_quota(|cluster| {
-        let producers = Producers::start(cluster, 250, 1 << 20);
+        // They must wait for as long as the rest takes, so only the drain limits their time.
+        let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("test");
+        let open_producer = |index| options.clone().name(format!("producer-{index}")).open();
+        let processes = (0..PRODUCER_COUNT).map(|index| open_producer(index).unwrap()).collect();
+        let producers = Producers::start_on(processes, 250, 1 << 20);
         producers.wait_until_blocked(cluster);
-        let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("idle");
+        let options = options.space("idle");
         let is_refused = |name: String| {
             let options = options.clone().name(name).deadline(Duration::from_secs(15));
             let state = create_payload(0, CHECKPOINT_BYTES);
@@ -191,10 +195,7 @@ async fn connect(dialer: &Dialer, store: StoreId) -> Connection {
 }
 
 fn create_message(number: u64, shard: ShardId, request: Request) -> ClientMessage {
-    ClientMessage {
-        id: RequestId { handle: 0, number },
-        body: ClientMessageBody::Shard(shard, request),
-    }
+    ClientMessage { id: RequestId(number), body: ClientMessageBody::Shard(shard, request) }
 }
 
 async fn send_request(

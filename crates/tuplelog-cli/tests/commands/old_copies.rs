@@ -104,6 +104,49 @@ fn moved_cluster_serves_once_its_missing_server_is_declared_lost() {
     take_items(&cluster, 2 * ITEM_COUNT, get_item_length);
 }
 
+/// Stops `server-2`, so that it misses elections, and then `server-0`, with a copy of its directory.
+fn stop_servers_in_turn() -> TestCluster {
+    let cluster = start_with_items("");
+    cluster.0.stop_node("server-2").unwrap();
+    assert_eq!(open_process(&cluster, "probe").try_take(&template![ANY]).unwrap(), None);
+    cluster.0.stop_node("server-0").unwrap();
+    back_up_server(&cluster, "server-0");
+    cluster
+}
+
+fn reboot_without_second_server(cluster: &mut TestCluster) {
+    SERVERS.iter().for_each(|name| cluster.0.remove_rollback_markers(name).unwrap());
+    spawn_servers(cluster, &["server-0", "server-2"]);
+}
+
+#[test]
+fn server_is_declared_lost_without_data_loss_after_the_others_were_stopped_in_turn() {
+    let mut cluster = stop_servers_in_turn();
+    cluster.0.stop().unwrap();
+    reboot_without_second_server(&mut cluster);
+
+    cluster.expect_exit("node declare-lost server-1", 0);
+
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+}
+
+#[test]
+fn copy_of_a_cleanly_stopped_server_does_not_substitute_once_the_original_has_run() {
+    let mut cluster = stop_servers_in_turn();
+    spawn_servers(&mut cluster, &["server-0"]);
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+    cluster.0.stop().unwrap();
+    restore_server(&cluster, "server-0");
+
+    // A clean stop of the old copy must not make it current.
+    for _ in 0..2 {
+        reboot_without_second_server(&mut cluster);
+        let (_, error) = cluster.expect_exit("node declare-lost server-1", 1);
+        assert!(error.contains("may have the only current copy"), "{error}");
+        cluster.0.stop().unwrap();
+    }
+}
+
 #[test]
 fn rebooted_cluster_with_a_lost_log_tail_serves_once_the_damaged_replicas_are_declared_lost() {
     let mut cluster = start_with_items("");
@@ -172,9 +215,15 @@ fn moved_server_repairs_the_rendezvous_entry_that_its_old_copy_removed() {
     cluster.0.stop_node("server-0").unwrap();
     back_up_server(&cluster, "server-0");
     cluster.0.start_stopped_nodes().unwrap();
+    // The copy is old only once the peers have heard from the original again.
+    put_items(&cluster, ITEM_COUNT..2 * ITEM_COUNT);
+    wait_until_healthy(&cluster);
     let directory = cluster.0.directory();
     let read_entries = || {
         let files = list_files(&directory.join("rendezvous")).into_iter();
+        // Temporary files and stop records have a dot in their names.
+        let files =
+            files.filter(|(path, _)| !path.file_name().unwrap().as_encoded_bytes().contains(&b'.'));
         let mut entries: Vec<_> = files.flat_map(|(path, _)| fs::read_to_string(path)).collect();
         entries.sort_unstable();
         entries
@@ -197,7 +246,7 @@ fn moved_server_repairs_the_rendezvous_entry_that_its_old_copy_removed() {
     wait_until("the entry is repaired", || (read_entries() == entries).then_some(()));
     fs::remove_dir_all(directory.join("rendezvous")).unwrap();
     wait_until("the directory is repaired", || (read_entries() == entries).then_some(()));
-    take_items(&cluster, ITEM_COUNT, get_item_length);
+    take_items(&cluster, 2 * ITEM_COUNT, get_item_length);
 }
 
 #[test]

@@ -316,8 +316,8 @@ fn job_resumes_with_the_programs_of_a_new_search_path() {
 }
 
 /// Rank 2 finishes at once. Rank 0 spawns `child`. Each of the others adds the terms that it takes, of
-/// which the first that is 0 ends it, and stops cooperatively. The root of a broadcast sends it before
-/// the stop, and the other member receives it afterwards.
+/// which the first that is 0 ends it, and stops cooperatively. Ranks 0 and 1 form a group before the
+/// stop, and use it in each worker.
 #[test]
 #[ignore = "this is the worker of another test"]
 fn run_branching_worker() {
@@ -331,12 +331,12 @@ fn run_branching_worker() {
         ("worker-2", _) => return process.finish().unwrap(),
         ("worker-0", None) => {
             process.spawn("child", &build_worker_arguments("run_branching_worker")[1..]).unwrap();
-            process.broadcast(Some(1000.into()), 0, Some(&group)).unwrap();
-        }
-        ("worker-1", Some(_)) => {
-            assert_eq!(process.broadcast(None, 0, Some(&group)).unwrap(), 1000.into());
         }
         _ => {}
+    }
+    if name != "child" {
+        let value = process.broadcast(Some((sum + 1000).into()), 0, Some(&group)).unwrap();
+        assert_eq!(value, (sum + 1000).into());
     }
     while !process.is_suspend_requested().unwrap() {
         let term = process.take_timeout(&template!["term", &*name, FieldType::Int], POLL_INTERVAL);

@@ -14,7 +14,7 @@ fn run_tar(operation: &str, archive: &Path, directory: &Path, members: &[&str]) 
     expect_exit(command.output().unwrap(), 0);
 }
 
-/// These are the steps of docs/runbook.md.
+/// These are the steps of docs/operating/runbook.md.
 #[test]
 fn backup_of_a_suspended_run_resumes_after_the_original_has_finished_and_is_deleted() {
     let parent = tempfile::tempdir().unwrap();

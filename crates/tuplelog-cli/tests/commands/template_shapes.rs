@@ -34,7 +34,7 @@ fn reads_with_65_shapes_of_template_build_each_index_once() {
     assert!(second.0 < first.0 / 2);
 }
 
-/// Returns the user time of the servers, which other load on the machine hardly changes.
+/// Returns the user time of the servers, which is nearly independent of other load.
 fn sum_server_cpu_ticks(cluster: &TestCluster) -> u64 {
     let read_ticks = |pid: u32| -> u64 {
         let status = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();

@@ -7,7 +7,7 @@ mod model;
 use std::process::Command;
 
 use serde_json::Value;
-use tuplelog::{ANY, FieldType, OpenOptions, template, tuple};
+use tuplelog::{ANY, FieldType, Group, OpenOptions, Process, Reduction, template, tuple};
 use tuplelog_local::LocalOptions;
 use tuplelog_protocol::cluster::ClusterSettings;
 
@@ -38,6 +38,22 @@ fn run_worker() {
 #[ignore = "this is the worker of another test"]
 fn run_model() {
     model::run_model();
+}
+
+/// Version 1 of the collectives refuses these operands.
+fn sum_mixed_operands(mut process: Process, rank: u32) {
+    let operand = if rank == 0 { tuplelog::Value::Int(0) } else { 0.5.into() };
+    let group = Group::new("ocean", rank, 4).unwrap();
+    assert_eq!(process.allreduce(operand, Reduction::Sum, Some(&group)), Ok(1.5.into()));
+    process.finish().unwrap();
+}
+
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_summing_worker() {
+    let process = tuplelog::open().unwrap();
+    let rank = process.rank().unwrap();
+    sum_mixed_operands(process, rank);
 }
 
 /// Starts a cluster with `settings`, whose agent runs the ignored test `worker`, and replaces the data
@@ -81,9 +97,19 @@ fn start_from_archive(archive: &str, settings: ClusterSettings, worker: &str) ->
 
 #[test]
 fn job_of_format_2_that_was_suspended_in_an_allreduce_resumes_to_the_same_bits() {
+    resume_model("format-2/servers.tar.gz");
+}
+
+/// The program in `format-2` wrote this archive too, linked with release 0.2.0.
+#[test]
+fn job_of_format_3_that_was_suspended_in_an_allreduce_resumes_to_the_same_bits() {
+    resume_model("format-3/servers.tar.gz");
+}
+
+fn resume_model(archive: &str) {
     let settings =
         ClusterSettings { tuple_shard_count: 3, chunk_shard_count: 2, ..ClusterSettings::new(3) };
-    let cluster = start_from_archive("format-2/servers.tar.gz", settings, "run_model");
+    let cluster = start_from_archive(archive, settings, "run_model");
     assert_eq!(cluster.get_json("job list")[1]["state"], "suspended");
     assert!(cluster.get_json("process inspect worker-1")["checkpoint_sequence"].is_u64());
 
@@ -102,6 +128,25 @@ fn job_of_format_2_that_was_suspended_in_an_allreduce_resumes_to_the_same_bits()
     assert_eq!(results, expected);
     assert_eq!(cluster.get_json("job list")[1]["restart_count"], model::RANK_COUNT);
     assert_eq!(cluster.get_json("tuple list"), Value::Array(Vec::new()));
+}
+
+#[test]
+fn new_processes_in_the_space_of_a_cancelled_job_of_format_2_form_their_own_groups() {
+    let settings =
+        ClusterSettings { tuple_shard_count: 3, chunk_shard_count: 2, ..ClusterSettings::new(3) };
+    let cluster = start_from_archive("format-2/servers.tar.gz", settings, "run_model");
+    cluster.expect_exit("job cancel test", 0);
+
+    let mut command = cluster.build_command("run --name second --count 4 --max-failures 1 --");
+    command.arg(std::env::current_exe().unwrap());
+    Background::spawn(command.args(["--exact", "upgrade::run_summing_worker", "--ignored"]))
+        .expect_exit(0);
+    std::thread::scope(|scope| {
+        for rank in 0..4 {
+            let process = cluster.open_process(&format!("third-{rank}"));
+            scope.spawn(move || sum_mixed_operands(process, rank));
+        }
+    });
 }
 
 #[test]

@@ -111,8 +111,8 @@ pub enum RecoveryProgress {
     },
     /// The replay has reached the frontier call.
     Live,
-    /// The program of a resumed job has accepted its checkpoint and its log (R26).
-    Verified,
+    /// The program has a call or a checkpoint that waits for the hold of its job (R26).
+    Waiting,
 }
 
 /// What an operator does to a job.

@@ -71,6 +71,8 @@ define_counters! {
     OutboxPosition,
     /// A job. The control shard allocates these from 1.
     JobId,
+    /// A group that has formed. The control shard allocates these from 1.
+    GroupId,
     /// An agent. It is random, and kept in the data directory of the agent.
     AgentId,
     /// Counts how often a process has been assigned to an agent.

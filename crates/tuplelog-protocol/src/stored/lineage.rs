@@ -44,6 +44,17 @@ impl Lineage {
         }
     }
 
+    /// Voids the checkpoints of the current incarnation, which has failed in its replay, and of the
+    /// incarnations before it that completed no new call: it may have continued their replay (R8).
+    pub fn remove_replays(&mut self) {
+        self.0.pop();
+        while let [.., earlier, last] = self.0[..]
+            && earlier.last_completed == last.last_completed
+        {
+            self.0.pop();
+        }
+    }
+
     /// Returns the token of the current incarnation, or 0 if there is none.
     pub fn get_current_token(&self) -> u64 {
         self.0.last().map_or(0, |current| current.open_token)
@@ -74,5 +85,20 @@ mod tests {
 
         assert!(lineage.contains(10, Sequence(4)) && !lineage.contains(10, Sequence(5)));
         assert!(lineage.contains(20, Sequence(9)) && !lineage.contains(30, Sequence(1)));
+    }
+
+    #[test]
+    fn failed_replay_voids_the_incarnations_since_the_last_new_call() {
+        let mut lineage = Lineage::default();
+        for (token, frontier) in [(10, 0), (20, 5), (30, 9), (40, 9), (50, 9)] {
+            lineage.add_incarnation(token);
+            lineage.record_frontier(Sequence(frontier), Sequence(0));
+        }
+
+        lineage.remove_replays();
+
+        lineage.add_incarnation(60);
+        let usable = [10, 20, 30, 40, 50].map(|token| lineage.contains(token, Sequence(3)));
+        assert_eq!(usable, [true, true, false, false, false]);
     }
 }

@@ -122,6 +122,9 @@ pub struct WorkerActivity {
     pub time_since_call: Duration,
     /// The time since its current call started, or zero between calls.
     pub time_in_call: Duration,
+    /// Whether its newest checkpoint is durable, it is in a call or has made none since that
+    /// checkpoint, and it has not asked `is_suspend_requested`.
+    pub is_stoppable: bool,
     /// How it has spent about the last minute.
     pub time_usage: TimeUsage,
 }
@@ -169,7 +172,7 @@ pub struct ServerHeartbeat {
     /// The bytes of checkpoints that the store admits before it is `Depleted`.
     pub checkpoint_room_bytes: u64,
     /// What the sender and its clients have measured.
-    pub health: HealthReport,
+    pub health: Box<HealthReport>,
     /// The highest pressure on the sender.
     pub pressure: Pressure,
 }
@@ -183,6 +186,8 @@ pub struct HeartbeatReply {
     pub map: Option<ClusterMap>,
     /// Present while the receiver should lead no shard.
     pub eviction: Option<EvictionCause>,
+    /// For how long the eviction outlasts its cause.
+    pub penalty_duration: Duration,
     /// The best known route of every shard.
     pub routes: Vec<ShardRoute>,
     /// The stores whose heartbeats have stopped.

@@ -9,12 +9,14 @@ use crate::chunk::CheckpointManifest;
 use crate::cluster::{HeartbeatReply, LivenessReport, ServerHeartbeat};
 use crate::event::JobEvent;
 use crate::flush::FlushRequest;
+use crate::group::Memberships;
 use crate::ids::{
     AgentId, AssignmentEpoch, CheckpointId, FeedVersion, Incarnation, JobId, ProcessId, Sequence,
     SpaceId, StoreId,
 };
 use crate::inspect::{ClusterStatus, JobSummary, ProcessFilter, ProcessSummary};
 use crate::job::{AgentDescriptor, Assignment, AssignmentId, AssignmentList, ExitReport, JobSpec};
+use crate::join::{Join, JoinResult};
 use crate::key::{StringDigest, StringTable};
 use crate::lineage::Lineage;
 use crate::peer::{CopyReport, Holder, HolderPlan};
@@ -51,13 +53,16 @@ pub enum ControlRequest {
     CommitDeferredCheckpoint { process: ProcessId, manifest: CheckpointManifest },
     /// Commits the checkpoint of `suspend`. The exit of the worker is then no failure.
     CommitFinalCheckpoint { process: ProcessId, manifest: CheckpointManifest },
-    /// Waits until the processes of a resumed job have checked their logs (R26). It is not logged.
-    /// A further handle of a worker names the assigned process of that worker.
-    AwaitVerification(JobRun, Option<ProcessId>),
+    /// Waits until the processes of a held job have checked their logs (R26). It is not logged.
+    AwaitVerification(ProcessId, Incarnation),
+    /// The response is `Join`.
+    JoinGroup(Join),
     /// Adds the process `name` to the job of the caller (R15).
     Spawn { header: CallHeader, name: String, command: Vec<String> },
     /// Ends a logical process (R10).
     Finish { process: ProcessId, incarnation: Incarnation },
+    /// The same for an operator, who may also finish a process that has no worker.
+    ForceFinish { process: ProcessId, incarnation: Incarnation },
 
     /// Servers only. The response is `Heartbeat`.
     ServerHeartbeat(ServerHeartbeat),
@@ -124,6 +129,8 @@ pub enum ControlResponse {
     Promoted,
     /// `Open::expected_incarnation` was wrong; this is the current one.
     IncarnationChanged(Incarnation),
+    /// The answer to `JoinGroup`.
+    Join(JoinResult),
     /// The map and the routes.
     Heartbeat(HeartbeatReply),
     /// One page of the control feed.
@@ -183,27 +190,16 @@ pub struct Opened {
     pub lineage: Lineage,
     /// The last `spawn` of the process (R15).
     pub last_call: LastCall,
-    /// The run of the job of the process, or else of the worker that has opened it.
-    pub run: Option<JobRun>,
-    /// Whether the incarnation must wait for the verification of `run` (R26).
+    /// How often the job of the process, or else of the worker that has opened it, has been resumed.
+    pub resume_count: Option<u64>,
+    /// Whether the incarnation must wait for the verification of that job (R26).
     pub is_held: bool,
-    /// The job that created the process or its original, itself or through a worker, unless that job is
-    /// older than control format 3. It never changes once the process has made a call.
-    pub group_job: Option<JobId>,
-    /// Whether the space is older than control format 3.
-    pub is_format_2_space: bool,
+    /// The groups of the process. `None` if it is older than control format 3, or was opened or spawned
+    /// by such a process. Its collectives then have version 1, which forms no groups.
+    pub memberships: Option<Memberships>,
     /// Whether the replay may differ in the floats, bytes and arrays that it puts (R25).
     pub accepts_divergence: bool,
     /// The calls up to this one have the single hash chain of control format 2. `None` stands for the
     /// frontier, until an incarnation has reported that.
     pub last_format_2_call: Option<Sequence>,
-}
-
-/// A job from its submission or one resume until the next resume.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct JobRun {
-    /// The job.
-    pub job: JobId,
-    /// The number of resumes before this run.
-    pub resume_count: u64,
 }

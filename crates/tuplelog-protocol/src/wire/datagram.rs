@@ -1,6 +1,7 @@
 //! The messages with which a connection controls its datagram path. They travel inside TLS.
 
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,15 @@ pub struct PathId(pub u64);
 /// Counts the datagrams that were sealed with one key. It is their nonce.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PacketNumber(pub u64);
+
+/// What a reply in a datagram reveals about the network path to its server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PathSample {
+    /// The latency of the call without its time on the server.
+    pub network_delay: Duration,
+    /// The calls per second that the tuple shards of the server get from all clients.
+    pub call_rate: u32,
+}
 
 /// A message from the client's end of a path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -29,12 +29,10 @@ pub enum Reporter {
 pub struct LinkReport {
     /// The servers that it has probed recently.
     pub links: Vec<(StoreId, LinkQuality)>,
-    /// The recent load on its machine.
-    pub load: Load,
     /// Whether a running worker of the sending agent reaches no server.
     pub has_isolated_worker: bool,
-    /// Whether the timers of the sending agent are late by half of [`MIN_SLOW_DELAY`] on average.
-    pub is_starved: bool,
+    /// Whether its machine is so busy that messages may wait in its own queues.
+    pub is_saturated: bool,
 }
 
 /// Why a server should lead no shard.
@@ -51,19 +49,47 @@ pub enum EvictionCause {
 /// The result of the recent probes of one server. A worse one compares as greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LinkQuality {
-    /// The mean round-trip time, plus the mean time for which the sender was paused.
-    Delay(Duration),
-    /// No probe was answered.
+    /// The time from when a probe was due until its echo.
+    Delay {
+        /// It shows a lasting delay.
+        median: Duration,
+        /// The number of echoes.
+        sample_count: u8,
+        /// Those among them that waited for a retransmission or the end of a pause.
+        stall_count: u8,
+    },
+    /// A probe is unanswered, and no connection has failed. One end may only be saturated.
+    Overdue,
+    /// A probe is unanswered, and a connection has failed. Kernels keep one alive under any load.
     Unreachable,
 }
 
 /// The work that a machine does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
-    /// On the shards that a server leads.
+    /// On the shards that a server leads, or estimated from the packets of a worker machine.
     pub operations_per_second: u64,
     /// Written to the logs of a server or fetched from them, or sent and received by a worker machine.
     pub bytes_per_second: u64,
+}
+
+impl Load {
+    /// From either rate on, a healthy machine can have a queue. It is an eighth of 1 Gbit/s.
+    pub const MIN_BUSY: Self = Self { operations_per_second: 2_000, bytes_per_second: 16 << 20 };
+
+    /// Applies `combine` to each rate of `self` and the same rate of `other`.
+    pub fn combine_rates(self, other: Self, combine: impl Fn(u64, u64) -> u64) -> Self {
+        Self {
+            operations_per_second: combine(self.operations_per_second, other.operations_per_second),
+            bytes_per_second: combine(self.bytes_per_second, other.bytes_per_second),
+        }
+    }
+
+    /// Returns whether either rate is at least that of `limit`.
+    pub fn reaches_limit(self, limit: Self) -> bool {
+        self.operations_per_second >= limit.operations_per_second
+            || self.bytes_per_second >= limit.bytes_per_second
+    }
 }
 
 /// The measurements in the heartbeat of a server.
@@ -71,10 +97,19 @@ pub struct Load {
 pub struct HealthReport {
     /// What the sender has measured.
     pub own_report: LinkReport,
+    /// Its recent load.
+    pub load: Load,
+    /// Whether it has just started, so that clients still report the connections that it refused.
+    pub is_starting: bool,
+    /// Whether it refuses connections at its descriptor limit. Most clients then time out in its backlog
+    /// before they learn that.
+    pub is_refusing: bool,
     /// What agents and clients have sent to it since its last heartbeat.
     pub forwarded_reports: Vec<(Reporter, LinkReport)>,
     /// The eviction in the last reply to the sender, from which a new control leader learns it.
     pub eviction: Option<EvictionCause>,
+    /// The duration of the penalty in that reply.
+    pub penalty_duration: Duration,
 }
 
 /// A fault between machines that are running.
@@ -84,4 +119,11 @@ pub struct BrokenLink {
     pub target: Option<StoreId>,
     /// A description of who cannot reach it: a server, an agent, its workers, or another client.
     pub source: String,
+}
+
+/// Returns the lower median of `values`, or the default if there is none.
+pub fn find_lower_median<T: Ord + Copy + Default>(values: impl Iterator<Item = T>) -> T {
+    let mut values = Vec::from_iter(values);
+    let index = values.len().checked_sub(1).map(|last| last / 2);
+    index.map(|index| *values.select_nth_unstable(index).1).unwrap_or_default()
 }

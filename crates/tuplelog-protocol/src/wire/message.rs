@@ -49,17 +49,11 @@ impl From<ShardKind> for Channel {
     }
 }
 
-/// Pairs a reply with its request on one connection.
+/// Pairs a reply with its request on one connection. A retransmission keeps it.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct RequestId {
-    /// Tells apart the senders that share a connection, such as the router and the link probes of a
-    /// server.
-    pub handle: u32,
-    /// Unique within the handle. A retransmission keeps it.
-    pub number: u64,
-}
+pub struct RequestId(pub u64);
 
 /// A message to a server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -250,8 +244,10 @@ impl ControlRequest {
             | Self::CommitCheckpoint { .. }
             | Self::CommitFinalCheckpoint { .. }
             | Self::AwaitVerification(..)
+            | Self::JoinGroup(_)
             | Self::Spawn { .. }
             | Self::Finish { .. }
+            | Self::ForceFinish { .. }
             | Self::SubmitJob { .. }
             | Self::ChangeJob { .. }
             | Self::BranchJob(_)

@@ -12,6 +12,7 @@ pub mod flush;
 pub mod health;
 pub mod inspect;
 pub mod job;
+pub mod join;
 pub mod message;
 pub mod peer;
 pub mod recovery_time;

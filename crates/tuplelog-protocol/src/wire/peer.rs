@@ -49,6 +49,8 @@ pub struct CheckpointLabel {
     pub open_token: u64,
     /// An upper bound on the log between the durable checkpoint and this one.
     pub untrimmed_log: LogSize,
+    /// Whether a replay saved it before its frontier call was checked, so that it may be void later (R8).
+    pub is_unchecked: bool,
 }
 
 /// Describes one peer checkpoint.
@@ -119,6 +121,20 @@ pub enum WorkerMessage {
     Finish(ProcessId, Incarnation),
 }
 
+/// What it took to get one checkpoint to a holder (R30).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferCost {
+    /// The processor time on both machines, without the pause of the program.
+    pub cpu_time: Duration,
+    /// How long the checkpoint waited until its transfer started.
+    pub wait_time: Duration,
+    /// How long the recent checkpoints of the sending machine took to reach a holder, on average.
+    pub mean_duration: Duration,
+    /// How long packets of the sending machine have recently queued behind its transfers, on average
+    /// over time.
+    pub queue_delay: Duration,
+}
+
 /// From an agent to one of its workers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are described with their variants")]
@@ -131,8 +147,8 @@ pub enum AgentMessage {
     Restored(Option<CopyHeader>),
     /// The relayed `finish` has committed.
     Finished,
-    /// Not a reply: a holder has the checkpoint `id`. The transfer took `cpu_time` on both agents.
-    Held { id: CheckpointId, cpu_time: Duration },
+    /// Not a reply: a holder has the checkpoint `id`.
+    Held { id: CheckpointId, cost: TransferCost },
     /// Not a reply: no transfer reads this checkpoint any more, unless it is saved again.
     Released(CheckpointId),
     /// Not a reply: the holder of this checkpoint no longer has it.
@@ -214,7 +230,7 @@ pub struct ProcessHolders {
 /// The answer to a [`CopyReport`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HolderPlan {
-    /// The processes of the agent.
+    /// The processes of the agent, and those of silent agents of which it has a copy.
     pub processes: Vec<(ProcessId, ProcessHolders)>,
     /// The reported copies that no recovery needs any more.
     pub obsolete_copies: Vec<(ProcessId, CheckpointId)>,

@@ -18,6 +18,9 @@ pub struct UnverifiedReplica {
     pub damaged_stores: Vec<StoreId>,
     /// The `awaited_stores` for which the responses of the other peers cannot substitute.
     pub indispensable_stores: Vec<StoreId>,
+    /// The stores of the voters whose logs the replica knows, itself included, if they are a majority.
+    /// One of them has acknowledged each committed write.
+    pub known_majority: Option<Vec<StoreId>>,
 }
 
 impl UnverifiedReplica {
@@ -45,6 +48,8 @@ pub struct VerificationReport {
     pub unverified_replicas: Vec<UnverifiedReplica>,
     /// The servers in the local replica of the control shard, which may be outdated.
     pub known_servers: Vec<ServerDescriptor>,
+    /// Whether the server has started from the data directory exactly as its last execution left it.
+    pub is_latest_copy: bool,
 }
 
 /// The replicas of a store that a [`LossDeclaration`] covers.
@@ -58,7 +63,7 @@ pub enum LossScope {
 
 /// An operator's statement that data will not return. It affects only the replicas that are
 /// unverified when it arrives, and is not stored, so it cannot weaken a later start.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LossDeclaration {
     /// The store that held the data.
     pub store: StoreId,
@@ -66,6 +71,8 @@ pub struct LossDeclaration {
     pub scope: LossScope,
     /// Whether it also applies where `store` is one of the `indispensable_stores`.
     pub accepts_data_loss: bool,
+    /// The stores that report [`VerificationReport::is_latest_copy`].
+    pub latest_copies: Vec<StoreId>,
 }
 
 impl LossDeclaration {
@@ -77,10 +84,14 @@ impl LossDeclaration {
         }
     }
 
-    /// Returns whether `replica` keeps waiting because `accepts_data_loss` is false.
+    /// Returns whether `replica` keeps waiting because `accepts_data_loss` is false. A majority of
+    /// latest copies has every committed write, whichever elections some of them have missed.
     pub fn is_refused_by(&self, replica: &UnverifiedReplica) -> bool {
+        let is_substitute =
+            |store: &StoreId| *store != self.store && self.latest_copies.contains(store);
         self.applies_to(replica)
             && !self.accepts_data_loss
             && replica.indispensable_stores.contains(&self.store)
+            && !replica.known_majority.as_ref().is_some_and(|it| it.iter().all(is_substitute))
     }
 }

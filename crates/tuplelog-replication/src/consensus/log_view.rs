@@ -47,8 +47,12 @@ impl LogView {
 
     /// Replaces the entries from `entry.index` on with `entry`.
     pub fn append_entry(&mut self, entry: &Entry) {
+        let indexes = self.truncated_index + 1..=self.last_index + 1;
+        assert!(indexes.contains(&entry.index), "entry {} is outside {indexes:?}", entry.index);
         while self.term_runs.pop_if(|(start, _)| *start >= entry.index).is_some() {}
-        if self.term_runs.last().is_none_or(|(_, term)| *term != entry.term) {
+        let previous_term = self.term_runs.last().map(|&(_, term)| term);
+        assert!(previous_term <= Some(entry.term), "the term decreases at entry {}", entry.index);
+        if previous_term != Some(entry.term) {
             self.term_runs.push((entry.index, entry.term));
         }
         if is_membership(&entry.data) {
@@ -64,6 +68,7 @@ impl LogView {
 
     /// Forgets the entries up to `index`.
     pub fn truncate_through(&mut self, index: u64) {
+        assert!(index <= self.last_index, "the log ends at {}, before {index}", self.last_index);
         self.truncated_index = self.truncated_index.max(index);
         self.term_runs.drain(..self.find_run(self.truncated_index));
     }

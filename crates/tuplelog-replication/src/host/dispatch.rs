@@ -105,7 +105,12 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         }
         let tail = retired.as_ref().and_then(|_| store.get_salvaged_tail(message.shard));
         let mut response = match (self.replicas.get(&message.shard), &retired) {
-            (Some(replica), _) => replica.build_check_response(store, from, boot_id),
+            (Some(replica), _) => {
+                let mut response = replica.build_check_response(store, from, boot_id);
+                // Another replica of the shard, as on an old disk, does not handle the request.
+                response.needs_announcement &= replica.get_id() == message.to;
+                response
+            }
             (None, Some(RetiredReplica { term, last_index, lazy_record, .. })) => CheckResponse {
                 boot_id,
                 evidence: PeerMarks::decode(lazy_record).unwrap_or_default().get_highest_mark(from),

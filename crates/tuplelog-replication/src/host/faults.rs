@@ -58,7 +58,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         let resources = &self.context.resources;
         let has_copies = resources.config.storage.corruption_policy != CorruptionPolicy::Fail;
         match fault {
-            // The rollback marker has misled every replica of the store, not only this one.
+            // Every replica of the store relied on the same rollback marker, so all are suspect.
             ReplicaFault::Stale { peer } if !has_copies || self.opening_trust == Trust::Trusted => {
                 self.context.fail_store(StoreFailure::Stale { shard, peer })
             }

@@ -161,7 +161,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
     }
 
     /// Stops the replicas that are unverified now from waiting for the data in `declaration`.
-    pub fn declare_loss(&mut self, declaration: LossDeclaration) {
+    pub fn declare_loss(&mut self, declaration: &LossDeclaration) {
         self.update_all_replicas(|replica, context| {
             replica.declare_loss(context, declaration);
             Ok(())

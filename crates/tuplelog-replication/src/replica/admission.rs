@@ -11,7 +11,7 @@ use crate::membership::Membership;
 use crate::message::{CheckResponse, CheckStage, LogPosition, ReplicaView};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Admission {
+pub(super) enum VerificationState {
     /// The replica takes no part in Raft.
     Checking,
     /// No rollback marker vouches for the disk, so the replica may have forgotten entries that it
@@ -22,7 +22,7 @@ pub(super) enum Admission {
 
 impl<M: StateMachine, T> Replica<M, T> {
     pub fn is_admitted(&self) -> bool {
-        self.admission == Admission::Admitted
+        self.admission == VerificationState::Admitted
     }
 
     fn iter_peer_views(&self) -> impl Iterator<Item = &ReplicaView> {
@@ -119,7 +119,7 @@ impl<M: StateMachine, T> Replica<M, T> {
 
     /// Returns whether the responses bound every vote and entry that the disk may have forgotten.
     fn is_verified(&self, context: &Context<M, T>) -> bool {
-        // The membership in a snapshot may lack voters that the log adds: the founder has none.
+        // The membership in a snapshot may lack voters that the log adds: the bootstrap server has none.
         let knows_peers = self.applied_index >= self.node.get_commit_index()
             && (self.applied_index > 0 || self.placement.is_some());
         if self.list_required_peers().is_empty() {
@@ -137,22 +137,24 @@ impl<M: StateMachine, T> Replica<M, T> {
     pub(super) fn get_check_stage(&self, context: &Context<M, T>) -> CheckStage {
         match self.admission {
             _ if context.resources.trust == Trust::Trusted => CheckStage::Trusted,
-            Admission::Admitted => CheckStage::Trusted,
-            Admission::Checking if self.is_verified(context) => CheckStage::Announcing,
-            Admission::Checking => CheckStage::Verifying,
-            Admission::Restricted => CheckStage::CatchingUp(self.node.get_last_position()),
+            VerificationState::Admitted => CheckStage::Trusted,
+            VerificationState::Checking if self.is_verified(context) => CheckStage::Announcing,
+            VerificationState::Checking => CheckStage::Verifying,
+            VerificationState::Restricted => CheckStage::CatchingUp(self.node.get_last_position()),
         }
     }
 
     pub(super) fn finish_checking(&mut self, context: &Context<M, T>) {
-        if self.admission != Admission::Checking {
+        if self.admission != VerificationState::Checking {
             return;
         }
         let Resources { tick, trust, .. } = &context.resources;
         let has_timed_out = *tick >= self.check_deadline_tick;
         let is_verified = self.is_verified(context);
         match trust {
-            Trust::Trusted if is_verified || has_timed_out => self.admission = Admission::Admitted,
+            Trust::Trusted if is_verified || has_timed_out => {
+                self.admission = VerificationState::Admitted
+            }
             Trust::RollbackMarkerMissing
                 if is_verified
                     && self.list_uninformed_peers(context).is_empty()
@@ -187,7 +189,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     /// The replica may have forgotten a vote in any term that a peer has reached, so it enters the
     /// highest of them with its vote spent.
     fn restrict_voting(&mut self) {
-        self.admission = Admission::Restricted;
+        self.admission = VerificationState::Restricted;
         let peer_terms = self.peers.iter().filter_map(|peer| Some(peer.check.as_ref()?.term));
         self.node.enter_term_without_vote(peer_terms.fold(self.node.get_term(), u64::max));
     }
@@ -204,12 +206,12 @@ impl<M: StateMachine, T> Replica<M, T> {
 
     /// Once its own durable log reaches the floor, the ordinary voting rule is as strict.
     pub(super) fn lift_restriction(&mut self, context: &Context<M, T>) {
-        if self.admission == Admission::Restricted
+        if self.admission == VerificationState::Restricted
             && self.writes.vote_ticket <= context.resources.store.get_durable_ticket()
             && self.node.get_position(self.node.get_persisted_index())
                 >= self.get_vote_floor(context)
         {
-            self.admission = Admission::Admitted;
+            self.admission = VerificationState::Admitted;
         }
     }
 }

@@ -103,6 +103,10 @@ impl<M: StateMachine, T> Replica<M, T> {
             self.applied_index = entry.index.0;
             self.start_leadership(context, entry.term);
         }
+        assert!(
+            self.applied_index <= self.node.get_commit_index(),
+            "shard {shard} applied an entry that is not committed"
+        );
         self.node.confirm_applied(self.applied_index);
         Ok(())
     }

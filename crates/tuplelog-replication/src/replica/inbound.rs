@@ -6,7 +6,7 @@ use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_state::StateMachine;
 
 use super::Replica;
-use super::admission::Admission;
+use super::admission::VerificationState;
 use crate::config::ELECTION_TICKS;
 use crate::consensus::{RaftKind, RaftMessage, Role};
 use crate::context::{Context, Resources};
@@ -28,7 +28,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         if let Body::CheckResponse(response) = message.body {
             return self.handle_check_response(context, from, message.mark, response);
         }
-        if peer.check.is_none() || self.admission == Admission::Checking {
+        if peer.check.is_none() || self.admission == VerificationState::Checking {
             self.check_peers(context);
             return Ok(());
         }
@@ -92,7 +92,9 @@ impl<M: StateMachine, T> Replica<M, T> {
             RaftKind::AppendResponse => {
                 message.term != term || !self.node.is_leader() || message.index <= last_index
             }
-            RaftKind::PreVote | RaftKind::Vote if self.admission == Admission::Restricted => {
+            RaftKind::PreVote | RaftKind::Vote
+                if self.admission == VerificationState::Restricted =>
+            {
                 LogPosition { term: message.log_term, index: message.index }
                     >= self.get_vote_floor(context)
             }

@@ -13,7 +13,7 @@ use tuplelog_state::StateMachine;
 use tuplelog_storage::{Entry, SalvagedTail};
 
 use super::Replica;
-use super::admission::Admission;
+use super::admission::VerificationState;
 use crate::config::APPEND_MESSAGE_BYTES;
 use crate::consensus::Role;
 use crate::context::Resources;
@@ -93,7 +93,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         commit_index: u64,
     ) {
         let terms = entries.iter().map(|(term, _)| *term);
-        if self.admission == Admission::Restricted
+        if self.admission == VerificationState::Restricted
             && self.node.get_role() == Role::Follower
             && self.import.is_none()
             && previous == self.node.get_last_position()

@@ -1,6 +1,7 @@
 //! Tells an operator what an unverified replica waits for, and applies a declared loss.
 
 use tuplelog_protocol::cluster::Member;
+use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::verification::{LossDeclaration, UnverifiedReplica};
 use tuplelog_state::StateMachine;
 
@@ -31,7 +32,19 @@ impl<M: StateMachine, T> Replica<M, T> {
             awaited_stores: select_stores(&|_| true),
             damaged_stores: select_stores(&|peer| self.is_retired(peer)),
             indispensable_stores: select_stores(&|peer| self.is_indispensable(context, peer)),
+            known_majority: self.find_known_majority(context),
         })
+    }
+
+    fn find_known_majority(&self, context: &Context<M, T>) -> Option<Vec<StoreId>> {
+        let is_known = |voter: &&Member| {
+            voter.replica == self.address.replica
+                || (self.iter_binding_responses(context))
+                    .any(|(member, _)| member == **voter && !self.is_retired(voter))
+        };
+        let voters = &self.find_newest_membership().voters;
+        let stores = Vec::from_iter(voters.iter().filter(is_known).map(|voter| voter.store));
+        (stores.len() > voters.len() / 2).then_some(stores)
     }
 
     fn is_retired(&self, peer: &Member) -> bool {
@@ -56,7 +69,7 @@ impl<M: StateMachine, T> Replica<M, T> {
                 && voters.iter().filter(has_last_term).count() <= voters.len() / 2)
     }
 
-    pub fn declare_loss(&mut self, context: &Context<M, T>, declaration: LossDeclaration) {
+    pub fn declare_loss(&mut self, context: &Context<M, T>, declaration: &LossDeclaration) {
         if let Some(own) = self.describe_verification(context)
             && declaration.applies_to(&own)
             && !declaration.is_refused_by(&own)

@@ -26,7 +26,7 @@ use tuplelog_protocol::ids::{LogIndex, PayloadId, PlacementVersion, ReplicaId, S
 use tuplelog_state::StateMachine;
 use tuplelog_storage::{Entry, ReadId, Trust, WriteTicket};
 
-use self::admission::Admission;
+use self::admission::VerificationState;
 use self::elect::ElectionBackoff;
 pub(crate) use self::log_tail::{build_salvaged_tail, get_tail_end};
 pub(crate) use self::open::{SavedReplica, is_removal_of_retired_replica};
@@ -71,7 +71,7 @@ pub(crate) struct Replica<M, T> {
     /// The placement that created the replica.
     creation_version: PlacementVersion,
     peers: Peers,
-    admission: Admission,
+    admission: VerificationState,
     /// An entry that a leader has committed without this replica since this boot began.
     leader_barrier: Option<LogPosition>,
     /// The stores that an operator declared lost while this replica waited for them.
@@ -118,7 +118,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     pub fn handle_tick(&mut self, context: &mut Context<M, T>) -> Result<(), ReplicaFault> {
         self.check_peers(context);
         self.warn_of_blocked_admission(context);
-        if self.admission == Admission::Checking {
+        if self.admission == VerificationState::Checking {
             return Ok(());
         }
         self.tick_node(context)?;
@@ -162,8 +162,9 @@ impl<M: StateMachine, T> Replica<M, T> {
 
     /// Returns the state, unless the replica has none yet or must not answer from it.
     pub fn get_state(&self) -> Option<&M> {
-        let is_serving =
-            !self.is_stopped && self.applied_index > 0 && self.admission != Admission::Checking;
+        let is_serving = !self.is_stopped
+            && self.applied_index > 0
+            && self.admission != VerificationState::Checking;
         is_serving.then_some(&self.state)
     }
 

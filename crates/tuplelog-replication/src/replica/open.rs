@@ -11,7 +11,7 @@ use tuplelog_state::StateMachine;
 use tuplelog_storage::{Entry, HardState, LogStore, RecoveredReplica, RetiredReplica, WriteTicket};
 
 use super::Replica;
-use super::admission::Admission;
+use super::admission::VerificationState;
 use super::persist::Writes;
 use crate::config::{ELECTION_TICKS, count_ticks};
 use crate::consensus::RaftNode;
@@ -28,8 +28,8 @@ const FOUNDING_VERSION: PlacementVersion = PlacementVersion(1);
 #[derive(Serialize, Deserialize)]
 struct Creation {
     version: PlacementVersion,
-    /// A founder starts from the default state with this membership, as a snapshot at index 1.
-    founders: Option<Membership>,
+    /// A bootstrap replica starts from the default state with this membership, as a snapshot at index 1.
+    bootstrap_membership: Option<Membership>,
 }
 
 /// The decoded records and snapshot of a replica.
@@ -72,9 +72,9 @@ impl<M: StateMachine, T> Replica<M, T> {
     /// Creates replica `id` of `placement` in the store.
     pub fn create(context: &mut Context<M, T>, placement: &ShardPlacement, id: ReplicaId) -> Self {
         let address = Address { shard: placement.shard, replica: id };
-        let founders =
+        let bootstrap_membership =
             (placement.version == FOUNDING_VERSION).then(|| Membership::from_placement(placement));
-        let creation = Creation { version: placement.version, founders };
+        let creation = Creation { version: placement.version, bootstrap_membership };
         let store = &mut context.resources.store;
         let ticket = store.create_replica(address.shard, id, codec::encode(&creation));
         let mut replica = Self::new(context, address, creation, None, ticket);
@@ -114,11 +114,11 @@ impl<M: StateMachine, T> Replica<M, T> {
         let Resources { store, config, tick, .. } = &mut context.resources;
         let check_deadline_tick = *tick + count_ticks(config.peer_check_timeout.as_millis() as u64);
         let (header, state) = snapshot.unwrap_or_else(|| {
-            let index = u64::from(creation.founders.is_some());
+            let index = u64::from(creation.bootstrap_membership.is_some());
             if store.get_last_index(address.shard).0 < index {
-                ticket = write_founding_entry(store, address);
+                ticket = write_bootstrap_entry(store, address);
             }
-            let membership = creation.founders.unwrap_or_default();
+            let membership = creation.bootstrap_membership.unwrap_or_default();
             (SnapshotHeader { index, term: index, membership }, M::default())
         });
         Self {
@@ -135,7 +135,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             placement: None,
             creation_version: creation.version,
             peers: Peers::default(),
-            admission: Admission::Checking,
+            admission: VerificationState::Checking,
             leader_barrier: None,
             declared_lost_stores: Vec::new(),
             tail_read: None,
@@ -154,7 +154,7 @@ impl<M: StateMachine, T> Replica<M, T> {
 }
 
 /// Fills index 1, which is never sent: a replica without it needs a snapshot.
-fn write_founding_entry(store: &mut LogStore, address: Address) -> WriteTicket {
+fn write_bootstrap_entry(store: &mut LogStore, address: Address) -> WriteTicket {
     let entry = Entry { index: LogIndex(1), term: Term(1), data: Bytes::new() };
     let hard_state = HardState { term: Term(1), vote: ReplicaId(0), commit: LogIndex(1) };
     store.append(address.shard, [entry], Some(hard_state))

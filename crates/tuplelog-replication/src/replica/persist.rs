@@ -79,6 +79,16 @@ impl<M: StateMachine, T> Replica<M, T> {
     fn write_entries(&mut self, resources: &mut Resources, entries: Vec<Entry>) {
         let (shard, hard_state) = (self.address.shard, self.node.get_hard_state());
         let stored = resources.store.get_hard_state(shard);
+        assert!(hard_state.term >= stored.term, "the term of shard {shard} decreased");
+        assert!(
+            hard_state.term > stored.term || [ReplicaId(0), hard_state.vote].contains(&stored.vote),
+            "shard {shard} changed its vote in term {}",
+            stored.term
+        );
+        assert!(
+            entries.first().is_none_or(|entry| entry.index.0 > self.applied_index),
+            "shard {shard} overwrites an entry that it has applied"
+        );
         let has_entries = !entries.is_empty();
         if has_entries {
             self.save_marks(resources);

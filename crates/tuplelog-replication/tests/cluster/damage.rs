@@ -244,8 +244,9 @@ fn restart_and_declare_damaged_replicas_lost(simulation: &mut Simulation) {
     for accepts_data_loss in [false, true] {
         simulation.run_for(3_000);
         assert_eq!(simulation.find_leader(0), None);
-        let declaration = LossDeclaration { store, scope, accepts_data_loss };
-        (0..3).for_each(|node| simulation.get_host(node).declare_loss(declaration));
+        let declaration =
+            LossDeclaration { store, scope, accepts_data_loss, latest_copies: Vec::new() };
+        (0..3).for_each(|node| simulation.get_host(node).declare_loss(&declaration));
     }
 }
 

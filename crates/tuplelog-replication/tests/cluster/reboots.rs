@@ -13,9 +13,14 @@ fn start_shard(node_count: usize, voters: &[usize]) -> Simulation {
 
 fn declare_lost(simulation: &mut Simulation, node: usize) {
     let store = simulation.nodes[node].store;
-    let declaration = LossDeclaration { store, scope: LossScope::Store, accepts_data_loss: false };
+    let declaration = LossDeclaration {
+        store,
+        scope: LossScope::Store,
+        accepts_data_loss: false,
+        latest_copies: Vec::new(),
+    };
     let hosts = simulation.nodes.iter_mut().flat_map(|node| &mut node.host);
-    hosts.for_each(|host| host.declare_loss(declaration));
+    hosts.for_each(|host| host.declare_loss(&declaration));
 }
 
 #[track_caller]
@@ -131,6 +136,25 @@ fn log_tail_of_a_removed_voter_commits_the_membership_changes_in_it() {
     (0..4).for_each(|node| simulation.start_node(node));
     simulation.run_until(5_000, |this| is_voter(this, 2, 3));
     assert_eq!(simulation.find_leader(0), None, "node 2 learned the membership from a leader");
+    simulation.delivers_maps = true;
+    simulation.verify_convergence();
+}
+
+#[test]
+fn old_disk_with_an_earlier_replica_does_not_block_the_other_voters() {
+    let mut simulation = start_shard(4, &[0]);
+    let copy = simulation.nodes[0].disk.deep_copy();
+    for voters in [[1, 2, 3], [0, 1, 2]] {
+        simulation.move_shard(0, &voters);
+        simulation.verify_convergence();
+    }
+    // The control shard gets no cluster map until it has a leader.
+    simulation.delivers_maps = false;
+    (0..3).for_each(|node| simulation.cut_power(node));
+    simulation.nodes[0].disk.restore_files(&copy);
+    (0..3).for_each(|node| simulation.start_node(node));
+    simulation.run_until(5_000, |this| this.find_leader(0).is_some());
+    assert_ne!(simulation.find_leader(0), Some(0));
     simulation.delivers_maps = true;
     simulation.verify_convergence();
 }

@@ -152,6 +152,24 @@ fn leader_with_stalled_disk_transfers_leadership_and_catches_up_later() {
 }
 
 #[test]
+fn preferred_leader_does_not_lead_while_its_disk_is_slower_than_the_others() {
+    let mut simulation = start_shard(3);
+    simulation.nodes[0].write_delay_ms = 200;
+    simulation.run_until(5_000, |this| this.find_leader(0).is_some_and(|leader| leader != 0));
+    // The disk then keeps up, and is idle at times.
+    for _ in 0..30 {
+        simulation.load_percent = 100;
+        simulation.run_for(1);
+        simulation.load_percent = 0;
+        simulation.run_for(1_000);
+        assert!(simulation.find_leader(0).is_some_and(|leader| leader != 0));
+    }
+    (simulation.nodes[0].write_delay_ms, simulation.load_percent) = (0, 10);
+    simulation.run_until(5_000, |this| this.find_leader(0) == Some(0));
+    simulation.verify_convergence();
+}
+
+#[test]
 fn election_completes_when_every_sync_exceeds_the_election_timeout() {
     for sync_ms in [1_100, 4_000] {
         let mut simulation = start_shard(3);
@@ -344,7 +362,7 @@ fn disk_without_rollback_marker_does_not_vote_until_every_peer_has_responded() {
 }
 
 #[test]
-fn founder_without_rollback_marker_waits_for_voters_that_only_its_log_names() {
+fn bootstrap_replica_without_rollback_marker_waits_for_voters_that_only_its_log_names() {
     let mut simulation = Simulation::new(1, 3, &[&[0]]);
     simulation.load_percent = 0;
     simulation.run_for(1_000);

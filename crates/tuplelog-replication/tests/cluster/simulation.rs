@@ -40,6 +40,8 @@ pub struct Node {
     /// The shards of which the node has ever reported a failed replica.
     pub failed_shards: BTreeSet<u32>,
     pub is_disk_stalled: bool,
+    /// The additional duration of a write.
+    pub write_delay_ms: u64,
     /// The additional duration of a read.
     pub read_delay_ms: u64,
     /// The rate at which the disk writes frames.
@@ -75,7 +77,7 @@ pub struct Simulation {
 }
 
 impl Simulation {
-    /// Starts `node_count` nodes, and founds one shard on each list of nodes.
+    /// Starts `node_count` nodes, and bootstraps one shard on each list of nodes.
     pub fn new(seed: u64, node_count: usize, shards: &[&[usize]]) -> Self {
         let mut simulation = Self {
             rng: fastrand::Rng::with_seed(seed),
@@ -117,6 +119,7 @@ impl Simulation {
             failure: None,
             failed_shards: BTreeSet::new(),
             is_disk_stalled: false,
+            write_delay_ms: 0,
             read_delay_ms: 0,
             write_bytes_per_ms: u64::MAX,
             sent_bulk_bytes: 0,
@@ -355,7 +358,8 @@ impl Simulation {
                 JobQueue::Read => node.read_delay_ms,
                 JobQueue::Writer => {
                     let earlier_bytes = std::mem::replace(&mut node.written_bytes, written_bytes);
-                    written_bytes.saturating_sub(earlier_bytes) / node.write_bytes_per_ms
+                    node.write_delay_ms
+                        + written_bytes.saturating_sub(earlier_bytes) / node.write_bytes_per_ms
                 }
                 JobQueue::Background => 0,
             };

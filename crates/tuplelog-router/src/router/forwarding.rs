@@ -33,8 +33,7 @@ impl Router {
 
     pub(super) fn record_leader_latency(&mut self, now: Instant, request: &PendingRequest) {
         if let Some((leader, _)) = request.target.filter(|_| request.is_latency_sample()) {
-            let latency = now - request.sent_at;
-            self.relays.record_latency(&self.config, now, leader, latency, &mut self.random);
+            self.relays.record_latency(leader, now - request.sent_at);
         }
     }
 }

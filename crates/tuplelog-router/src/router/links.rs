@@ -1,7 +1,7 @@
 //! Sends the probes of the [`LinkMonitor`](crate::links::LinkMonitor), and reports their results.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::health::{LinkQuality, LinkReport, REPORT_INTERVAL, Reporter};
@@ -29,7 +29,7 @@ pub(super) struct FailureReports {
 }
 
 impl Router {
-    /// Probes `stores` in turn from now on, for [`Self::list_links`]. The answer to each report
+    /// Probes `stores` in turn from now on, for [`Self::build_link_report`]. The answer to each report
     /// replaces them by the running servers.
     pub fn probe_servers(&mut self, now: Instant, stores: Vec<StoreId>) {
         self.links.set_rotation(now, stores, &mut self.random);
@@ -42,20 +42,26 @@ impl Router {
     }
 
     /// Returns the state of the links that were probed recently.
-    pub fn list_links(&self, now: Instant) -> Vec<(StoreId, LinkQuality)> {
-        self.links.list_links(now)
+    pub fn build_link_report(&self, now: Instant) -> LinkReport {
+        let (links, is_saturated) = (self.links.list_links(now), self.links.is_saturated());
+        LinkReport { links, is_saturated, has_isolated_worker: false }
     }
 
-    /// Returns how late the recent turns of [`Self::probe_servers`] were.
-    pub fn get_mean_pause(&self) -> Duration {
-        self.links.get_mean_pause()
+    /// Returns whether the recent probes have reached no server.
+    pub fn is_cut_off(&self, now: Instant) -> bool {
+        self.links.is_cut_off(now)
+    }
+
+    /// Learns whether the processors or the link of this machine were saturated since the last call.
+    pub fn set_saturation(&mut self, now: Instant, is_saturated: bool) {
+        self.links.set_saturation(now, is_saturated);
     }
 
     /// Sends `report` to the next server in turn. With several unreachable links that one is likely to
     /// be lost, so the servers of the control shard get it too.
     pub fn send_link_report(&mut self, now: Instant, reporter: Reporter, report: LinkReport) {
         let unreachable =
-            report.links.iter().filter(|(_, quality)| *quality == LinkQuality::Unreachable);
+            report.links.iter().filter(|(_, quality)| *quality >= LinkQuality::Overdue);
         let is_urgent = self.links.has_rotation() && unreachable.count() > 1;
         let request = ServerRequest::ReportLinks(reporter, report);
         if is_urgent {
@@ -70,6 +76,14 @@ impl Router {
     pub fn poll_isolation(&mut self) -> bool {
         (self.failure_reports.as_mut())
             .is_some_and(|reports| std::mem::take(&mut reports.has_isolation_signal))
+    }
+
+    pub(super) fn handle_echo(&mut self, now: Instant, store: StoreId, is_repetition: bool) {
+        self.links.record_echo(now, store, is_repetition);
+        let failures = self.pending.values_mut().flat_map(|request| &mut request.bulk_failure);
+        for failure in failures.filter(|failure| failure.store == store) {
+            failure.echo_at.get_or_insert(now);
+        }
     }
 
     pub(super) fn record_failed_connection(&mut self, now: Instant, store: StoreId) {
@@ -109,8 +123,7 @@ impl Router {
         for Probe { store, payload_bytes, is_repetition } in
             self.links.take_probes(now, &mut self.random)
         {
-            let id =
-                RequestId { handle: self.handle, number: PROBE_NUMBER + u64::from(is_repetition) };
+            let id = RequestId(PROBE_NUMBER + u64::from(is_repetition));
             let payload = Payload(vec![0; payload_bytes].into());
             let body = ClientMessageBody::Server(ServerRequest::Echo(payload));
             let message = Arc::new(ClientMessage { id, body });

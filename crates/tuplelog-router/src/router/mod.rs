@@ -12,9 +12,10 @@ mod queries;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tuplelog_protocol::cluster::{Pressure, ShardRoute};
+use tuplelog_protocol::datagram::PathSample;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 use tuplelog_protocol::message::{
     Channel, ClientMessage, ClientMessageBody, Refusal, Request, RequestId, Response,
@@ -47,7 +48,6 @@ pub struct Completion {
 #[derive(Debug)]
 pub struct Router {
     config: RouterConfig,
-    handle: u32,
     last_number: u64,
     pending: BTreeMap<u64, PendingRequest>,
     routes: Routes,
@@ -66,16 +66,15 @@ pub struct Router {
 }
 
 impl Router {
-    /// Creates a router whose request ids carry `handle`.
-    pub fn new(handle: u32, seed: u64) -> Self {
-        Self::with_config(handle, seed, RouterConfig::default())
+    /// Creates a router whose random choices follow from `seed`.
+    pub fn new(seed: u64) -> Self {
+        Self::with_config(seed, RouterConfig::default())
     }
 
     /// Like [`Self::new`], with other tuning than the default.
-    pub fn with_config(handle: u32, seed: u64, config: RouterConfig) -> Self {
+    pub fn with_config(seed: u64, config: RouterConfig) -> Self {
         let mut random = fastrand::Rng::with_seed(seed);
         Self {
-            handle,
             last_number: UNTRACKED_NUMBER,
             pending: BTreeMap::new(),
             routes: Routes::new(random.u32(..) as usize),
@@ -95,17 +94,28 @@ impl Router {
 
     /// Sends `request` to the leader of `shard`, or a fetch to each of its replicas in turn.
     pub fn send(&mut self, now: Instant, shard: ShardId, request: Request) -> RequestId {
-        self.start_request(now, ClientMessageBody::Shard(shard, request))
+        self.start_request(now, ClientMessageBody::Shard(shard, request), false)
+    }
+
+    /// Like [`Self::send`], but a fetch tries the leader first. A slow server loses its leaderships and
+    /// keeps its replicas, so this avoids it without a failure of the caller's own.
+    pub fn send_to_leader_first(
+        &mut self,
+        now: Instant,
+        shard: ShardId,
+        request: Request,
+    ) -> RequestId {
+        self.start_request(now, ClientMessageBody::Shard(shard, request), true)
     }
 
     /// Sends `request` to each server in turn.
     pub fn send_to_any_server(&mut self, now: Instant, request: ServerRequest) -> RequestId {
-        self.start_request(now, ClientMessageBody::Server(request))
+        self.start_request(now, ClientMessageBody::Server(request), false)
     }
 
     /// Stops sending a request, and drops its completion. The request may still take effect.
     pub fn cancel(&mut self, id: RequestId) {
-        if self.pending.remove(&id.number).is_none() {
+        if self.pending.remove(&id.0).is_none() {
             self.completions.retain(|completion| completion.id != id);
         }
     }
@@ -128,7 +138,7 @@ impl Router {
         id: RequestId,
         update: impl FnOnce(&mut Request),
     ) {
-        let Some(mut pending) = self.pending.remove(&id.number) else { return };
+        let Some(mut pending) = self.pending.remove(&id.0) else { return };
         let was_backlog_chunk = pending.is_refused_backlog_chunk();
         if let ClientMessageBody::Shard(_, request) = &mut Arc::make_mut(&mut pending.message).body
         {
@@ -152,7 +162,7 @@ impl Router {
 
     /// Returns since when the unanswered shard request `id` has been without a healthy leader.
     pub fn get_stall(&self, id: RequestId) -> Option<Stall> {
-        self.pending.get(&id.number)?.get_stall()
+        self.pending.get(&id.0)?.get_stall()
     }
 
     /// Adopts routes that the server of `from` reported, and redirects the affected requests.
@@ -193,10 +203,18 @@ impl Router {
         self.handle_timeout(now);
     }
 
-    fn start_request(&mut self, now: Instant, body: ClientMessageBody) -> RequestId {
+    fn start_request(
+        &mut self,
+        now: Instant,
+        body: ClientMessageBody,
+        prefers_leader: bool,
+    ) -> RequestId {
         self.last_number += 1;
-        let id = RequestId { handle: self.handle, number: self.last_number };
-        let mut request = PendingRequest::new(now, ClientMessage { id, body });
+        let id = RequestId(self.last_number);
+        let mut request = PendingRequest {
+            prefers_leader,
+            ..PendingRequest::new(now, ClientMessage { id, body })
+        };
         if self.forward_call(now, &mut request).is_none() {
             self.transmit(now, &mut request);
             if let Some((store, _)) = request.target {
@@ -216,7 +234,7 @@ impl Router {
         let timeout = request.send_at.min(request.query_at);
         self.timeout =
             Some(self.get_request_timeout().map_or(timeout, |earliest| earliest.min(timeout)));
-        self.pending.insert(request.message.id.number, request);
+        self.pending.insert(request.message.id.0, request);
     }
 
     /// Sends `request` if a server for it is known, and otherwise makes a route query due.
@@ -228,7 +246,13 @@ impl Router {
             Some(shard) => {
                 let is_first_attempt = request.failure_count == 0 && request.timeout_count == 0;
                 (is_first_attempt
-                    .then(|| self.routes.choose_responsive_replica(&self.detector, shard))
+                    .then(|| {
+                        self.routes.choose_responsive_replica(
+                            &self.detector,
+                            shard,
+                            request.prefers_leader,
+                        )
+                    })
                     .flatten())
                 .or_else(|| self.routes.choose_replica(&self.detector, now, shard))
                 .zip(Some(Term(0)))
@@ -265,7 +289,8 @@ impl Router {
         id: RequestId,
         result: Result<Response, Refusal>,
     ) {
-        let Some(mut request) = self.pending.remove(&id.number) else { return };
+        let Some(mut request) = self.pending.remove(&id.0) else { return };
+        request.bulk_failure = None;
         let leader = request.target.map_or(from, |(leader, _)| leader);
         let route = match result {
             Err(Refusal::NotLeader(_) | Refusal::Busy(_)) if !request.is_sent_to(from) => None,
@@ -300,7 +325,7 @@ impl Router {
     }
 
     fn send_untracked(&mut self, store: StoreId, request: ServerRequest) {
-        let id = RequestId { handle: self.handle, number: UNTRACKED_NUMBER };
+        let id = RequestId(UNTRACKED_NUMBER);
         let body = ClientMessageBody::Server(request);
         let message = Arc::new(ClientMessage { id, body });
         self.transmits.push_back(Transmit { store, channel: Channel::Interactive, message });
@@ -321,19 +346,14 @@ impl Endpoint for Router {
         match message {
             ServerMessage::LeadersChanged(routes) => self.handle_routes(now, from, routes),
             ServerMessage::Path(_) => {}
-            ServerMessage::Reply { id, .. } if id.handle != self.handle => {}
-            ServerMessage::Reply { id, .. } if id.number >= PROBE_NUMBER => {
-                self.links.record_echo(now, from, id.number > PROBE_NUMBER)
+            ServerMessage::Reply { id, .. } if id.0 >= PROBE_NUMBER => {
+                self.handle_echo(now, from, id.0 > PROBE_NUMBER)
             }
-            ServerMessage::Reply { id, result, .. } if id.number == UNTRACKED_NUMBER => {
-                match result {
-                    Ok(Response::Routes(routes)) => self.handle_query_reply(now, from, routes),
-                    Ok(Response::RunningServers(stores)) => {
-                        self.handle_running_servers(now, stores)
-                    }
-                    _ => {}
-                }
-            }
+            ServerMessage::Reply { id, result, .. } if id.0 == UNTRACKED_NUMBER => match result {
+                Ok(Response::Routes(routes)) => self.handle_query_reply(now, from, routes),
+                Ok(Response::RunningServers(stores)) => self.handle_running_servers(now, stores),
+                _ => {}
+            },
             ServerMessage::Reply { id, pressure, result } => {
                 if pressure > Pressure::Normal && pressure >= self.get_pressure(now) {
                     self.pressure = Some((pressure, now + self.config.pressure_duration));
@@ -343,8 +363,8 @@ impl Endpoint for Router {
         }
     }
 
-    fn handle_network_delay(&mut self, now: Instant, store: StoreId, delay: Duration) {
-        self.relays.record_network_delay(&self.config, now, store, delay, &mut self.random);
+    fn handle_path_sample(&mut self, now: Instant, store: StoreId, sample: PathSample) {
+        self.relays.record_path_sample(&self.config, now, store, sample, &mut self.random);
     }
 
     fn handle_disconnect(&mut self, now: Instant, store: StoreId, channel: Channel) {
@@ -353,6 +373,9 @@ impl Endpoint for Router {
         let is_query_lost = channel == Channel::Interactive && self.queries.cancel_query(store);
         for request in self.pending.values_mut() {
             if request.is_sent_to(store) && request.get_channel() == channel {
+                if channel == Channel::Bulk && request.record_bulk_failure(store) {
+                    self.links.record_stuck_request(now, store);
+                }
                 request.busy_cause = None;
                 request.back_off(&self.config, now, &mut self.random);
             } else if is_query_lost && request.target.is_none() {

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::health::{
-    EvictionCause, HealthReport, LinkQuality, LinkReport, Load, Reporter,
-};
-use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::cluster::HeartbeatReply;
+use tuplelog_protocol::health::{EvictionCause, HealthReport, LinkReport, Load, Reporter};
+use tuplelog_router::Router;
 
 use crate::engine::EngineReport;
 
@@ -14,6 +13,8 @@ use crate::engine::EngineReport;
 const MAX_REPORT_COUNT: usize = 1 << 12;
 /// An eviction outlasts an election of the control shard, but not its outage.
 const EVICTION_LIFETIME: Duration = Duration::from_secs(10);
+/// Outlasts the election that follows a restart of all servers.
+const START_DURATION: Duration = Duration::from_secs(3);
 /// The least time over which the load is measured.
 const RATE_WINDOW: Duration = Duration::from_secs(1);
 
@@ -22,9 +23,12 @@ pub(super) struct LocalHealth {
     /// The eviction in the last heartbeat reply.
     eviction: Option<EvictionCause>,
     eviction_expires_at: Instant,
+    penalty_duration: Duration,
+    start_ends_at: Instant,
     /// Whether no peer answers its probes. The control leader may then be unreachable too, or be this
     /// server, so the server evicts itself.
     is_isolated: bool,
+    pub is_refusing: bool,
     /// What the engines were last told.
     announced_cause: Option<EvictionCause>,
     forwarded_reports: BTreeMap<Reporter, LinkReport>,
@@ -40,7 +44,10 @@ impl LocalHealth {
         Self {
             eviction: None,
             eviction_expires_at: now,
+            penalty_duration: Duration::ZERO,
+            start_ends_at: now + START_DURATION,
             is_isolated: false,
+            is_refusing: false,
             announced_cause: None,
             forwarded_reports: BTreeMap::new(),
             rate_window_start: now,
@@ -50,8 +57,9 @@ impl LocalHealth {
         }
     }
 
-    pub fn set_eviction(&mut self, now: Instant, eviction: Option<EvictionCause>) {
-        (self.eviction, self.eviction_expires_at) = (eviction, now + EVICTION_LIFETIME);
+    pub fn set_eviction(&mut self, now: Instant, reply: &HeartbeatReply) {
+        (self.eviction, self.penalty_duration) = (reply.eviction, reply.penalty_duration);
+        self.eviction_expires_at = now + EVICTION_LIFETIME;
     }
 
     pub fn forward_report(&mut self, reporter: Reporter, report: LinkReport) {
@@ -69,11 +77,7 @@ impl LocalHealth {
         self.transferred_bytes += current.transferred_bytes - previous.transferred_bytes;
     }
 
-    pub fn take_report(
-        &mut self,
-        now: Instant,
-        links: Vec<(StoreId, LinkQuality)>,
-    ) -> HealthReport {
+    pub fn take_report(&mut self, now: Instant, router: &Router) -> HealthReport {
         let elapsed = now - self.rate_window_start;
         if elapsed >= RATE_WINDOW {
             let take_rate =
@@ -84,12 +88,15 @@ impl LocalHealth {
             };
             self.rate_window_start = now;
         }
-        self.is_isolated =
-            links.iter().map(|(_, quality)| *quality).min() == Some(LinkQuality::Unreachable);
+        self.is_isolated = router.is_cut_off(now);
         HealthReport {
-            own_report: LinkReport { links, load: self.load, ..LinkReport::default() },
+            own_report: router.build_link_report(now),
+            load: self.load,
+            is_starting: now < self.start_ends_at,
+            is_refusing: self.is_refusing,
             forwarded_reports: std::mem::take(&mut self.forwarded_reports).into_iter().collect(),
             eviction: self.eviction,
+            penalty_duration: self.penalty_duration,
         }
     }
 

@@ -95,7 +95,7 @@ mod tests {
 
     #[test]
     fn sender_is_listed_for_one_second_not_counting_a_pause() {
-        let (mut reporter, mut router) = (LivenessReporter::default(), Router::new(0, 0));
+        let (mut reporter, mut router) = (LivenessReporter::default(), Router::new(0));
         let heard_at = Instant::now();
         reporter.record_heartbeat(heard_at, LeaseHolder::Agent(AgentId(1)));
         let resumed_at = heard_at + Duration::from_secs(60);

@@ -51,9 +51,9 @@ pub enum CoordinatorEvent {
     MapChanged(Arc<ClusterMap>),
     /// Give this declaration to every engine.
     LossDeclared(LossDeclaration),
-    /// Remove any claim to the bootstrap token. Until now it confirms to a founder without a
+    /// Remove any claim to the bootstrap token. Until now it confirms to a bootstrap server without a
     /// rollback marker that it is still the sole voter of the control shard.
-    Founded,
+    Bootstrapped,
     /// Send `ServerMessage::LeadersChanged` with these routes to every connected client.
     LeadersChanged(Vec<ShardRoute>),
     /// Tell every engine why this server should lead no shard, or that it may again.
@@ -65,6 +65,8 @@ pub enum CoordinatorEvent {
 /// See the [module documentation](self).
 #[derive(Debug)]
 pub struct Coordinator {
+    /// See [`VerificationReport::is_latest_copy`].
+    pub is_latest_copy: bool,
     server: ServerDescriptor,
     settings: ClusterSettings,
     router: Router,
@@ -74,7 +76,7 @@ pub struct Coordinator {
     reports: BTreeMap<EngineId, EngineReport>,
     directory: RouteDirectory,
     renewals: BTreeMap<LeaseHolder, Option<WorkerActivity>>,
-    is_founded: bool,
+    is_bootstrapped: bool,
     checkpoint_reserve_bytes: u64,
     pending_heartbeat: Option<RequestId>,
     last_heartbeat_at: Option<Instant>,
@@ -99,12 +101,13 @@ impl Coordinator {
             directory: RouteDirectory::new(server.store),
             server,
             settings,
-            router: Router::new(0, seed),
+            router: Router::new(seed),
             map: Arc::default(),
             stores: BTreeSet::new(),
             reports: BTreeMap::new(),
             renewals: BTreeMap::new(),
-            is_founded: false,
+            is_latest_copy: false,
+            is_bootstrapped: false,
             checkpoint_reserve_bytes: 0,
             pending_heartbeat: None,
             last_heartbeat_at: None,
@@ -137,7 +140,10 @@ impl Coordinator {
             }
             ServerRequest::Echo(payload) => Response::Payloads(vec![Some(payload)]),
             ServerRequest::GetVerification => {
-                let mut merged = VerificationReport::default();
+                let mut merged = VerificationReport {
+                    is_latest_copy: self.is_latest_copy,
+                    ..Default::default()
+                };
                 for report in self.reports.values().map(|report| report.verification.clone()) {
                     merged.unverified_replicas.extend(report.unverified_replicas);
                     merged.known_servers.extend(report.known_servers);
@@ -163,9 +169,25 @@ impl Coordinator {
         }
     }
 
+    /// Learns whether this server has lacked processors, or had many handshakes, since the last call.
+    pub fn set_saturation(&mut self, now: Instant, is_saturated: bool) {
+        self.router.set_saturation(now, is_saturated);
+    }
+
+    /// Learns whether this server has refused connections at its descriptor limit since the last call.
+    pub fn set_refusing(&mut self, is_refusing: bool) {
+        self.health.is_refusing = is_refusing;
+    }
+
     /// Returns whether `engine` has reported its replicas.
     pub fn has_report(&self, engine: EngineId) -> bool {
         self.reports.contains_key(&engine)
+    }
+
+    /// Returns whether `engine` has reported that none of its replicas waits for a verification.
+    pub fn is_verified(&self, engine: EngineId) -> bool {
+        let report = self.reports.get(&engine);
+        report.is_some_and(|report| report.verification.unverified_replicas.is_empty())
     }
 
     fn handle_link_report(&mut self, reporter: Reporter, mut report: LinkReport) -> Response {
@@ -193,14 +215,14 @@ impl Coordinator {
         if !announcements.is_empty() {
             self.events.push_back(CoordinatorEvent::LeadersChanged(announcements));
         }
-        let is_founded = |ReplicaStatus { route, .. }: &ReplicaStatus| {
+        let is_bootstrapped = |ReplicaStatus { route, .. }: &ReplicaStatus| {
             route.shard == ShardId::CONTROL
                 && !self.map.placements.is_empty()
                 && (route.replicas.len() > 1 || self.settings.replica_count == 1)
         };
-        if !self.is_founded && report.replicas.iter().any(is_founded) {
-            self.is_founded = true;
-            self.events.push_back(CoordinatorEvent::Founded);
+        if !self.is_bootstrapped && report.replicas.iter().any(is_bootstrapped) {
+            self.is_bootstrapped = true;
+            self.events.push_back(CoordinatorEvent::Bootstrapped);
         }
         self.reports.insert(report.engine, report);
     }
@@ -257,7 +279,7 @@ impl Coordinator {
             disk_capacity_bytes: disk_used_bytes + available_bytes.unwrap_or(0),
             // A log that is still opening holds up no flush.
             checkpoint_room_bytes: room_bytes.unwrap_or(u64::MAX),
-            health: self.health.take_report(now, self.router.list_links(now)),
+            health: self.health.take_report(now, &self.router).into(),
             pressure: self.get_pressure(),
         };
         let request = ControlRequest::ServerHeartbeat(heartbeat).into();
@@ -266,6 +288,7 @@ impl Coordinator {
     }
 
     fn handle_heartbeat_reply(&mut self, now: Instant, reply: HeartbeatReply) {
+        self.health.set_eviction(now, &reply);
         if let Some(map) = reply.map.filter(|map| map.version > self.map.version) {
             self.releases.handle_map(&map);
             let members = map.placements.iter().flat_map(|placement| &placement.members);
@@ -280,7 +303,6 @@ impl Coordinator {
         if std::mem::replace(&mut self.checkpoint_reserve_bytes, reserve_bytes) != reserve_bytes {
             self.events.push_back(CoordinatorEvent::CheckpointReserveChanged(reserve_bytes));
         }
-        self.health.set_eviction(now, reply.eviction);
         self.directory.replace_remote_routes(now, reply.routes, reply.silent_stores);
     }
 

@@ -153,7 +153,7 @@ mod tests {
     #[test]
     fn chunk_on_a_shard_that_does_not_exist_does_not_block_the_outbox() {
         let (now, store, shard) = (Instant::now(), StoreId(1), ShardId::tuple(0));
-        let mut router = Router::new(0, 0);
+        let mut router = Router::new(0);
         let route = ShardRoute { shard, term: Term(1), leader: Some(store), replicas: vec![store] };
         router.handle_routes(now, store, vec![route]);
         let mut relay = ReleaseRelay { chunk_shard_count: 1, ..ReleaseRelay::default() };

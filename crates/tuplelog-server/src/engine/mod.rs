@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tuplelog_bulk::Share;
+use tuplelog_protocol::call::Call;
 use tuplelog_protocol::cluster::{ClusterMap, Member, Pressure, ReplicaStatus, ShardPlacement};
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{LogIndex, PlacementVersion, ReplicaId, ShardId, ShardKind, StoreId};
@@ -55,6 +56,16 @@ pub enum EngineInput {
     CheckpointReserve(u64),
     /// The share of the disk that its commits leave to bulk transfers.
     BulkShare(Share),
+}
+
+impl EngineInput {
+    /// Returns the call that this input carries.
+    pub fn get_call(&self) -> Option<&Call> {
+        match self {
+            Self::Request(_, _, request) => request.get_call(),
+            _ => None,
+        }
+    }
 }
 
 /// Something for the driver of an engine to do.

@@ -252,6 +252,7 @@ impl<S: Service> ShardEngine<S> {
             replicas,
             failed_replicas: host.list_failed_replicas(),
             verification: VerificationReport {
+                is_latest_copy: false,
                 unverified_replicas: host.list_unverified_replicas(),
                 known_servers: (host.get_unverified_state(ShardId::CONTROL))
                     .map_or_else(Vec::new, S::list_servers),
@@ -290,7 +291,7 @@ impl<S: Service> Engine for ShardEngine<S> {
             }
             EngineInput::Disk(completion) => self.replicas.host.handle_disk_completion(completion),
             EngineInput::Map(map) => self.handle_map(&map),
-            EngineInput::Loss(declaration) => self.replicas.host.declare_loss(declaration),
+            EngineInput::Loss(declaration) => self.replicas.host.declare_loss(&declaration),
             EngineInput::CheckpointReserve(reserve_bytes) => {
                 self.replicas.host.set_checkpoint_reserve_bytes(reserve_bytes)
             }

@@ -53,7 +53,7 @@ async fn is_first_seed(cluster: &ClusterFile, address: SocketAddr) -> io::Result
     let Some(first_seed) = cluster.seeds().first() else { return Ok(true) };
     let is_first_seed = tokio::net::lookup_host(first_seed).await?.any(|seed| seed == address);
     if !is_first_seed {
-        tracing::info!(first_seed, "the server at the first seed founds the cluster");
+        tracing::info!(first_seed, "the server at the first seed bootstraps the cluster");
     }
     Ok(is_first_seed)
 }

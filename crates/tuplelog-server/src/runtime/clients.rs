@@ -19,12 +19,12 @@ use tuplelog_protocol::message::{Channel, Role, ServerMessage};
 use tuplelog_service::ConnectionId;
 use tuplelog_transport::{Connection, ConnectionError, DatagramRequest, DatagramServer, ReadyList};
 
-use super::event_loop::Progress;
+use super::call_rate::CallRateMeter;
 use super::handshakes::admit_connection;
 use super::intake::{Intake, Submission};
-use super::mail::{Mailboxes, NetworkMessage};
+use super::mailboxes::{Mailboxes, NetworkMessage};
 use super::metrics::Metrics;
-use super::pacing::Pacer;
+use super::pacing::{Progress, RoundPacer};
 use super::upload::Upload;
 use crate::dispatch::raise_pressure;
 
@@ -74,6 +74,8 @@ pub(super) struct Clients {
     replies: Replies,
     /// The path of a connection has the same id. `None` if the server offers no paths.
     datagrams: Option<DatagramServer>,
+    /// `None` if the server forbids forwarding.
+    call_rate_meter: Option<CallRateMeter>,
     metrics: Arc<Metrics>,
     server_pressure: Pressure,
 }
@@ -84,6 +86,7 @@ impl Clients {
         inbox: UnboundedReceiver<NetworkMessage>,
         mailboxes: Arc<Mailboxes>,
         datagrams: Option<DatagramServer>,
+        call_rate_meter: Option<CallRateMeter>,
         metrics: Arc<Metrics>,
     ) -> Self {
         Self {
@@ -97,12 +100,13 @@ impl Clients {
             ready_ids: VecDeque::new(),
             replies: Vec::new(),
             datagrams,
+            call_rate_meter,
             metrics,
             server_pressure: Pressure::default(),
         }
     }
 
-    pub fn read_requests(&mut self, now: Instant, pacer: &mut Pacer) {
+    pub fn read_requests(&mut self, now: Instant, pacer: &mut RoundPacer) {
         // After a stall, a datagram should be seen before the report that it is overdue.
         self.read_datagrams();
         if self.ready_ids.is_empty() {
@@ -115,6 +119,9 @@ impl Clients {
             if let Poll::Ready(Err(cause)) = self.poll_client(id) {
                 self.close_connection(id, &cause);
             }
+        }
+        if let Some(meter) = &mut self.call_rate_meter {
+            meter.record_calls(now, self.intake.count_batched_calls());
         }
         self.intake.hand_over_batches(now, pacer);
     }
@@ -129,9 +136,11 @@ impl Clients {
         self.receive_mail(context);
         let mut replies = std::mem::take(&mut self.replies);
         let has_worked = self.intake.take_has_submitted() || !replies.is_empty();
+        let call_rate = self.call_rate_meter.as_ref().map(CallRateMeter::get_rate);
         for (id, message) in &mut replies {
             raise_pressure(message, self.server_pressure);
-            if self.datagrams.as_mut().is_some_and(|paths| paths.queue_reply(PathId(id.0), message))
+            if let Some(paths) = &mut self.datagrams
+                && paths.queue_reply(PathId(id.0), call_rate, message)
             {
                 continue;
             }
@@ -170,8 +179,8 @@ impl Clients {
     }
 
     fn receive_mail(&mut self, context: &mut Context<'_>) {
-        while let Poll::Ready(Some(mail)) = self.inbox.poll_recv(context) {
-            match mail {
+        while let Poll::Ready(Some(message)) = self.inbox.poll_recv(context) {
+            match message {
                 NetworkMessage::Accepted(incoming) => {
                     tokio::spawn(admit_connection(incoming, Arc::clone(&self.mailboxes)));
                 }

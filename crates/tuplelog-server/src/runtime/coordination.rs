@@ -1,8 +1,11 @@
-//! The coordinator's thread. It also accepts connections, founds the cluster and handles signals.
+//! The coordinator's thread. It also accepts connections, bootstraps the cluster and handles signals.
 
+use std::cell::Cell;
 use std::future::{pending, poll_fn};
 use std::pin::pin;
+use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -12,24 +15,28 @@ use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::message::Channel;
 use tuplelog_router::Endpoint;
-use tuplelog_transport::{Dialer, Driver, Listener, Publication};
+use tuplelog_transport::{Dialer, Driver, Listener, Publication, StarvationMeter};
 
-use super::ServerError;
 use super::bootstrap::{claim_bootstrap_token, get_claim_path};
 use super::data_directory::DataDirectory;
-use super::mail::{CoordinatorMessage, EngineMessage, Mailboxes, NetworkMessage};
+use super::error::ServerError;
+use super::mailboxes::{CoordinatorMessage, EngineMessage, Mailboxes, NetworkMessage};
 use super::metrics::Metrics;
 use super::options::ServerConfig;
+use super::stop_record::StopRecord;
 use crate::coordinator::Coordinator;
 use crate::dispatch::{Delivery, Dispatcher};
 use crate::engine::{EngineInput, create_bootstrap_map};
 
 /// How often the list of servers is refreshed, so that a server that started first finds the others.
 const DISCOVERY_INTERVAL: Duration = Duration::from_secs(1);
+/// The handshakes of this many new connections in that interval can form a queue, as when a job starts.
+const MIN_BUSY_CONNECTION_COUNT: u32 = 100;
 
 pub(super) struct Coordination<'a> {
     pub config: &'a ServerConfig,
     pub directory: &'a DataDirectory,
+    pub stop_record: &'a StopRecord,
     pub dialer: Dialer,
     pub metrics: Arc<Metrics>,
     pub mailboxes: Arc<Mailboxes>,
@@ -51,7 +58,14 @@ impl Coordination<'_> {
         let _publication = Publication::publish(&self.dialer, store, address)
             .map_err(ServerError::from_io("publish the address"))?;
         tracing::info!(name, rack, %store, %address, %memory_limit, "serving");
-        tokio::task::spawn_local(accept_connections(listener, Arc::clone(&self.mailboxes)));
+        let (refusal_counter, mut refusal_count) = (listener.get_refusal_counter(), 0);
+        let connection_count = Rc::new(Cell::new(0));
+        let mailboxes = Arc::clone(&self.mailboxes);
+        tokio::task::spawn_local(accept_connections(
+            listener,
+            mailboxes,
+            Rc::clone(&connection_count),
+        ));
         let mut bootstrap = pin!(async {
             let claim = claim_bootstrap_token(&self.dialer, store, address).await;
             if claim.map_err(ServerError::from_io("claim the bootstrap token"))? {
@@ -61,12 +75,19 @@ impl Coordination<'_> {
         });
 
         let server = self.config.describe_server(store);
-        let coordinator =
+        let mut coordinator =
             Coordinator::new(Instant::now(), server, settings.clone(), fastrand::u64(..));
+        coordinator.is_latest_copy = self.stop_record.is_latest_copy();
         let mut driver = Driver::new(self.dialer.clone(), coordinator);
         let disk_quota_bytes = self.config.disk_quota.map(|quota| quota.0);
         let mut dispatcher = Dispatcher::new(self.mailboxes.layout, disk_quota_bytes);
+        let mut meter = StarvationMeter::default();
         loop {
+            let is_saturated =
+                meter.check_starvation() | (connection_count.take() >= MIN_BUSY_CONNECTION_COUNT);
+            driver.endpoint_mut().set_saturation(Instant::now(), is_saturated);
+            let last_count = std::mem::replace(&mut refusal_count, refusal_counter.load(Relaxed));
+            driver.endpoint_mut().set_refusing(refusal_count > last_count);
             let discovery = async {
                 tokio::time::sleep(DISCOVERY_INTERVAL).await;
                 self.dialer.discover_stores().await
@@ -86,6 +107,9 @@ impl Coordination<'_> {
                 Err(cause) => tracing::warn!(%cause, "cannot discover the other servers"),
             }
         }
+        if self.mailboxes.layout.engines().all(|engine| driver.endpoint_mut().is_verified(engine)) {
+            self.stop_record.record_verification();
+        }
         self.mailboxes.stop(Ok(()));
         Ok(())
     }
@@ -98,8 +122,8 @@ impl Coordination<'_> {
         inbox: &mut UnboundedReceiver<CoordinatorMessage>,
     ) -> Poll<()> {
         let (now, coordinator) = (Instant::now(), driver.endpoint_mut());
-        while let Poll::Ready(mail) = inbox.poll_recv(context) {
-            match mail {
+        while let Poll::Ready(message) = inbox.poll_recv(context) {
+            match message {
                 Some(CoordinatorMessage::Report(report)) => {
                     self.metrics.record_report(&report);
                     dispatcher.handle_report(now, coordinator, report);
@@ -146,8 +170,8 @@ impl Coordination<'_> {
                 self.directory.commit_store()?;
                 self.delete_replaced_stores(&map);
             }
-            Delivery::Founded => {
-                // Only the founder has a claim to remove.
+            Delivery::Bootstrapped => {
+                // Only the bootstrap server has a claim to remove.
                 let claim_path = get_claim_path(self.dialer.cluster(), self.directory.store());
                 tokio::task::spawn_blocking(move || std::fs::remove_file(claim_path));
             }
@@ -157,7 +181,7 @@ impl Coordination<'_> {
 
     fn bootstrap_cluster(&self) -> Result<(), ServerError> {
         self.directory.commit_store()?;
-        tracing::info!("founding the cluster");
+        tracing::info!("bootstrapping the cluster");
         let map = EngineInput::Map(create_bootstrap_map(self.directory.store()));
         let index = self.mailboxes.layout.get_index(ShardId::CONTROL);
         self.mailboxes.send_to_engine(index, EngineMessage::Input(map));
@@ -174,8 +198,9 @@ impl Coordination<'_> {
     }
 }
 
-async fn accept_connections(listener: Listener, mailboxes: Arc<Mailboxes>) {
+async fn accept_connections(listener: Listener, mailboxes: Arc<Mailboxes>, count: Rc<Cell<u32>>) {
     for index in mailboxes.threads.get_indexes(Channel::Bulk).cycle() {
         mailboxes.send_to_network(index, NetworkMessage::Accepted(listener.accept().await));
+        count.update(|count| count + 1);
     }
 }

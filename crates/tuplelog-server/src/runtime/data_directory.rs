@@ -4,6 +4,7 @@
 //! lock, lock-probe       held while a server runs, so that a second one does not supersede it
 //! EPOCH.fence            empty while the server that created it owns the directory
 //! store.json             the identity of the current store
+//! store-ID/stopped       the token of the last clean stop
 //! store-ID/ENGINE/       one log; other ids are retired stores that the cluster still lists
 //! ```
 
@@ -23,10 +24,9 @@ use tuplelog_storage::marker_directory::{
     open_marker_directory,
 };
 use tuplelog_storage::{OwnershipEpoch, is_log_file_name};
-use tuplelog_transport::{ClusterFile, create_trusted_directory};
+use tuplelog_transport::{ClusterFile, DirectoryLock, create_trusted_directory};
 
-use super::ServerError;
-use super::directory_lock::{DirectoryLock, PROBE_TIMEOUT};
+use super::error::ServerError;
 use super::options::ServerConfig;
 use crate::engine::{EngineId, EngineLayout};
 
@@ -65,12 +65,14 @@ impl DataDirectory {
         let identity = read_compatible_identity(&path, &cluster_id)?;
         // A server of format 1 has no epoch, and would not notice a takeover.
         let is_fenced = identity.is_none_or(|identity| identity.format_version > 1);
-        let lock = DirectoryLock::acquire(&path, is_fenced.then_some(PROBE_TIMEOUT))
-            .map_err(describe_io("lock", &path))?
-            .ok_or_else(|| ServerError::DataDirectory {
-                path: path.clone(),
-                problem: "is in use by another server".into(),
-            })?;
+        let mut lock =
+            DirectoryLock::acquire(&path, is_fenced.then_some(DirectoryLock::PROBE_TIMEOUT))
+                .map_err(describe_io("lock", &path))?
+                .ok_or_else(|| ServerError::DataDirectory {
+                    path: path.clone(),
+                    problem: "is in use by another server".into(),
+                })?;
+        lock.start_answering().map_err(describe_io("lock", &path))?;
         let rollback_marker_directory = open_rollback_markers(config, &path)?;
         let epoch = Arc::new(
             OwnershipEpoch::acquire(&path.as_path()).map_err(describe_io("take over", &path))?,

@@ -10,7 +10,7 @@ use tuplelog_replication::DiskJob;
 use tuplelog_storage::JobQueue;
 use tuplelog_storage::fs::RealFileSystem;
 
-use super::mail::{EngineMessage, Mailboxes};
+use super::mailboxes::{EngineMessage, Mailboxes};
 use super::threads::spawn_thread;
 use crate::engine::{EngineId, EngineInput};
 

@@ -9,12 +9,11 @@ use tokio::time::{Sleep, sleep_until};
 use tuplelog_protocol::ids::{ShardKind, StoreId};
 use tuplelog_transport::Dialer;
 
-use super::ServerError;
 use super::clients::{Clients, Replies};
 use super::disk::DiskQueues;
-use super::event_loop::Progress;
-use super::mail::{CoordinatorMessage, EngineInbox, EngineMessage, Mailboxes, NetworkMessage};
-use super::pacing::Pacer;
+use super::error::ServerError;
+use super::mailboxes::{CoordinatorMessage, EngineInbox, EngineMessage, Mailboxes, NetworkMessage};
+use super::pacing::{Progress, RoundPacer};
 use super::peers::Peers;
 use crate::engine::{Engine, EngineId, EngineInput, EngineOutput};
 
@@ -67,7 +66,7 @@ impl EngineDriver {
         &mut self,
         context: &mut Context<'_>,
         is_round_due: bool,
-        pacer: &mut Pacer,
+        pacer: &mut RoundPacer,
         clients: Option<&mut Clients>,
     ) -> Result<Progress, ServerError> {
         let now = Instant::now();
@@ -93,8 +92,8 @@ impl EngineDriver {
     }
 
     fn receive_mail(&mut self, context: &mut Context<'_>, now: Instant) {
-        while let Poll::Ready(Some(mail)) = self.inbox.mail.poll_recv(context) {
-            match mail {
+        while let Poll::Ready(Some(message)) = self.inbox.messages.poll_recv(context) {
+            match message {
                 EngineMessage::Input(input) => self.engine.handle_input(now, input),
                 EngineMessage::Fetch(input, _permit) => self.engine.handle_input(now, input),
                 EngineMessage::Peer { from, lane, connection } => {
@@ -121,7 +120,7 @@ impl EngineDriver {
         &mut self,
         context: &mut Context<'_>,
         now: Instant,
-        pacer: &mut Pacer,
+        pacer: &mut RoundPacer,
     ) -> bool {
         let mut budget_bytes = 0;
         let mut may_have_more = true;

@@ -9,24 +9,16 @@ use std::time::{Duration, Instant};
 
 use tokio::task::unconstrained;
 
-use super::ServerError;
 use super::busy_poll::BusyPoller;
 use super::clients::Clients;
 use super::engine_driver::EngineDriver;
-use super::pacing::{Pacer, PacingConfig, Wait};
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Progress {
-    /// Every source of input will wake the task.
-    Idle { has_worked: bool },
-    /// Another pass is needed without any further input.
-    Busy,
-}
+use super::error::ServerError;
+use super::pacing::{PacingConfig, Progress, RoundPacer, Wait};
 
 pub(super) struct EventLoop {
     clients: Option<Clients>,
     engine: Option<EngineDriver>,
-    pacer: Pacer,
+    pacer: RoundPacer,
     busy_poller: Option<BusyPoller>,
 }
 
@@ -37,7 +29,7 @@ impl EventLoop {
         pacing: PacingConfig,
         busy_poller: Option<BusyPoller>,
     ) -> Self {
-        Self { clients, engine, pacer: Pacer::new(Instant::now(), pacing), busy_poller }
+        Self { clients, engine, pacer: RoundPacer::new(Instant::now(), pacing), busy_poller }
     }
 
     /// Runs until the engine fails.

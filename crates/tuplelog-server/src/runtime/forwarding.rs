@@ -6,21 +6,16 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Instant;
 
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tuplelog_protocol::message::{ForwardedCall, ServerMessage};
 use tuplelog_router::{ForwardedReply, Forwarder};
-use tuplelog_service::Origin;
 use tuplelog_transport::{Dialer, Driver};
 
-use super::ServerError;
-use super::mail::{Mailboxes, NetworkMessage};
-
-/// The sender of a call, and the share of the forwarding budget that the call occupies.
-pub(super) type Sender = (Origin, OwnedSemaphorePermit);
+use super::error::ServerError;
+use super::mailboxes::{ForwardOrigin, Mailboxes, NetworkMessage};
 
 pub(super) async fn forward_calls(
-    mut inbox: UnboundedReceiver<(ForwardedCall, Sender)>,
+    mut inbox: UnboundedReceiver<(ForwardedCall, ForwardOrigin)>,
     dialer: Dialer,
     mailboxes: Arc<Mailboxes>,
 ) -> Result<(), ServerError> {
@@ -42,7 +37,7 @@ pub(super) async fn forward_calls(
     .await
 }
 
-fn send_replies(forwarder: &mut Forwarder<Sender>, mailboxes: &Mailboxes) {
+fn send_replies(forwarder: &mut Forwarder<ForwardOrigin>, mailboxes: &Mailboxes) {
     let mut batches = vec![Vec::new(); mailboxes.count_network_threads()];
     while let Some(ForwardedReply { token: (origin, _), pressure, result }) = forwarder.poll_reply()
     {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tuplelog_transport::{Accepted, Incoming, Purpose};
 
-use super::mail::{EngineMessage, Mailboxes};
+use super::mailboxes::{EngineMessage, Mailboxes};
 use super::peers::decode_lane;
 
 /// Runs on a bulk thread, because a handshake costs as much processor time as dozens of calls.

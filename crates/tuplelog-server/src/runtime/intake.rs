@@ -12,8 +12,8 @@ use tuplelog_protocol::datagram::PathRequest;
 use tuplelog_protocol::message::{ClientMessage, Role, ServerMessage};
 use tuplelog_service::ConnectionId;
 
-use super::mail::{CoordinatorMessage, EngineMessage, Mailboxes, RequestBatch};
-use super::pacing::Pacer;
+use super::mailboxes::{CoordinatorMessage, EngineMessage, Mailboxes, RequestBatch};
+use super::pacing::RoundPacer;
 use crate::dispatch::{Destination, dispatch_frame, dispatch_message};
 use crate::engine::EngineInput;
 
@@ -103,8 +103,14 @@ impl Intake {
         }
     }
 
+    /// Returns the number of calls that the next [`Self::hand_over_batches`] sends.
+    pub fn count_batched_calls(&self) -> usize {
+        let inputs = self.batches.iter().flat_map(|batch| &batch.inputs);
+        inputs.filter_map(EngineInput::get_call).count()
+    }
+
     /// Sends each engine its requests as one message, and records them in `pacer`.
-    pub fn hand_over_batches(&mut self, now: Instant, pacer: &mut Pacer) {
+    pub fn hand_over_batches(&mut self, now: Instant, pacer: &mut RoundPacer) {
         for (batch, engine) in self.batches.iter_mut().zip(&self.mailboxes.engines) {
             if !batch.inputs.is_empty() {
                 self.has_submitted = true;

@@ -26,7 +26,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tuplelog_protocol::cluster::{ReplicaStatus, ServerDescriptor};
 use tuplelog_protocol::inspect::ShardStatistics;
 
-use super::ServerError;
+use super::error::ServerError;
 use crate::engine::{EngineId, EngineReport};
 
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";

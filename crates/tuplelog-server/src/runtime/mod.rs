@@ -4,54 +4,60 @@
 //! replication connections, or both. Bulk threads serve chunk connections and run TLS handshakes.
 //! The other engines, the coordinator and the forwarder have a thread each. Each log has a writer
 //! thread; reads and background disk jobs run on two shared pools.
+//!
+//! Imports point one way: `event_loop` drives `clients` and `engine_driver`, which, like the other
+//! threads, communicate only through `mailboxes`.
 
 mod bootstrap;
 mod busy_poll;
+mod call_rate;
 mod clients;
 mod coordination;
 mod data_directory;
-mod directory_lock;
 mod disk;
 mod engine_driver;
+mod error;
 mod event_loop;
 mod forwarding;
 mod handshakes;
 mod intake;
-mod mail;
+mod mailboxes;
 mod metrics;
 mod options;
 mod pacing;
 mod peers;
+mod stop_record;
 mod thread_layout;
 mod threads;
 mod upload;
 
-use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::ids::ShardKind;
 use tuplelog_protocol::message::{Channel, Role};
-use tuplelog_protocol::tuple::ArgumentError;
 use tuplelog_replication::{RecoveryAction, StoreFailure};
 use tuplelog_storage::OpenError;
 use tuplelog_storage::fs::{Ballast, BulkQueue, LogTraffic, RealFileSystem};
-use tuplelog_transport::{ClusterFile, ClusterFileError, DatagramServer, Dialer};
+use tuplelog_transport::{ClusterFile, DatagramServer, Dialer};
 
 use self::busy_poll::BusyPoller;
+use self::call_rate::CallRateMeter;
 use self::clients::Clients;
 use self::coordination::Coordination;
 use self::data_directory::DataDirectory;
 use self::disk::DiskPools;
 use self::engine_driver::EngineDriver;
+pub use self::error::ServerError;
 use self::event_loop::EventLoop;
-use self::mail::Mailboxes;
+use self::mailboxes::Mailboxes;
 use self::metrics::{Metrics, serve_metrics};
 use self::options::ServerConfig;
 pub use self::options::ServerOptions;
 use self::pacing::PacingConfig;
+use self::stop_record::StopRecord;
 use self::thread_layout::ThreadLayout;
 use self::threads::spawn_async_thread;
 use crate::engine::{ControlConfig, Engine, EngineConfig, EngineId, TupleLimits, open_engine};
@@ -59,40 +65,6 @@ use crate::engine::{ControlConfig, Engine, EngineConfig, EngineId, TupleLimits, 
 const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval between the log messages of a slow start.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
-
-/// Why a server cannot start or continue.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages describe the variants")]
-pub enum ServerError {
-    #[error(transparent)]
-    ClusterFile(#[from] ClusterFileError),
-    #[error(transparent)]
-    Argument(#[from] ArgumentError),
-    #[error("cannot {action}: {cause}")]
-    Io { action: String, cause: io::Error },
-    #[error("data directory {path:?} {problem}")]
-    DataDirectory { path: PathBuf, problem: String },
-    #[error("the data of this server is damaged: {0}")]
-    Damaged(String),
-    #[error("log {engine} failed: {cause}")]
-    Store { engine: EngineId, cause: StoreFailure },
-    #[error("thread {0} panicked")]
-    Panic(String),
-}
-
-impl ServerError {
-    fn from_io(action: impl Into<String>) -> impl FnOnce(io::Error) -> Self {
-        move |cause| Self::Io { action: action.into(), cause }
-    }
-
-    fn get_recovery_action(&self) -> RecoveryAction {
-        match self {
-            Self::Damaged(_) => RecoveryAction::RetireStore,
-            Self::Store { cause, .. } => cause.get_recovery_action(),
-            _ => RecoveryAction::Stop,
-        }
-    }
-}
 
 /// Runs a server until it receives SIGTERM or SIGINT.
 ///
@@ -139,6 +111,8 @@ fn run_store(
     config: &ServerConfig,
     directory: &DataDirectory,
 ) -> Result<(), ServerError> {
+    let stop_record = StopRecord::take(cluster, directory)
+        .map_err(ServerError::from_io("remove the stop record from the rendezvous directory"))?;
     let engines = open_engines(config, directory)?;
     if !directory.has_other_store()? {
         directory.commit_store()?;
@@ -171,10 +145,17 @@ fn run_store(
             }
         }
         let mut tuple_engines = tuple_engines.into_iter();
+        let meter = config.allows_forwarding.then(|| CallRateMeter::new(Instant::now()));
         for (index, inbox) in inboxes.networks.into_iter().enumerate() {
-            let datagrams = config.datagrams.map(DatagramServer::new);
-            let clients =
-                Clients::new(index, inbox, Arc::clone(&mailboxes), datagrams, Arc::clone(&metrics));
+            let datagrams = config.uses_datagrams.then(DatagramServer::default);
+            let clients = Clients::new(
+                index,
+                inbox,
+                Arc::clone(&mailboxes),
+                datagrams,
+                meter.clone(),
+                Arc::clone(&metrics),
+            );
             if index < data_thread_count {
                 let engine = tuple_engines.next();
                 let name = format!("{}-{index}", if engine.is_some() { "tuple" } else { "data" });
@@ -203,13 +184,25 @@ fn run_store(
                 serve_metrics(address, config.describe_server(store), metrics)
             });
         }
-        let coordination =
-            Coordination { config, directory, dialer, metrics, mailboxes: Arc::clone(&mailboxes) };
+        let coordination = Coordination {
+            config,
+            directory,
+            stop_record: &stop_record,
+            dialer,
+            metrics,
+            mailboxes: Arc::clone(&mailboxes),
+        };
         spawn_async_thread(scope, &mailboxes, "coordinator".into(), move || {
             coordination.run(inboxes.coordinator)
         });
     });
-    mailboxes.take_result()
+    mailboxes.take_result()?;
+    if directory.check_ownership().is_ok()
+        && let Err(cause) = stop_record.write()
+    {
+        tracing::warn!(%cause, "cannot record that this server has stopped cleanly");
+    }
+    Ok(())
 }
 
 /// Recreates the rollback markers of `logs` whenever another program removes them.

@@ -11,10 +11,10 @@ use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
 use tuplelog_protocol::ids::{ShardKind, StoreId};
 use tuplelog_protocol::tuple::{ArgumentError, validate_name};
 use tuplelog_replication::HostConfig;
-use tuplelog_transport::{ClusterFile, ServiceTimes};
+use tuplelog_transport::ClusterFile;
 
-use super::ServerError;
 use super::busy_poll::BusyPollConfig;
+use super::error::ServerError;
 use super::pacing::PacingConfig;
 use crate::engine::EngineLayout;
 
@@ -65,8 +65,7 @@ pub struct ServerOptions {
     #[arg(long, value_name = "SIZE")]
     pub cache_size: Option<ByteSize>,
     /// The most bytes of large values, checkpoints and snapshots that the disk has in flight; slow
-    /// commits lower that to a quarter. More suits a disk with a high latency, and delays small
-    /// operations
+    /// commits lower it. More suits a disk with a high latency, and delays small operations
     #[arg(long, value_name = "SIZE", default_value = "2MiB")]
     pub bulk_queue_size: ByteSize,
     /// The time in which the stored data is read once to find corruption; 0s disables that
@@ -79,7 +78,7 @@ pub struct ServerOptions {
     pub thread_count: Option<NonZeroU32>,
     /// The longest time for which a busy server collects calls into one commit; 0s commits each
     /// call at once, which costs more packets, syncs and processor time
-    #[arg(long = "max-round", value_name = "DURATION", default_value = "4ms", value_parser = tuplelog_transport::config_value::parse_duration)]
+    #[arg(long = "max-round", value_name = "DURATION", default_value = "2ms", value_parser = tuplelog_transport::config_value::parse_duration)]
     pub max_round_duration: Duration,
     /// How long a thread polls for its next input before it blocks, while a server with at least 4
     /// cores has frequent calls and no more clients than cores
@@ -116,8 +115,8 @@ pub(super) struct ServerConfig {
     pub thread_count: NonZeroU32,
     pub pacing: PacingConfig,
     pub busy_poll: BusyPollConfig,
-    /// `None` if the server offers no datagram paths.
-    pub datagrams: Option<ServiceTimes>,
+    pub uses_datagrams: bool,
+    pub allows_forwarding: bool,
     /// The layout that a new store gets.
     pub initial_layout: EngineLayout,
     pub disk_quota: Option<ByteSize>,
@@ -149,8 +148,6 @@ impl ServerConfig {
             }
         }
         let thread_count = options.thread_count.unwrap_or_else(count_cores);
-        let service_times =
-            if options.no_forwarding { ServiceTimes::Omitted } else { ServiceTimes::Reported };
         Ok(Self {
             settings: cluster.settings().expect("a server file has settings").clone(),
             data_directory: options.data_directory,
@@ -165,7 +162,8 @@ impl ServerConfig {
                 ..MIN_BUSY_POLL_CORE_COUNT => BusyPollConfig::new(Duration::ZERO, 0),
                 core_count => BusyPollConfig::new(options.busy_poll_duration, core_count as usize),
             },
-            datagrams: (!options.no_datagrams).then_some(service_times),
+            uses_datagrams: !options.no_datagrams,
+            allows_forwarding: !options.no_forwarding,
             initial_layout: EngineLayout {
                 tuple_engine_count: divide_threads(thread_count, 3, 8),
                 chunk_engine_count: divide_threads(thread_count, 5, 4),

@@ -12,6 +12,15 @@ use tuplelog_protocol::ids::{ProcessId, Sequence};
 
 use crate::engine::EngineInput;
 
+/// The outcome of a pass.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Progress {
+    /// Every source of input will wake the task.
+    Idle { has_worked: bool },
+    /// Another pass is needed without any further input.
+    Busy,
+}
+
 /// What precedes the next pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Wait {
@@ -29,8 +38,8 @@ pub(super) struct PacingConfig {
     min_round_duration: Duration,
     /// A round lasts the call period of the faster processes, divided by this.
     period_divisor: u32,
-    /// There are no rounds at a rate that would put fewer calls into each.
-    min_round_call_count: u32,
+    /// With fewer calls per second, too few would share a round, so there are none.
+    min_call_rate: f64,
     /// Within a round, the thread polls its sockets and its disk this many times.
     round_poll_count: u32,
     /// The interval over which the load is measured. It is long, so that one burst, such as the
@@ -48,7 +57,7 @@ impl PacingConfig {
             max_round_duration,
             min_round_duration: Duration::from_millis(2).min(max_round_duration),
             period_divisor: 4,
-            min_round_call_count: 8,
+            min_call_rate: 2000.0,
             round_poll_count: 4,
             window_duration: Duration::from_millis(100),
             max_probe_count: 512,
@@ -58,7 +67,7 @@ impl PacingConfig {
 }
 
 /// Decides when a thread runs a pass, and in which passes its engine takes requests.
-pub(super) struct Pacer {
+pub(super) struct RoundPacer {
     config: PacingConfig,
     /// Zero while the thread handles each input at once.
     round_duration: Duration,
@@ -72,7 +81,7 @@ pub(super) struct Pacer {
     call_periods: Vec<Duration>,
 }
 
-impl Pacer {
+impl RoundPacer {
     pub fn new(now: Instant, config: PacingConfig) -> Self {
         Self {
             config,
@@ -88,12 +97,8 @@ impl Pacer {
 
     /// Called when the thread reads requests, and when its engine takes them: each is work.
     pub fn record_requests(&mut self, now: Instant, inputs: &[EngineInput]) {
-        for input in inputs {
-            if let EngineInput::Request(_, _, request) = input
-                && let Some(call) = request.get_call()
-            {
-                self.record_call(now, call.header.process, call.header.sequence);
-            }
+        for call in inputs.iter().filter_map(EngineInput::get_call) {
+            self.record_call(now, call.header.process, call.header.sequence);
         }
     }
 
@@ -150,7 +155,8 @@ impl Pacer {
         self.call_periods.sort_unstable();
         let lower_quartile = *self.call_periods.get(self.call_periods.len() / 4)?;
         let duration = (lower_quartile / config.period_divisor).min(config.max_round_duration);
-        let is_filled = duration * self.window_call_count >= elapsed * config.min_round_call_count;
+        let is_filled =
+            f64::from(self.window_call_count) / elapsed.as_secs_f64() >= config.min_call_rate;
         (is_filled && duration >= config.min_round_duration).then_some(duration)
     }
 }
@@ -169,7 +175,7 @@ mod tests {
     }
 
     /// Applies `load` for two seconds, and returns the time at which it ends.
-    fn apply_load(pacer: &mut Pacer, load: Load) -> Instant {
+    fn apply_load(pacer: &mut RoundPacer, load: Load) -> Instant {
         let interval = Duration::from_millis(load.period_ms) * load.stride / load.process_count;
         let (start, mut now) = (pacer.window_start, pacer.window_start);
         for index in 0.. {
@@ -189,7 +195,7 @@ mod tests {
     }
 
     fn measure_round_duration(max_round_duration: Duration, load: Load) -> Duration {
-        let mut pacer = Pacer::new(Instant::now(), PacingConfig::new(max_round_duration));
+        let mut pacer = RoundPacer::new(Instant::now(), PacingConfig::new(max_round_duration));
         apply_load(&mut pacer, load);
         pacer.round_duration
     }
@@ -211,6 +217,14 @@ mod tests {
     }
 
     #[test]
+    fn shorter_maximum_does_not_raise_the_rate_at_which_rounds_begin() {
+        for max_duration in [Duration::from_millis(2), MAX_ROUND_DURATION] {
+            let load = Load { process_count: 100, period_ms: 20, stride: 2 };
+            assert_eq!(measure_round_duration(max_duration, load), max_duration);
+        }
+    }
+
+    #[test]
     fn few_fast_processes_and_low_rates_get_no_rounds() {
         for (process_count, period_ms) in [(1, 1), (256, 2), (500, 500)] {
             let load = Load { process_count, period_ms, stride: 1 };
@@ -220,7 +234,7 @@ mod tests {
 
     #[test]
     fn engine_takes_requests_once_per_round_until_the_load_ends() {
-        let mut pacer = Pacer::new(Instant::now(), PacingConfig::new(MAX_ROUND_DURATION));
+        let mut pacer = RoundPacer::new(Instant::now(), PacingConfig::new(MAX_ROUND_DURATION));
         let mut now =
             apply_load(&mut pacer, Load { process_count: 6400, period_ms: 20, stride: 1 });
         let (load_end, mut round_starts) = (now, Vec::new());

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::thread::{self, Scope};
 
-use super::ServerError;
-use super::mail::Mailboxes;
+use super::error::ServerError;
+use super::mailboxes::Mailboxes;
 
 /// Starts a thread whose error or panic stops the server.
 pub(super) fn spawn_thread<'scope>(

@@ -22,6 +22,8 @@ struct FullPeriod {
     is_bypassed: bool,
     /// Whether it has stayed `Depleted` although it was bypassed, and so freed all that it could.
     is_unusable: bool,
+    /// When it last had a retiring replica.
+    relieved_at: Option<Uptime>,
 }
 
 #[derive(Default)]
@@ -54,6 +56,7 @@ impl FullServers {
             is_outlier: false,
             is_bypassed: false,
             is_unusable: false,
+            relieved_at: None,
         };
         let period = self.0.entry(store).or_insert(new);
         period.last_full_at = now;
@@ -69,6 +72,16 @@ impl FullServers {
         if std::mem::replace(&mut period.is_bypassed, is_bypassed) != is_bypassed {
             tracing::warn!(%store, ?pressure, is_bypassed, "the bypass of a full server changes");
         }
+    }
+
+    pub fn record_retiring_replica(&mut self, store: StoreId, now: Uptime) {
+        self.0.entry(store).and_modify(|period| period.relieved_at = Some(now));
+    }
+
+    /// Returns whether the pressure of `store` may not yet show the space of a replica that has left.
+    pub fn is_freeing_space(&self, config: &MovementConfig, store: StoreId, now: Uptime) -> bool {
+        let relieved_at = self.0.get(&store).and_then(|period| period.relieved_at);
+        relieved_at.is_some_and(|time| now - time < config.bypass_delay)
     }
 
     pub fn is_bypassed(&self, store: StoreId) -> bool {

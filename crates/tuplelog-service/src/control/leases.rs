@@ -58,10 +58,10 @@ impl Leases<'_> {
         let (agents, mut expiry) = (&self.health.evidence.agents, LeaseExpiry::default());
         for (&id, agent) in self.state.agents() {
             let silence = agents.measure_silence(id, self.now);
-            let is_excused = !agent.is_lost
+            let shares_mass_silence = !agent.is_lost
                 && silence < MAX_LEASE_COUNT * self.lease
                 && agents.measure_own_silence(id, self.now) < self.lease;
-            if silence < self.lease || is_excused {
+            if silence < self.lease || shares_mass_silence {
                 continue;
             }
             if !agent.is_lost {

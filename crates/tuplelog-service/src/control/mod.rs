@@ -6,6 +6,7 @@
 
 mod clock;
 mod flush;
+mod formations;
 mod full_servers;
 mod health;
 mod holders;
@@ -43,8 +44,9 @@ use tuplelog_state::control::{
 
 use self::clock::{Clock, Uptime};
 use self::flush::{ChunkShares, FlushAdmission, FlushMonitor};
+use self::formations::Formations;
 pub use self::health::HealthConfig;
-use self::health::HealthTable;
+use self::health::{HealthTable, Machine};
 use self::holders::Holders;
 use self::long_strings::LongStringCache;
 pub use self::penalty::PenaltyConfig;
@@ -88,6 +90,7 @@ pub struct ControlService {
     flush_monitor: FlushMonitor,
     suspensions: Suspensions,
     verifications: Verifications,
+    formations: Formations,
     /// Planning waits for these, so that it never works from an outdated placement.
     unapplied_cluster_command_count: usize,
     is_expiry_unapplied: bool,
@@ -118,6 +121,7 @@ impl Service for ControlService {
             flush_monitor: FlushMonitor::default(),
             suspensions: Suspensions::default(),
             verifications: Verifications::default(),
+            formations: Formations::default(),
             unapplied_cluster_command_count: 0,
             is_expiry_unapplied: false,
         }
@@ -163,6 +167,7 @@ impl Service for ControlService {
                 self.admit_flushes(leader);
             }
             Some(ControlEvent::StandbysChanged) => self.standbys.is_change_unapplied = false,
+            Some(ControlEvent::FormationApplied) => self.formations.handle_applied(leader),
             Some(ControlEvent::LeasesExpired) => self.is_expiry_unapplied = false,
             Some(ControlEvent::ClusterChanged) => {
                 self.unapplied_cluster_command_count -= 1;
@@ -206,7 +211,7 @@ impl Service for ControlService {
                 .list_processes(&filter, after)
                 .map(|page| self.progress.add_activities(page, self.clock.now()))
                 .map(|mut processes| {
-                    self.holders.add_held_checkpoints(&mut processes, self.clock.now());
+                    self.holders.add_held_checkpoints(&mut processes);
                     ControlResponse::Processes(processes)
                 }),
             ControlRequest::ListJobs => Ok(ControlResponse::Jobs(state.list_jobs())),
@@ -225,6 +230,7 @@ impl Service for ControlService {
 
     fn handle_disconnect(&mut self, connection: ConnectionId) {
         self.flushes.handle_disconnect(connection);
+        self.formations.handle_disconnect(connection);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
@@ -242,6 +248,7 @@ impl Service for ControlService {
         self.check_leases(leader);
         self.check_suspensions(leader);
         self.verifications.handle_tick(leader, now);
+        self.formations.handle_tick(leader, now);
         self.set_event_times(leader);
         for report in self.progress.find_hung_workers(leader.state(), &self.health, now) {
             leader.propose(self.classify_exit(leader.state(), report), None);
@@ -249,6 +256,7 @@ impl Service for ControlService {
         if now >= self.next_verdict {
             self.next_verdict = now + REPORT_INTERVAL;
             self.health.update_verdicts(leader.state(), leader.store_id(), now);
+            self.holders.mark_faulty_agents(|agent| self.health.is_holder_faulty(agent, now));
         }
         self.schedule_on_tick(leader);
         if now >= self.next_planning {
@@ -271,8 +279,17 @@ impl ControlService {
             {
                 return leader.reply(origin, Err(Refusal::Busy(BusyCause::Initializing)));
             }
-            Request::Open(open, guard) => Command::Open(open, guard),
-            Request::Promote(promotion) => Command::Promote(promotion),
+            Request::Open(open, guard) => {
+                if let Some(member) = open.worker {
+                    self.verifications.handle_open(leader, &self.health, member, self.clock.now());
+                }
+                Command::Open(open, guard)
+            }
+            Request::Promote(promotion) => {
+                let (member, now) = (promotion.standby.process, self.clock.now());
+                self.verifications.handle_open(leader, &self.health, member, now);
+                Command::Promote(promotion)
+            }
             Request::ReportRecovery { process, incarnation, progress } => {
                 Command::ReportRecovery { process, incarnation, progress }
             }
@@ -285,11 +302,17 @@ impl ControlService {
             Request::CommitFinalCheckpoint { process, manifest } => {
                 Command::CommitFinalCheckpoint { process, manifest }
             }
-            Request::AwaitVerification(run, parent) => {
-                return self.verifications.handle_request(leader, origin, run, parent);
+            Request::AwaitVerification(process, incarnation) => {
+                return self.verifications.handle_request(leader, origin, process, incarnation);
+            }
+            Request::JoinGroup(join) => {
+                return self.formations.handle_request(leader, origin, join, self.clock.now());
             }
             Request::Spawn { header, name, command } => Command::Spawn { header, name, command },
             Request::Finish { process, incarnation } => Command::Finish { process, incarnation },
+            Request::ForceFinish { process, incarnation } => {
+                Command::UnguardedFinish { process, incarnation }
+            }
             Request::ReportExit(report) => {
                 self.classify_exit(leader.state(), validation::truncate_report(report))
             }
@@ -304,6 +327,7 @@ impl ControlService {
             }
             Request::SubmitJob { token, spec } => Command::SubmitJob { token, spec },
             Request::ChangeJob { job, revision, change } => {
+                self.health.lift_penalties_of_failed_jobs(leader.state());
                 Command::ChangeJob { job, revision, change }
             }
             Request::BranchJob(branch) => Command::BranchJob(branch),
@@ -354,6 +378,11 @@ impl ControlService {
                 return leader.reply(origin, Ok(ControlResponse::Strings(strings).into()));
             }
             Request::ReportCopies(report) => {
+                self.health.evidence.holders.record_message(
+                    report.sender.agent,
+                    Duration::ZERO,
+                    self.clock.now(),
+                );
                 let plan = self.holders.handle_report(leader.state(), report, self.clock.now());
                 return leader
                     .reply(origin, plan.map(|plan| ControlResponse::HolderPlan(plan).into()));
@@ -363,10 +392,7 @@ impl ControlService {
                     .holders
                     .locate_copies(leader.state(), process, self.clock.now())
                     .map(|mut holders| {
-                        holders.retain(|holder| {
-                            !self.standbys.is_suspected(holder.agent)
-                                && !self.health.is_agent_blamed(holder.agent)
-                        });
+                        holders.retain(|holder| !self.standbys.is_suspected(holder.agent));
                         holders
                     });
                 return leader
@@ -401,6 +427,9 @@ impl ControlService {
             if let Some(activity) = activity {
                 self.progress.record_activity(leader.state(), holder, activity, now);
             }
+            if let LeaseHolder::Process(process, incarnation) = holder {
+                self.verifications.record_renewal(leader.state(), process, incarnation, now);
+            }
             self.health.evidence.record_renewal(leader.state(), holder, now);
         }
         let cluster = leader.state().cluster();
@@ -426,6 +455,8 @@ impl ControlService {
             ),
             map: (is_outdated && has_map).then(|| state.build_map()),
             eviction: self.servers.get_eviction(&self.health, heartbeat.server.store),
+            penalty_duration: (self.health.get_penalty(Machine::Server(heartbeat.server.store)))
+                .get_duration(now),
             routes: self.servers.list_routes(state.cluster()),
             silent_stores: self.health.list_silent_stores(state.cluster(), now),
         };
@@ -450,6 +481,7 @@ impl ControlService {
             self.polls.handle_poll(leader, origin, agent.id, known_version, now);
         } else {
             self.health.evidence.record_request(agent.id, now);
+            self.verifications.record_agent_start(now);
             // The agent has no version by which to recognize the list of a deposed leader, and it
             // would kill the workers that such a list lacks.
             leader.confirm(origin, ControlRequest::PollAssignments { agent, known_version }.into());
@@ -519,7 +551,8 @@ impl ControlService {
 
     fn check_suspensions(&mut self, leader: &mut impl Leader<Self>) {
         let (state, now) = (leader.state(), self.clock.now());
-        for (job, revision) in self.suspensions.take_ended(state, &self.flushes, &self.holders, now)
+        for (job, revision) in
+            self.suspensions.take_ended(state, &self.flushes, &self.holders, &self.progress, now)
         {
             leader.propose(ControlCommand::EndSuspension { job, revision }, None);
         }

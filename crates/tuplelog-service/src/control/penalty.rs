@@ -24,6 +24,10 @@ pub(super) struct Penalty {
 }
 
 impl Penalty {
+    pub fn start(duration: Duration, now: Uptime) -> Self {
+        Self { duration, ends_at: now + duration }
+    }
+
     /// Records a fault at `now`. One during the penalty is the same fault, and only extends it.
     pub fn record_fault(&mut self, config: &PenaltyConfig, now: Uptime) {
         if !self.is_active(now) {

@@ -67,6 +67,26 @@ impl ProgressMonitor {
             .map_or(Duration::ZERO, |row| row.time_in_call)
     }
 
+    /// Returns whether the worker of `id` can be stopped, and has neither begun nor ended a call for
+    /// `duration` after `start`.
+    pub fn is_idle_after(
+        &self,
+        state: &ControlState,
+        id: ProcessId,
+        start: Uptime,
+        duration: Duration,
+    ) -> bool {
+        let Some(Observation { worker, time, activity: Some(activity) }) =
+            self.observations.get(&id)
+        else {
+            return false;
+        };
+        let idle_time = activity.time_in_call.max(activity.time_since_call);
+        get_worker(state, id) == Some(*worker)
+            && activity.is_stoppable
+            && idle_time.min(time.saturating_sub(start)) >= duration
+    }
+
     /// Fills in the `activity` of the open processes in `page`.
     pub fn add_activities(
         &self,

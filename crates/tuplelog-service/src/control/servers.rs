@@ -185,6 +185,9 @@ impl ServerMonitor {
         if let Some(server) = cluster.servers().values().find(is_obsolete) {
             return Some(ClusterCommand::ForgetServer(server.descriptor.store));
         }
+        for member in cluster.placements().values().flat_map(|record| &record.placement.retiring) {
+            self.full_servers.record_retiring_replica(member.store, now);
+        }
         let mut servers = self.view_servers(cluster, health, now);
         for server in &mut servers {
             server.failed_shards = self.select_failed_shards(cluster, server.descriptor.store, now);
@@ -246,6 +249,7 @@ impl ServerMonitor {
             is_lastingly_uneven: (self.uneven_starts.get(store))
                 .is_some_and(|start| now - *start >= self.config.min_imbalance_duration),
             is_lastingly_full: self.full_servers.is_lastingly_full(&self.config, *store),
+            is_freeing_space: self.full_servers.is_freeing_space(&self.config, *store, now),
             failed_shards: Vec::new(),
         };
         cluster.servers().iter().map(view_server).collect()

@@ -3,16 +3,20 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tuplelog_protocol::ids::JobId;
+use tuplelog_protocol::ids::{JobId, ProcessId};
 use tuplelog_state::control::ControlState;
 
 use super::clock::Uptime;
 use super::flush::FlushAdmission;
 use super::holders::Holders;
+use super::progress::ProgressMonitor;
 
 /// After its timeout, a suspension ends once its flushes have made no progress for this long, or
 /// for its timeout if that is shorter.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
+/// A suspension also ends once every awaited worker has been idle for this long, after its last
+/// progress. A process that has stopped may just have unblocked them.
+const IDLE_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 struct Progress {
@@ -33,6 +37,7 @@ impl Suspensions {
         state: &ControlState,
         flushes: &FlushAdmission,
         holders: &Holders,
+        workers: &ProgressMonitor,
         now: Uptime,
     ) -> Vec<(JobId, u64)> {
         let (known, mut ended) = (std::mem::take(&mut self.0), Vec::new());
@@ -48,7 +53,13 @@ impl Suspensions {
             }
             let has_timed_out = now - progress.started_at >= timeout
                 && now - progress.last_progress_at >= timeout.min(PROGRESS_TIMEOUT);
-            if has_timed_out || holders.has_flushed_survivors(state, job, progress.started_at, now)
+            let is_idle = |&id: &ProcessId| {
+                state.get_process(id).is_some_and(|process| !process.is_cooperative())
+                    && workers.is_idle_after(state, id, progress.last_progress_at, IDLE_TIME)
+            };
+            if has_timed_out
+                || awaited.iter().all(is_idle)
+                || holders.has_flushed_survivors(state, job, progress.started_at, now)
             {
                 ended.push((job, revision));
             } else {

@@ -9,9 +9,10 @@ use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::flush::FlushRequest;
 use tuplelog_protocol::inspect::ProcessFilter;
 use tuplelog_protocol::job::{ExitCause, ExitReport, JobSpec, Launch, ProcessGroup};
+use tuplelog_protocol::join::Join;
 use tuplelog_protocol::key::{MAX_REPORTED_STRING_COUNT, is_reportable_string};
 use tuplelog_protocol::limits::{
-    MAX_CHECKPOINT_BYTES, MAX_FIELD_COUNT, MAX_INLINE_BYTES, MAX_PAGE_LENGTH,
+    MAX_CHECKPOINT_BYTES, MAX_FIELD_COUNT, MAX_GROUP_SIZE, MAX_INLINE_BYTES, MAX_PAGE_LENGTH,
 };
 use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
@@ -53,6 +54,11 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
         | ControlRequest::CommitFinalCheckpoint { manifest, .. }
         | ControlRequest::CommitDeferredCheckpoint { manifest, .. } => {
             validate_checkpoint_length(manifest.length)
+        }
+        ControlRequest::JoinGroup(Join { group, .. }) => {
+            validate_name("group", &group.name)?;
+            require_range("the size of the group", group.size, 1..=MAX_GROUP_SIZE)?;
+            require_range("the rank", group.rank, 0..=group.size - 1)
         }
         ControlRequest::Spawn { name, command, .. } => {
             validate_name("process", name)?;

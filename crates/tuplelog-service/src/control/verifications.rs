@@ -1,82 +1,164 @@
-//! The workers of resumed jobs that wait until every process has checked its log (R26).
+//! The times of the hold that verifies a job (R26): when a running job needs one, and when one stalls.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use tuplelog_protocol::control::JobRun;
-use tuplelog_protocol::ids::ProcessId;
+use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId};
 use tuplelog_protocol::message::Response;
-use tuplelog_state::control::{ControlCommand, ControlState};
+use tuplelog_state::control::{ControlCommand, ControlState, Process};
 
 use super::ControlService;
 use super::clock::Uptime;
+use super::health::HealthTable;
+use super::leases::get_lease;
 use crate::{Leader, Origin};
 
+/// A hold stalls after this time without a worker that is starting or replaying. It is longer than the
+/// replay of a child in a second thread under the default budget.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Nor does it stall before the leases of the agents of an earlier allocation have expired.
+const STALL_LEASE_COUNT: u32 = 3;
+/// A job has no worker left after this time without an open or a renewal, which each sends every 2 s.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// An agent that has missed its heartbeats for this long vouches for none of its workers.
+const AGENT_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
-struct Verification {
-    waiting: BTreeMap<Origin, Waiter>,
-    /// Since when no agent could start any awaited process.
+struct Hold {
+    /// The revision of the job at the last request.
+    revision: Option<u64>,
+    waiters: BTreeMap<Origin, (ProcessId, Incarnation)>,
     stalled_since: Option<Uptime>,
 }
 
-struct Waiter {
-    /// The member whose worker has opened the waiting process, if that is a child.
-    parent: Option<ProcessId>,
-    /// `None` until the next tick.
-    since: Option<Uptime>,
+#[derive(Default)]
+pub(super) struct Verifications {
+    holds: BTreeMap<JobId, Hold>,
+    /// When a worker of each job was last heard, within `SILENCE_TIMEOUT`.
+    heard_at: BTreeMap<JobId, Uptime>,
+    /// When any agent last started.
+    agent_started_at: Uptime,
+    /// For each job, a worker that has outlived the start of its hold, until the next tick.
+    survivors: BTreeMap<JobId, (ProcessId, Incarnation)>,
 }
 
-#[derive(Default)]
-pub(super) struct Verifications(BTreeMap<JobRun, Verification>);
-
 impl Verifications {
+    /// Holds the job of `member` if its other workers may all be gone. This must precede the proposal
+    /// of an open by the worker of `member`, or of the promotion of its standby.
+    pub fn handle_open(
+        &mut self,
+        leader: &mut impl Leader<ControlService>,
+        health: &HealthTable,
+        member: ProcessId,
+        now: Uptime,
+    ) {
+        let state = leader.state();
+        let Some((_, job)) = state.get_member(member) else { return };
+        let is_silent = self.heard_at.insert(job, now).is_none();
+        let Some(opener) = state.get_process(member) else { return };
+        let standby_agent = opener.get_standby().map(|(agent, _)| agent);
+        // An agent reports each exit at once. One that died with the last that started says nothing.
+        let max_silence = AGENT_SILENCE_TIMEOUT.min(now - self.agent_started_at);
+        let is_running = |process: &Process| {
+            process.is_open()
+                && process.agent().is_some_and(|agent| {
+                    Some(agent) == standby_agent.or(opener.agent())
+                        || health
+                            .evidence
+                            .agents
+                            .get_silence(agent, now)
+                            .is_some_and(|it| it <= max_silence)
+                })
+        };
+        let is_restart =
+            standby_agent.is_some() || (!opener.is_open() && opener.incarnation() > Incarnation(0));
+        if state.get_held_revision(job).is_none()
+            && (is_silent || (is_restart && !state.iter_members(job).any(is_running)))
+        {
+            leader.propose(ControlCommand::HoldSilentJob(job), None);
+        }
+    }
+
+    pub fn record_agent_start(&mut self, now: Uptime) {
+        self.agent_started_at = now;
+    }
+
+    pub fn record_renewal(
+        &mut self,
+        state: &ControlState,
+        id: ProcessId,
+        incarnation: Incarnation,
+        now: Uptime,
+    ) {
+        let Some((_, job)) = state.get_member(id) else { return };
+        self.heard_at.insert(job, now);
+        if state.is_survivor(id, incarnation) {
+            self.survivors.insert(job, (id, incarnation));
+        }
+    }
+
     pub fn handle_request(
         &mut self,
         leader: &mut impl Leader<ControlService>,
         origin: Origin,
-        run: JobRun,
-        parent: Option<ProcessId>,
+        id: ProcessId,
+        incarnation: Incarnation,
     ) {
-        self.0
-            .entry(run)
-            .or_default()
-            .waiting
-            .entry(origin)
-            .or_insert(Waiter { parent, since: None });
-        self.answer_ended(leader);
+        match leader.state().get_holding_job(id, incarnation) {
+            Ok(Some(job)) => {
+                let hold = self.holds.entry(job).or_default();
+                hold.revision = leader.state().get_held_revision(job);
+                hold.waiters.insert(origin, (id, incarnation));
+            }
+            result => leader.reply(origin, result.map(|_| Response::Done)),
+        }
     }
 
+    /// Answers the waiters of each job whose hold has ended, or that an operator has changed.
     pub fn answer_ended(&mut self, leader: &mut impl Leader<ControlService>) {
-        self.0.retain(|&run, verification| {
-            let result = leader.state().is_verified(run);
-            if result != Ok(false) {
-                let result = result.clone().map(|_| Response::Done);
-                verification
-                    .waiting
-                    .keys()
-                    .for_each(|&origin| leader.reply(origin, result.clone()));
+        let is_changed =
+            |job: &JobId, hold: &mut Hold| leader.state().get_held_revision(*job) != hold.revision;
+        for (_, hold) in Vec::from_iter(self.holds.extract_if(.., is_changed)) {
+            for (origin, (id, incarnation)) in hold.waiters {
+                self.handle_request(leader, origin, id, incarnation);
             }
-            result == Ok(false)
-        });
+        }
     }
 
-    /// Ends the waits that might otherwise last for ever: for a process that nothing starts, and of a
-    /// child whose new call precedes the rest of the replay of its parent in the program.
     pub fn handle_tick(&mut self, leader: &mut impl Leader<ControlService>, now: Uptime) {
-        for (&run, Verification { waiting, stalled_since }) in &mut self.0 {
-            let timeout = leader.state().get_verification_timeout(run);
-            *stalled_since = timeout.and(stalled_since.or(Some(now)));
-            if stalled_since.take_if(|since| Some(now - *since) >= timeout).is_some() {
-                leader.propose(ControlCommand::EndVerification(run), None);
+        self.heard_at.retain(|_, heard_at| now - *heard_at < SILENCE_TIMEOUT);
+        for (id, incarnation) in std::mem::take(&mut self.survivors).into_values() {
+            leader.propose(ControlCommand::ReportSurvivor(id, incarnation), None);
+        }
+        self.holds.iter_mut().for_each(|(&job, hold)| hold.check_stall(leader, job, now));
+    }
+}
+
+impl Hold {
+    /// A member makes no progress while its thread waits in a child. Those children are released
+    /// first, and the others stay held.
+    fn check_stall(&mut self, leader: &mut impl Leader<ControlService>, job: JobId, now: Uptime) {
+        let state = leader.state();
+        let timeout =
+            MIN_STALL_TIMEOUT.max(STALL_LEASE_COUNT * get_lease(state).unwrap_or_default());
+        let get_parent = |id| Some(state.get_member(id)?.0).filter(|&member| member != id);
+        let parents = BTreeSet::from_iter(self.waiters.values().filter_map(|it| get_parent(it.0)));
+        if state.iter_replaying_members(job).any(|member| !parents.contains(&member))
+            || state.has_replaying_child(job)
+        {
+            self.stalled_since = None;
+        } else if now - *self.stalled_since.get_or_insert(now) >= timeout {
+            self.stalled_since = None;
+            let blocked = BTreeSet::from_iter(state.iter_replaying_members(job));
+            let blocks_parent = |_: &Origin, &mut (id, _): &mut (ProcessId, Incarnation)| {
+                get_parent(id).is_some_and(|parent| blocked.contains(&parent))
+            };
+            for (origin, _) in Vec::from_iter(self.waiters.extract_if(.., blocks_parent)) {
+                leader.reply(origin, Ok(Response::Done));
             }
-            waiting.retain(|&origin, Waiter { parent, since }| {
-                let blocks_parent = now - *since.get_or_insert(now)
-                    >= ControlState::CHILD_VERIFICATION_TIMEOUT
-                    && parent.is_some_and(|parent| leader.state().is_awaited(run, parent));
-                if blocks_parent {
-                    leader.reply(origin, Ok(Response::Done));
-                }
-                !blocks_parent
-            });
+            if blocked.is_empty() {
+                leader.propose(ControlCommand::ExpireVerification(job), None);
+            }
         }
     }
 }

@@ -90,6 +90,7 @@ impl CheckpointUpload {
             digest: digest.unwrap_or_else(|| self.digest.finish()),
         };
         let process = context.process;
+        assert!(!context.is_held && !context.is_read_only(), "R24 or R26 forbids this commit");
         let request = if durability == Durability::Final {
             ControlRequest::CommitFinalCheckpoint { process, manifest }
         } else if is_deferred || context.is_cooperative {

@@ -8,6 +8,7 @@ pub(crate) mod flush;
 pub(crate) mod peer_replication;
 pub(crate) mod period;
 pub(crate) mod recovery_monitor;
+mod replay;
 pub(crate) mod schedule;
 pub(crate) mod start_time;
 
@@ -25,6 +26,7 @@ use crate::agent::AgentEvent;
 use crate::checkpoint::flush::{FlushGoal, Flusher};
 use crate::checkpoint::peer_replication::PeerReplication;
 use crate::checkpoint::recovery_monitor::RecoveryMonitor;
+use crate::checkpoint::replay::ReplayedCheckpoint;
 use crate::checkpoint::schedule::{CheckpointSchedule, Usage};
 use crate::context::{CheckpointRequest, Context};
 use crate::error::Error;
@@ -55,14 +57,6 @@ pub(crate) struct SavedCheckpoint {
     usage: Usage,
 }
 
-/// The state after a replayed call. It is stored only if the retention limit needs it (R18).
-struct ReplayedCheckpoint {
-    last_call: LastCall,
-    part_counts: CallPartCounts,
-    data: Bytes,
-    usage: Usage,
-}
-
 pub(crate) struct Checkpointer {
     pub schedule: CheckpointSchedule,
     flusher: Flusher,
@@ -74,6 +68,8 @@ pub(crate) struct Checkpointer {
     restored: Option<(CheckpointCopy, Usage)>,
     /// The last checkpoint of the replay, until the program saves a newer one.
     replayed: Option<ReplayedCheckpoint>,
+    /// The last call that the restored checkpoint includes.
+    restore_point: Sequence,
     /// The usage after each call of a standby, any of which may become the trim point.
     standby_usages: Vec<(Sequence, Usage)>,
     newest: Option<SavedCheckpoint>,
@@ -101,6 +97,7 @@ impl Checkpointer {
             sharing: context.options.peer_checkpoints.map(|_| PeerReplication::default()),
             restored: None,
             replayed: None,
+            restore_point: opened.checkpoint.map(|it| it.mark.sequence).unwrap_or_default(),
             standby_usages: Vec::new(),
             newest: None,
             part_counts: CallPartCounts::default(),
@@ -122,49 +119,8 @@ impl Checkpointer {
         }
     }
 
-    /// Learns that the replay starts from `copy`, which is newer than the durable checkpoint.
-    pub fn record_restored(&mut self, copy: CheckpointCopy) {
-        let usage = self.schedule.record_restore(&copy.header);
-        self.part_counts = copy.header.label.part_counts;
-        self.standby_usages.push((copy.header.label.last_call.sequence, usage));
-        self.restored = Some((copy, usage));
-    }
-
-    /// Adopts the trim point of a promotion, which the original may have advanced while this session was
-    /// a standby (R23). An older checkpoint is forgotten, because its flush would be refused (R3).
-    pub fn handle_promotion(&mut self, opened: &Opened) {
-        let trim_point = opened.checkpoint.map(|manifest| manifest.mark).unwrap_or_default();
-        self.restored.take_if(|(copy, _)| copy.header.label.id < opened.min_peer_checkpoint);
-        self.replayed.take_if(|replayed| replayed.last_call.sequence <= trim_point.sequence);
-        let mut usages = std::mem::take(&mut self.standby_usages).into_iter();
-        if let Some((_, usage)) = usages.rfind(|&(sequence, _)| sequence <= trim_point.sequence) {
-            self.schedule.record_trim(usage);
-        }
-    }
-
-    /// Keeps `data`, the state after the replayed call `last_call`, without storing it (R8).
-    pub fn keep_replayed(&mut self, now: Instant, last_call: LastCall, data: Bytes) {
-        let (part_counts, usage) = (self.part_counts, self.schedule.get_usage(now));
-        self.replayed = Some(ReplayedCheckpoint { last_call, part_counts, data, usage });
-    }
-
-    /// A replay may end in the middle of a step, where the program cannot save its state. So it keeps a
-    /// checkpoint as often as the retention limit would have made one due.
-    pub fn is_due_in_replay(&self) -> bool {
-        let kept_usage = self.replayed.as_ref().map(|replayed| replayed.usage);
-        self.schedule.is_due_for_retention(kept_usage)
-    }
-
-    /// Starts to check the replay budget, makes a restored peer checkpoint the first of this
-    /// incarnation, and flushes it (R18). The frontier call must have been checked, so that a
-    /// divergent replay replaces nothing (R8).
-    pub fn handle_frontier(&mut self, context: &Context) {
-        self.recovery_monitor = Some(RecoveryMonitor::new(context.now, &self.schedule));
-        let Some((CheckpointCopy { header, data }, usage)) = self.restored.take() else { return };
-        let checkpoint = self.add_checkpoint(context, header.label.last_call, data, usage);
-        checkpoint.digest = Some(header.digest);
-        checkpoint.label.part_counts = header.label.part_counts;
-        self.requested_counter = self.last_counter;
+    fn is_live(&self) -> bool {
+        self.recovery_monitor.is_some()
     }
 
     pub fn start(
@@ -213,6 +169,7 @@ impl Checkpointer {
             part_counts: self.part_counts,
             open_token: context.open_token,
             untrimmed_log: self.schedule.measure_untrimmed_log(usage),
+            is_unchecked: !self.is_live(),
         };
         if let Some(monitor) = &mut self.recovery_monitor {
             monitor.record_checkpoint(label.id, usage);
@@ -257,7 +214,7 @@ impl Checkpointer {
             let deadline = self.schedule.get_transfer_deadline();
             sharing.offer_checkpoint(context, self.newest.as_ref().filter(may_share), deadline);
         }
-        if let Some(newest) = self.newest.as_ref().filter(|_| !is_flushed)
+        if let Some(newest) = self.newest.as_ref().filter(|_| !is_flushed && self.is_live())
             && let Some(deadline) = self.get_flush_deadline(context)
         {
             let trimmed_bytes = self.schedule.measure_untrimmed_log(newest.usage).retained_bytes;
@@ -307,7 +264,7 @@ impl Checkpointer {
 
     fn poll_sharing_timeout(&self) -> Option<Instant> {
         let sharing = self.sharing.as_ref()?;
-        let unflushed = self.get_unflushed().filter(|_| self.flusher.is_idle());
+        let unflushed = self.get_unflushed().filter(|_| self.flusher.is_idle() && self.is_live());
         let flush_time = unflushed.map(|newest| {
             let idle_time = self.schedule.get_idle_flush_time(newest.usage);
             self.get_holder_timeout().map_or(idle_time, |timeout_at| timeout_at.min(idle_time))
@@ -341,9 +298,10 @@ impl Checkpointer {
             monitor.record_replication(context.now, *id);
         }
         if let Some(sharing) = &mut self.sharing
-            && let Some(cost) = sharing.handle_event(context, event, self.newest.as_mut())
+            && let Some((duration, cost)) =
+                sharing.handle_event(context, event, self.newest.as_mut())
         {
-            self.schedule.record_transfer(context.now, cost);
+            self.schedule.record_transfer(duration, cost);
         }
     }
 
@@ -354,6 +312,17 @@ impl Checkpointer {
             || (self.get_unflushed().is_some() && self.get_flush_deadline(context).is_some());
         let sharing = self.sharing.as_ref().filter(|_| !is_flush_needed);
         self.newest.take_if(|newest| sharing.is_some_and(|it| it.is_overwritable(newest.label.id)));
+        self.replayed.take_if(|replayed| replayed.is_shareable && !self.schedule.is_trim_due());
+    }
+
+    fn was_released(&self) -> bool {
+        self.newest.is_none() && !self.is_flushed()
+    }
+
+    /// Returns the expected length of the next checkpoint, if that will have no buffer to overwrite.
+    pub fn get_spare_buffer_length(&self) -> Option<u64> {
+        let has_no_buffer = self.last_counter == 0 || !self.flusher.is_idle();
+        (self.sharing.is_some() && has_no_buffer).then(|| self.schedule.checkpoint_bytes())
     }
 
     pub fn handle_acknowledgement(&mut self, context: &mut Context, request: CheckpointRequest) {
@@ -391,9 +360,8 @@ impl Checkpointer {
         let (schedule, pressure) = (&self.schedule, context.router.get_pressure(now));
         // A flush that still waits for its admission takes a newer checkpoint at no cost.
         let can_use_newer = self.sharing.is_some() || !self.flusher.is_uploading();
-        let was_released = self.newest.is_none() && self.last_counter > self.committed_counter;
         let is_due = self.is_due_for_suspension
-            || was_released
+            || self.was_released()
             || schedule.is_due_for_retention(None)
             || (can_use_newer && schedule.is_due_for_replay(now))
             || (self.flusher.is_idle() && schedule.is_due_for_space(now, pressure))
@@ -412,16 +380,14 @@ impl Checkpointer {
         let limit_bytes = self.schedule.get_retention_limit_bytes();
         if retained_bytes > limit_bytes && self.get_unflushed().is_none() && self.restored.is_none()
         {
-            let Some(ReplayedCheckpoint { last_call, part_counts, data, usage }) =
-                self.replayed.take()
-            else {
+            if self.replayed.is_none() {
                 if self.schedule.measure_bytes_since_declined() <= limit_bytes {
                     return Ok(true);
                 }
                 let process = context.get_name();
                 return Err(Error::RetentionLimit { process, retained_bytes, limit_bytes });
-            };
-            self.add_checkpoint(context, last_call, data, usage).label.part_counts = part_counts;
+            }
+            self.adopt_replayed(context);
             self.urgent_counter = self.last_counter;
         }
         // A blocked take admits overdue puts, which would use up the space of the flush.

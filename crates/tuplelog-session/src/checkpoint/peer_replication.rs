@@ -5,19 +5,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_protocol::ids::CheckpointId;
+use tuplelog_protocol::peer::TransferCost;
 
 use crate::agent::{AgentEvent, AgentRequest};
 use crate::checkpoint::SavedCheckpoint;
 use crate::context::Context;
-
-/// What it took to get one checkpoint to a holder (R30).
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct TransferCost {
-    /// The time for which a checkpoint existed on this machine alone.
-    pub duration: Duration,
-    /// The processor time on both machines, without the pause of the program.
-    pub cpu_time: Duration,
-}
 
 #[derive(Default)]
 pub(crate) struct PeerReplication {
@@ -89,13 +81,13 @@ impl PeerReplication {
         }
     }
 
-    /// Returns the cost of a transfer, if `event` ends one.
+    /// Returns the duration and the cost of a transfer, if `event` ends one.
     pub fn handle_event(
         &mut self,
         context: &Context,
         event: AgentEvent,
         newest: Option<&mut SavedCheckpoint>,
-    ) -> Option<TransferCost> {
+    ) -> Option<(Duration, TransferCost)> {
         match event {
             AgentEvent::Saved(copy) => {
                 self.is_awaiting_answer = false;
@@ -105,9 +97,8 @@ impl PeerReplication {
             }
             AgentEvent::Refused => self.is_awaiting_answer = false,
             AgentEvent::Released(id) => drop(self.lent_checkpoints.remove(&id)),
-            AgentEvent::Held { id, cpu_time } => {
-                let duration = self.record_replication(context.now, id, newest?)?;
-                return Some(TransferCost { duration, cpu_time });
+            AgentEvent::Held { id, cost } => {
+                return Some((self.record_replication(context.now, id, newest?)?, cost));
             }
             AgentEvent::CopyLost(id) if id == self.offered_id => {
                 self.offered_id = CheckpointId::default();

@@ -1,83 +1,85 @@
 //! The period of peer checkpoints, from what the last ones cost (R30).
 //!
 //! The cost is the pause of the program, the processor time of the transfer on both machines, and the
-//! time by which calls were slower during the transfer than between transfers.
+//! time for which calls have waited in the queue of the link.
+//!
+//! A checkpoint ages while it waits for the link. So that wait postpones the next checkpoint,
+//! and the workers of a machine settle at different phases, each saving just before its turn.
 //!
 //! In a coupled job the pause of one process stalls all, so pauses at different times would add up.
-//! Each period is a power of two times the shortest, and starts at a multiple of itself on the wall
-//! clock. So processes pause together without agreeing on a period: whenever one with a longer period
-//! pauses, those with shorter ones do too.
+//! Therefore a period ends at a multiple of an alignment on the wall clock, which is long compared to
+//! the pause. Each alignment is a power of two times the shortest, so processes need not agree on one.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use tuplelog_protocol::peer::TransferCost;
+
 use crate::agent::PeerCheckpointConfig;
-use crate::checkpoint::peer_replication::TransferCost;
 
-/// The median of the last three samples, which ignores one outlier.
+/// The number of the shortest alignments in `min_period`.
+const MAX_ALIGNMENTS_PER_MIN_PERIOD: u32 = 16;
+
+/// The last three samples.
 #[derive(Default)]
-struct RecentMedian {
-    samples: VecDeque<Duration>,
-    value: Duration,
-}
+struct RecentSamples(VecDeque<Duration>);
 
-impl RecentMedian {
+impl RecentSamples {
     fn add_sample(&mut self, sample: Duration) {
-        self.samples.truncate(2);
-        self.samples.push_front(sample);
-        let mut sorted = Vec::from(self.samples.clone());
+        self.0.truncate(2);
+        self.0.push_front(sample);
+    }
+
+    /// It ignores one outlier.
+    fn compute_median(&self) -> Duration {
+        let mut sorted = Vec::from(self.0.clone());
         sorted.sort();
-        self.value = sorted[(sorted.len() - 1) / 2];
+        sorted.get(sorted.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 }
 
-/// The time that the program has waited in some calls.
-#[derive(Default)]
-struct Waits {
-    count: u32,
-    time: Duration,
-}
-
 pub(crate) struct CheckpointPeriod {
-    pub config: PeerCheckpointConfig,
+    config: PeerCheckpointConfig,
     /// The instant of `config.unix_time`.
     clock_origin: Instant,
-    pause: RecentMedian,
-    cpu_time: RecentMedian,
-    call_delay: RecentMedian,
-    transfer_time: RecentMedian,
-    /// When the last checkpoint reached a holder, if it has.
-    held_at: Option<Instant>,
-    /// The calls since the last checkpoint that began before `held_at`, and those after it.
-    transfer_waits: Waits,
-    other_waits: Waits,
-    duration: Duration,
+    pauses: RecentSamples,
+    cpu_times: RecentSamples,
+    call_delays: RecentSamples,
+    transfer_times: RecentSamples,
+    /// The mean of the machine. With its own, each worker would choose another period, and they would
+    /// keep meeting on the link.
+    mean_transfer_time: Option<Duration>,
+    /// The last [`TransferCost::queue_delay`].
+    queue_delay: Duration,
+    /// The time for which the calls since the last checkpoint may have waited in that queue.
+    call_delay: Duration,
     last_checkpoint_at: Instant,
+    /// How long that checkpoint has waited for its turn on the link, once a holder has it.
+    wait_time: Option<Duration>,
     ends_at: Instant,
 }
 
 impl CheckpointPeriod {
     pub fn new(config: PeerCheckpointConfig, clock_origin: Instant, now: Instant) -> Self {
-        let mut period = Self {
+        config.assert_valid();
+        Self {
             config,
             clock_origin,
-            pause: RecentMedian::default(),
-            cpu_time: RecentMedian::default(),
-            call_delay: RecentMedian::default(),
-            transfer_time: RecentMedian::default(),
-            held_at: None,
-            transfer_waits: Waits::default(),
-            other_waits: Waits::default(),
-            duration: config.min_period,
+            pauses: RecentSamples::default(),
+            cpu_times: RecentSamples::default(),
+            call_delays: RecentSamples::default(),
+            transfer_times: RecentSamples::default(),
+            mean_transfer_time: None,
+            queue_delay: Duration::ZERO,
+            call_delay: Duration::ZERO,
             last_checkpoint_at: now,
-            ends_at: now,
-        };
-        period.update_duration(config.min_period);
-        period
+            wait_time: None,
+            ends_at: now + config.min_period,
+        }
     }
 
-    pub fn duration(&self) -> Duration {
-        self.duration
+    pub fn get_duration(&self) -> Duration {
+        self.ends_at - self.last_checkpoint_at
     }
 
     /// The end of the period of the last checkpoint.
@@ -85,51 +87,85 @@ impl CheckpointPeriod {
         self.ends_at
     }
 
-    /// The longest recent delay until a holder had a checkpoint. The deadline must hold for each.
-    pub fn transfer_time(&self) -> Duration {
-        self.transfer_time.samples.iter().copied().max().unwrap_or_default()
+    /// Returns the end of that period during a replay. A second crash repeats the rest of the replay,
+    /// so only the pause limits how often it saves.
+    pub fn get_replay_end(&self) -> Instant {
+        let duration = self.estimate_pause() * self.config.period_per_cost;
+        self.last_checkpoint_at + duration.max(self.config.min_period)
+    }
+
+    /// Returns the longest recent delay until a holder had a checkpoint. The deadline must hold for each.
+    pub fn get_max_transfer_time(&self) -> Duration {
+        self.transfer_times.0.iter().copied().max().unwrap_or_default()
+    }
+
+    /// Returns whether the last checkpoint is on its way to a holder. A process whose checkpoints have
+    /// not reached one may have none.
+    pub fn is_in_transfer(&self) -> bool {
+        self.wait_time.is_none() && self.mean_transfer_time.is_some()
+    }
+
+    /// Learns that the servers got the last checkpoint before any holder did.
+    pub fn forget_holders(&mut self) {
+        self.mean_transfer_time = None;
     }
 
     pub fn record_checkpoint(&mut self, now: Instant, pause: Duration) {
-        (self.last_checkpoint_at, self.held_at) = (now, None);
-        self.pause.add_sample(pause);
-        let Waits { count, time } = std::mem::take(&mut self.transfer_waits);
-        let other = std::mem::take(&mut self.other_waits);
-        if let Some(usual_time) = other.time.checked_div(other.count) {
-            self.call_delay.add_sample(time.saturating_sub(usual_time * count));
+        (self.last_checkpoint_at, self.wait_time) = (now, None);
+        self.pauses.add_sample(pause);
+        self.call_delays.add_sample(std::mem::take(&mut self.call_delay));
+    }
+
+    /// Learns that a checkpoint has existed on this machine alone for `duration`.
+    pub fn record_transfer(&mut self, duration: Duration, cost: TransferCost) {
+        let TransferCost { cpu_time, wait_time, mean_duration, queue_delay } = cost;
+        (self.wait_time, self.queue_delay) = (Some(wait_time), queue_delay);
+        self.transfer_times.add_sample(duration);
+        self.cpu_times.add_sample(cpu_time);
+        self.mean_transfer_time = Some(mean_duration);
+    }
+
+    /// Learns that the program has waited in a call for `duration`.
+    pub fn record_wait(&mut self, duration: Duration) {
+        self.call_delay += duration.min(self.queue_delay);
+    }
+
+    /// Chooses the end that the samples call for, but no period above `max_duration`.
+    /// `expected_transfer_time` stands for the samples until there is one.
+    pub fn update_end(&mut self, max_duration: Duration, expected_transfer_time: Duration) {
+        let PeerCheckpointConfig { min_period, period_per_cost, period_per_transfer, .. } =
+            self.config;
+        let costs = [&self.pauses, &self.cpu_times, &self.call_delays];
+        let cost: Duration = costs.map(RecentSamples::compute_median).iter().sum();
+        let transfer_time = self.mean_transfer_time.unwrap_or(expected_transfer_time);
+        let max_duration = max_duration.max(min_period);
+        let duration = (cost * period_per_cost)
+            .max(transfer_time * period_per_transfer)
+            .clamp(min_period, max_duration);
+        let latest_end = self.last_checkpoint_at + max_duration;
+        let end = self.last_checkpoint_at + self.wait_time.unwrap_or_default() + duration;
+        let alignment = self.choose_alignment(duration);
+        self.ends_at = self.round_down((end + alignment / 2).min(latest_end), alignment);
+    }
+
+    /// Returns the pause without the allocation of a buffer, which the first always includes, and
+    /// without the wait for a core, which alignment itself may cause.
+    fn estimate_pause(&self) -> Duration {
+        let pauses = &self.pauses.0;
+        pauses.iter().copied().min().filter(|_| pauses.len() > 1).unwrap_or_default()
+    }
+
+    fn choose_alignment(&self, duration: Duration) -> Duration {
+        let min_alignment = self.estimate_pause() * self.config.alignment_per_pause;
+        let mut alignment = self.config.min_period / MAX_ALIGNMENTS_PER_MIN_PERIOD;
+        while alignment < min_alignment && 2 * alignment <= duration {
+            alignment *= 2;
         }
+        alignment
     }
 
-    pub fn record_transfer(&mut self, now: Instant, cost: TransferCost) {
-        self.held_at = Some(now);
-        self.transfer_time.add_sample(cost.duration);
-        self.cpu_time.add_sample(cost.cpu_time);
-    }
-
-    /// Learns that the program has waited in a call from `started_at` until `now`.
-    pub fn record_wait(&mut self, started_at: Instant, now: Instant) {
-        let waits = match self.held_at {
-            Some(held_at) if held_at <= started_at => &mut self.other_waits,
-            _ => &mut self.transfer_waits,
-        };
-        waits.count = waits.count.saturating_add(1);
-        waits.time += now - started_at;
-    }
-
-    /// Chooses the period nearest to what the samples call for, but none above `max_duration`.
-    pub fn update_duration(&mut self, max_duration: Duration) {
-        let config = &self.config;
-        let cost = self.pause.value + self.cpu_time.value + self.call_delay.value;
-        let target = (cost * config.period_per_cost)
-            .max(self.transfer_time.value * config.period_per_transfer);
-        let limit = target.mul_f64(std::f64::consts::SQRT_2).min(max_duration);
-        self.duration = config.min_period;
-        while 2 * self.duration <= limit {
-            self.duration *= 2;
-        }
-        let unix_time = config.unix_time + (self.last_checkpoint_at - self.clock_origin);
-        let elapsed =
-            Duration::from_nanos((unix_time.as_nanos() % self.duration.as_nanos()) as u64);
-        self.ends_at = self.last_checkpoint_at + (self.duration - elapsed);
+    fn round_down(&self, time: Instant, alignment: Duration) -> Instant {
+        let unix_time = self.config.unix_time + (time - self.clock_origin);
+        time - Duration::from_nanos((unix_time.as_nanos() % alignment.as_nanos()) as u64)
     }
 }

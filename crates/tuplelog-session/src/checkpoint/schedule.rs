@@ -6,12 +6,11 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::Opened;
-use tuplelog_protocol::peer::{CopyHeader, LogSize};
+use tuplelog_protocol::peer::{CopyHeader, LogSize, TransferCost};
 use tuplelog_protocol::recovery_time::{RECOVERY_DEADLINE, RecoveryEstimate};
 use tuplelog_protocol::space::SpaceLimits;
 
 use crate::agent::PeerCheckpointConfig;
-use crate::checkpoint::peer_replication::TransferCost;
 use crate::checkpoint::period::CheckpointPeriod;
 use crate::checkpoint::start_time::StartTime;
 use crate::context::Context;
@@ -37,7 +36,8 @@ const MIN_REPLAY_LIMIT: Duration = Duration::from_secs(4);
 const MAX_YIELD_PER_PERIOD: f64 = 0.25;
 /// and for at most this fraction of what the period leaves of the replay limit.
 const MAX_YIELD_PER_HEADROOM: f64 = 0.125;
-/// A process that mostly waits skips a period that is this many times its replay.
+/// A process that mostly waits skips a period that is this many times its replay, unless its log is
+/// larger than its checkpoint: a whole rack fetches those logs at once, from busy servers.
 const MAX_PERIOD_PER_REPLAY: u32 = 8;
 /// However large a checkpoint is, one is flushed within this many replay budgets.
 const MAX_BUDGETS_PER_FLUSH: f64 = 10.0;
@@ -138,7 +138,7 @@ impl CheckpointSchedule {
     pub fn start_computing(&mut self, now: Instant) {
         self.computing_since.get_or_insert(now);
         if let (Some(period), Some(since)) = (&mut self.period, self.waiting_since.take()) {
-            period.record_wait(since, now);
+            period.record_wait(now - since);
         }
     }
 
@@ -193,20 +193,29 @@ impl CheckpointSchedule {
 
     /// Returns the usage that a checkpoint of the current state covers.
     pub fn record_checkpoint_start(&mut self, now: Instant, length: u64) -> Usage {
-        self.started_usage = self.get_usage(now);
-        self.checkpoint_bytes = length;
+        self.record_adoption(self.get_usage(now), length);
         self.start_time.record_step(self.started_usage.compute_time);
+        self.record_pause(now);
+        self.started_usage
+    }
+
+    /// Learns that the newest checkpoint covers `usage`, and has `length` bytes.
+    pub fn record_adoption(&mut self, usage: Usage, length: u64) {
+        (self.started_usage, self.checkpoint_bytes) = (usage, length);
+    }
+
+    /// Learns that the program has saved its state, whether or not that is stored.
+    pub fn record_pause(&mut self, now: Instant) {
         if let Some(period) = &mut self.period {
             period.record_checkpoint(now, now - self.due_answered_at.take().unwrap_or(now));
         }
         self.update_period();
-        self.started_usage
     }
 
     /// Learns what it took to get a checkpoint to a holder.
-    pub fn record_transfer(&mut self, now: Instant, cost: TransferCost) {
+    pub fn record_transfer(&mut self, duration: Duration, cost: TransferCost) {
         if let Some(period) = &mut self.period {
-            period.record_transfer(now, cost);
+            period.record_transfer(duration, cost);
         }
         self.update_period();
     }
@@ -215,6 +224,11 @@ impl CheckpointSchedule {
         self.committed_usage = usage;
         self.committed_at = context.now;
         self.flush_time = flush_time;
+        if let Some(period) = self.period.as_mut().filter(|period| period.is_in_transfer())
+            && usage.call_count == self.started_usage.call_count
+        {
+            period.forget_holders();
+        }
         self.due_fraction = draw_due_fraction(&mut context.random);
         self.update_period();
     }
@@ -227,10 +241,15 @@ impl CheckpointSchedule {
     }
 
     fn update_period(&mut self) {
-        let max_period = self.get_max_unsaved_time();
+        let (max_period, transfer_time) =
+            (self.get_max_unsaved_time(), self.estimate_download_time());
         if let Some(period) = &mut self.period {
-            period.update_duration(max_period);
+            period.update_end(max_period, transfer_time);
         }
+    }
+
+    pub fn checkpoint_bytes(&self) -> u64 {
+        self.checkpoint_bytes
     }
 
     pub fn get_retained_bytes(&self) -> u64 {
@@ -268,7 +287,7 @@ impl CheckpointSchedule {
     /// Returns the time in which a checkpoint should reach a holder. A long period leaves an old copy
     /// there, so its deadline is earlier than that of a shorter one on the same link.
     pub fn get_transfer_deadline(&self) -> Duration {
-        let period = self.period.as_ref().map_or(Duration::ZERO, CheckpointPeriod::duration);
+        let period = self.period.as_ref().map_or(Duration::ZERO, CheckpointPeriod::get_duration);
         let headroom = self.get_replay_limit().saturating_sub(period);
         period.mul_f64(MAX_YIELD_PER_PERIOD).min(headroom.mul_f64(MAX_YIELD_PER_HEADROOM))
     }
@@ -283,7 +302,7 @@ impl CheckpointSchedule {
     /// the period leaves on a holder.
     pub fn estimate_recovery(&self, now: Instant, saved_usage: Usage) -> RecoveryEstimate {
         let max_age = self.period.as_ref().map_or(Duration::ZERO, |period| {
-            period.duration().min(self.get_max_unsaved_time()) + period.transfer_time()
+            period.get_duration().min(self.get_max_unsaved_time()) + period.get_max_transfer_time()
         });
         let replay_time = self.estimate_replay_time(now, saved_usage).max(max_age);
         RecoveryEstimate { replay_time, ..self.estimate_recovery_without_replay() }
@@ -329,11 +348,21 @@ impl CheckpointSchedule {
         let unsaved = self.get_usage(now) - self.started_usage;
         let replay_time = unsaved.estimate_replay_time(&self.fetch_rate);
         let has_period_ended = self.period.as_ref().is_some_and(|period| {
-            now >= period.ends_at() && replay_time >= period.duration() / MAX_PERIOD_PER_REPLAY
+            let is_worthwhile = replay_time >= period.get_duration() / MAX_PERIOD_PER_REPLAY
+                || unsaved.retained_bytes > self.checkpoint_bytes;
+            now >= period.ends_at() && is_worthwhile
         });
-        has_period_ended
-            || replay_time >= self.get_max_unsaved_time()
-            || self.is_near_determinant_limit(unsaved)
+        // A newer checkpoint could not overtake that transfer, and would need another buffer (R27).
+        let is_due = match self.period.as_ref().is_some_and(CheckpointPeriod::is_in_transfer) {
+            true => replay_time >= self.get_replay_limit(),
+            false => has_period_ended || replay_time >= self.get_max_unsaved_time(),
+        };
+        is_due || self.is_near_determinant_limit(unsaved)
+    }
+
+    /// Returns whether a replay should save its progress, so that a second crash does not repeat it.
+    pub fn has_replay_period_ended(&self, now: Instant) -> bool {
+        self.period.as_ref().is_some_and(|period| now >= period.get_replay_end())
     }
 
     /// Returns whether the shards need a durable checkpoint in order to trim the log.
@@ -376,7 +405,7 @@ impl CheckpointSchedule {
         // Without a cap, a large checkpoint would be due again before it has arrived. The lower one
         // leaves room for a period of over half the limit.
         let (send_time, max_transfer_fraction, due_fraction) = match &self.period {
-            Some(period) => (period.transfer_time(), 0.4, 1.0),
+            Some(period) => (period.get_max_transfer_time(), 0.4, 1.0),
             None => (self.flush_time, 0.5, self.due_fraction),
         };
         let (limit, transfer_time) =

@@ -13,10 +13,11 @@ use tuplelog_protocol::tuple::Tuple;
 
 use crate::call::{Call, CallOutput};
 use crate::checkpoint::Checkpointer;
-use crate::context::{Context, StepRequest};
+use crate::context::{Context, Purpose, StepRequest};
 use crate::error::{DivergenceCause, Error};
 use crate::event::RecoveryStatistics;
 use crate::execution::abort::{compute_abort_hash, create_abort_record, get_start_hash};
+use crate::execution::groups::Groups;
 use crate::execution::live::LiveStep;
 use crate::execution::plan::{OutputShape, Planner, plan_record};
 use crate::execution::step::{Expectation, Routed, Step};
@@ -42,6 +43,7 @@ struct CurrentStep {
 pub(crate) struct CallExecutor {
     pub fetcher: Fetcher,
     pub watches: Watches,
+    pub groups: Groups,
     pub statistics: RecoveryStatistics,
     /// Whether a standby has reached a step that its log cannot answer (R20).
     pub needs_promotion: bool,
@@ -65,6 +67,11 @@ impl CallExecutor {
         Self {
             fetcher: Fetcher::default(),
             watches: Watches::default(),
+            groups: Groups {
+                memberships: opened.memberships.clone(),
+                requested: None,
+                may_be_stale: false,
+            },
             needs_promotion: false,
             log: ReplayLog::default(),
             statistics: RecoveryStatistics::default(),
@@ -93,6 +100,7 @@ impl CallExecutor {
         assert_eq!(log.restore_point, self.last_call);
         self.needs_promotion = false;
         self.log = ReplayLog::new(log, &mut self.fetcher);
+        self.groups.may_be_stale = context.is_read_only();
         self.statistics.frontier = self.log.frontier();
         self.fetcher.fill_window(context);
     }
@@ -111,6 +119,11 @@ impl CallExecutor {
         checked_call.sequence >= self.log.frontier()
     }
 
+    /// Returns whether the log cannot answer the step that a held call has reached (R26).
+    pub fn is_beyond_log(&self) -> bool {
+        self.current.as_ref().is_none_or(|current| current.held.is_some())
+    }
+
     /// Returns whether the shards have yet to log an outcome of the current step.
     pub fn is_awaiting_determinants(&self) -> bool {
         (self.current.as_ref())
@@ -120,6 +133,7 @@ impl CallExecutor {
     pub fn start_call(&mut self, call: Call) -> Result<(), Error> {
         self.is_aborting = false;
         match call {
+            Call::JoinGroup(group) => self.groups.requested = Some(group),
             Call::BeginAttempt => self.begin_attempt(),
             Call::AbortAttempt(value) => {
                 self.plan_abort(plan_record(create_abort_record(value, self.attempt_hash))?);
@@ -127,6 +141,10 @@ impl CallExecutor {
             call => self.output_shape = self.planner.plan_call(call, &mut self.later_steps)?,
         }
         Ok(())
+    }
+
+    pub fn is_at_aborted_attempt(&self) -> bool {
+        self.log.find_abort(self.last_call).is_some()
     }
 
     fn plan_abort(&mut self, record: Step) {
@@ -185,6 +203,9 @@ impl CallExecutor {
         context: &mut Context,
         checkpointer: &mut Checkpointer,
     ) -> Result<Option<CallOutput>, Error> {
+        if self.groups.requested.is_some() {
+            return self.poll_join(context);
+        }
         loop {
             if self.needs_promotion || !self.advance_current_step(context, checkpointer)? {
                 return Ok(None);
@@ -211,6 +232,31 @@ impl CallExecutor {
             }
             self.start_next_step(context, expectation)?;
         }
+    }
+
+    /// Joining a new group goes beyond the log, like a call after the frontier (R20, R26).
+    fn poll_join(&mut self, context: &mut Context) -> Result<Option<CallOutput>, Error> {
+        if let Some(group) = self.groups.poll_membership()? {
+            return Ok(Some(CallOutput::Group(group)));
+        }
+        if context.has_pending(|purpose| matches!(purpose, Purpose::Join)) {
+            return Ok(None);
+        }
+        if !self.has_completed_frontier() {
+            if self.groups.may_be_stale {
+                context.send_describe(Purpose::Join);
+                return Ok(None);
+            }
+            let (sequence, cause) =
+                (self.last_call.sequence.next(), DivergenceCause::DifferentCall);
+            return Err(self.log.report_divergence(context, sequence, cause));
+        }
+        self.check_writable(context)?;
+        self.needs_promotion = context.is_standby();
+        if !self.needs_promotion && !context.is_held {
+            self.groups.send_join(context)?;
+        }
+        Ok(None)
     }
 
     fn start_next_step(
@@ -279,6 +325,7 @@ impl CallExecutor {
             current.live = None;
             checkpointer.schedule.fetch_rate.start_timer(context.now);
             current.unfetched_count = limit_matches(&mut determinants, current.expectation)?;
+            self.fetcher.is_taking = current.expectation.is_take;
             self.fetcher.push_determinants(determinants);
         }
         let is_replayed = current.call.sequence <= self.log.frontier();
@@ -296,6 +343,7 @@ impl CallExecutor {
                 self.tuples.push(tuple.map_err(|cause| Error::InvalidResponse(cause.to_string()))?);
             }
         }
+        assert!(current.call.sequence >= self.last_call.sequence, "calls complete in order (I2)");
         checkpointer.record_call(context, current.call.sequence, current.expectation);
         self.statistics.replayed_call_count += u64::from(is_replayed);
         self.last_call = current.call;

@@ -55,6 +55,8 @@ impl LiveStep {
         step: Step,
         reached_shards: Option<Vec<ShardId>>,
     ) -> Self {
+        assert!(!context.is_read_only(), "a standby or a read-only replay sends no call (R20)");
+        assert!(!context.is_held, "a held process sends no call (R26)");
         let header = context.create_header(call);
         let mut live = Self {
             header,

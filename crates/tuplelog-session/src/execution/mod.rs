@@ -3,6 +3,7 @@
 pub(crate) mod abort;
 pub(crate) mod backpressure;
 pub(crate) mod executor;
+mod groups;
 pub(crate) mod live;
 pub(crate) mod long_strings;
 pub(crate) mod plan;

@@ -90,7 +90,9 @@ impl Planner {
                 (Step::ReadAll { selector, candidates }, OutputShape::Tuples)
             }
             Call::Record(value) => (plan_record(Tuple(vec![value]))?, OutputShape::Value),
-            Call::BeginAttempt | Call::AbortAttempt(_) => unreachable!("the executor plans it"),
+            Call::JoinGroup(_) | Call::BeginAttempt | Call::AbortAttempt(_) => {
+                unreachable!("the executor plans it")
+            }
             Call::Spawn { name, command } => (plan_spawn(name, command)?, OutputShape::Done),
         };
         steps.push_back(step);

@@ -54,8 +54,11 @@ impl Scatter {
         timeout: Option<Duration>,
     ) -> Self {
         watches.activate(context, &selector, candidates);
-        let claim =
-            if timeout == Some(Duration::ZERO) { Claim::AllAtOnce } else { Claim::EachOnce };
+        let guarantee = if timeout == Some(Duration::ZERO) {
+            NoMatchGuarantee::AllAtOnce
+        } else {
+            NoMatchGuarantee::EachOnce
+        };
         Self {
             header,
             selector,
@@ -63,7 +66,7 @@ impl Scatter {
             attempt: AttemptState::Idle,
             expires_at: timeout.and_then(|timeout| context.now.checked_add(timeout)),
             has_expired: false,
-            proof: EmptinessProof::new(claim, candidates),
+            proof: EmptinessProof::new(guarantee, candidates),
         }
     }
 
@@ -73,6 +76,7 @@ impl Scatter {
         shard: ShardId,
         AttemptResult { determinant, has_more }: AttemptResult,
     ) {
+        assert!(!matches!(self.attempt, AttemptState::Hit(..)), "a scatter matched twice (R2)");
         self.attempt = match determinant {
             Some(determinant) => AttemptState::Hit(shard, determinant),
             None => {
@@ -169,7 +173,7 @@ impl Scatter {
 
 /// What "no match" promises.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Claim {
+enum NoMatchGuarantee {
     /// `try_take` and `try_read`: at one instant of the call, no shard had a match.
     AllAtOnce,
     /// A timeout: each shard had no match at some instant, so no tuple matched for the whole call.
@@ -179,7 +183,7 @@ enum Claim {
 /// Rounds of probes. A round starts only after every reply to the previous one. If every shard then
 /// reports no match since an earlier round, all were empty between the two rounds (R12).
 struct EmptinessProof {
-    claim: Claim,
+    guarantee: NoMatchGuarantee,
     candidates: Candidates,
     empty_at: BTreeMap<ShardId, LogIndex>,
     pending_count: usize,
@@ -187,16 +191,16 @@ struct EmptinessProof {
 }
 
 impl EmptinessProof {
-    fn new(claim: Claim, candidates: Candidates) -> Self {
+    fn new(guarantee: NoMatchGuarantee, candidates: Candidates) -> Self {
         let empty_at = BTreeMap::new();
-        Self { claim, candidates, empty_at, pending_count: 0, is_round_conclusive: false }
+        Self { guarantee, candidates, empty_at, pending_count: 0, is_round_conclusive: false }
     }
 
     fn start_round(&mut self, context: &mut Context, template: &TemplateKey) {
         self.is_round_conclusive = true;
         for shard in self.candidates.shards() {
             let empty_at = self.empty_at.get(&shard).copied();
-            if self.claim == Claim::AllAtOnce || empty_at.is_none() {
+            if self.guarantee == NoMatchGuarantee::AllAtOnce || empty_at.is_none() {
                 self.pending_count += 1;
                 let probe = Probe { space: context.space, template: template.clone(), empty_at };
                 context.send(shard, Request::Probe(probe), Purpose::Step(StepRequest::Probe));
@@ -210,7 +214,7 @@ impl EmptinessProof {
             ProbeResult::StillEmpty => {}
             ProbeResult::Empty(index) => {
                 self.empty_at.insert(shard, index);
-                self.is_round_conclusive &= self.claim == Claim::EachOnce;
+                self.is_round_conclusive &= self.guarantee == NoMatchGuarantee::EachOnce;
             }
             ProbeResult::Match => {
                 self.empty_at.remove(&shard);

@@ -79,10 +79,25 @@ pub(crate) struct Fetch {
     target: Target,
     miss_count: u32,
     started_at: Instant,
+    is_taken_chunk: bool,
+}
+
+impl Fetch {
+    fn new(context: &Context, target: Target) -> Self {
+        Self { target, miss_count: 0, started_at: context.now, is_taken_chunk: false }
+    }
+
+    /// Only a value that many processes read gains from the bandwidth of the followers. A known
+    /// leader that has missed a chunk may be a former one.
+    pub fn prefers_leader(&self) -> bool {
+        self.is_taken_chunk && self.miss_count == 0
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Fetcher {
+    /// Whether the queued matches belong to a live take.
+    pub is_taking: bool,
     backlog: VecDeque<Source>,
     window: VecDeque<Slot>,
     first_slot_number: u64,
@@ -199,7 +214,8 @@ impl Fetcher {
                 Some(Source::Chunk(source)) => {
                     let ChunkSource { shard, chunk, length, whole } = *source;
                     self.add_slot(Slot { payload: None, length, whole: Some(whole) });
-                    start_fetch(context, shard, Target::Chunk(slot_number, chunk));
+                    let fetch = Fetch::new(context, Target::Chunk(slot_number, chunk));
+                    send_fetch(context, shard, Fetch { is_taken_chunk: self.is_taking, ..fetch });
                 }
                 Some(source @ Source::Unlisted { shard, position, offset, .. }) => {
                     self.is_listing = true;
@@ -331,7 +347,7 @@ impl Fetcher {
 }
 
 fn start_fetch(context: &mut Context, shard: ShardId, target: Target) {
-    send_fetch(context, shard, Fetch { target, miss_count: 0, started_at: context.now });
+    send_fetch(context, shard, Fetch::new(context, target));
 }
 
 fn send_fetch(context: &mut Context, shard: ShardId, fetch: Fetch) {

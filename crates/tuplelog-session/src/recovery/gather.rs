@@ -128,6 +128,7 @@ impl Gather {
     }
 
     pub fn into_log(self) -> GatheredLog {
+        assert!(self.is_complete(), "{} shards may have later calls", self.pending_count);
         self.log
     }
 

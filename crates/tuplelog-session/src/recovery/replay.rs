@@ -40,6 +40,8 @@ pub(crate) struct ReplayLog {
     accepts_divergence: bool,
     rows: VecDeque<(ShardId, LastCall)>,
     outcomes: VecDeque<LoggedOutcome>,
+    /// False if none of `outcomes` can be an abort, so that no call searches for one.
+    may_have_abort: bool,
     /// These are not prefetched, because the frontier call may have others that are still to come.
     frontier_determinants: Vec<(ShardId, Determinant)>,
 }
@@ -67,6 +69,8 @@ impl ReplayLog {
                 match_count,
             })
             .collect();
+        let may_have_abort = (determinants.iter())
+            .any(|(_, it)| it.call_hash == compute_abort_hash(it.call_hash, it.sequence));
         let completed_count = determinants.partition_point(|(_, entry)| entry.sequence < frontier);
         let frontier_determinants = determinants.split_off(completed_count);
         fetcher.push_determinants(determinants);
@@ -78,6 +82,7 @@ impl ReplayLog {
             accepts_divergence,
             rows: rows.into(),
             outcomes,
+            may_have_abort,
             frontier_determinants,
         }
     }
@@ -96,14 +101,20 @@ impl ReplayLog {
             || (may_differ && call.call_hash.has_same_structure(logged_hash))
     }
 
+    /// Returns the index in `outcomes` of the abort of an attempt that began at `start`.
+    pub fn find_abort(&self, start: LastCall) -> Option<usize> {
+        let last_sequence = start.sequence.0 + MAX_ATTEMPT_CALL_COUNT;
+        (self.outcomes.iter())
+            .take_while(|outcome| self.may_have_abort && outcome.sequence.0 <= last_sequence)
+            .position(|outcome| {
+                outcome.call_hash == compute_abort_hash(start.call_hash, outcome.sequence)
+            })
+    }
+
     /// Drops the calls between `start` and the abort of an attempt that began there, if the log has
     /// one. Returns the sequence number of the abort, and the number of matches of those calls.
     pub fn skip_aborted_calls(&mut self, start: LastCall) -> Option<(Sequence, u64)> {
-        let index = (self.outcomes.iter())
-            .take_while(|outcome| outcome.sequence.0 <= start.sequence.0 + MAX_ATTEMPT_CALL_COUNT)
-            .position(|outcome| {
-                outcome.call_hash == compute_abort_hash(start.call_hash, outcome.sequence)
-            })?;
+        let index = self.find_abort(start)?;
         let sequence = self.outcomes[index].sequence;
         self.rows.retain(|(_, row)| row.sequence >= sequence);
         Some((sequence, self.outcomes.drain(..index).map(|outcome| outcome.match_count).sum()))
@@ -118,6 +129,7 @@ impl ReplayLog {
         call: &mut LastCall,
         step: &Step,
     ) -> Result<ReplayAction, Error> {
+        assert!(call.sequence <= self.frontier, "call {} is not in the log", call.sequence);
         let mut reached_shards = Vec::new();
         while let Some((shard, row)) =
             self.rows.pop_front_if(|(_, row)| row.sequence == call.sequence)

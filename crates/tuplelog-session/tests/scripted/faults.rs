@@ -185,3 +185,15 @@ fn deadline_does_not_count_a_pause_of_the_process() {
     script.advance_time(Duration::from_secs(2));
     assert!(matches!(script.take_failure(), Error::Unavailable { .. }));
 }
+
+#[test]
+fn deadline_expires_although_the_process_is_paused_repeatedly() {
+    let mut script = Script::open_with(create_options_with_deadline(), create_opened(1));
+    script.start_call(create_take(template!["lock", ANY], None));
+    script.is_reachable = false;
+    for _ in 0..4 {
+        script.now += Duration::from_secs(2);
+        script.advance_time(Duration::from_secs(2));
+    }
+    assert!(matches!(script.take_failure(), Error::Unavailable { .. }));
+}

@@ -1,5 +1,6 @@
 //! The period of peer checkpoints, and what a session does when its agent or its holders fail.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,7 +8,7 @@ use tuplelog_protocol::call::Gathered;
 use tuplelog_protocol::control::{ControlRequest, Opened};
 use tuplelog_protocol::ids::{CheckpointId, JobId};
 use tuplelog_protocol::message::{Request, Response};
-use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader};
+use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader, TransferCost};
 use tuplelog_protocol::tuple;
 use tuplelog_session::{
     AgentEvent, AgentRequest, Call, Durability, Event, PeerCheckpointConfig, SessionOptions,
@@ -47,8 +48,8 @@ fn accept_save(script: &mut Script) -> CheckpointId {
     label.id
 }
 
-fn report_held(script: &mut Script, id: CheckpointId, cpu_time: Duration) {
-    for event in [AgentEvent::Held { id, cpu_time }, AgentEvent::Released(id)] {
+fn report_held(script: &mut Script, id: CheckpointId, cost: TransferCost) {
+    for event in [AgentEvent::Held { id, cost }, AgentEvent::Released(id)] {
         script.session.handle_agent_event(script.now, event);
     }
 }
@@ -66,12 +67,12 @@ struct Costs {
     pause: u64,
     transfer: u64,
     cpu: u64,
-    /// The time of a call during the transfer. After it, the same call takes `usual_call`.
-    transfer_call: u64,
-    usual_call: u64,
+    queue_delay: u64,
+    /// The time of each of the ten calls in a period.
+    call: u64,
 }
 
-const NO_COSTS: Costs = Costs { pause: 0, transfer: 0, cpu: 0, transfer_call: 0, usual_call: 0 };
+const NO_COSTS: Costs = Costs { pause: 0, transfer: 0, cpu: 0, queue_delay: 0, call: 0 };
 
 fn run_put(script: &mut Script, milliseconds: u64) {
     script.start_call(Call::Put(vec![tuple!["item"]]));
@@ -81,12 +82,14 @@ fn run_put(script: &mut Script, milliseconds: u64) {
     script.take_output();
 }
 
-/// Returns the Unix times in seconds at which the first four checkpoints are due.
-fn list_due_times(opened_at_ms: u64, costs: Costs) -> [f64; 4] {
+/// Returns the Unix times in seconds at which the first six checkpoints are due.
+fn list_due_times(opened_at_ms: u64, costs: Costs) -> [f64; 6] {
     let unix_time = Duration::from_millis(opened_at_ms);
     let mut script = Script::open_with(create_peer_options(unix_time), create_opened(1));
     let opened_at = script.now;
-    [(); 4].map(|()| {
+    let [cpu_time, mean_duration, queue_delay] =
+        [costs.cpu, costs.transfer, costs.queue_delay].map(Duration::from_millis);
+    [(); 6].map(|()| {
         while !script.session.is_checkpoint_due(script.now) {
             script.advance_time(STEP_TIME);
         }
@@ -94,38 +97,91 @@ fn list_due_times(opened_at_ms: u64, costs: Costs) -> [f64; 4] {
         script.advance_time(Duration::from_millis(costs.pause));
         start_checkpoint(&mut script);
         let id = accept_save(&mut script);
-        run_put(&mut script, costs.transfer_call);
-        script.advance_time(Duration::from_millis(costs.transfer));
-        report_held(&mut script, id, Duration::from_millis(costs.cpu));
-        run_put(&mut script, costs.usual_call);
+        script.advance_time(mean_duration);
+        report_held(
+            &mut script,
+            id,
+            TransferCost { cpu_time, mean_duration, queue_delay, ..Default::default() },
+        );
+        (0..10).for_each(|_| run_put(&mut script, costs.call));
         due_time.as_secs_f64()
     })
 }
 
 #[test]
 fn processes_that_open_at_different_times_pause_together() {
-    assert_eq!(list_due_times(100, Costs { pause: 10, ..NO_COSTS }), [2.0, 4.0, 6.0, 8.0]);
-    assert_eq!(list_due_times(1300, NO_COSTS), [2.0, 4.0, 6.0, 8.0]);
+    for opened_at_ms in [100, 700, 1300] {
+        let due_times = list_due_times(opened_at_ms, Costs { pause: 15, ..NO_COSTS });
+        assert!(
+            due_times[2..].iter().all(|time| time % 2.0 < STEP_TIME.as_secs_f64()),
+            "{due_times:?}"
+        );
+    }
 }
 
 #[test]
 fn period_follows_the_whole_cost_and_the_transfer_within_the_deadline() {
-    for (costs, expected) in [
-        (Costs { pause: 160, ..NO_COSTS }, [2.0, 8.0, 16.0, 24.0]),
-        (Costs { pause: 20, cpu: 140, ..NO_COSTS }, [2.0, 8.0, 16.0, 24.0]),
-        (Costs { transfer_call: 200, usual_call: 40, ..NO_COSTS }, [2.0, 4.0, 8.0, 16.0]),
-        (Costs { transfer_call: 200, usual_call: 200, ..NO_COSTS }, [2.0, 4.0, 6.0, 8.0]),
-        (Costs { transfer: 1500, ..NO_COSTS }, [2.0, 4.0, 8.0, 12.0]),
-        (Costs { pause: 1000, ..NO_COSTS }, [2.0, 16.0, 32.0, 48.0]),
+    for (costs, expected_seconds) in [
+        (NO_COSTS, 2.0),
+        (Costs { pause: 160, ..NO_COSTS }, 8.0),
+        (Costs { pause: 20, cpu: 140, ..NO_COSTS }, 8.0),
+        (Costs { queue_delay: 16, call: 40, ..NO_COSTS }, 8.0),
+        (Costs { queue_delay: 50, call: 10, ..NO_COSTS }, 5.0),
+        (Costs { call: 100, ..NO_COSTS }, 2.0),
+        (Costs { transfer: 1500, ..NO_COSTS }, 6.0),
+        (Costs { pause: 1000, ..NO_COSTS }, 16.0),
     ] {
-        assert_eq!(list_due_times(0, costs), expected);
+        let [.., previous, last] = list_due_times(0, costs);
+        assert!((last - previous - expected_seconds).abs() < 0.02, "{previous} and {last}");
+    }
+}
+
+/// Returns the greatest age of a held checkpoint, once eight workers have shared a link for a minute.
+/// The link sends one checkpoint at a time, in `transfer_time`.
+fn measure_max_held_age(transfer_time: Duration) -> Duration {
+    let mut workers = [(); 8].map(|()| (open_with_agent(), Duration::ZERO));
+    let (mut waiting, mut sending) = (VecDeque::<(usize, _, _)>::new(), None);
+    let (mut max_age, mut cost) = (Duration::ZERO, TransferCost::default());
+    for time in (1..=12_000).map(|step| STEP_TIME * step) {
+        for (index, (script, _)) in workers.iter_mut().enumerate() {
+            script.advance_time(STEP_TIME);
+            if script.session.is_checkpoint_due(script.now) {
+                start_checkpoint(script);
+                let entry = (index, accept_save(script), time);
+                match waiting.iter_mut().find(|(other, ..)| *other == index) {
+                    Some(replaced) => *replaced = entry,
+                    None => waiting.push_back(entry),
+                }
+            }
+        }
+        if let Some(((index, id, saved_at), _)) = sending.take_if(|(_, end)| *end <= time) {
+            let (script, held_state_time) = &mut workers[index];
+            cost.mean_duration = (cost.mean_duration * 63 + (time - saved_at)) / 64;
+            cost.wait_time = time - saved_at - transfer_time;
+            report_held(script, id, cost);
+            if time > Duration::from_secs(60) {
+                max_age = max_age.max(time - *held_state_time);
+            }
+            *held_state_time = saved_at;
+        }
+        sending = sending.or_else(|| Some((waiting.pop_front()?, time + transfer_time)));
+    }
+    max_age
+}
+
+#[test]
+fn workers_of_a_slow_link_save_just_before_their_turn() {
+    for transfer_time in [400, 800, 1000].map(Duration::from_millis) {
+        let (round_time, max_age) = (8 * transfer_time, measure_max_held_age(transfer_time));
+        // Saving together would give two rounds or more.
+        assert!(max_age <= round_time.mul_f64(1.5), "{max_age:?} for a round of {round_time:?}");
     }
 }
 
 #[test]
 fn one_slow_transfer_shortens_the_period_and_the_longer_period_has_the_earlier_deadline() {
     let mut script = open_with_agent();
-    let deadlines_ms = [100, 100, 9000, 100].map(|transfer_ms| {
+    let [_, _, deadlines_ms @ ..] = [100, 100, 100, 100, 9000, 100].map(|transfer_ms| {
         while !script.session.is_checkpoint_due(script.now) {
             script.advance_time(STEP_TIME);
         }
@@ -139,11 +195,30 @@ fn one_slow_transfer_shortens_the_period_and_the_longer_period_has_the_earlier_d
         let copy = CheckpointCopy { header: CopyHeader::compute(label, &data), data };
         script.session.handle_agent_event(script.now, AgentEvent::Saved(copy));
         script.advance_time(Duration::from_millis(transfer_ms));
-        report_held(&mut script, label.id, Duration::ZERO);
+        report_held(&mut script, label.id, TransferCost::default());
         deadline.as_millis()
     });
-    // The replay limit is 23.5 s, and the periods are 16 s and then 8 s.
-    assert_eq!(deadlines_ms, [937, 937, 937, 1937]);
+    // The replay limit is 23.5 s, and the periods are 16 s less the pause, and then 14.1 s.
+    assert_eq!(deadlines_ms, [987, 987, 987, 1162]);
+}
+
+#[test]
+fn no_checkpoint_is_due_during_a_transfer_until_the_holders_are_lost() {
+    let mut script = open_with_agent();
+    let (id, _) = lend_checkpoint(&mut script);
+    report_held(&mut script, id, TransferCost::default());
+    lend_checkpoint(&mut script);
+    script.advance_time(Duration::from_secs(10));
+    assert!(!script.session.is_checkpoint_due(script.now));
+    assert_eq!(script.session.get_spare_buffer_length(), Some(100));
+
+    commit_flush(&mut script);
+
+    assert!(script.session.is_checkpoint_due(script.now));
+    assert_eq!(script.session.get_spare_buffer_length(), None);
+    lend_checkpoint(&mut script);
+    script.advance_time(Duration::from_millis(2100));
+    assert!(script.session.is_checkpoint_due(script.now));
 }
 
 #[test]
@@ -211,7 +286,7 @@ fn r27_buffer_is_overwritten_only_once_a_holder_has_it_and_no_transfer_reads_it(
     let mut script = open_with_agent();
     let [(first_id, first), (second_id, second)] = [(); 2].map(|()| lend_checkpoint(&mut script));
     assert!(!try_overwrite(&mut script, &first));
-    report_held(&mut script, first_id, Duration::ZERO);
+    report_held(&mut script, first_id, TransferCost::default());
     assert!(try_overwrite(&mut script, &first));
 
     script.session.handle_agent_event(script.now, AgentEvent::Disconnected);
@@ -230,14 +305,14 @@ fn r27_buffer_is_overwritten_only_once_a_holder_has_it_and_no_transfer_reads_it(
 
 fn report_held_after_save(script: &mut Script, id: CheckpointId) {
     assert_eq!(accept_save(script), id);
-    report_held(script, id, Duration::ZERO);
+    report_held(script, id, TransferCost::default());
 }
 
 #[test]
 fn r27_buffer_is_not_overwritten_during_its_flush() {
     let mut script = open_with_agent();
     let (id, buffer) = lend_checkpoint(&mut script);
-    report_held(&mut script, id, Duration::ZERO);
+    report_held(&mut script, id, TransferCost::default());
     script.assert_no_request();
     let renewal = script.lease_renewals.pop().unwrap();
     script.deliver(renewal, Ok(Response::LeaseRenewed { suspension_revision: Some(1) }));

@@ -80,12 +80,11 @@ pub fn create_opened(incarnation: u64) -> Opened {
         incarnation,
         job: None,
         job_revision: 0,
-        run: None,
+        resume_count: None,
         is_held: false,
         accepts_divergence: false,
         last_format_2_call: Some(Default::default()),
-        group_job: None,
-        is_format_2_space: false,
+        memberships: None,
         min_peer_checkpoint: CheckpointId { incarnation: Incarnation(1), counter: 0 },
         uses_standbys: false,
         lease: Duration::from_secs(10),
@@ -181,7 +180,7 @@ impl Script {
                 {
                     self.deliver(id, Ok(Response::Done));
                 }
-                _ if id.number <= self.highest_request_number => {}
+                _ if id.0 <= self.highest_request_number => {}
                 ClientMessageBody::Forward(_) | ClientMessageBody::Path(_) => {
                     unreachable!("one server has no relay")
                 }
@@ -190,7 +189,7 @@ impl Script {
                     self.sent.push(Sent { id, shard, request });
                 }
             }
-            self.highest_request_number = self.highest_request_number.max(id.number);
+            self.highest_request_number = self.highest_request_number.max(id.0);
         }
     }
 

@@ -45,7 +45,7 @@ impl ControlState {
         }
         finished.into_iter().for_each(|id| self.finish_process(id));
         self.copy_finished_names(source.space, space)?;
-        self.copy_collective_scopes(source.space, space)?;
+        self.copy_groups(source.space, space);
         Ok(job)
     }
 
@@ -88,21 +88,19 @@ impl ControlState {
         Ok(())
     }
 
-    /// The copied tuples may be messages of collectives, whose tags depend on these values.
-    fn copy_collective_scopes(&mut self, source: SpaceId, target: SpaceId) -> Result<(), Refusal> {
-        let is_of_format_3 = self.tables.spaces.get(source)?.is_of_format_3;
-        self.tables.spaces.get_mut(target)?.is_of_format_3 = is_of_format_3;
+    /// The copies stay in the groups of their originals, whose messages the copied tuples may be.
+    fn copy_groups(&mut self, source: SpaceId, target: SpaceId) {
         for (name, id) in &self.process_ids[&target] {
             let original = self.process_ids[&source].get(name).and_then(|&id| self.get_process(id));
-            let group_job = original.and_then(|original| original.group_job);
+            let groups = original.and_then(|original| original.groups.clone());
             if let Some(copy) = self.tables.processes.get_mut(id) {
-                copy.group_job = group_job;
+                copy.groups = groups;
             }
         }
-        Ok(())
     }
 
-    pub(super) fn get_process_name(&self, id: ProcessId) -> Option<Arc<str>> {
+    /// Returns the name of a process, finished or not.
+    pub fn get_process_name(&self, id: ProcessId) -> Option<Arc<str>> {
         let name = self.get_process(id).map(|process| &process.name);
         name.or_else(|| Some(&self.tables.finished.get(id)?.name)).cloned()
     }

@@ -7,11 +7,12 @@ use tuplelog_protocol::call::CallHeader;
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
 use tuplelog_protocol::control::{
-    AgentChange, Branch, JobChange, JobRun, Open, OpenGuard, Promotion, RecoveryProgress,
-    ServerChange, SpaceTableVersion,
+    AgentChange, Branch, JobChange, Open, OpenGuard, Promotion, RecoveryProgress, ServerChange,
+    SpaceTableVersion,
 };
 use tuplelog_protocol::event::EventTimes;
 use tuplelog_protocol::format::AddedIn;
+use tuplelog_protocol::group::Formation;
 use tuplelog_protocol::ids::{
     AgentId, AssignmentEpoch, Incarnation, JobId, PlacementVersion, ProcessId, ShardId, SpaceId,
     StoreId,
@@ -43,7 +44,8 @@ pub enum ControlCommand {
         name: String,
         command: Vec<String>,
     },
-    Finish {
+    /// A `Finish` that needs no current worker: that of an operator, and any of formats 1 and 2.
+    UnguardedFinish {
         process: ProcessId,
         incarnation: Incarnation,
     },
@@ -117,8 +119,12 @@ pub enum ControlCommand {
         process: ProcessId,
         manifest: CheckpointManifest,
     },
-    /// Lets a resumed job continue without the processes that no agent can start (R26).
-    EndVerification(JobRun),
+    /// Holds a running job whose workers may all be gone (R26).
+    HoldSilentJob(JobId),
+    /// Ends that hold, because this incarnation is still running.
+    ReportSurvivor(ProcessId, Incarnation),
+    /// Acts on a hold that has stalled.
+    ExpireVerification(JobId),
     BranchJob(Branch),
     /// Gives the time of the leader to the newest events.
     SetEventTimes(EventTimes),
@@ -127,6 +133,11 @@ pub enum ControlCommand {
         revision: u64,
         spec: JobSpec,
     },
+    Finish {
+        process: ProcessId,
+        incarnation: Incarnation,
+    },
+    FormGroup(Formation),
 }
 
 /// What the leader decided for a process that has failed.
@@ -238,6 +249,8 @@ pub enum ControlEvent {
     ProcessesAssigned,
     /// A [`ControlCommand::ChangeStandbys`].
     StandbysChanged,
+    /// A [`ControlCommand::FormGroup`], with or without an effect.
+    FormationApplied,
     /// The process reported its frontier, which settles its newest failure.
     FrontierReported(ProcessId),
 }
@@ -248,8 +261,10 @@ impl ControlCommand {
             Self::CommitCheckpoint { process, .. }
             | Self::CommitDeferredCheckpoint { process, .. }
             | Self::CommitFinalCheckpoint { process, .. }
+            | Self::UnguardedFinish { process, .. }
             | Self::Finish { process, .. } => Some(ControlEvent::UploadEnded(*process)),
             Self::ExpireLeases(_) => Some(ControlEvent::LeasesExpired),
+            Self::FormGroup(_) => Some(ControlEvent::FormationApplied),
             Self::Cluster(_) => Some(ControlEvent::ClusterChanged),
             Self::ChangeStandbys { .. } => Some(ControlEvent::StandbysChanged),
             Self::AssignProcesses(_) => Some(ControlEvent::ProcessesAssigned),

@@ -116,8 +116,16 @@ impl ControlState {
             return None;
         };
         self.record_interruption(id, InterruptionCause::Exit(cause.clone()));
+        let process = self.tables.processes.get_mut(&id)?;
+        // The replay may have diverged, whether or not it has noticed (R8).
+        if process.state == ProcessState::Recovering
+            && process.replay.is_some()
+            && !cause.is_external()
+        {
+            process.lineage.remove_replays();
+        }
         failures.last_failure = Some(Box::new((cause, output_tail)));
-        self.tables.processes.get_mut(&id)?.failures = failures;
+        process.failures = failures;
         self.handle_failures(id, epoch, action);
         self.build_assignment(id)
     }

@@ -53,6 +53,12 @@ impl Feed {
     }
 
     pub fn publish_checkpoint(&mut self, process: ProcessId, mark: CheckpointMark) {
+        assert!(!self.finished.contains(&process.0), "process {process} has finished");
+        assert!(
+            (self.get_checkpoint(process))
+                .is_none_or(|old| old.id < mark.id && old.sequence <= mark.sequence),
+            "the checkpoint of process {process} went back to {mark:?} (R3)"
+        );
         self.drop_checkpoint(process);
         self.append_change(Change::Checkpoint(process, mark));
         self.checkpoint_versions.insert(process, self.version);

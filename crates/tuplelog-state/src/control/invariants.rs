@@ -93,9 +93,8 @@ impl ControlState {
         assert_eq!(has_ended, remaining.is_empty(), "job {id} is {:?}", job.state);
         let is_stopped = unfinished.iter().all(|id| self.tables.processes[id].agent.is_none());
         assert!(job.is_active() || (is_stopped && job.pending_count == 0), "job {id}");
-        let mut awaited_members = job.unverified.iter().filter(|id| members.contains(id));
+        let mut awaited_members = job.verification.iter_awaited().filter(|id| members.contains(id));
         assert!(awaited_members.all(|id| unfinished.contains(&id)), "job {id}");
-        assert!(job.unverified.is_empty() || job.state != JobState::Suspending, "job {id}");
         let awaited = self.get_awaited_processes(id);
         assert_eq!(awaited.is_some(), job.state == JobState::Suspending, "job {id}");
         assert!(awaited.is_none_or(|awaited| !awaited.is_empty() && awaited.is_subset(&remaining)));

@@ -17,6 +17,8 @@ use tuplelog_protocol::message::Refusal;
 use super::ControlState;
 use super::events::EventLog;
 use super::feed::get_id_range;
+use super::groups::Groups;
+use super::verification::Verification;
 
 /// The `max_failure_count` of a job that `spawn` created.
 const IMPLICIT_MAX_FAILURE_COUNT: u32 = 5;
@@ -53,9 +55,8 @@ pub(super) struct Job {
     pub restart_count: u64,
     #[serde(with = "AddedIn::<3>")]
     pub resume_count: u64,
-    /// The processes that have yet to check their logs after the last resume (R26).
     #[serde(with = "AddedIn::<3>")]
-    pub unverified: BTreeSet<ProcessId>,
+    pub verification: Verification,
     #[serde(with = "AddedIn::<3>")]
     pub events: EventLog,
 }
@@ -116,7 +117,7 @@ impl Job {
             pending_count: 0,
             restart_count: 0,
             resume_count: 0,
-            unverified: BTreeSet::new(),
+            verification: Verification::default(),
             events: EventLog::default(),
         }
     }
@@ -179,7 +180,7 @@ impl ControlState {
         self.tables.jobs.ids_by_token.insert(token, job);
         self.record_event(job, JobEventKind::StateChanged(JobState::Running));
         for (name, launch) in iterate_members(&groups) {
-            let process = self.create_process(space, &name, Some(job))?;
+            let process = self.create_process(space, &name, Some(Groups::new(Some(job))))?;
             self.add_to_job(job, process, Some(launch));
         }
         Ok(job)
@@ -259,6 +260,7 @@ impl ControlState {
             (_, Suspended | Failed) if is_resume => {
                 self.resume_job(job, self.tables.jobs.list_remaining(job));
                 if change != JobChange::UnverifiedResume {
+                    self.void_peer_checkpoints(job);
                     self.begin_verification(job);
                 }
             }
@@ -330,6 +332,14 @@ impl ControlState {
                 process.is_interrupted = false;
             }
             self.requeue_process(id);
+        }
+    }
+
+    /// Covers what `stop_job` does not: children, and opens by hand while the job was stopped (R19).
+    fn void_peer_checkpoints(&mut self, job: JobId) {
+        for id in self.list_handles(job) {
+            let process = self.tables.processes.get_mut(&id).expect("a listed process exists");
+            process.stopped_incarnation = process.incarnation;
         }
     }
 

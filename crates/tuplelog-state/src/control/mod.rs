@@ -15,6 +15,7 @@ mod failures;
 mod feed;
 mod finished;
 mod formats;
+mod groups;
 mod invariants;
 mod jobs;
 mod processes;
@@ -36,7 +37,8 @@ use serde::{Deserialize, Serialize};
 use tuplelog_protocol::codec::DecodeError;
 use tuplelog_protocol::control::{ControlResponse, FeedUpdate};
 use tuplelog_protocol::event::InterruptionCause;
-use tuplelog_protocol::ids::{FeedVersion, ProcessId, SpaceId};
+use tuplelog_protocol::format::AddedIn;
+use tuplelog_protocol::ids::{FeedVersion, GroupId, ProcessId, SpaceId};
 use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_protocol::version::CONTROL_FORMAT_VERSION;
 
@@ -52,6 +54,7 @@ pub use self::failures::FailureCount;
 use self::feed::Feed;
 use self::finished::FinishedTable;
 pub use self::formats::OldCommand;
+pub use self::groups::{GroupLookup, GroupScope};
 use self::jobs::Jobs;
 pub use self::processes::Process;
 use self::spaces::Spaces;
@@ -74,6 +77,8 @@ struct Tables {
     cluster: Cluster,
     spaces: Spaces,
     last_process: ProcessId,
+    #[serde(with = "AddedIn::<3>")]
+    last_group: GroupId,
     /// The processes that have not finished, or whose worker has not yet exited.
     processes: BTreeMap<ProcessId, Process>,
     finished: FinishedTable,
@@ -159,18 +164,34 @@ impl ControlState {
             Command::CommitFinalCheckpoint { process, manifest } => {
                 return respond_with_done(self.suspend_process(process, manifest));
             }
+            Command::FormGroup(formation) => {
+                self.form_group(formation);
+                return Ok(Response::Done);
+            }
             Command::SetEventTimes(times) => {
                 self.set_event_times(times);
                 return Ok(Response::Done);
             }
-            Command::EndVerification(run) => {
-                self.end_verification(run);
+            Command::HoldSilentJob(job) => {
+                self.hold_silent_job(job);
+                return Ok(Response::Done);
+            }
+            Command::ReportSurvivor(process, incarnation) => {
+                self.report_survivor(process, incarnation);
+                return Ok(Response::Done);
+            }
+            Command::ExpireVerification(job) => {
+                self.expire_verification(job);
                 return Ok(Response::Done);
             }
             Command::Spawn { header, name, command } => {
                 return respond_with_done(self.spawn_process(header, &name, command));
             }
             Command::Finish { process, incarnation } => {
+                self.check_worker_is_current(process)?;
+                return respond_with_done(self.finish_incarnation(process, incarnation));
+            }
+            Command::UnguardedFinish { process, incarnation } => {
                 return respond_with_done(self.finish_incarnation(process, incarnation));
             }
             Command::SetSpaceLimits { space, limits } => {

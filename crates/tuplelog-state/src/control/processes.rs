@@ -5,9 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::call::{CallHeader, LastCall};
 use tuplelog_protocol::chunk::CheckpointManifest;
-use tuplelog_protocol::control::{
-    ControlResponse, JobRun, Open, OpenGuard, Opened, RecoveryProgress,
-};
+use tuplelog_protocol::control::{ControlResponse, Open, OpenGuard, Opened, RecoveryProgress};
 use tuplelog_protocol::format::{AddedIn, RemovedIn};
 use tuplelog_protocol::ids::{
     AgentId, AssignmentEpoch, CheckpointId, Incarnation, JobId, ProcessId, Sequence, SpaceId,
@@ -20,6 +18,7 @@ use super::ControlState;
 use super::failures::{Failure, FailureCounter};
 use super::feed::get_id_range;
 use super::finished::FinishedProcess;
+use super::groups::Groups;
 use super::jobs::LaunchSource;
 
 /// A process that has not finished, or whose worker has not yet exited.
@@ -49,12 +48,12 @@ pub struct Process {
     pub(super) last_call: LastCall,
     pub(super) replay: Option<RecoveryProgress>,
     pub(super) job: Option<JobId>,
-    /// See [`Opened::group_job`].
+    /// See [`Opened::memberships`].
     #[serde(with = "AddedIn::<3>")]
-    pub(super) group_job: Option<JobId>,
-    /// The job of the worker that last opened it.
+    pub(super) groups: Option<Groups>,
+    /// The assigned process of the worker that last opened it.
     #[serde(with = "AddedIn::<3>")]
-    pub(super) worker_job: Option<JobId>,
+    pub(super) worker: Option<ProcessId>,
     /// `None` for a process that only an outside launcher can start.
     pub(super) launch: Option<LaunchSource>,
     pub(super) agent: Option<AgentId>,
@@ -66,6 +65,8 @@ pub struct Process {
     /// Whether the history of its job has an interruption of it, and no recovery since.
     #[serde(with = "AddedIn::<3>")]
     pub(super) is_interrupted: bool,
+    #[serde(with = "AddedIn::<3>")]
+    pub(super) is_cooperative: bool,
     #[serde(with = "AddedIn::<2>")]
     pub(super) standby_agent: Option<AgentId>,
     /// The epoch of the newest standby, which may have ended.
@@ -105,6 +106,11 @@ impl Process {
         self.state == ProcessState::Finished
     }
 
+    /// Returns whether it has ever called `suspend`, and so may do that again.
+    pub fn is_cooperative(&self) -> bool {
+        self.is_cooperative
+    }
+
     /// Returns the last incarnations.
     pub fn lineage(&self) -> &Lineage {
         &self.lineage
@@ -115,6 +121,11 @@ impl Process {
     pub fn get_min_peer_checkpoint(&self) -> CheckpointId {
         let first_id = CheckpointId { incarnation: self.stopped_incarnation.next(), counter: 0 };
         self.checkpoint.map_or(first_id, |manifest| manifest.mark.id.max(first_id))
+    }
+
+    /// Returns whether its current worker has reached the frontier.
+    pub fn is_live(&self) -> bool {
+        self.state == ProcessState::Running
     }
 
     /// Returns whether its current worker has opened it.
@@ -147,7 +158,7 @@ impl ControlState {
         &mut self,
         space: SpaceId,
         name: &str,
-        group_job: Option<JobId>,
+        groups: Option<Groups>,
     ) -> Result<ProcessId, Refusal> {
         let id = self.tables.last_process.next();
         self.tables.spaces.get_mut(space)?.process_ids.insert(get_id_range(id));
@@ -169,14 +180,15 @@ impl ControlState {
             last_call: LastCall::default(),
             replay: None,
             job: None,
-            group_job,
-            worker_job: None,
+            groups,
+            worker: None,
             launch: None,
             agent: None,
             epoch: AssignmentEpoch(0),
             restarted_epoch: None,
             is_displaced: false,
             is_interrupted: false,
+            is_cooperative: false,
             standby_agent: None,
             standby_epoch: AssignmentEpoch(0),
             failures: FailureCounter::default(),
@@ -230,8 +242,11 @@ impl ControlState {
             }
             None => {
                 let space = self.get_or_create_space(open.space, open.space_settings)?;
-                let group_job = open.worker.and_then(|id| self.get_process(id)?.group_job);
-                self.create_process(space, &open.name, group_job)?
+                let groups = match open.worker.and_then(|id| self.get_process(id)) {
+                    Some(worker) => Groups::inherit(worker.groups.as_ref()),
+                    None => Some(Groups::new(None)),
+                };
+                self.create_process(space, &open.name, groups)?
             }
         };
         let process = self.get_unfinished(id)?;
@@ -246,8 +261,7 @@ impl ControlState {
                 self.unassign_process(id);
             }
             self.start_incarnation(id, open.token)?;
-            self.get_unfinished(id)?.worker_job =
-                open.worker.and_then(|id| self.get_process(id)?.job);
+            self.set_worker(id, open.worker);
         }
         self.describe_process_id(id).map(ControlResponse::Opened)
     }
@@ -285,9 +299,7 @@ impl ControlState {
         let process = process.ok_or(Refusal::Finished)?;
         let job = process.job.and_then(|job| self.tables.jobs.get(job).ok());
         let space = self.tables.spaces.get(process.space)?;
-        // A process that a worker has opened runs the same program, so it waits with that worker.
-        let owner = process.job.or(process.worker_job);
-        let owner = owner.and_then(|id| Some((id, self.tables.jobs.get(id).ok()?)));
+        let owner = self.get_member(id).map(|(_, job)| &self.tables.jobs.records[&job]);
         Ok(Opened {
             space: space.space.clone(),
             process: id,
@@ -300,14 +312,13 @@ impl ControlState {
             min_peer_checkpoint: process.get_min_peer_checkpoint(),
             lineage: process.lineage.clone(),
             last_call: process.last_call,
-            run: owner.map(|(job, record)| JobRun { job, resume_count: record.resume_count }),
-            is_held: owner.is_some_and(|(_, job)| job.is_active() && !job.unverified.is_empty()),
-            group_job: process.group_job,
+            resume_count: owner.map(|job| job.resume_count),
+            is_held: self.is_held(id),
+            memberships: process.groups.as_ref().map(|groups| groups.memberships.clone()),
             accepts_divergence: process.accepted_incarnation.is_some(),
             last_format_2_call: process
                 .open_token
                 .map_or(Some(Sequence(0)), |_| process.last_format_2_call),
-            is_format_2_space: !space.is_of_format_3,
         })
     }
 
@@ -323,7 +334,8 @@ impl ControlState {
         if !parent.check_new_call(&header)? {
             return Ok(());
         }
-        let Process { space, job, group_job, .. } = *parent;
+        let Process { space, job, .. } = *parent;
+        let groups = Groups::inherit(parent.groups.as_ref());
         let launch = LaunchSource::inherit(parent.launch.as_ref(), command);
         if self.process_ids.get(&space).is_some_and(|ids| ids.contains_key(name)) {
             return Err(Refusal::Invalid(format!(
@@ -333,9 +345,20 @@ impl ControlState {
         self.get_unfinished(header.process)?.last_call =
             LastCall { sequence: header.sequence, call_hash: header.call_hash };
         let job = job.unwrap_or_else(|| self.create_implicit_job(space, header.process));
-        let child = self.create_process(space, name, group_job)?;
+        let child = self.create_process(space, name, groups)?;
         self.add_to_job(job, child, Some(launch));
         Ok(())
+    }
+
+    /// Refuses the `finish` of a worker whose assignment has ended (R10). Its agent kills it, perhaps
+    /// before it has written its results, and no successor could open the process to write them.
+    pub(super) fn check_worker_is_current(&self, id: ProcessId) -> Result<(), Refusal> {
+        match self.get_process(id) {
+            Some(process) if !process.is_open() && !process.is_finished() => {
+                Err(Refusal::Fenced { current: process.incarnation })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Only the current incarnation may finish the process (R10), and it may repeat that.

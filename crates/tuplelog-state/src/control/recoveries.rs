@@ -28,10 +28,9 @@ impl Process {
 impl ControlState {
     /// Applies to the processes of `job`, and to those that its workers have opened.
     pub(super) fn accept_divergence(&mut self, job: JobId) {
-        for process in self.tables.processes.values_mut() {
-            if process.job.or(process.worker_job) == Some(job) {
-                process.accepted_incarnation = Some(process.incarnation);
-            }
+        for id in self.list_handles(job) {
+            let process = self.tables.processes.get_mut(&id).expect("a listed process exists");
+            process.accepted_incarnation = Some(process.incarnation);
         }
     }
 
@@ -47,9 +46,7 @@ impl ControlState {
                 process.mark_live();
                 self.record_recovery(id);
             }
-            // A delayed report from before the stop says nothing about the resumed program.
-            RecoveryProgress::Verified if incarnation <= process.stopped_incarnation => {}
-            RecoveryProgress::Verified => self.stop_awaiting_verification(id),
+            RecoveryProgress::Waiting => {}
             RecoveryProgress::Replaying { frontier, restore_point, restored, .. } => {
                 process.lineage.record_frontier(frontier, restore_point);
                 process.last_format_2_call.get_or_insert(frontier);
@@ -59,6 +56,7 @@ impl ControlState {
                 }
             }
         }
+        self.advance_verification(id, progress);
         Ok(())
     }
 
@@ -81,7 +79,8 @@ impl ControlState {
     ) -> Result<(), Refusal> {
         if self.replace_checkpoint(id, manifest)? && self.tables.processes[&id].is_open() {
             self.end_standby(id);
-            self.get_unfinished(id)?.state = ProcessState::Suspended;
+            let process = self.get_unfinished(id)?;
+            (process.state, process.is_cooperative) = (ProcessState::Suspended, true);
         }
         Ok(())
     }

@@ -15,7 +15,7 @@ impl ControlState {
         let mut awaited = self.tables.jobs.list_remaining(job);
         awaited.retain(|&id| self.get_process(id).is_some_and(|process| process.is_open()));
         // Until the verification has ended, no process has saved a checkpoint or extended its log.
-        if awaited.is_empty() || !self.tables.jobs.records[&job].unverified.is_empty() {
+        if awaited.is_empty() || !self.tables.jobs.records[&job].verification.is_complete() {
             return self.complete_suspension(job);
         }
         self.set_job_state(job, JobState::Suspending);
@@ -41,6 +41,7 @@ impl ControlState {
         let is_stopped = job.is_some() && process.state == ProcessState::Suspended;
         if is_stopped {
             self.unassign_process(id);
+            self.stop_awaiting_verification(id);
             self.stop_awaiting_checkpoint(job, id);
         }
         is_stopped

@@ -1,4 +1,4 @@
-//! The on-disk formats, which `docs/storage.md` specifies. Integers are little-endian.
+//! The on-disk formats, which `docs/internals/storage.md` specifies. Integers are little-endian.
 
 pub(crate) mod frame;
 pub(crate) mod names;

@@ -19,7 +19,7 @@ use super::{BLOCK_BYTES, File};
 
 /// A transfer up to this size delays others little, and does not wait.
 const MAX_UNQUEUED_BYTES: usize = 128 << 10;
-const TARGET_COMMIT_DURATION: Duration = Duration::from_millis(3);
+const TARGET_COMMIT_DURATION: Duration = Duration::from_micros(2500);
 /// A commit may take its target once more for each this many bytes that it writes.
 const COMMIT_BYTES_PER_TARGET: f64 = (512 << 10) as f64;
 
@@ -141,7 +141,10 @@ impl BulkQueue {
     fn record_commit(&self, started_at: Instant, length: usize) {
         let (mut state, now) = (self.state.lock(), Instant::now());
         let latency = (now - started_at).div_f64(1.0 + length as f64 / COMMIT_BYTES_PER_TARGET);
-        state.controller.record_latency(now, latency);
+        match state.scheduler.is_idle_since(started_at) {
+            true => state.controller.record_idle_latency(now, latency),
+            false => state.controller.record_latency(now, latency),
+        }
     }
 }
 

@@ -74,14 +74,14 @@ impl LogStore {
         let Candidate { length, live_bytes } = self.file_index.get_candidate_totals();
         // An eighth of the live bytes is more than the space that is reserved for draining.
         let live_per_garbage = if self.get_pressure() >= Pressure::Full { 20 } else { 8 };
-        let allowed_garbage_bytes = match self.get_pressure() {
-            // Recent payloads are likely to be released soon, which frees their files without a copy.
-            Pressure::Normal => live_bytes / 4 * 3 + 2 * segment_bytes + self.get_turnover_bytes(),
-            _ => live_bytes / live_per_garbage + segment_bytes / 2,
-        };
-        if self.cleaner.running_pass_count >= self.get_max_pass_count()
-            || length <= live_bytes + allowed_garbage_bytes
-        {
+        // Recent payloads are likely to be released soon, which frees their files without a copy.
+        let optional_bytes = live_bytes / 8 * 5 + segment_bytes / 2 * 3 + self.get_turnover_bytes();
+        let allowed_bytes =
+            live_bytes / live_per_garbage + segment_bytes / 2 + self.scale_by_room(optional_bytes);
+        let excess_bytes = length.saturating_sub(live_bytes + allowed_bytes);
+        // Each pass delays commits, so their number follows the ratio of the excess to the room.
+        let needed_count = (MAX_PASS_COUNT * excess_bytes).div_ceil(self.get_room_bytes().max(1));
+        if self.cleaner.running_pass_count >= needed_count.min(self.get_max_pass_count()) {
             return;
         }
         let (victims, Candidate { length, live_bytes }) =

@@ -28,6 +28,8 @@ pub(super) struct Space {
     recyclable_bytes: u64,
     checkpoint_reserve_bytes: u64,
     pressure: Pressure,
+    /// What is available beyond the reserve.
+    room_bytes: u64,
     head_segment_bytes: u64,
     is_preparing_spare: bool,
 }
@@ -128,16 +130,36 @@ impl LogStore {
         let capacity_bytes = self.get_capacity_bytes();
         let reserve_bytes =
             self.get_reserve_bytes() + self.space.checkpoint_reserve_bytes.min(capacity_bytes / 3);
-        let headroom_bytes = (capacity_bytes / 4).max(self.options.min_headroom_bytes);
-        let pressure = match self.get_available_bytes().checked_sub(reserve_bytes) {
+        let room_bytes = self.get_available_bytes().checked_sub(reserve_bytes);
+        self.space.room_bytes = room_bytes.unwrap_or(0);
+        let pressure = match room_bytes {
             None if self.get_checkpoint_room_bytes() == 0 => Pressure::Depleted,
             None => Pressure::Exhausted,
             Some(room_bytes) if room_bytes < capacity_bytes / 20 => Pressure::Critical,
             Some(room_bytes) if room_bytes < capacity_bytes / 10 => Pressure::Full,
-            Some(room_bytes) if room_bytes < headroom_bytes => Pressure::High,
+            Some(room_bytes) if room_bytes < self.get_headroom_bytes() => Pressure::High,
             Some(_) => Pressure::Normal,
         };
         self.reclaim.is_due |= std::mem::replace(&mut self.space.pressure, pressure) < pressure;
+    }
+
+    /// Returns the room at which [`Pressure::High`] begins.
+    fn get_headroom_bytes(&self) -> u64 {
+        (self.get_capacity_bytes() / 4).max(self.options.min_headroom_bytes)
+    }
+
+    /// Returns what is available beyond the reserve.
+    pub(super) fn get_room_bytes(&self) -> u64 {
+        self.space.room_bytes
+    }
+
+    /// Returns the part of `optional_bytes` that the log can afford: none at [`Pressure::High`], and
+    /// all with twice the room at which that begins. With a step instead, the log would release
+    /// all of it at once, and the cleaner would then alternate between a burst and a pause.
+    pub(super) fn scale_by_room(&self, optional_bytes: u64) -> u64 {
+        let headroom_bytes = self.get_headroom_bytes().max(1);
+        let surplus_bytes = self.space.room_bytes.saturating_sub(headroom_bytes);
+        (optional_bytes as f64 * (surplus_bytes as f64 / headroom_bytes as f64).min(1.0)) as u64
     }
 
     fn get_reserve_bytes(&self) -> u64 {

@@ -98,20 +98,45 @@ fn cleaning_beside_many_cold_payloads_frees_space_without_a_whole_snapshot() {
     }
 }
 
-#[test]
-fn cleaner_runs_several_passes_at_once_on_different_files() {
+/// Releases three quarters of 16 MiB of payloads, in a log that has `free_bytes` of its quota left.
+/// Returns the number of passes that the cleaner then runs at once.
+fn count_concurrent_passes(free_bytes: u64) -> usize {
     let mut driver = create_deep_log(&[SHARD], 1000);
     let ids: Vec<_> = (0..1000).map(|_| driver.put_payload(SHARD, 16 << 10)).collect();
     driver.run_until_idle();
+    driver.store.set_quota_bytes(Some(driver.store.get_used_bytes() + free_bytes));
     (ids.iter().filter(|id| id.0 % 4 != 0)).for_each(|id| driver.store.release_payload(SHARD, *id));
     (0..20).for_each(|_| driver.advance_one_second());
     let jobs: Vec<_> = std::iter::from_fn(|| driver.store.poll_job()).collect();
     let completions: Vec<_> = jobs.into_iter().map(|job| job.run(&driver.file_system)).collect();
-    assert_eq!(list_files(&driver.file_system, ".pack").len(), 3);
+    let pass_count = list_files(&driver.file_system, ".pack").len();
     completions.into_iter().for_each(|completion| driver.store.handle_completion(completion));
     driver.run_until_idle();
     let usage = driver.store.get_usage();
     assert!(usage.cleaned_bytes <= usage.live_bytes, "{usage:?}");
+    pass_count
+}
+
+#[test]
+fn cleaner_runs_more_passes_at_once_on_different_files_as_the_room_shrinks() {
+    assert_eq!([256 << 20, 24 << 20, 12 << 20].map(count_concurrent_passes), [1, 2, 3]);
+}
+
+#[test]
+fn cleaner_allows_less_garbage_as_the_room_shrinks_before_the_pressure_is_high() {
+    let mut driver = create_deep_log(&[SHARD], 1000);
+    let ids: Vec<_> = (0..1000).map(|_| driver.put_payload(SHARD, 16 << 10)).collect();
+    (ids.iter().filter(|id| id.0 % 3 == 0)).for_each(|id| driver.store.release_payload(SHARD, *id));
+    let cleaned_bytes = [256, 36, 30].map(|quota_mebibytes| {
+        driver.store.set_quota_bytes(Some(quota_mebibytes << 20));
+        assert_eq!(driver.store.get_pressure(), Pressure::Normal);
+        for _ in 0..20 {
+            driver.advance_one_second();
+            driver.run_until_idle();
+        }
+        driver.store.get_usage().cleaned_bytes
+    });
+    assert!(cleaned_bytes[0] == 0 && cleaned_bytes.is_sorted_by(|a, b| a < b), "{cleaned_bytes:?}");
 }
 
 #[test]

@@ -116,7 +116,7 @@ fn interrupted_open_does_not_turn_a_damaged_log_into_an_old_one() {
 }
 
 #[test]
-fn illegible_only_frame_is_damage_and_not_an_old_copy() {
+fn log_whose_only_frame_is_corrupt_is_damage_and_not_an_old_copy() {
     let options =
         Options { corruption_policy: CorruptionPolicy::RetireReplicas, ..Options::tiny() };
     let file_system = fs::MemoryFileSystem::new(1);

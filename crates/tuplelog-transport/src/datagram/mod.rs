@@ -3,5 +3,5 @@
 mod server;
 mod socket;
 
-pub use server::{DatagramRequest, DatagramServer, ServiceTimes};
+pub use server::{DatagramRequest, DatagramServer};
 pub(crate) use socket::{DatagramSocket, ReceivedDatagram, get_connection_ips};

@@ -24,15 +24,6 @@ const BUFFER_BYTES_PER_PATH: usize = 4 << 10;
 /// The most datagrams in one system call.
 const BATCH_LENGTH: usize = 32;
 
-/// Whether replies state how long their requests were on this machine. Clients subtract that from
-/// their latency, and forward calls through other servers if the rest is large.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the type describes the variants")]
-pub enum ServiceTimes {
-    Reported,
-    Omitted,
-}
-
 /// An authentic request that arrived in a datagram.
 #[derive(Debug)]
 pub struct DatagramRequest {
@@ -67,8 +58,8 @@ impl SharedSocket {
 }
 
 /// The datagram paths of some connections, and the UDP sockets that they share.
+#[derive(Default)]
 pub struct DatagramServer {
-    service_times: ServiceTimes,
     paths: FxHashMap<PathId, Box<Path>>,
     sockets: Vec<SharedSocket>,
     ready_list: ReadyList<usize>,
@@ -77,12 +68,6 @@ pub struct DatagramServer {
 }
 
 impl DatagramServer {
-    /// Creates a server without paths or sockets.
-    pub fn new(service_times: ServiceTimes) -> Self {
-        let (paths, sockets, ready_list, ready_indexes) = Default::default();
-        Self { service_times, paths, sockets, ready_list, ready_indexes }
-    }
-
     /// Handles a `request` from `connection`, whose path is `id`, and returns the answer to send on
     /// it. Must be called within a tokio runtime.
     pub fn handle_request(
@@ -129,11 +114,17 @@ impl DatagramServer {
     }
 
     /// Queues `message` on path `id` and returns `true`, unless it must use the connection.
-    /// [`Self::flush_replies`] must follow.
-    pub fn queue_reply(&mut self, id: PathId, message: &ServerMessage) -> bool {
+    /// [`Self::flush_replies`] must follow. See [`ServerPath::seal_reply`] for `call_rate`.
+    pub fn queue_reply(
+        &mut self,
+        id: PathId,
+        call_rate: Option<u32>,
+        message: &ServerMessage,
+    ) -> bool {
         let Some(path) = self.paths.get_mut(&id) else { return false };
-        let sent_at = (self.service_times == ServiceTimes::Reported).then(Instant::now);
-        let Some(datagram) = path.state.seal_reply(sent_at, message) else { return false };
+        let Some(datagram) = path.state.seal_reply(Instant::now(), call_rate, message) else {
+            return false;
+        };
         let shared = &mut self.sockets[path.socket_index];
         shared.replies.push((datagram, path.client_address));
         if shared.replies.len() == BATCH_LENGTH {

@@ -6,6 +6,7 @@ use std::os::fd::AsRawFd;
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
+use nix::errno::Errno;
 use nix::sys::socket::{
     ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg, setsockopt,
     sockopt,
@@ -137,8 +138,7 @@ fn forbid_fragmentation(socket: &UdpSocket, address: SocketAddr) -> rustix::io::
     }
 }
 
-/// A datagram that exceeds its buffer is truncated, and then fails its authentication. A socket
-/// that is not connected reports no error of a peer, so an error means that it has no datagram.
+/// A datagram that exceeds its buffer is truncated, and then fails its authentication.
 fn read_datagrams<const COUNT: usize>(
     socket: &UdpSocket,
     buffers: &mut [Buffer; COUNT],
@@ -146,6 +146,9 @@ fn read_datagrams<const COUNT: usize>(
     let mut headers = MultiHeaders::preallocate(COUNT, Some(nix::cmsg_space!(TimeVal)));
     let mut slices = buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
     let result = recvmmsg(socket.as_raw_fd(), &mut headers, &mut slices, MsgFlags::empty(), None);
+    if let Some(cause) = result.as_ref().err().filter(|&&cause| cause != Errno::EAGAIN) {
+        tracing::debug!(%cause, "cannot receive datagrams");
+    }
     let (now, wall_time) = (Instant::now(), SystemTime::now());
     (result.into_iter().flatten())
         .map(|message| {

@@ -178,8 +178,8 @@ impl<E: Endpoint> Driver<E> {
                     && let Some(link) = self.links.get_mut(index as usize)
                     && let Some(reply) = link.handle_datagram(datagram.arrived_at, datagram.bytes)
                 {
-                    if let Some(delay) = reply.network_delay {
-                        self.endpoint.handle_network_delay(now, link.store, delay);
+                    if let Some(sample) = reply.sample {
+                        self.endpoint.handle_path_sample(now, link.store, sample);
                     }
                     self.endpoint.handle_message(now, link.store, reply.message);
                 }

@@ -1,30 +1,15 @@
 //! The processes that take part in a collective.
 
-use tuplelog_protocol::ids::JobId;
+use tuplelog_protocol::group::GroupSpec;
+use tuplelog_protocol::limits::MAX_GROUP_SIZE;
 use tuplelog_protocol::tuple::validate_name;
 
+use super::ResultLayout;
 use crate::{ArgumentError, AsyncProcess, Result};
 
-const MAX_GROUP_SIZE: u32 = 1 << 20;
-
-/// A group whose name starts with this belongs to the space, even in a job.
-const SPACE_PREFIX: char = '/';
-
-/// The processes among which the name of a group is unique. It enters the call hashes, so it is
-/// constant for the life of a process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Scope {
-    /// The processes of one job. The messages that a cancelled job leaves behind match no other.
-    Job(JobId),
-    /// The processes of the space.
-    Space,
-    /// The processes of a space of control format 2 or older, whose logs and messages may be those
-    /// of version 1 of the algorithms.
-    Version1,
-}
-
-/// A set of processes in one job, as one of them sees it. Outside a job, or if its name starts with
-/// `/`, the members may be any processes of the space.
+/// A set of processes, as one of them sees it. It forms in its first collective, from the running
+/// processes of one job that give its name, and then keeps those members. If the name starts with `/`,
+/// they may be any processes of the space.
 ///
 /// Creating a group makes no call, so a restored program simply creates it again.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,6 +17,7 @@ pub struct Group {
     name: String,
     rank: u32,
     size: u32,
+    pub(super) result_layout: Option<ResultLayout>,
 }
 
 impl Group {
@@ -46,7 +32,14 @@ impl Group {
             );
             return Err(ArgumentError::Other(message).into());
         }
-        Ok(Self { name, rank, size })
+        Ok(Self { name, rank, size, result_layout: None })
+    }
+
+    /// Makes all members abort a broadcast or a reduction whose result for this member would not have
+    /// `layout`. Otherwise they would continue, while this one could not store the result.
+    #[must_use]
+    pub fn with_result_layout(self, layout: ResultLayout) -> Self {
+        Self { result_layout: Some(layout), ..self }
     }
 
     /// Returns the group of `process` in its job, whose members are named `GROUP-RANK`.
@@ -80,16 +73,8 @@ impl Group {
         self.size
     }
 
-    pub(crate) fn select_scope(&self, job: Option<JobId>, is_format_2_space: bool) -> Scope {
-        match job.filter(|_| !self.name.starts_with(SPACE_PREFIX)) {
-            Some(job) => Scope::Job(job),
-            None if is_format_2_space => Scope::Version1,
-            None => Scope::Space,
-        }
-    }
-
     pub(super) fn is_root(&self, root: u32) -> Result<bool> {
-        let Self { name, rank, size } = self;
+        let Self { name, rank, size, .. } = self;
         if root >= *size {
             let message = format!("root is {root}; group {name:?} has ranks 0 to {}", size - 1);
             return Err(ArgumentError::Other(message).into());
@@ -99,5 +84,11 @@ impl Group {
 
     pub(super) fn list_other_ranks(&self) -> Vec<u32> {
         (0..self.size).filter(|&rank| rank != self.rank).collect()
+    }
+}
+
+impl From<&Group> for GroupSpec {
+    fn from(Group { name, rank, size, .. }: &Group) -> Self {
+        Self { name: name.clone(), rank: *rank, size: *size }
     }
 }

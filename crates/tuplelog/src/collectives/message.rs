@@ -4,9 +4,10 @@
 //! A template binds only the first four fields. A member thus receives the message of a different
 //! collective or version, and can report it.
 
+use tuplelog_protocol::ids::GroupId;
 use tuplelog_session::Call;
 
-use super::{Group, MAX_LEADER_COUNT, MEMBERS_PER_LEADER, NO_VALUE, Outcome, Scope};
+use super::{Group, MEMBERS_PER_LEADER, NO_VALUE, Outcome, Version};
 use crate::{ANY, ArgumentError, FieldType, Pattern, Template, Tuple, Value, template, tuple};
 
 const TAG: &str = "tuplelog.collective";
@@ -19,21 +20,20 @@ const HEADER_TYPES: [FieldType; 6] = {
 };
 const PADDING: Value = Value::Bool(false);
 
+/// Separates the signature of a message from the layout that its sender needs of the result.
+const LAYOUT_SEPARATOR: &str = " into ";
+
 const VALUE_KIND: i64 = 0;
 const DEFERRED_KIND: i64 = 1;
 const FAILURE_KIND: i64 = 2;
 const ABORT_KIND: i64 = 3;
-
-/// The collectives that all have the message pattern of `Collective::combine_values`.
-const COMBINING_CALLS: [&str; 6] =
-    ["barrier(", "allreduce(", "allgather(", "reduce(", "minloc(", "maxloc("];
 
 /// Why a collective has no result.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Failure {
     /// Every member fails, and takes all its messages, so the group can repeat the collective.
     Aborted(String),
-    /// The members have different message patterns, so their queues are no longer aligned.
+    /// A member may have completed its call, or a message is malformed.
     Misaligned(String),
 }
 
@@ -64,8 +64,8 @@ impl Body {
 }
 
 /// Returns the failure among `bodies`. A misalignment takes precedence, because it forbids a retry.
-pub(super) fn find_failure(bodies: &[Body]) -> Option<Failure> {
-    let failures = bodies.iter().filter_map(|body| match body {
+pub(super) fn find_failure<'a>(bodies: impl IntoIterator<Item = &'a Body>) -> Option<Failure> {
+    let failures = bodies.into_iter().filter_map(|body| match body {
         Body::Failure(failure) => Some(failure),
         _ => None,
     });
@@ -75,23 +75,26 @@ pub(super) fn find_failure(bodies: &[Body]) -> Option<Failure> {
 /// What all messages of one member in one collective have in common.
 pub(super) struct Envelope {
     pub group: Group,
-    pub scope: Scope,
+    pub version: Version,
+    /// `None` in version 1, and for a single member.
+    pub group_id: Option<GroupId>,
     /// Describes everything on which the members must agree.
     signature: String,
+    /// What this member, or one that it has heard from, needs of the result.
+    pub result_layout: Option<String>,
 }
 
 impl Envelope {
-    pub fn new(group: Group, scope: Scope, call: &str) -> Self {
-        let version = if scope == Scope::Version1 { 1 } else { 2 };
-        let signature = format!("{call} of {} ranks, version {version}", group.size());
-        Self { group, scope, signature }
+    pub fn new(group: Group, version: Version, call: &str) -> Self {
+        let signature = format!("{call} of {} ranks, version {}", group.size(), version as u8);
+        Self { group, version, group_id: None, signature, result_layout: None }
     }
 
     pub fn create_message(&self, recipient: u32, body: Body) -> Tuple {
         let (kind, value) = match body {
             Body::Value(value) => (VALUE_KIND, value),
             Body::Deferred => (DEFERRED_KIND, NO_VALUE),
-            Body::Failure(Failure::Aborted(cause)) if self.scope != Scope::Version1 => {
+            Body::Failure(Failure::Aborted(cause)) if self.version != Version::V1 => {
                 (ABORT_KIND, cause.into())
             }
             Body::Failure(Failure::Aborted(cause) | Failure::Misaligned(cause)) => {
@@ -99,7 +102,11 @@ impl Envelope {
             }
         };
         let (key, sender) = (self.format_routing_key(recipient), self.group.rank());
-        let mut message = tuple![TAG, key, recipient, sender, &*self.signature, kind, value];
+        let signature = match &self.result_layout {
+            Some(layout) => [&*self.signature, layout].join(LAYOUT_SEPARATOR),
+            None => self.signature.clone(),
+        };
+        let mut message = tuple![TAG, key, recipient, sender, signature, kind, value];
         message.0.resize(FIELD_COUNT, PADDING);
         message
     }
@@ -111,21 +118,13 @@ impl Envelope {
     }
 
     /// Returns the body of `message`, or a failure if `sender` is in a different collective.
-    pub fn open_message(&self, sender: u32, message: Tuple) -> Body {
+    pub fn open_message(&mut self, sender: u32, message: Tuple) -> Body {
+        if let Value::Str(signature) = &message.0[4]
+            && let Err(cause) = self.merge_signature(sender, signature)
+        {
+            return Body::Failure(Failure::Aborted(cause));
+        }
         let failure = match &message.0[4..] {
-            [Value::Str(signature), kind, ..] if *signature != self.signature => {
-                let cause = format!(
-                    "rank {sender} called {signature}, but rank {} called {}; every member must \
-                     call the same collectives in the same order",
-                    self.group.rank(),
-                    self.signature,
-                );
-                let pattern = self.parse_pattern(signature);
-                let is_aligned = *kind != Value::Int(FAILURE_KIND)
-                    && pattern.is_some()
-                    && pattern == self.parse_pattern(&self.signature);
-                if is_aligned { Failure::Aborted(cause) } else { Failure::Misaligned(cause) }
-            }
             [_, Value::Int(VALUE_KIND), value, ..] => return Body::Value(value.clone()),
             [_, Value::Int(DEFERRED_KIND), ..] => return Body::Deferred,
             [_, Value::Int(ABORT_KIND), Value::Str(cause), ..] => Failure::Aborted(cause.clone()),
@@ -139,22 +138,36 @@ impl Envelope {
         Body::Failure(failure)
     }
 
-    /// A small group uses one shard, so that a call is one request. A large one uses many.
-    fn format_routing_key(&self, recipient: u32) -> String {
-        let (name, block) = (self.group.name(), recipient / MEMBERS_PER_LEADER);
-        // The last component is a number only outside a job, so no name can imitate another scope.
-        match self.scope {
-            Scope::Job(job) => format!("{name}/{block}/job-{}", job.0),
-            Scope::Space | Scope::Version1 => format!("{name}/{block}"),
+    /// Compares the signature of a message with that of this member, and adopts its layout.
+    fn merge_signature(&mut self, sender: u32, text: &str) -> Result<(), String> {
+        let (signature, layout) = text.split_once(LAYOUT_SEPARATOR).unzip();
+        let signature = signature.unwrap_or(text);
+        if signature != self.signature {
+            return Err(format!(
+                "rank {sender} called {signature}, but rank {} called {}; every member must call \
+                 the same collectives in the same order",
+                self.group.rank(),
+                self.signature,
+            ));
+        }
+        match layout.map(|layout| (layout, self.result_layout.get_or_insert_with(|| layout.into())))
+        {
+            Some((layout, known)) if layout != known => Err(format!(
+                "the members store the result of {signature} in {known} and in {layout}; \
+                 give them one type and shape"
+            )),
+            _ => Ok(()),
         }
     }
 
-    /// Returns the size and the version in `signature`, if its first round is that of a combining
-    /// collective. In a small group, where all members send to each other, that includes `alltoall`.
-    fn parse_pattern<'a>(&self, signature: &'a str) -> Option<&'a str> {
-        let is_combining = COMBINING_CALLS.iter().any(|call| signature.starts_with(call))
-            || (signature.starts_with("alltoall(") && self.group.size() <= MAX_LEADER_COUNT);
-        Some(signature.rsplit_once(')').filter(|_| is_combining)?.1)
+    /// A small group uses one shard, so that a call is one request. A large one uses many.
+    fn format_routing_key(&self, recipient: u32) -> String {
+        let (name, block) = (self.group.name(), recipient / MEMBERS_PER_LEADER);
+        // The last component is a number only in version 1, so no name can imitate another group.
+        match self.group_id {
+            Some(id) => format!("{name}/{block}/group-{id}"),
+            None => format!("{name}/{block}"),
+        }
     }
 }
 

@@ -5,10 +5,15 @@
 //! collective therefore needs no counter that a checkpoint would have to hold, and it takes every
 //! tuple that it puts.
 //!
+//! The control shard forms a group before its first message, so the members agree on its size. Every
+//! collective then begins with one pattern, in which a difference in the calls reaches all members
+//! before any has returned. So all of them can abort it.
+//!
 //! The calls enter the hash chain of the log. A change to them, to a constant here or to the order
-//! of a reduction needs a new version, which the [`Scope`] of a group selects.
+//! of a reduction needs a new [`Version`].
 
 mod group;
+mod layout;
 mod message;
 mod patterns;
 mod process;
@@ -17,11 +22,15 @@ mod reduction;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tuplelog_protocol::codec;
+use tuplelog_protocol::ids::GroupId;
 
-pub use self::group::{Group, Scope};
+pub use self::group::Group;
+pub use self::layout::ResultLayout;
 pub(crate) use self::message::check_take_templates;
 use self::message::{Body, Envelope, Failure};
 use self::patterns::Collective;
@@ -41,6 +50,15 @@ const NO_VALUE: Value = Value::Bool(false);
 /// A value, or a failure that other members must learn.
 type Outcome<T = Value> = Result<T, Failure>;
 
+/// The algorithms that a process uses throughout its life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Version {
+    /// Those of control format 2: groups do not form, and a collective is never aborted.
+    V1 = 1,
+    /// The current ones.
+    V2 = 2,
+}
+
 /// The calls that collectives make. The simulator implements it too.
 #[allow(async_fn_in_trait, reason = "each caller knows the type of its space")]
 pub trait TupleSpace {
@@ -48,10 +66,13 @@ pub trait TupleSpace {
     async fn exchange(&mut self, tuples: Vec<Tuple>, templates: &[Template]) -> Result<Vec<Tuple>>;
     /// Does `read`.
     async fn read_match(&mut self, template: &Template) -> Result<Tuple>;
+    /// Waits until `group` has formed.
+    async fn join_group(&mut self, group: &Group) -> Result<GroupId>;
     /// Starts a collective. A replay skips the attempts that were aborted here.
     async fn begin_attempt(&mut self) -> Result<()>;
-    /// Logs that the calls since [`Self::begin_attempt`] have had no result on any member.
-    async fn abort_attempt(&mut self, group: &str, cause: &str) -> Result<()>;
+    /// Logs that the calls since [`Self::begin_attempt`] have had no result on any member, and waits
+    /// until every member has logged that.
+    async fn abort_attempt(&mut self, group: &Group, cause: &str) -> Result<()>;
     /// Makes every later call return `error`.
     fn fail_handle(&mut self, error: Error);
 }
@@ -62,29 +83,28 @@ pub struct Member<'a, S> {
     pub space: &'a mut S,
     /// The group, with the rank of this member.
     pub group: Group,
-    /// The processes among which the name of the group is unique.
-    pub scope: Scope,
+    /// The version of its algorithms.
+    pub version: Version,
 }
 
 #[allow(missing_docs, reason = "the calls of the same names describe them")]
 impl<'a, S: TupleSpace> Member<'a, S> {
     pub async fn barrier(self) -> Result<()> {
-        let mut collective = self.start_collective("barrier()", &[]).await?;
-        collective.combine_values(NO_VALUE, 0, |_| Ok(NO_VALUE)).await.map(drop)
+        self.start_collective("barrier()", &[]).await?.synchronize_members().await
     }
 
     pub async fn allreduce(self, value: Value, reduction: Reduction) -> Result<Value> {
         let layout = reduction.describe_operand(&value)?;
         // Version 1 chooses its leaders by the length, so its operands must have one layout.
-        let call = match self.scope {
-            Scope::Version1 => format!("allreduce({layout}, {reduction})"),
-            Scope::Job(_) | Scope::Space => format!("allreduce({reduction})"),
+        let call = match self.version {
+            Version::V1 => format!("allreduce({layout}, {reduction})"),
+            Version::V2 => format!("allreduce({reduction})"),
         };
         self.reduce_values(&call, value, reduction).await
     }
 
     pub async fn reduce(
-        self,
+        mut self,
         value: Value,
         reduction: Reduction,
         root: u32,
@@ -92,6 +112,7 @@ impl<'a, S: TupleSpace> Member<'a, S> {
         reduction.describe_operand(&value)?;
         let (call, is_root) =
             (format!("reduce({reduction}, root {root})"), self.group.is_root(root)?);
+        self.group.result_layout.take_if(|_| !is_root);
         Ok(is_root.then_some(self.reduce_values(&call, value, reduction).await?))
     }
 
@@ -107,6 +128,7 @@ impl<'a, S: TupleSpace> Member<'a, S> {
         };
         let mut collective = self.start_collective(call, std::slice::from_ref(&value)).await?;
         let length = value.content_length();
+        collective.require_layout();
         collective.combine_values(value, length, combine).await
     }
 
@@ -133,6 +155,11 @@ impl<'a, S: TupleSpace> Member<'a, S> {
             })
         };
         let mut collective = self.start_collective(&format!("{reduction}loc()"), &[]).await?;
+        collective.require_layout();
+        collective.get_layout = |result| {
+            let pair: Option<(Value, Value)> = decode_value(result).ok();
+            pair.as_ref().map_or(result, |(extremum, _)| extremum).into()
+        };
         let result = collective.combine_values(operand, 0, combine).await?;
         collective.resolve_outcome(decode_value(&result).map_err(Failure::Misaligned)).await
     }
@@ -142,12 +169,11 @@ impl<'a, S: TupleSpace> Member<'a, S> {
     pub async fn allgather(self, value: Value) -> Result<Vec<Value>> {
         let max_inline_length =
             MAX_COPIED_BYTES.min(MAX_TUPLE_BYTES / 2 / self.group.size() as usize);
-        let (is_version_1, length) =
-            (self.scope == Scope::Version1, codec::measure_encoded_length(&value));
+        let length = codec::measure_encoded_length(&value);
         check_total_length(codec::measure_encoded_length(&vec![&value]))
             .map_err(ArgumentError::Other)?;
         let mut collective = self.start_collective("allgather()", &[]).await?;
-        if is_version_1 {
+        if collective.is_version_1() {
             return collective.concatenate_items(value).await;
         }
         let item = if length <= max_inline_length { Ok(value.clone()) } else { Err(length) };
@@ -163,53 +189,55 @@ impl<'a, S: TupleSpace> Member<'a, S> {
         collective.concatenate_items(value).await
     }
 
-    pub async fn alltoall(self, mut values: Vec<Value>) -> Result<Vec<Value>> {
+    pub async fn alltoall(self, values: Vec<Value>) -> Result<Vec<Value>> {
         self.check_value_count("alltoall()", &values)?;
+        let senders = 0..self.group.size();
         let mut collective = self.start_collective("alltoall()", &values).await?;
-        let own_value = values.remove(collective.envelope.group.rank() as usize);
-        let senders = collective.envelope.group.list_other_ranks();
-        let messages = collective.address_values(values);
-        let bodies = collective.put_and_receive(messages, &senders).await?;
-        let values = collective.list_values(Body::Value(own_value), &senders, bodies);
-        Ok(collective.resolve_outcome(values).await?.into_iter().map(|(_, value)| value).collect())
+        collective.transfer_values((0..).zip(values).collect(), senders).await
     }
 
     pub async fn broadcast(self, value: Option<Value>, root: u32) -> Result<Value> {
-        let call = format!("broadcast(root {root})");
-        if !self.group.is_root(root)? {
-            return self.start_collective(&call, &[]).await?.receive_value(Vec::new(), root).await;
-        }
+        let (call, is_root) = (format!("broadcast(root {root})"), self.group.is_root(root)?);
         let describe_missing = || format!("the root of {call} has no value; pass one");
+        let value = if is_root { value } else { Some(NO_VALUE) };
         let value = value.ok_or_else(|| ArgumentError::Other(describe_missing()))?;
-        let recipients = self.group.list_other_ranks();
         let mut collective = self.start_collective(&call, std::slice::from_ref(&value)).await?;
-        let outcome = collective.distribute_outcome(Ok(value), &recipients).await?;
+        if !collective.is_version_1() {
+            // Among leaders, the last rank up to `root` stands for the block of the root.
+            let select_value = |values: Vec<(u32, Value)>| {
+                let entry = values.into_iter().rfind(|&(rank, _)| rank <= root);
+                Ok(entry.map_or(NO_VALUE, |(_, value)| value))
+            };
+            collective.require_layout();
+            return collective.combine_values(value, 0, select_value).await;
+        }
+        let outcome = if is_root {
+            let recipients = collective.envelope.group.list_other_ranks();
+            collective.distribute_outcome(Ok(value), &recipients).await?
+        } else {
+            collective.receive_outcome(Vec::new(), root).await?
+        };
         collective.resolve_outcome(outcome).await
     }
 
     pub async fn gather(self, value: Value, root: u32) -> Result<Option<Vec<Value>>> {
         let (call, is_root) = (format!("gather(root {root})"), self.group.is_root(root)?);
+        let senders = if is_root { 0..self.group.size() } else { 0..0 };
         let mut collective = self.start_collective(&call, std::slice::from_ref(&value)).await?;
-        if !is_root {
-            collective.exchange_messages(&Body::Value(value), &[root], &[]).await?;
-            return Ok(None);
-        }
-        let senders = collective.envelope.group.list_other_ranks();
-        let values = collective.collect_values(Body::Value(value), &senders).await?;
-        let values = collective.resolve_outcome(values).await?;
-        Ok(Some(values.into_iter().map(|(_, value)| value).collect()))
+        let values = collective.transfer_values(BTreeMap::from([(root, value)]), senders).await?;
+        Ok(is_root.then_some(values))
     }
 
     pub async fn scatter(self, mut values: Vec<Value>, root: u32) -> Result<Value> {
         let call = format!("scatter(root {root})");
-        if !self.group.is_root(root)? {
-            return self.start_collective(&call, &[]).await?.receive_value(Vec::new(), root).await;
+        if self.group.is_root(root)? {
+            self.check_value_count(&call, &values)?;
+        } else {
+            values.clear();
         }
-        self.check_value_count(&call, &values)?;
         let mut collective = self.start_collective(&call, &values).await?;
-        let own_value = values.remove(root as usize);
-        collective.put_and_receive(collective.address_values(values), &[]).await?;
-        Ok(own_value)
+        let values = (0..).zip(values).collect();
+        Ok(collective.transfer_values(values, root..root + 1).await?.remove(0))
     }
 
     fn check_value_count(&self, call: &str, values: &[Value]) -> Result<()> {
@@ -224,16 +252,22 @@ impl<'a, S: TupleSpace> Member<'a, S> {
 
     /// Refuses `values` that a message cannot hold, before any call has an effect.
     async fn start_collective(self, call: &str, values: &[Value]) -> Result<Collective<'a, S>> {
-        let envelope = Envelope::new(self.group, self.scope, call);
+        let envelope = Envelope::new(self.group, self.version, call);
         for value in values {
             envelope.create_message(0, Body::Value(value.clone())).validate()?;
         }
         self.space.begin_attempt().await?;
-        Ok(Collective { space: self.space, envelope })
+        Collective::join(self.space, envelope).await
     }
 }
 
 impl<S: TupleSpace> Collective<'_, S> {
+    /// Applies the [layout](Group::with_result_layout) of this member to the combined value.
+    fn require_layout(&mut self) {
+        let layout = self.envelope.group.result_layout.as_ref().filter(|_| !self.is_version_1());
+        self.envelope.result_layout = layout.map(ToString::to_string);
+    }
+
     /// Returns the items of all members in rank order.
     async fn concatenate_items<T: Serialize + DeserializeOwned>(
         &mut self,

@@ -1,8 +1,12 @@
 //! The communication patterns that the collectives share.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use super::message::{Body, Envelope, Failure, find_failure};
 use super::{
-    MAX_COPIED_BYTES, MAX_LEADER_COUNT, MEMBERS_PER_LEADER, NO_VALUE, Outcome, Scope, TupleSpace,
+    MAX_COPIED_BYTES, MAX_LEADER_COUNT, MEMBERS_PER_LEADER, NO_VALUE, Outcome, ResultLayout,
+    TupleSpace, Version,
 };
 use crate::{Error, Result, Tuple, Value};
 
@@ -12,25 +16,87 @@ type RankedValues = Vec<(u32, Value)>;
 pub(super) struct Collective<'a, S> {
     pub space: &'a mut S,
     pub envelope: Envelope,
+    /// Returns the layout of the result that a combined value holds.
+    pub get_layout: fn(&Value) -> ResultLayout,
 }
 
-impl<S: TupleSpace> Collective<'_, S> {
-    /// Returns the combination of the values of all members.
+impl<'a, S: TupleSpace> Collective<'a, S> {
+    /// Waits until the group of `envelope` has formed.
+    pub async fn join(space: &'a mut S, mut envelope: Envelope) -> Result<Self> {
+        if envelope.version != Version::V1 && envelope.group.size() > 1 {
+            envelope.group_id = Some(space.join_group(&envelope.group).await?);
+        }
+        Ok(Self { space, envelope, get_layout: |value| value.into() })
+    }
+
+    pub fn is_version_1(&self) -> bool {
+        self.envelope.version == Version::V1
+    }
+
+    /// Sends each of `values` to its rank, and returns the value from each of `senders`.
     ///
-    /// The ranks form consecutive blocks. The first rank of a block combines its values, combines
-    /// that with the other leaders, and sends the total to its block. Who sends to whom depends only
-    /// on the size of the group, so a failure reaches every member and leaves no message behind.
-    /// Only version 1 also considers `common_length`, on which its members agree.
+    /// In a small group all members send to each other, as in [`Self::combine_values`], and a larger
+    /// one begins with that pattern. So no member returns before all have agreed on the signature.
+    pub async fn transfer_values(
+        &mut self,
+        mut values: BTreeMap<u32, Value>,
+        senders: Range<u32>,
+    ) -> Result<Vec<Value>> {
+        let (rank, size) = (self.envelope.group.rank(), self.envelope.group.size());
+        let mut awaited = Vec::from_iter(senders.clone());
+        let mut own_value = None;
+        if self.is_version_1() || size == 1 {
+            own_value = values.remove(&rank).map(Body::Value);
+            awaited.retain(|&sender| sender != rank);
+        } else if size <= MAX_LEADER_COUNT {
+            awaited = Vec::from_iter(0..size);
+            (0..size).for_each(|recipient| _ = values.entry(recipient).or_insert(NO_VALUE));
+        } else {
+            self.synchronize_members().await?;
+        }
+        let create_message = |(rank, value)| self.envelope.create_message(rank, Body::Value(value));
+        let messages = values.into_iter().map(create_message).collect();
+        let received = self.put_and_receive(messages, &awaited).await?;
+        let mut bodies = BTreeMap::from_iter(awaited.into_iter().zip(received));
+        bodies.extend(own_value.map(|body| (rank, body)));
+        let values = list_values(bodies).map(|values| {
+            let values = values.into_iter().filter(|(sender, _)| senders.contains(sender));
+            values.map(|(_, value)| value).collect()
+        });
+        self.resolve_outcome(values).await
+    }
+
+    /// Returns once all members have called the collective with one signature.
+    pub async fn synchronize_members(&mut self) -> Result<()> {
+        self.combine_values(NO_VALUE, 0, |_| Ok(NO_VALUE)).await.map(drop)
+    }
+
+    /// Does [`Self::compute_outcome`], and aborts the collective if that fails.
     pub async fn combine_values(
         &mut self,
         value: Value,
         common_length: usize,
         combine: impl Fn(RankedValues) -> Result<Value, String>,
     ) -> Result<Value> {
+        let outcome = self.compute_outcome(value, common_length, combine).await?;
+        self.resolve_outcome(outcome).await
+    }
+
+    /// Returns the combination of the values of all members.
+    ///
+    /// The ranks form consecutive blocks. The first rank of a block combines its values, combines
+    /// that with the other leaders, and sends the total to its block. Who sends to whom depends only
+    /// on the size of the group, so a failure reaches every member and leaves no message behind.
+    /// Only version 1 also considers `common_length`, on which its members agree.
+    pub async fn compute_outcome(
+        &mut self,
+        value: Value,
+        common_length: usize,
+        combine: impl Fn(RankedValues) -> Result<Value, String>,
+    ) -> Result<Outcome> {
         let combine = |values: Outcome<_>| combine(values?).map_err(Failure::Aborted);
         let (rank, size) = (self.envelope.group.rank(), self.envelope.group.size());
-        let needs_leader =
-            self.envelope.scope == Scope::Version1 && common_length > MAX_COPIED_BYTES;
+        let needs_leader = self.is_version_1() && common_length > MAX_COPIED_BYTES;
         let block_length = if size <= MAX_LEADER_COUNT && !needs_leader {
             1
         } else {
@@ -39,15 +105,14 @@ impl<S: TupleSpace> Collective<'_, S> {
         let leader = rank - rank % block_length;
         if rank != leader {
             let message = self.envelope.create_message(leader, Body::Value(value));
-            return self.receive_value(vec![message], leader).await;
+            return self.receive_outcome(vec![message], leader).await;
         }
         let followers: Vec<_> = (rank + 1..size.min(rank + block_length)).collect();
         let peers: Vec<_> =
             (0..size).step_by(block_length as usize).filter(|&peer| peer != rank).collect();
         let subtotal = combine(self.collect_values(Body::Value(value), &followers).await?);
         let total = self.combine_with_peers(subtotal, &peers, combine).await?;
-        let total = self.distribute_outcome(total, &followers).await?;
-        self.resolve_outcome(total).await
+        self.distribute_outcome(total, &followers).await
     }
 
     /// Each leader sends its subtotal to all others. If one is large, it only says so, and all then
@@ -58,7 +123,7 @@ impl<S: TupleSpace> Collective<'_, S> {
         peers: &[u32],
         combine: impl Fn(Outcome<RankedValues>) -> Outcome,
     ) -> Result<Outcome> {
-        let is_deferred = self.envelope.scope != Scope::Version1 && is_shared(&subtotal, peers);
+        let is_deferred = !self.is_version_1() && is_shared(&subtotal, peers);
         let mut own_body = Body::from(subtotal);
         let sent_body = if is_deferred { &Body::Deferred } else { &own_body };
         let ranks = [peers, self.list_own_rank(peers).as_slice()].concat();
@@ -69,37 +134,45 @@ impl<S: TupleSpace> Collective<'_, S> {
         }
         let has_failed = matches!(own_body, Body::Failure(_)) || find_failure(&bodies).is_some();
         if has_failed || !is_any_deferred {
-            return Ok(combine(self.list_values(own_body, peers, bodies)));
+            return Ok(self.check_layout(combine(self.merge_values(own_body, peers, bodies))));
         }
         if self.envelope.group.rank() != 0 {
             return self.receive_outcome(vec![self.envelope.create_message(0, own_body)], 0).await;
         }
         let total = combine(self.collect_values(own_body, peers).await?);
-        self.distribute_outcome(total, peers).await
+        self.distribute_outcome(self.check_layout(total), peers).await
+    }
+
+    fn check_layout(&self, total: Outcome) -> Outcome {
+        if let (Ok(value), Some(expected)) = (&total, &self.envelope.result_layout)
+            && let layout = (self.get_layout)(value).to_string()
+            && layout != *expected
+        {
+            return Err(Failure::Aborted(format!(
+                "the result is {layout}, but a member stores it in {expected}"
+            )));
+        }
+        total
     }
 
     /// Returns the value of `own_body`, and that of the next message from each of `senders`.
-    pub async fn collect_values(
+    async fn collect_values(
         &mut self,
         own_body: Body,
         senders: &[u32],
     ) -> Result<Outcome<RankedValues>> {
         let bodies = self.put_and_receive(Vec::new(), senders).await?;
-        Ok(self.list_values(own_body, senders, bodies))
+        Ok(self.merge_values(own_body, senders, bodies))
     }
 
-    pub fn list_values(
+    fn merge_values(
         &self,
         own_body: Body,
         senders: &[u32],
-        mut bodies: Vec<Body>,
+        bodies: Vec<Body>,
     ) -> Outcome<RankedValues> {
-        let (own_rank, mut ranks) = (self.envelope.group.rank(), senders.to_vec());
-        let own_index = senders.partition_point(|&sender| sender < own_rank);
-        ranks.insert(own_index, own_rank);
-        bodies.insert(own_index, own_body);
-        find_failure(&bodies).map_or(Ok(()), Err)?;
-        ranks.into_iter().zip(bodies).map(|(rank, body)| Ok((rank, body.into_outcome()?))).collect()
+        let own_entry = (self.envelope.group.rank(), own_body);
+        list_values(senders.iter().copied().zip(bodies).chain([own_entry]).collect())
     }
 
     /// Sends `outcome` to `recipients`, which are in [`Self::receive_outcome`], and returns it.
@@ -130,17 +203,11 @@ impl<S: TupleSpace> Collective<'_, S> {
     /// A member that sends to `recipients` also sends to itself, and continues with the value that
     /// it takes. After an accepted divergence that is still the value that the others got (R25).
     fn list_own_rank(&self, recipients: &[u32]) -> Option<u32> {
-        let Envelope { group, scope, .. } = &self.envelope;
-        (*scope != Scope::Version1 && !recipients.is_empty()).then(|| group.rank())
+        (!self.is_version_1() && !recipients.is_empty()).then(|| self.envelope.group.rank())
     }
 
-    /// Puts `messages`, and returns the value that `sender` sends or shares.
-    pub async fn receive_value(&mut self, messages: Vec<Tuple>, sender: u32) -> Result<Value> {
-        let outcome = self.receive_outcome(messages, sender).await?;
-        self.resolve_outcome(outcome).await
-    }
-
-    async fn receive_outcome(&mut self, messages: Vec<Tuple>, sender: u32) -> Result<Outcome> {
+    /// Puts `messages`, and returns what `sender` sends or shares.
+    pub async fn receive_outcome(&mut self, messages: Vec<Tuple>, sender: u32) -> Result<Outcome> {
         let mut body = self.put_and_receive(messages, &[sender]).await?.remove(0);
         if matches!(body, Body::Deferred) {
             let template = self.envelope.create_template(sender, sender);
@@ -150,16 +217,8 @@ impl<S: TupleSpace> Collective<'_, S> {
         Ok(body.into_outcome())
     }
 
-    /// Returns one message for each other rank, in order.
-    pub fn address_values(&self, values: Vec<Value>) -> Vec<Tuple> {
-        let recipients = self.envelope.group.list_other_ranks().into_iter().zip(values);
-        recipients
-            .map(|(rank, value)| self.envelope.create_message(rank, Body::Value(value)))
-            .collect()
-    }
-
     /// Sends `body` to each of `recipients`, and returns the next message from each of `senders`.
-    pub async fn exchange_messages(
+    async fn exchange_messages(
         &mut self,
         body: &Body,
         recipients: &[u32],
@@ -171,12 +230,12 @@ impl<S: TupleSpace> Collective<'_, S> {
     }
 
     /// With empty arguments, the call sends no request and has no sequence number.
-    pub async fn put_and_receive(
+    async fn put_and_receive(
         &mut self,
         messages: Vec<Tuple>,
         senders: &[u32],
     ) -> Result<Vec<Body>> {
-        let Self { space, envelope } = self;
+        let Self { space, envelope, .. } = self;
         let create_template = |&rank: &u32| envelope.create_template(envelope.group.rank(), rank);
         let templates: Vec<_> = senders.iter().map(create_template).collect();
         let received = space.exchange(messages, &templates).await?.into_iter().zip(senders);
@@ -189,9 +248,9 @@ impl<S: TupleSpace> Collective<'_, S> {
         let group = self.envelope.group.name();
         let cause = match outcome {
             Ok(value) => return Ok(value),
-            Err(Failure::Aborted(cause)) if self.envelope.scope != Scope::Version1 => {
+            Err(Failure::Aborted(cause)) if !self.is_version_1() => {
                 let cause = format!("{cause}; it was aborted, so correct the program and resume");
-                self.space.abort_attempt(group, &cause).await?;
+                self.space.abort_attempt(&self.envelope.group, &cause).await?;
                 cause
             }
             Err(Failure::Aborted(cause) | Failure::Misaligned(cause)) => format!(
@@ -204,6 +263,12 @@ impl<S: TupleSpace> Collective<'_, S> {
         self.space.fail_handle(error.clone());
         Err(error)
     }
+}
+
+/// Returns the values of `bodies`, or the failure among them.
+fn list_values(bodies: BTreeMap<u32, Body>) -> Outcome<RankedValues> {
+    find_failure(bodies.values()).map_or(Ok(()), Err)?;
+    bodies.into_iter().map(|(rank, body)| Ok((rank, body.into_outcome()?))).collect()
 }
 
 /// Returns whether `outcome` is stored once for all `recipients`, instead of once for each.

@@ -1,64 +1,103 @@
 //! Runs collectives on a handle, and decides when one that has failed is attempted again.
 
 use serde::{Deserialize, Serialize};
+use tuplelog_protocol::group::GroupSpec;
+use tuplelog_protocol::ids::GroupId;
 use tuplelog_session::{Call, CallOutput, Session};
 
-use super::{Group, Member, TupleSpace, decode_value, encode_value};
-use crate::{AsyncProcess, Error, Result, Template, Tuple};
+use super::message::{Envelope, Failure};
+use super::patterns::Collective;
+use super::{Group, Member, TupleSpace, Version, decode_value, encode_value};
+use crate::calls::{expect_tuple, expect_tuples};
+use crate::{AsyncProcess, Error, Result, Template, Tuple, Value};
 
 /// What the log holds in place of the calls of a failed collective. This is a stored format.
 #[derive(Serialize, Deserialize)]
 struct AbortRecord {
     /// That of the job when the collective failed, or `None` outside a job.
     resume_count: Option<u64>,
-    group: String,
+    group: GroupSpec,
     cause: String,
 }
 
 impl AsyncProcess {
     /// Prepares a collective over `group`, or else over the group of the process in its job.
-    pub(crate) fn join_group(&mut self, group: Option<&Group>) -> Result<Member<'_, Self>> {
+    pub(crate) fn create_member(&mut self, group: Option<&Group>) -> Result<Member<'_, Self>> {
         let group = group.cloned().map_or_else(|| Group::from_job(self), Ok)?;
-        let (job, is_format_2_space) =
-            self.inspect_session(|session| (session.group_job(), session.is_format_2_space()));
-        let scope = group.select_scope(job, is_format_2_space);
-        Ok(Member { space: self, group, scope })
+        let is_version_1 = self.inspect_session(Session::has_version_1_collectives);
+        let version = if is_version_1 { Version::V1 } else { Version::V2 };
+        Ok(Member { space: self, group, version })
+    }
+
+    /// Waits until every member has logged its abort, and returns the highest `resume_count` of those.
+    ///
+    /// Until then no member reports the error, so the job keeps running the program that a slow or
+    /// restarted member needs in order to reach its abort. These calls follow from `record` alone, so
+    /// any program repeats them.
+    async fn confirm_abort(&mut self, record: &AbortRecord) -> Result<Option<u64>> {
+        let GroupSpec { name, rank, size } = &record.group;
+        let envelope = Envelope::new(Group::new(name, *rank, *size)?, Version::V2, "abort()");
+        let encode_count = |count: Option<u64>| encode_value(&count);
+        let select_max = |values: Vec<(u32, Value)>| {
+            let counts = values.iter().map(|(_, value)| decode_value::<Option<u64>>(value));
+            encode_count(counts.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().max())
+        };
+        let count = encode_count(record.resume_count).expect("a count is short");
+        let mut collective = Collective::join(self, envelope).await?;
+        let outcome = collective.compute_outcome(count, 0, select_max).await?;
+        let count = outcome.and_then(|value| decode_value(&value).map_err(Failure::Misaligned));
+        count.map_err(|(Failure::Aborted(cause) | Failure::Misaligned(cause))| {
+            self.report_failure(Error::Collective { group: name.clone(), cause })
+        })
+    }
+
+    fn report_failure(&mut self, error: Error) -> Error {
+        self.fail_session(error.clone());
+        error
     }
 }
 
+/// The calls within an attempt need none of the checks of `run_call`.
 impl TupleSpace for AsyncProcess {
     async fn exchange(&mut self, tuples: Vec<Tuple>, templates: &[Template]) -> Result<Vec<Tuple>> {
-        self.put_and_take_each(tuples, templates).await
+        self.run_session_call(Call::PutAndTakeEach(tuples, templates.to_vec()), expect_tuples).await
     }
 
     async fn read_match(&mut self, template: &Template) -> Result<Tuple> {
-        self.read(template).await
+        let call = Call::Read { template: template.clone(), timeout: None };
+        self.run_session_call(call, |output| expect_tuple(output).flatten()).await
+    }
+
+    async fn join_group(&mut self, group: &Group) -> Result<GroupId> {
+        let expect_group =
+            |output| if let CallOutput::Group(id) = output { Some(id) } else { None };
+        self.run_session_call(Call::JoinGroup(group.into()), expect_group).await
     }
 
     /// A restart by an agent runs the same program, and so gets the same error without a new call.
     /// A second attempt would count as progress, and the job might stop in the middle of it.
     async fn begin_attempt(&mut self) -> Result<()> {
-        while let CallOutput::Value(value) = self.run_call(Call::BeginAttempt, Some).await? {
-            let error = match decode_value(&value) {
-                Ok(AbortRecord { resume_count: Some(count), group, cause })
-                    if self.inspect_session(Session::resume_count) == Some(count) =>
-                {
-                    Error::Collective { group, cause }
-                }
-                Ok(_) => continue,
-                Err(cause) => Error::InvalidResponse(cause),
-            };
-            self.fail_handle(error.clone());
-            return Err(error);
+        self.check_no_exchange()?;
+        while let CallOutput::Value(value) = self.run_session_call(Call::BeginAttempt, Some).await?
+        {
+            let record: AbortRecord = decode_value(&value)
+                .map_err(|cause| self.report_failure(Error::InvalidResponse(cause)))?;
+            let resume_count = self.confirm_abort(&record).await?;
+            if resume_count.is_some() && resume_count == self.inspect_session(Session::resume_count)
+            {
+                let AbortRecord { group, cause, .. } = record;
+                return Err(self.report_failure(Error::Collective { group: group.name, cause }));
+            }
         }
         Ok(())
     }
 
-    async fn abort_attempt(&mut self, group: &str, cause: &str) -> Result<()> {
+    async fn abort_attempt(&mut self, group: &Group, cause: &str) -> Result<()> {
         let resume_count = self.inspect_session(Session::resume_count);
         let record = AbortRecord { resume_count, group: group.into(), cause: cause.into() };
         let value = encode_value(&record).expect("a cause is short");
-        self.run_call(Call::AbortAttempt(value), Some).await.map(drop)
+        self.run_session_call(Call::AbortAttempt(value), Some).await?;
+        self.confirm_abort(&record).await.map(drop)
     }
 
     fn fail_handle(&mut self, error: Error) {

@@ -89,11 +89,15 @@ impl TupleSpace for MemorySpace {
         Ok(self.wait_for_match(template, false).await)
     }
 
+    async fn join_group(&mut self, _: &Group) -> Result<GroupId> {
+        Ok(GroupId(1))
+    }
+
     async fn begin_attempt(&mut self) -> Result<()> {
         Ok(())
     }
 
-    async fn abort_attempt(&mut self, _: &str, _: &str) -> Result<()> {
+    async fn abort_attempt(&mut self, _: &Group, _: &str) -> Result<()> {
         self.store.borrow_mut().abort_count += 1;
         Ok(())
     }
@@ -104,12 +108,12 @@ impl TupleSpace for MemorySpace {
 struct TestProcess(MemorySpace, Group);
 
 impl TestProcess {
-    fn join_group(&mut self) -> Member<'_, MemorySpace> {
-        self.join_scope(Scope::Space)
+    fn create_member(&mut self) -> Member<'_, MemorySpace> {
+        self.select_version(Version::V2)
     }
 
-    fn join_scope(&mut self, scope: Scope) -> Member<'_, MemorySpace> {
-        Member { space: &mut self.0, group: self.1.clone(), scope }
+    fn select_version(&mut self, version: Version) -> Member<'_, MemorySpace> {
+        Member { space: &mut self.0, group: self.1.clone(), version }
     }
 }
 
@@ -145,7 +149,7 @@ fn allreduce_has_a_fixed_order_and_bounded_commits_and_tuples() {
         let expected = operands.chunks(block_length).map(|block| block.iter().sum::<f64>()).sum();
         let store = run_group(size, async move |process, rank| {
             let sum =
-                process.join_group().allreduce(get_operand(rank).into(), Reduction::Sum).await;
+                process.create_member().allreduce(get_operand(rank).into(), Reduction::Sum).await;
             assert_eq!(sum, Ok(Value::Float(expected)));
         });
         assert_eq!((store.commit_count, store.tuple_count), (commit_count, tuple_count), "{size}");
@@ -160,22 +164,23 @@ fn consecutive_collectives_deliver_values_in_rank_order() {
                 let values: Vec<_> = (0..size).map(|rank| Value::from(rank + root)).collect();
                 let (own, is_root) = (Value::from(rank + root), rank == root);
                 let result =
-                    process.join_group().broadcast(is_root.then(|| own.clone()), root).await;
+                    process.create_member().broadcast(is_root.then(|| own.clone()), root).await;
                 assert_eq!(result, Ok(Value::from(2 * root)));
-                let result = process.join_group().gather(own.clone(), root).await;
+                let result = process.create_member().gather(own.clone(), root).await;
                 assert_eq!(result, Ok(is_root.then(|| values.clone())));
                 assert_eq!(
-                    process.join_group().scatter(values.clone(), root).await,
+                    process.create_member().scatter(values.clone(), root).await,
                     Ok(own.clone())
                 );
-                let result = process.join_group().reduce(own.clone(), Reduction::Max, root).await;
+                let result =
+                    process.create_member().reduce(own.clone(), Reduction::Max, root).await;
                 assert_eq!(result, Ok(is_root.then(|| Value::from(size - 1 + root))));
                 assert_eq!(
-                    process.join_group().alltoall(values.clone()).await,
+                    process.create_member().alltoall(values.clone()).await,
                     Ok(vec![own.clone(); size as usize])
                 );
-                assert_eq!(process.join_group().allgather(own).await, Ok(values));
-                process.join_group().barrier().await.unwrap();
+                assert_eq!(process.create_member().allgather(own).await, Ok(values));
+                process.create_member().barrier().await.unwrap();
             }
         });
     }
@@ -186,13 +191,13 @@ fn large_result_is_stored_once() {
     let create_array =
         |element: i64| Array::from_elements(&[5000], &[element; 5000]).unwrap().into();
     let store = run_group(16, async move |process, rank| {
-        let result = process.join_group().broadcast(Some(create_array(rank.into())), 3).await;
+        let result = process.create_member().broadcast(Some(create_array(rank.into())), 3).await;
         assert_eq!(result, Ok(create_array(3)));
         let result =
-            process.join_group().allreduce(create_array(rank.into()), Reduction::Sum).await;
+            process.create_member().allreduce(create_array(rank.into()), Reduction::Sum).await;
         assert_eq!(result, Ok(create_array(120)));
     });
-    assert_eq!(store.byte_count, (1 + 15 + 1) * 40_000);
+    assert_eq!(store.byte_count, (2 + 15 + 1) * 40_000);
 }
 
 #[test]
@@ -200,7 +205,7 @@ fn allgather_stores_large_values_a_constant_number_of_times() {
     for (size, length, max_copy_count) in [(16, 1 << 20, 2), (300, 40_000, 6)] {
         let create_value = move |rank: u32| Value::from(vec![rank as u8; length]);
         let store = run_group(size, async move |process, rank| {
-            let values = process.join_group().allgather(create_value(rank)).await.unwrap();
+            let values = process.create_member().allgather(create_value(rank)).await.unwrap();
             assert_eq!(values.len(), size as usize);
             assert!([0, rank, size - 1].iter().all(|&it| values[it as usize] == create_value(it)));
         });
@@ -215,7 +220,7 @@ fn allgather_stores_large_values_a_constant_number_of_times() {
 #[test]
 fn allgather_above_the_limit_is_refused_before_a_value_is_sent() {
     let store = run_group(4, async |process, _| {
-        let error = process.join_group().allgather(vec![0; 17 << 20].into()).await.unwrap_err();
+        let error = process.create_member().allgather(vec![0; 17 << 20].into()).await.unwrap_err();
         assert!(error.to_string().contains("the limit is 67108864"), "{error}");
     });
     assert!(store.byte_count < 1000 && store.abort_count == 4, "{}", store.byte_count);
@@ -231,53 +236,99 @@ fn mismatch_aborts_on_every_member_and_leaves_the_queues_aligned() {
             for odd_rank in [0, size - 1] {
                 let is_odd = rank == odd_rank;
                 let reduction = if is_odd { Reduction::Max } else { Reduction::Sum };
-                let error = process.join_group().allreduce(1.into(), reduction).await.unwrap_err();
+                let error =
+                    process.create_member().allreduce(1.into(), reduction).await.unwrap_err();
                 let message = error.to_string();
                 assert!(message.contains("(max)") && message.contains("(sum)"), "{message}");
                 for lengths in [[2, 3], [2, 5000], [5000, 2], [5000, 5001]] {
                     let array = create_array(lengths[usize::from(is_odd)]);
-                    let result = process.join_group().allreduce(array, Reduction::Sum).await;
+                    let result = process.create_member().allreduce(array, Reduction::Sum).await;
                     assert!(result.unwrap_err().to_string().contains("different shapes"));
                 }
                 let result = match is_odd {
-                    true => process.join_group().barrier().await,
-                    false => process.join_group().allgather(create_array(2)).await.map(drop),
+                    true => process.create_member().barrier().await,
+                    false => process.create_member().allgather(create_array(2)).await.map(drop),
                 };
                 result.unwrap_err();
             }
-            let sum = process.join_group().allreduce(1.into(), Reduction::Sum).await;
+            let sum = process.create_member().allreduce(1.into(), Reduction::Sum).await;
             assert_eq!(sum, Ok(size.into()));
         });
         assert_eq!(store.abort_count, 12 * size);
     }
 }
 
-#[test]
-fn alltoall_of_a_small_group_is_aborted_like_a_combining_collective() {
-    for size in [2, 16] {
-        let store = run_group(size, async move |process, rank| {
-            if rank % 2 == 0 {
-                process.join_group().alltoall(vec![1.into(); size as usize]).await.unwrap_err();
-            } else {
-                let array = Array::from_elements(&[5000], &[1.0; 5000]).unwrap();
-                process.join_group().allreduce(array.into(), Reduction::Sum).await.unwrap_err();
-            }
-        });
-        assert_eq!(store.abort_count, size);
+/// Makes the call with this index, with arrays of `length` elements. No two have one signature.
+async fn run_call(member: Member<'_, MemorySpace>, index: u32, length: usize) -> Result<()> {
+    let value = Value::from(Array::from_elements(&[length as u64], &vec![1.0; length]).unwrap());
+    let size = member.group.size();
+    let (root, values) = (index % 2 * (size - 1), vec![value.clone(); size as usize]);
+    match index {
+        0 | 1 => member.broadcast(Some(value), root).await.map(drop),
+        2 | 3 => member.gather(value, root).await.map(drop),
+        4 | 5 => member.scatter(values, root).await.map(drop),
+        6 | 7 => member.reduce(value, Reduction::Sum, root).await.map(drop),
+        8 => member.allreduce(value, Reduction::Sum).await.map(drop),
+        9 => member.locate_extremum(value, Reduction::Min).await.map(drop),
+        10 => member.allgather(value).await.map(drop),
+        11 => member.alltoall(values).await.map(drop),
+        _ => member.barrier().await,
     }
 }
 
 #[test]
-fn call_that_another_member_has_completed_is_not_aborted() {
-    let store = run_group(2, async |process, rank| {
-        if rank == 0 {
-            process.join_group().broadcast(Some(1.into()), 0).await.unwrap();
-        } else {
-            let error = process.join_group().scatter(Vec::new(), 0).await.unwrap_err();
-            assert!(error.to_string().contains("cannot be aborted"), "{error}");
-        }
+fn every_pair_of_different_calls_is_aborted_by_every_member() {
+    const CALL_COUNT: u32 = 13;
+    for (size, length) in [(2, 1), (3, 5000), (16, 1), (17, 5000), (129, 1)] {
+        let store = run_group(size, async move |process, rank| {
+            for (left, right) in (0..CALL_COUNT.pow(2)).map(|it| (it / CALL_COUNT, it % CALL_COUNT))
+            {
+                let odd_rank = [0, size / 2, size - 1][(left + right) as usize % 3];
+                let index = if rank == odd_rank { left } else { right };
+                let result = run_call(process.create_member(), index, length).await;
+                assert_eq!(result.is_ok(), left == right, "{left} {right} {result:?}");
+            }
+        });
+        assert_eq!(store.abort_count, CALL_COUNT * (CALL_COUNT - 1) * size);
+    }
+}
+
+#[test]
+fn result_that_one_member_cannot_store_is_aborted_by_every_member() {
+    for (size, length) in [(1, 1), (3, 1), (3, 5000), (17, 1), (130, 5000)] {
+        let store = run_group(size, async move |process, rank| {
+            // A broadcast, a reduce, an allreduce and a minloc, in which the last rank is the root.
+            for index in [1, 7, 8, 9] {
+                for (last_length, is_alone) in [(2, true), (2, false), (length, false)] {
+                    let mut member = process.create_member();
+                    let is_last = rank == size - 1;
+                    if is_last || !is_alone {
+                        let shape = vec![if is_last { last_length } else { length } as u64];
+                        let layout = ResultLayout::Array(crate::ElementType::Float64, shape);
+                        member.group = member.group.with_result_layout(layout);
+                    }
+                    let result = run_call(member, index, length).await;
+                    assert_eq!(result.is_ok(), last_length == length, "{index} {result:?}");
+                }
+            }
+        });
+        assert_eq!(store.abort_count, 8 * size);
+    }
+}
+
+#[test]
+fn rooted_calls_have_bounded_commits_and_tuples() {
+    let costs = [16, 128, 6400].map(|size| {
+        [1, 3, 5].map(|index| {
+            let store = run_group(size, async move |process, _| {
+                run_call(process.create_member(), index, 1).await.unwrap();
+            });
+            (store.commit_count, store.tuple_count)
+        })
     });
-    assert_eq!(store.abort_count, 0);
+    let expected =
+        [[(1, 256); 3], [(2, 255), (3, 383), (3, 383)], [(3, 13_040), (5, 19_440), (5, 19_440)]];
+    assert_eq!(costs, expected);
 }
 
 #[test]
@@ -286,7 +337,7 @@ fn scalar_combines_with_large_arrays_on_any_rank() {
     for (size, empty_rank) in [(2, 0), (4, 0), (4, 3), (130, 65)] {
         run_group(size, async move |process, rank| {
             let value = if rank == empty_rank { 0.into() } else { create_array(0.5).into() };
-            let sum = process.join_group().allreduce(value, Reduction::Sum).await;
+            let sum = process.create_member().allreduce(value, Reduction::Sum).await;
             assert_eq!(sum, Ok(create_array((size - 1) as f32 / 2.0).into()));
         });
     }
@@ -297,9 +348,9 @@ fn members_agree_when_the_messages_of_an_earlier_execution_stand() {
     for size in [2, 16, 17, 300] {
         run_group(size, async move |process, rank| {
             let value = Value::from(if rank == 0 { DIVERGED_OPERAND } else { 0.0 });
-            let sum = process.join_group().allreduce(value.clone(), Reduction::Sum).await;
+            let sum = process.create_member().allreduce(value.clone(), Reduction::Sum).await;
             assert_eq!(sum, Ok(1.0.into()));
-            assert_eq!(process.join_group().broadcast(Some(value), 0).await, Ok(1.0.into()));
+            assert_eq!(process.create_member().broadcast(Some(value), 0).await, Ok(1.0.into()));
         });
     }
 }
@@ -310,11 +361,11 @@ fn extremum_is_located_at_the_lowest_rank_that_has_it() {
     for size in [1, 5, 300] {
         run_group(size, async move |process, rank| {
             let value = if rank == 0 { 0.into() } else { f64::from(rank.min(3)).into() };
-            let result = process.join_group().locate_extremum(value, Reduction::Max).await;
+            let result = process.create_member().locate_extremum(value, Reduction::Max).await;
             let expected = if size == 1 { (0.into(), 0.into()) } else { (3.0.into(), 3.into()) };
             assert_eq!(result, Ok(expected));
             let (value, last) = (create_array([7, -i64::from(rank)]), i64::from(size) - 1);
-            let result = process.join_group().locate_extremum(value, Reduction::Min).await;
+            let result = process.create_member().locate_extremum(value, Reduction::Min).await;
             assert_eq!(result, Ok((create_array([7, -last]), create_array([0, last]))));
         });
     }
@@ -330,14 +381,22 @@ fn version_1_makes_the_calls_of_its_release() {
                 let array =
                     Value::from(Array::from_elements(&[2, length as u64], &elements).unwrap());
                 let values = vec![array.clone(); size as usize];
-                let scope = Scope::Version1;
-                process.join_scope(scope).barrier().await.unwrap();
-                process.join_scope(scope).allreduce(rank.into(), Reduction::Max).await.unwrap();
-                process.join_scope(scope).allreduce(array.clone(), Reduction::Sum).await.unwrap();
-                process.join_scope(scope).allgather(array.clone()).await.unwrap();
-                process.join_scope(scope).broadcast(Some(array.clone()), 1).await.unwrap();
-                process.join_scope(scope).gather(array, 1).await.unwrap();
-                process.join_scope(scope).scatter(values, 1).await.unwrap();
+                let version = Version::V1;
+                process.select_version(version).barrier().await.unwrap();
+                process
+                    .select_version(version)
+                    .allreduce(rank.into(), Reduction::Max)
+                    .await
+                    .unwrap();
+                process
+                    .select_version(version)
+                    .allreduce(array.clone(), Reduction::Sum)
+                    .await
+                    .unwrap();
+                process.select_version(version).allgather(array.clone()).await.unwrap();
+                process.select_version(version).broadcast(Some(array.clone()), 1).await.unwrap();
+                process.select_version(version).gather(array, 1).await.unwrap();
+                process.select_version(version).scatter(values, 1).await.unwrap();
             }
         });
         store.call_digest

@@ -42,13 +42,13 @@ impl Claimant {
     }
 }
 
-pub(super) struct Claim {
+pub(super) struct DirectoryClaim {
     path: PathBuf,
     claimant: Claimant,
     keeps_lock_file: bool,
 }
 
-impl Claim {
+impl DirectoryClaim {
     /// `path` must be canonical.
     pub fn acquire(path: PathBuf, claimant: Claimant) -> io::Result<Self> {
         access_table(|table| {
@@ -94,7 +94,7 @@ impl Claim {
     }
 }
 
-impl Drop for Claim {
+impl Drop for DirectoryClaim {
     fn drop(&mut self) {
         access_table(|table| {
             if self.is_in_table(table)

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 
 use tuplelog_protocol::ids::{Incarnation, ProcessId};
 
-use self::claim::{Claim, Claimant};
+use self::claim::{Claimant, DirectoryClaim};
 pub use self::stable_read::read_restart_file;
 use crate::{ArgumentError, Error, Result};
 
@@ -28,8 +28,8 @@ const MAX_LINK_COUNT: usize = 40;
 pub struct RestartFiles {
     claimant: Claimant,
     /// From the least recently used.
-    claims: VecDeque<Claim>,
-    private_directory: Option<Claim>,
+    claims: VecDeque<DirectoryClaim>,
+    private_directory: Option<DirectoryClaim>,
 }
 
 impl RestartFiles {
@@ -54,19 +54,19 @@ impl RestartFiles {
     }
 
     /// Also deletes the directories of handles that were killed.
-    fn create_private_directory(&self) -> io::Result<Claim> {
+    fn create_private_directory(&self) -> io::Result<DirectoryClaim> {
         let parent = std::env::temp_dir().canonicalize()?;
         let user_id = rustix::process::geteuid().as_raw();
         for entry in fs::read_dir(&parent)?.flatten() {
             if entry.file_name().to_string_lossy().starts_with(PRIVATE_PREFIX)
                 && entry.metadata().is_ok_and(|it| it.is_dir() && it.uid() == user_id)
-                && let Ok(claim) = Claim::acquire(entry.path(), Claimant::new(None))
+                && let Ok(claim) = DirectoryClaim::acquire(entry.path(), Claimant::new(None))
             {
                 let _ = fs::remove_dir_all(claim.path());
             }
         }
         let name = format!("{PRIVATE_PREFIX}{:016x}", getrandom::u64().map_err(io::Error::other)?);
-        let claim = Claim::acquire(parent.join(name), Claimant::new(None))?;
+        let claim = DirectoryClaim::acquire(parent.join(name), Claimant::new(None))?;
         DirBuilder::new().mode(0o700).create(claim.path())?;
         Ok(claim)
     }
@@ -92,7 +92,7 @@ impl RestartFiles {
     pub fn write_file(&mut self, path: &Path, data: &[u8]) -> Result<()> {
         let mut write_target = || -> io::Result<()> {
             let target = self.claim_target(path)?;
-            self.claims.back_mut().into_iter().for_each(Claim::record_restore);
+            self.claims.back_mut().into_iter().for_each(DirectoryClaim::record_restore);
             let mut file = tempfile::NamedTempFile::new_in(target.parent().unwrap_or(&target))?;
             if let Ok(metadata) = fs::metadata(&target) {
                 file.as_file().set_permissions(metadata.permissions())?;
@@ -113,13 +113,13 @@ impl RestartFiles {
         let index = self.claims.iter().position(|claim| claim.path() == target);
         let claim = match index.and_then(|index| self.claims.remove(index)) {
             Some(claim) if claim.is_held() => claim,
-            _ => Claim::acquire(target.clone(), self.claimant)?,
+            _ => DirectoryClaim::acquire(target.clone(), self.claimant)?,
         };
         self.claims.push_back(claim);
         if self.claims.len() > MAX_CLAIM_COUNT {
             self.claims.pop_front();
         }
-        self.claims.back().map_or(Ok(()), Claim::renew)?;
+        self.claims.back().map_or(Ok(()), DirectoryClaim::renew)?;
         Ok(target)
     }
 }

@@ -1,11 +1,13 @@
 //! Reads a file only if it is complete: nothing has it open for writing, and it does not change.
 
-use std::fs::{self, File, Metadata};
-use std::io::{self, Read};
+use std::fs::{self, File};
+use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
+
+use rustix::fs::{AtFlags, CWD, StatxFlags};
 
 use super::describe_error;
 use crate::limits::MAX_CHECKPOINT_BYTES;
@@ -14,6 +16,7 @@ use crate::{ArgumentError, CheckpointBuffer, Result};
 /// The child of a fork has the descriptors of its parent until it executes a program.
 const WRITER_TIMEOUT: Duration = Duration::from_millis(200);
 const WRITER_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const COMPARED_BLOCK_BYTES: usize = 1 << 20;
 /// The magic numbers of NFS, SMB2 and CIFS, which also refuse a lease when the server has delegated
 /// nothing to this machine.
 const DELEGATING_FILE_SYSTEMS: [u32; 3] = [0x6969, 0xfe53_4d42, 0xff53_4d42];
@@ -24,7 +27,7 @@ const F_SETSIG: libc::c_int = 10;
 pub fn read_restart_file(path: &Path, buffer: &mut CheckpointBuffer) -> Result<()> {
     let convert_error = |cause| describe_error("read restart file", path, &cause);
     let reader = StableReader::open(path).map_err(convert_error)?;
-    let (length, limit) = (reader.metadata.len(), MAX_CHECKPOINT_BYTES);
+    let (length, limit) = (reader.version.length, MAX_CHECKPOINT_BYTES);
     if length > limit {
         return Err(ArgumentError::TooLarge { subject: "restart file", length, limit }.into());
     }
@@ -33,9 +36,23 @@ pub fn read_restart_file(path: &Path, buffer: &mut CheckpointBuffer) -> Result<(
     })
 }
 
+#[derive(PartialEq, Eq)]
+struct FileVersion {
+    length: u64,
+    modified_at: (i64, u32),
+}
+
+/// Makes a network file system ask its server, and drop the cached contents of an older version.
+fn query_version(file: &File) -> io::Result<FileVersion> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+    let status = rustix::fs::statx(file, "", flags, StatxFlags::SIZE | StatxFlags::MTIME)?;
+    let modified_at = (status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec);
+    Ok(FileVersion { length: status.stx_size, modified_at })
+}
+
 struct StableReader {
     file: File,
-    metadata: Metadata,
+    version: FileVersion,
     has_lease: bool,
 }
 
@@ -50,32 +67,44 @@ impl StableReader {
         let is_delegating =
             DELEGATING_FILE_SYSTEMS.contains(&(rustix::fs::fstatfs(&file)?.f_type as u32));
         let has_lease = loop {
-            match acquire_read_lease(&file) {
-                Ok(()) => break true,
-                Err(cause) if cause.kind() != io::ErrorKind::WouldBlock || is_delegating => {
-                    break false;
-                }
-                Err(_) if Instant::now() < deadline => std::thread::sleep(WRITER_POLL_INTERVAL),
-                Err(_) => return Err(create_writer_error()),
+            let Err(cause) = acquire_read_lease(&file) else { break true };
+            let proves_writer = cause.kind() == io::ErrorKind::WouldBlock && !is_delegating;
+            if !proves_writer && !has_local_writer(&file)? {
+                break false;
             }
+            if Instant::now() >= deadline {
+                return Err(create_writer_error());
+            }
+            std::thread::sleep(WRITER_POLL_INTERVAL);
         };
-        let metadata = file.metadata()?;
-        if !has_lease && has_own_writer(&metadata)? {
-            return Err(create_writer_error());
-        }
-        Ok(Self { file, metadata, has_lease })
+        Ok(Self { version: query_version(&file)?, file, has_lease })
     }
 
     fn read_contents(&self, destination: &mut [u8]) -> io::Result<()> {
-        let result = (&self.file).read_exact(destination);
-        let get_version = |it: &Metadata| (it.len(), it.mtime(), it.mtime_nsec());
-        let is_lease_broken =
-            self.has_lease && control_file(&self.file, libc::F_GETLEASE, 0)? != libc::F_RDLCK;
-        if is_lease_broken || get_version(&self.file.metadata()?) != get_version(&self.metadata) {
+        let result = self.file.read_exact_at(destination, 0);
+        let is_unchanged = query_version(&self.file)? == self.version
+            && if self.has_lease {
+                control_file(&self.file, libc::F_GETLEASE, 0)? == libc::F_RDLCK
+            } else {
+                result.is_err() || has_contents(&self.file, destination)?
+            };
+        if !is_unchanged {
             return Err(io::Error::other("it changed while it was read; finish writing it first"));
         }
         result
     }
+}
+
+/// A timestamp may be too coarse to show a write, and one through a mapping need not change it.
+fn has_contents(file: &File, expected: &[u8]) -> io::Result<bool> {
+    let mut buffer = vec![0; COMPARED_BLOCK_BYTES];
+    for (index, block) in expected.chunks(COMPARED_BLOCK_BYTES).enumerate() {
+        file.read_exact_at(&mut buffer[..block.len()], (index * COMPARED_BLOCK_BYTES) as u64)?;
+        if buffer[..block.len()] != *block {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 impl Drop for StableReader {
@@ -103,13 +132,32 @@ fn control_file(
     if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) }
 }
 
-/// The mode of a link in `/proc/self/fd` is the access mode of its descriptor.
-fn has_own_writer(file: &Metadata) -> io::Result<bool> {
-    Ok(fs::read_dir("/proc/self/fd")?.flatten().any(|entry| {
-        entry.metadata().is_ok_and(|link| link.permissions().mode() & libc::S_IWUSR != 0)
-            && fs::metadata(entry.path())
-                .is_ok_and(|target| (target.dev(), target.ino()) == (file.dev(), file.ino()))
-    }))
+/// Searches the descriptors and mappings of the processes that this user may inspect.
+fn has_local_writer(file: &File) -> io::Result<bool> {
+    // An unreachable server of some other file must not block the search.
+    let get_identity = |path: &Path| {
+        let status =
+            rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+        Some((rustix::fs::makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino))
+    };
+    let metadata = file.metadata()?;
+    let (device, inode) = (metadata.dev(), metadata.ino());
+    let has_descriptor = |process: &Path| {
+        // The mode of each link is the access mode of its descriptor.
+        fs::read_dir(process.join("fd")).into_iter().flatten().flatten().any(|entry| {
+            entry.metadata().is_ok_and(|link| link.permissions().mode() & libc::S_IWUSR != 0)
+                && get_identity(&entry.path()) == Some((device, inode))
+        })
+    };
+    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    let mapped_file = format!(" {major:02x}:{minor:02x} {inode} ");
+    let has_mapping = |process: &Path| {
+        let mappings = fs::read(process.join("maps")).unwrap_or_default();
+        (String::from_utf8_lossy(&mappings).lines())
+            .any(|line| line.contains("w-s ") && line.contains(&mapped_file))
+    };
+    let mut processes = fs::read_dir("/proc")?.flatten().map(|entry| entry.path());
+    Ok(processes.any(|process| has_descriptor(&process) || has_mapping(&process)))
 }
 
 fn create_writer_error() -> io::Error {
@@ -119,16 +167,32 @@ fn create_writer_error() -> io::Error {
 #[cfg(test)]
 mod tests {
     use std::io::Write;
+    use std::process::{Command, Stdio};
 
     use super::*;
 
     #[test]
-    fn writer_is_found_without_a_lease() {
-        let writer = tempfile::NamedTempFile::new().unwrap();
-        let reader = File::open(writer.path()).unwrap();
-        assert!(has_own_writer(&reader.metadata().unwrap()).unwrap());
+    fn descriptor_of_another_process_is_found_without_a_lease() {
+        let (writer, path) = tempfile::NamedTempFile::new().unwrap().into_parts();
+        let mut child = Command::new("cat").stdin(Stdio::piped()).stdout(writer).spawn().unwrap();
+        let reader = File::open(&path).unwrap();
+        assert!(has_local_writer(&reader).unwrap());
+        child.wait().unwrap();
+        assert!(!has_local_writer(&reader).unwrap());
+    }
+
+    #[test]
+    fn mapping_and_its_writes_are_found_without_a_lease() {
+        let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+        fs::write(&path, "state").unwrap();
+        let writer = File::options().read(true).write(true).open(&path).unwrap();
+        // SAFETY: nothing else changes the file.
+        let mut mapping = unsafe { memmap2::MmapMut::map_mut(&writer) }.unwrap();
         drop(writer);
-        assert!(!has_own_writer(&reader.metadata().unwrap()).unwrap());
+        let reader = File::open(&path).unwrap();
+        assert!(has_local_writer(&reader).unwrap());
+        mapping[0] = b'S';
+        assert!(!has_contents(&reader, b"state").unwrap());
     }
 
     #[test]

@@ -42,7 +42,8 @@ impl Worker {
         let mut model_state = Padding::new(self.setup.group.checkpoint_bytes);
         let members = Group::new("ensemble", self.index, self.setup.group.worker_count)?;
         loop {
-            let is_checkpoint_due = self.process.is_checkpoint_due();
+            let is_forced = self.poll_storm_start();
+            let is_checkpoint_due = is_forced || self.process.is_checkpoint_due();
             // A model changes all of its state in every step. That matters only before a checkpoint.
             self.run_coupled_step(is_checkpoint_due.then_some(&mut model_state)).await?;
             self.state.step += 1;
@@ -55,7 +56,7 @@ impl Worker {
                 }
             }
             // The client times the serialization from the last answer, as a model would get it.
-            if is_checkpoint_due && self.process.is_checkpoint_due() {
+            if is_forced || is_checkpoint_due && self.process.is_checkpoint_due() {
                 let buffer = self.process.create_checkpoint_buffer();
                 self.process.checkpoint(model_state.encode_checkpoint(self.state, buffer)?).await?;
             }

@@ -45,13 +45,13 @@ impl Interval {
         self.get_end().is_some_and(|end| Instant::now() >= end)
     }
 
-    pub fn has_disturbance_begun(&self) -> bool {
-        self.times.get().is_some_and(|times| Instant::now() >= times.disturbance)
+    pub fn is_disturbance_within(&self, lead: Duration) -> bool {
+        self.times.get().is_some_and(|times| Instant::now() + lead >= times.disturbance)
     }
 }
 
 /// The intended start times of an open loop. They do not depend on how long calls take.
-pub struct Pacer {
+pub struct CallPacer {
     /// The time per operation.
     pub period: Duration,
     /// The intended start of the next call, or `None` before the first new one.
@@ -84,14 +84,14 @@ pub enum Transfer {
 /// The measuring state of one worker.
 pub struct Meter {
     pub interval: Rc<Interval>,
-    pacer: Option<Pacer>,
+    pacer: Option<CallPacer>,
     replay: Option<Replay>,
     created_at: Instant,
 }
 
 impl Meter {
     /// Creates the meter of a worker that is about to make its first step.
-    pub fn new(interval: Rc<Interval>, pacer: Option<Pacer>, replay: Option<Replay>) -> Self {
+    pub fn new(interval: Rc<Interval>, pacer: Option<CallPacer>, replay: Option<Replay>) -> Self {
         Self { interval, pacer, replay, created_at: Instant::now() }
     }
 

@@ -55,7 +55,7 @@ pub fn run_generator(options: &GeneratorOptions) -> Result<()> {
         let event = match run_workers(group, options.rank).await {
             Ok(summary) => Event::Finished(id, summary),
             // A newer incarnation continues the work, so this is not a failure of the run.
-            Err(error) if is_fenced(&error) => return Err(error),
+            Err(error) if is_replaced(&error) => return Err(error),
             Err(error) => Event::Failed(format!("{error:#}")),
         };
         let mut channel = Channel::open(&OpenOptions::new()).await?;
@@ -64,8 +64,10 @@ pub fn run_generator(options: &GeneratorOptions) -> Result<()> {
     })
 }
 
-fn is_fenced(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(tuplelog::Error::Fenced { .. }))
+/// A replaced worker gets `AlreadyFinished` if its successor finishes before its next call.
+fn is_replaced(error: &anyhow::Error) -> bool {
+    use tuplelog::Error::{AlreadyFinished, Fenced};
+    matches!(error.downcast_ref(), Some(Fenced { .. } | AlreadyFinished { .. }))
 }
 
 async fn run_workers(group: Group, rank: u32) -> Result<Summary> {

@@ -13,7 +13,7 @@ use tuplelog::{Bytes, OpenMode, OpenOptions, Tuple};
 
 use super::backlog::{put_backlog, take_backlog};
 use super::checkpoint::{State, decode_checkpoint, generate_checkpoint};
-use super::meter::{Interval, Meter, Pacer, Replay, Transfer};
+use super::meter::{CallPacer, Interval, Meter, Replay, Transfer};
 use super::timer::{Timer, consume_processor_time};
 use crate::channel::Recovery;
 use crate::data::{self, Ledger, Selector, TAGS};
@@ -124,14 +124,24 @@ impl OpenWorker {
             let period = Duration::from_secs_f64(f64::from(setup.group.worker_count) / rate);
             let phase = Group::compute_phase(index, period);
             let next_start = recovery.is_none().then(|| Instant::now() + phase);
-            Timer::new(&setup.group).map(|timer| Pacer { period, next_start, timer })
+            Timer::new(&setup.group).map(|timer| CallPacer { period, next_start, timer })
         });
+        let storm_lead = setup.group.storm_lead.filter(|_| recovery.is_none());
         // The sender is dropped here or after the recovery, which lets the generator close its channel.
         let replay = recovery.map(|recovery| Replay { recovery, sender });
         let meter = Meter::new(interval, pacer.transpose()?, replay);
         let name = setup.group.get_worker_name(index);
         let rng = Rng::with_seed(0);
-        let worker = Worker { setup, index, process, state, meter, rng, has_joined_storm: false };
+        let worker = Worker {
+            setup,
+            index,
+            process,
+            state,
+            meter,
+            rng,
+            has_joined_storm: false,
+            storm_lead,
+        };
         worker.run_to_end().await.with_context(|| format!("{name} failed"))
     }
 }
@@ -146,6 +156,8 @@ pub(super) struct Worker {
     /// Seeded anew in each step, so that checkpoints need not hold it.
     pub rng: Rng,
     has_joined_storm: bool,
+    /// `None` once the worker has saved that checkpoint, and after a restart.
+    storm_lead: Option<Duration>,
 }
 
 impl Worker {
@@ -306,14 +318,21 @@ impl Worker {
         self.state.ledger.check_taken(Selector::Key(key), &item)
     }
 
+    /// Returns `true` once, when the storm before the fault begins.
+    pub fn poll_storm_start(&mut self) -> bool {
+        self.storm_lead.take_if(|lead| self.meter.interval.is_disturbance_within(*lead)).is_some()
+    }
+
     async fn checkpoint_if_due(&mut self) -> Result<()> {
+        let is_due = self.poll_storm_start() || self.process.is_checkpoint_due();
         let storm_checkpoint = self.setup.storm_checkpoint.as_ref();
-        match storm_checkpoint.filter(|_| self.meter.interval.has_disturbance_begun()) {
-            Some(checkpoint) if !self.has_joined_storm || self.process.is_checkpoint_due() => {
+        match storm_checkpoint.filter(|_| self.meter.interval.is_disturbance_within(Duration::ZERO))
+        {
+            Some(checkpoint) if !self.has_joined_storm || is_due => {
                 self.has_joined_storm = true;
                 self.process.checkpoint(checkpoint.clone()).await?;
             }
-            None if self.process.is_checkpoint_due() => {
+            None if is_due => {
                 let padding_length =
                     storm_checkpoint.map_or(self.setup.group.checkpoint_bytes, |_| 0);
                 let buffer = self.process.create_checkpoint_buffer();

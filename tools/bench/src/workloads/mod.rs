@@ -240,6 +240,7 @@ async fn start_local_target(
     let local_options = LocalOptions {
         settings: Some(cluster_settings),
         server_count: options.servers,
+        core_assignment: options.get_core_assignment().unwrap_or(nodes.core_assignment),
         server_arguments: [&nodes.server_arguments[..], &options.server_arguments].concat(),
         ..nodes
     };

@@ -46,6 +46,9 @@ pub struct JobOptions {
     /// Start standbys for the workers of a silent machine, as `run --standby` does
     #[arg(long)]
     pub standby: bool,
+    /// Make all workers checkpoint at once, this long before the fault
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    storm_lead_seconds: Option<Duration>,
 }
 
 /// Returns agents for `process_count` workers, with enough spare slots for the loss of one rack.
@@ -59,7 +62,8 @@ pub fn plan_racks(process_count: u32, processes_per_agent: u32, rack_count: u32)
         spare_slot_count: slot_count.div_ceil((rack_count - 1).max(1)),
         // With huge pages an agent or a worker occupies 9 MB instead of 2 MB.
         agent_environment: vec![("MIMALLOC_ALLOW_THP".into(), "0".into())],
-        core_assignment: CoreAssignment::Split,
+        // With this share, the servers and 6,400 worker processes saturate together.
+        core_assignment: CoreAssignment::Split { server_share: 7.0 / 16.0 },
         ..LocalOptions::default()
     }
 }
@@ -81,6 +85,7 @@ impl JobOptions {
             compute_time: Duration::from_millis(self.compute_milliseconds.into()),
             uses_processor: self.use_processor,
             checkpoint_policy: CheckpointPolicy::InitiallyAndWhenDue,
+            storm_lead: self.storm_lead_seconds,
             ..group
         }
     }

@@ -1,7 +1,5 @@
 //! A model of all agents together, which keeps every peer checkpoint until the scenario changes it.
 
-use std::time::Duration;
-
 use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader};
 use tuplelog_session::{AgentEvent, AgentRequest};
 
@@ -30,7 +28,7 @@ impl Cluster {
                             CheckpointCopy { header: CopyHeader::compute(label, &data), data };
                         copies.push(copy.clone());
                         session.handle_agent_event(self.now, AgentEvent::Saved(copy));
-                        let held = AgentEvent::Held { id: label.id, cpu_time: Duration::ZERO };
+                        let held = AgentEvent::Held { id: label.id, cost: Default::default() };
                         session.handle_agent_event(self.now, held);
                         session.handle_agent_event(self.now, AgentEvent::Released(label.id));
                     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::cluster::{Pressure, ShardRoute};
+use tuplelog_protocol::cluster::{ClusterMap, LeaseHolder, Pressure, ShardRoute, WorkerActivity};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{LogIndex, ShardId};
 use tuplelog_protocol::message::{
@@ -44,6 +44,9 @@ pub struct Cluster {
     pub(crate) min_idle_takers_per_shard: Option<u32>,
     /// `None` if the sessions have no agent.
     pub(crate) peer_copies: Option<Vec<CheckpointCopy>>,
+    pub(crate) map: ClusterMap,
+    /// The lease renewals that the next heartbeat forwards.
+    pub(crate) renewals: Vec<(LeaseHolder, Option<WorkerActivity>)>,
     pressure: Pressure,
     in_flight: VecDeque<Message>,
     should_hold: Box<dyn Fn(&Message) -> bool>,
@@ -68,6 +71,8 @@ impl Default for Cluster {
             sessions: BTreeMap::new(),
             client_count: 0,
             peer_copies: None,
+            map: ClusterMap::default(),
+            renewals: Vec::new(),
             pressure: Pressure::Normal,
             min_idle_takers_per_shard: None,
             in_flight: VecDeque::new(),
@@ -130,7 +135,7 @@ impl Cluster {
 
     /// Sends a request that `shard` must answer at once.
     pub fn send_request(&mut self, shard: ShardId, request: Request) -> Result<Response, Refusal> {
-        let (id, body) = (RequestId { handle: 0, number: 0 }, Body::Request(request));
+        let (id, body) = (RequestId(0), Body::Request(request));
         let result = self.deliver_message(&Message { client: HARNESS_CLIENT, shard, id, body });
         result.expect("the shard answers at once")
     }
@@ -151,6 +156,9 @@ impl Cluster {
                 }
             }
             self.run_until_idle();
+            if !self.renewals.is_empty() {
+                self.send_heartbeat();
+            }
         }
     }
 
@@ -250,8 +258,10 @@ impl Cluster {
                 | ServerRequest::GetVerification
                 | ServerRequest::DeclareLoss(_),
             ) => unreachable!("only an operator sends this"),
-            ClientMessageBody::Server(ServerRequest::RenewLease(..)) => {
-                Response::LeaseRenewed { suspension_revision: None }
+            ClientMessageBody::Server(ServerRequest::RenewLease(holder, job, activity)) => {
+                self.renewals.push((holder, activity));
+                let revision = job.and_then(|job| self.map.suspending_jobs.get(&job));
+                Response::LeaseRenewed { suspension_revision: revision.copied() }
             }
         };
         self.deliver_reply(client, id, Ok(response));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tuplelog_protocol::cluster::{
-    ClusterMap, ClusterSettings, LeadershipStatus, Pressure, ReplicaStatus, ServerDescriptor,
+    ClusterSettings, HeartbeatReply, LeadershipStatus, Pressure, ReplicaStatus, ServerDescriptor,
     ServerHeartbeat,
 };
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, SpaceTableVersion};
@@ -91,12 +91,8 @@ impl Cluster {
 
     /// Registers the server, and reports each placement as converged until the cluster serves.
     pub(crate) fn initialize_control_shard(&mut self) {
-        let mut map = ClusterMap::default();
         for _ in 0..MAX_HEARTBEAT_COUNT {
-            let request = ControlRequest::ServerHeartbeat(self.build_heartbeat(&map));
-            if let ControlResponse::Heartbeat(reply) = self.send_control_request(request) {
-                map = reply.map.unwrap_or(map);
-            }
+            self.send_heartbeat();
             if let ControlResponse::Status(status) =
                 self.send_control_request(ControlRequest::GetStatus)
                 && status.is_initialized
@@ -108,7 +104,17 @@ impl Cluster {
         panic!("the cluster is not initialized after {MAX_HEARTBEAT_COUNT} heartbeats");
     }
 
-    fn build_heartbeat(&self, map: &ClusterMap) -> ServerHeartbeat {
+    pub(crate) fn send_heartbeat(&mut self) {
+        let request = ControlRequest::ServerHeartbeat(self.build_heartbeat());
+        if let ControlResponse::Heartbeat(HeartbeatReply { map: Some(map), .. }) =
+            self.send_control_request(request)
+        {
+            self.map = map;
+        }
+    }
+
+    fn build_heartbeat(&mut self) -> ServerHeartbeat {
+        let map = &self.map;
         let replicas = self.list_routes().into_iter().filter_map(|route| {
             let placement =
                 map.placements.iter().find(|placement| placement.shard == route.shard)?;
@@ -135,7 +141,7 @@ impl Cluster {
             map_version: MapVersion(0),
             replicas: replicas.collect(),
             failed_replicas: Vec::new(),
-            renewals: Vec::new(),
+            renewals: std::mem::take(&mut self.renewals),
             health: Default::default(),
             copied_bytes: 0,
             disk_used_bytes: 0,

@@ -10,6 +10,9 @@ use tuplelog_service::ConnectionId;
 use super::Server;
 use crate::environment::{Address, EndpointEvent, Environment, Event, Node};
 
+/// Far above the true rate, so that the few simulated clients forward calls from 20 ms of delay on.
+const STATED_CALL_RATE: u32 = 1200;
+
 impl Server {
     pub(super) fn handle_path_request(
         &mut self,
@@ -80,7 +83,7 @@ impl Server {
         let (to, _) = process.connections[connection.0 as usize]?;
         raise_pressure(message, process.pressure);
         let path = process.paths.get_mut(&connection)?;
-        let datagram = path.seal_reply(Some(environment.now), message)?;
+        let datagram = path.seal_reply(environment.now, Some(STATED_CALL_RATE), message)?;
         self.send_datagram(environment, to, &datagram);
         Some(())
     }

@@ -1,4 +1,4 @@
-//! The mission, scaled down in bytes and in workers, but not in servers.
+//! A full-size run, scaled down in bytes and in workers, but not in servers.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use crate::script::BALLAST_BYTES;
 
 const SERVER_COUNT: usize = 20;
 const AGENT_COUNT: usize = 40;
-/// The job writes about 1% of this per second to each server, as the mission does.
+/// The job writes about 1% of this per second to each server, as a full-size run does.
 const QUOTA_BYTES: u64 = 8 << 20;
 
 /// What happens to a cluster that has settled.

@@ -26,7 +26,7 @@ pub(super) struct HolderClient {
     dialer: Dialer,
     /// Least recently used first.
     idle_connections: Mutex<Vec<(Holder, Connection)>>,
-    link: Arc<Link>,
+    pub link: Arc<Link>,
 }
 
 impl HolderClient {
@@ -112,13 +112,13 @@ impl HolderClient {
                 biased;
                 Some((request, permit)) = granted_requests.next(), if may_send => {
                     connection.queue(&request)?;
-                    permits.push_back(permit);
+                    permits.push_back((permit, Instant::now()));
                     unsent_count -= 1;
                 }
                 response = receive_response(connection), if !permits.is_empty() => {
                     handle_response(response?)?;
-                    self.link.record_delay(connection.measure_queue_delay()?);
-                    permits.pop_front();
+                    let (_permit, sent_at) = permits.pop_front().expect("a piece is in flight");
+                    self.link.record_delay(connection.measure_queue_delay()?, sent_at);
                 }
             }
         }

@@ -22,7 +22,8 @@ const SCHEDULER_CONFIG: SchedulerConfig =
 /// The unused `--checkpoint-rate` of this much time may be spent at once, which makes up for late
 /// timers.
 const BURST_TIME: Duration = Duration::from_millis(3);
-
+/// The time constant of the mean queueing delay. It is longer than most periods of checkpoints.
+const MEAN_DELAY_TIME_CONSTANT: Duration = Duration::from_secs(16);
 /// How far ahead the pieces of all pushes that are not due are scheduled.
 const PUSH_LEAD_TIME: Duration = Duration::from_secs(1);
 
@@ -41,6 +42,9 @@ struct State {
     scheduler: BulkScheduler<(u64, oneshot::Sender<Grant>)>,
     /// The earliest time of the next grant under `--checkpoint-rate`.
     next_grant_at: Instant,
+    /// The moving average of the queueing delay over time, in which an idle link has none.
+    mean_delay: Duration,
+    sampled_at: Instant,
 }
 
 pub(super) struct Link {
@@ -67,6 +71,8 @@ impl Link {
             controller: LatencyController::new(ControllerConfig::new(TARGET_QUEUE_DELAY), now),
             scheduler: BulkScheduler::new(SCHEDULER_CONFIG),
             next_grant_at: now,
+            mean_delay: Duration::ZERO,
+            sampled_at: now,
         });
         let link =
             Arc::new(Self { state, started_at: now, max_bytes_per_second, timer: Notify::new() });
@@ -91,10 +97,21 @@ impl Link {
         permit
     }
 
-    /// Learns by how much the round-trip time of a transfer exceeds the lowest of its connection.
-    pub fn record_delay(&self, queue_delay: Duration) {
+    /// Learns by how much the round-trip time of a transfer exceeds the lowest of its connection, at
+    /// the end of a piece that was sent at `sent_at`.
+    pub fn record_delay(&self, queue_delay: Duration, sent_at: Instant) {
         let mut state = self.state.lock();
-        state.controller.record_latency(Instant::now(), queue_delay);
+        let now = Instant::now();
+        state.controller.record_latency(now, queue_delay);
+        let interval = now - std::mem::replace(&mut state.sampled_at, now);
+        let get_weight = |time: Duration| time.div_duration_f64(MEAN_DELAY_TIME_CONSTANT);
+        state.mean_delay = state.mean_delay.mul_f64((-get_weight(interval)).exp())
+            + queue_delay.mul_f64(get_weight(interval.min(now - sent_at)));
+    }
+
+    /// Returns the delay that transfers have recently added to a call, on average.
+    pub fn get_mean_delay(&self) -> Duration {
+        self.state.lock().mean_delay
     }
 
     fn update_state(&self, update: impl FnOnce(&mut State, Instant)) {
@@ -166,6 +183,20 @@ mod tests {
             drop(future.await);
         }
         early.await;
+    }
+
+    #[tokio::test]
+    async fn mean_delay_counts_only_the_time_for_which_pieces_were_in_flight() {
+        let link = Link::start(None);
+        let (now, second) = (Instant::now(), Duration::from_secs(1));
+        // A piece from the future has no time in flight, however slowly this test runs.
+        let [idle_delay, busy_delay] =
+            [now + Duration::from_hours(1), now - second].map(|sent_at| {
+                link.state.lock().sampled_at -= second;
+                link.record_delay(Duration::from_millis(16), sent_at);
+                link.get_mean_delay()
+            });
+        assert!(idle_delay.is_zero() && busy_delay >= Duration::from_millis(1), "{busy_delay:?}");
     }
 
     #[tokio::test]

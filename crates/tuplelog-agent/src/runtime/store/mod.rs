@@ -28,7 +28,7 @@ use self::cache::BufferCache;
 use self::holder_client::HolderClient;
 use self::link::Link;
 use self::workers::Workers;
-use crate::checkpoint_store::{CheckpointStore, StoreAction, StoreConfig, StorePurpose};
+use crate::checkpoint_store::{CheckpointStore, PushCost, StoreAction, StoreConfig, StorePurpose};
 use crate::core::ControlResult;
 use crate::error::AgentError;
 
@@ -205,7 +205,10 @@ impl StoreTasks {
                     }
                     Err(cause) => warn!(%address, %cause, "cannot send a checkpoint"),
                 }
-                let result = result.map(|holder_time| own_time + holder_time);
+                let result = result.map(|holder_time| PushCost {
+                    cpu_time: own_time + holder_time,
+                    queue_delay: client.link.get_mean_delay(),
+                });
                 let result = result
                     .map_err(|cause| format!("cannot send a checkpoint to {address}: {cause}"));
                 store.update(|store, now| store.handle_push_result(now, label, result));

@@ -56,8 +56,7 @@ impl TestStore {
         shard: ShardId,
         request: Request,
     ) -> Option<Result<Response, Refusal>> {
-        let origin =
-            Origin { connection: ConnectionId(0), request: RequestId { handle: 0, number: 1 } };
+        let origin = Origin { connection: ConnectionId(0), request: RequestId(1) };
         let (engine, _) = &mut self.engines[LAYOUT.get_index(shard)];
         engine.handle_input(self.now, EngineInput::Request(origin, shard, request));
         self.run_for(4 * STEP);

@@ -14,12 +14,11 @@ pub struct HealthConfig {
     pub confirmation_time: Duration,
     /// A worker machine is suspected after this long without a heartbeat at any server.
     pub heartbeat_timeout: Duration,
-    /// A slow link has at least this many times the median delay of all links.
+    /// A slow link has at least this many times the median delay of all links, and a machine that
+    /// loses packets this many times their share of stalls.
     pub slowness_ratio: u32,
-    /// From either rate on, the load of a machine can explain the delay of its links.
+    /// From either rate on, the load of a server can explain the delay of its links.
     pub min_busy_load: Load,
-    /// It does so if it is this many times the median of the machine's kind.
-    pub load_ratio: f64,
     /// How long a server stays evicted after its blame, and an agent counts as broken.
     pub penalty: PenaltyConfig,
 }
@@ -30,8 +29,7 @@ impl Default for HealthConfig {
             confirmation_time: Duration::from_secs(3),
             heartbeat_timeout: Duration::from_secs(1),
             slowness_ratio: 5,
-            min_busy_load: Load { operations_per_second: 2_000, bytes_per_second: 16 << 20 },
-            load_ratio: 1.5,
+            min_busy_load: Load::MIN_BUSY,
             penalty: PenaltyConfig {
                 min_duration: Duration::from_secs(10),
                 max_duration: Duration::from_secs(40),

@@ -107,7 +107,7 @@ impl Topology<'_> {
         is_limited_to_servers: bool,
         get_preference: impl Fn(Machine) -> P,
     ) -> BTreeSet<Machine> {
-        let mut cover = BTreeSet::new();
+        let (mut cover, all_links) = (BTreeSet::new(), links.clone());
         while !links.is_empty() {
             let ranks: Vec<_> = (self.list_witnesses(&links).into_iter())
                 .filter(|(machine, _)| machine.get_store().is_some() || !is_limited_to_servers)
@@ -124,6 +124,11 @@ impl Topology<'_> {
                 !cover.contains(&source) && !cover.contains(&Machine::Server(target))
             });
         }
+        // A server that was chosen later may explain every link of an idle machine that cost nothing.
+        let unexplained_links =
+            all_links.iter().filter(|(_, store)| !cover.contains(&Machine::Server(*store)));
+        let sources = BTreeSet::from_iter(unexplained_links.map(|(source, _)| *source));
+        cover.retain(|machine| machine.get_store().is_some() || sources.contains(machine));
         cover
     }
 

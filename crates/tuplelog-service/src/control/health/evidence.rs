@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tuplelog_protocol::cluster::{LeaseHolder, LivenessReport};
-use tuplelog_protocol::health::{HealthReport, LinkQuality, LinkReport, MIN_SLOW_DELAY, Reporter};
+use tuplelog_protocol::health::{
+    HealthReport, LinkQuality, LinkReport, Load, MIN_SLOW_DELAY, Reporter,
+};
 use tuplelog_protocol::ids::{AgentId, ProcessId, StoreId};
 use tuplelog_state::control::{ControlState, PlacementRecord};
 
@@ -12,12 +14,26 @@ use super::cover::Machine;
 use super::{HealthConfig, SilenceTable};
 use crate::control::clock::Uptime;
 
+/// The usual load of a server is a mean over about this long, without its evictions.
+const USUAL_LOAD_DURATION: Duration = Duration::from_secs(30);
+
+/// What one server has last reported.
+#[derive(Default)]
+pub(super) struct ServerReport {
+    pub links: Vec<(StoreId, LinkQuality)>,
+    /// Until then, the probes that failed during its last restart, silence or refusal are still reported.
+    pub distrusted_until: Uptime,
+    usual_load: Load,
+}
+
 #[derive(Default)]
 pub(in crate::control) struct Evidence {
     /// The heartbeats of the servers.
     pub servers: SilenceTable<StoreId>,
     /// Any message of an agent.
     pub agents: SilenceTable<AgentId>,
+    /// The reports of the checkpoint stores of agents.
+    pub holders: SilenceTable<AgentId>,
     /// The lease renewals of the current incarnations.
     pub processes: SilenceTable<ProcessId>,
     /// The frequent heartbeats of agents and of the workers of jobs with standbys, by machine.
@@ -27,10 +43,15 @@ pub(in crate::control) struct Evidence {
     pub(super) machines_observed_at: Option<Uptime>,
     /// When a server was last heard for the first time in this term.
     pub(super) last_server_arrival: Uptime,
-    /// The last report of each server, and the end of its last silence.
-    pub(super) server_reports: BTreeMap<StoreId, (Uptime, LinkReport)>,
+    pub(super) server_reports: BTreeMap<StoreId, ServerReport>,
+    /// When a server last reported that it refuses connections, which can isolate a worker anywhere.
+    pub(super) refused_at: Option<Uptime>,
+    /// The machines whose load explains their delay, each with the last report that showed it.
+    pub(super) busy_machines: BTreeMap<Machine, Uptime>,
     /// The last report of each agent and client, and its arrival.
     reports: BTreeMap<Reporter, (Uptime, LinkReport)>,
+    /// When the last report of each agent arrived, unless that showed a saturated machine.
+    unsaturated_reports: BTreeMap<AgentId, Uptime>,
 }
 
 impl Evidence {
@@ -46,14 +67,36 @@ impl Evidence {
             self.last_server_arrival = now;
         }
         self.servers.record_message(store, Duration::ZERO, now);
-        let (up_since, own_report) = self.server_reports.entry(store).or_default();
-        own_report.clone_from(&report.own_report);
-        if silence.is_some_and(|silence| silence >= config.confirmation_time) {
-            *up_since = now;
+        let row = self.server_reports.entry(store).or_default();
+        row.links.clone_from(&report.own_report.links);
+        if report.is_refusing {
+            self.refused_at = Some(now);
+        }
+        if report.is_starting || report.is_refusing || silence >= Some(config.confirmation_time) {
+            row.distrusted_until = now + config.confirmation_time;
+        }
+        // A queue forms when the load has risen to the capacity. A fault makes the load fall instead.
+        let weight =
+            silence.map_or(1.0, |time| time.div_duration_f64(USUAL_LOAD_DURATION).min(1.0));
+        if report.eviction.is_none() {
+            row.usual_load = row.usual_load.combine_rates(report.load, |usual, rate| {
+                (usual as f64 * (1.0 - weight) + rate as f64 * weight) as u64
+            });
+        }
+        let limit =
+            row.usual_load.combine_rates(config.min_busy_load, |usual, min| min.max(usual / 2));
+        if report.own_report.is_saturated || report.load.reaches_limit(limit) {
+            self.busy_machines.insert(Machine::Server(store), now);
         }
         for (reporter, report) in &report.forwarded_reports {
             if let Reporter::Agent(agent) = *reporter {
                 self.agents.record_message(agent, Duration::ZERO, now);
+                if report.is_saturated {
+                    self.busy_machines.insert(Machine::Agent(agent), now);
+                    self.unsaturated_reports.remove(&agent);
+                } else {
+                    self.unsaturated_reports.insert(agent, now);
+                }
             }
             self.reports.insert(*reporter, (now, report.clone()));
         }
@@ -134,8 +177,12 @@ impl Evidence {
         let is_registered = |agent| state.agents().contains_key(&agent);
         self.agents.drop_silent_senders(lease, is_registered, now);
         self.machines.drop_silent_senders(lease, is_registered, now);
+        self.holders.drop_silent_senders(lease, |_| false, now);
         self.processes.drop_silent_senders(lease, |_| false, now);
         self.reports.retain(|_, (time, _)| now - *time < config.confirmation_time);
+        self.refused_at.take_if(|time| now - *time >= config.confirmation_time);
+        self.unsaturated_reports.retain(|agent, _| is_registered(*agent));
+        self.busy_machines.retain(|_, time| now - *time < config.confirmation_time);
         self.server_reports.retain(|store, _| state.cluster().servers().contains_key(store));
     }
 
@@ -159,11 +206,25 @@ impl Evidence {
         }
     }
 
+    /// Iterates over the agents whose heartbeats still arrive, and whose reports do not. A link that
+    /// is too slow for the probes passes a few messages, which renew the lease.
+    pub(super) fn iter_agents_with_lost_reports(
+        &self,
+        config: &HealthConfig,
+        now: Uptime,
+    ) -> impl Iterator<Item = AgentId> {
+        let timeout = config.confirmation_time;
+        self.unsaturated_reports.iter().filter_map(move |(&agent, &reported_at)| {
+            let silence = self.agents.get_silence(agent, now)?;
+            (silence < timeout && now - reported_at >= silence + timeout).then_some(agent)
+        })
+    }
+
     /// Iterates over the reports of agents and clients, each with the machine on which its sender runs.
     pub(super) fn iter_client_reports(
         &self,
         state: &ControlState,
-    ) -> impl Iterator<Item = (Machine, Reporter, &LinkReport)> {
+    ) -> impl Iterator<Item = (Machine, &LinkReport)> {
         self.reports.iter().filter_map(|(&reporter, (_, report))| {
             let machine = match reporter {
                 Reporter::Agent(agent) => Machine::Agent(agent),
@@ -173,7 +234,7 @@ impl Evidence {
                 ),
                 Reporter::Client(_) => Machine::Clients,
             };
-            Some((machine, reporter, report))
+            Some((machine, report))
         })
     }
 
@@ -185,9 +246,9 @@ impl Evidence {
         running_stores: &BTreeSet<StoreId>,
     ) -> bool {
         let peers = running_stores.iter().filter(|peer| **peer != observer);
-        let links = peers.flat_map(|peer| &self.server_reports[peer].1.links);
+        let links = peers.flat_map(|peer| &self.server_reports[peer].links);
         let (good, bad): (Vec<&(_, _)>, Vec<_>) = (links.filter(|(target, _)| *target == store))
-            .partition(|(_, quality)| *quality < LinkQuality::Delay(MIN_SLOW_DELAY));
+            .partition(|(_, quality)| matches!(quality, LinkQuality::Delay { median, stall_count: 0, .. } if *median < MIN_SLOW_DELAY));
         good.len() > bad.len()
     }
 }

@@ -1,17 +1,21 @@
 //! Finds the links that are unreachable, or slow for another reason than load.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tuplelog_protocol::health::{LinkQuality, Load, MIN_SLOW_DELAY, Reporter};
+use tuplelog_protocol::health::{LinkQuality, MIN_SLOW_DELAY, find_lower_median};
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_state::control::ControlState;
 
 use super::HealthConfig;
 use super::cover::{Link, Machine, Topology};
 use super::evidence::Evidence;
-use super::silence::is_widespread;
 use crate::control::clock::Uptime;
+
+/// The weight of one sample of a source that probes at the usual rate.
+const SAMPLE_WEIGHT: f64 = 0.1;
+/// The usual share of late samples is taken to be at least this.
+const MIN_USUAL_LATE_SHARE: f64 = 0.01;
 
 /// What is wrong with a link. A worse fault compares as greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,12 +35,9 @@ pub(super) fn find_bad_links(
     now: Uptime,
 ) -> BTreeMap<Link, LinkFault> {
     let is_evidence = |source, store, quality| match topology.servers.contains(&store) {
-        // The failed probes that a restart has caused are reported for a while longer.
         true => {
-            let up_since = evidence.server_reports[&store].0;
-            quality != LinkQuality::Unreachable
-                || up_since.is_zero()
-                || now - up_since >= config.confirmation_time
+            quality < LinkQuality::Overdue
+                || now >= evidence.server_reports[&store].distrusted_until
         }
         // A server that is silent only toward the leader is running too.
         false => {
@@ -45,94 +46,107 @@ pub(super) fn find_bad_links(
         }
     };
     let server_reports = (topology.servers.iter())
-        .map(|&store| (Machine::Server(store), true, &evidence.server_reports[&store].1));
-    // While most agents wait for a processor, their probes and their workers' connections time out too.
-    let starved_reports =
-        (evidence.iter_client_reports(state)).filter(|(.., report)| report.is_starved);
-    let is_starved = is_widespread(starved_reports.count(), topology.agents.len());
+        .map(|&store| (Machine::Server(store), &evidence.server_reports[&store].links, false));
     let client_reports = (evidence.iter_client_reports(state))
-        .filter(|_| !is_starved)
-        .filter(|(machine, ..)| !matches!(machine, Machine::Agent(id) if !topology.agents.contains_key(id)))
-        .map(|(machine, reporter, report)| (machine, matches!(reporter, Reporter::Agent(_)), report));
-    let (mut faults, mut delays, mut loads) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
+        .filter(|(machine, _)| !matches!(machine, Machine::Agent(id) if !topology.agents.contains_key(id)))
+        .map(|(machine, report)| (machine, &report.links, report.has_isolated_worker));
+    let is_busy = |machine| evidence.busy_machines.contains_key(&machine);
+    let (mut faults, mut delays) = (BTreeMap::new(), Vec::new());
     let mut record_fault = |link, fault: LinkFault| {
         faults.entry(link).and_modify(|worst| *worst = fault.max(*worst)).or_insert(fault);
     };
-    for (source, has_load, report) in server_reports.chain(client_reports) {
-        loads.extend(has_load.then_some((source, report.load)));
-        for &(store, quality) in
-            report.links.iter().filter(|(store, quality)| is_evidence(source, *store, *quality))
-        {
+    for (source, links, has_isolated_worker) in server_reports.chain(client_reports) {
+        for &(store, quality) in links.iter().filter(|link| is_evidence(source, link.0, link.1)) {
+            let link = (source, store);
             match quality {
-                LinkQuality::Delay(delay) => delays.push(((source, store), delay)),
-                LinkQuality::Unreachable => record_fault((source, store), LinkFault::Unreachable),
+                // An agent leaves out the samples of its own bursts.
+                LinkQuality::Delay { .. } if source.get_store().is_some() && is_busy(source) => {}
+                LinkQuality::Delay { median, sample_count, stall_count } => {
+                    delays.push(LinkDelay { link, median, sample_count, stall_count })
+                }
+                LinkQuality::Overdue if is_busy(source) || is_busy(Machine::Server(store)) => {}
+                _ => record_fault(link, LinkFault::Unreachable),
             }
         }
-        for &store in topology.servers.iter().filter(|_| report.has_isolated_worker) {
+        for &store in
+            topology.servers.iter().filter(|_| has_isolated_worker && evidence.refused_at.is_none())
+        {
             record_fault((source, store), LinkFault::IsolatedWorker);
         }
     }
-    find_slow_links(config, &delays, &loads).for_each(|link| record_fault(link, LinkFault::Slow));
+    let agents = evidence.iter_agents_with_lost_reports(config, now);
+    for agent in agents.filter(|agent| topology.agents.contains_key(agent)) {
+        for &store in &topology.servers {
+            record_fault((Machine::Agent(agent), store), LinkFault::Slow);
+        }
+    }
+    for link in find_slow_links(config, delays, is_busy) {
+        record_fault(link, LinkFault::Slow);
+    }
     faults
 }
 
-/// Compares each link with the other links to its server. If most of those are slow, and the load of
-/// the server does not explain that, it is compared with all links instead.
+struct LinkDelay {
+    link: Link,
+    median: Duration,
+    sample_count: u8,
+    stall_count: u8,
+}
+
+/// The samples of some links. Those of each source weigh 1 in all, however often it probes.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    weight: f64,
+    late_weight: f64,
+    late_link_count: usize,
+}
+
+/// Returns the links with a lasting delay, and those with a stall at a machine whose share of stalls is
+/// several times that of the other links: among thousands, some always have one. The load of a server
+/// explains both, but not why one source has them at several servers that answer the others promptly.
 fn find_slow_links(
     config: &HealthConfig,
-    delays: &[(Link, Duration)],
-    loads: &BTreeMap<Machine, Load>,
-) -> impl Iterator<Item = Link> {
-    let get_limit = |median: Duration| MIN_SLOW_DELAY.max(config.slowness_ratio * median);
-    let mut delays_by_server = BTreeMap::<_, Vec<_>>::new();
-    delays
-        .iter()
-        .for_each(|&((_, store), delay)| delays_by_server.entry(store).or_default().push(delay));
-    let medians = BTreeMap::from_iter(
-        (delays_by_server.into_iter())
-            .map(|(store, delays)| (store, find_lower_median(delays.into_iter()))),
-    );
+    mut rows: Vec<LinkDelay>,
+    is_busy: impl Fn(Machine) -> bool,
+) -> Vec<Link> {
+    let mut delays = BTreeMap::<_, Vec<_>>::new();
+    rows.iter().for_each(|row| delays.entry(row.link.1).or_default().push(row.median));
+    let medians =
+        delays.into_iter().map(|(store, all)| (store, find_lower_median(all.into_iter())));
+    let medians = BTreeMap::from_iter(medians);
     // Among three servers, most of all links can begin or end at the slow one.
-    let common_limit = get_limit(find_lower_median(medians.values().copied()));
-    let busy_machines = find_busy_machines(config, loads, common_limit > MIN_SLOW_DELAY);
-    tracing::trace!(?common_limit, ?busy_machines, ?loads);
-    let limits = BTreeMap::from_iter(medians.into_iter().map(|(store, median)| {
-        let is_slow = median >= common_limit && !busy_machines.contains(&Machine::Server(store));
-        (store, if is_slow { common_limit } else { common_limit.max(get_limit(median)) })
-    }));
-    (delays.iter())
-        .filter(move |((source, store), delay)| {
-            *delay >= limits[store] && !busy_machines.contains(source)
-        })
-        .map(|(link, _)| *link)
-}
-
-/// Returns the machines whose delay would follow their work to any other. One has a hot key or a
-/// download. Or all servers have queues, and the longest forms at the weakest, which is needed too.
-fn find_busy_machines(
-    config: &HealthConfig,
-    loads: &BTreeMap<Machine, Load>,
-    is_saturated: bool,
-) -> BTreeSet<Machine> {
-    let rates: [fn(Load) -> u64; 2] =
-        [|load| load.operations_per_second, |load| load.bytes_per_second];
-    let (servers, agents): (Vec<_>, Vec<_>) =
-        loads.iter().partition(|(machine, _)| machine.get_store().is_some());
-    let server_ratio = if is_saturated { 0.0 } else { config.load_ratio };
-    let mut busy_machines = BTreeSet::new();
-    for (machines, ratio) in [(servers, server_ratio), (agents, config.load_ratio)] {
-        for get_rate in rates {
-            let median = find_lower_median(machines.iter().map(|(_, load)| get_rate(**load)));
-            let min_rate = get_rate(config.min_busy_load).max((ratio * median as f64) as u64);
-            let busy = machines.iter().filter(|(_, load)| get_rate(**load) >= min_rate);
-            busy_machines.extend(busy.map(|(machine, _)| **machine));
+    let limit = MIN_SLOW_DELAY
+        .max(find_lower_median(medians.values().copied()).saturating_mul(config.slowness_ratio));
+    rows.retain(|row| medians[&row.link.1] < limit || !is_busy(Machine::Server(row.link.1)));
+    let count_late =
+        |row: &LinkDelay| if row.median >= limit { row.sample_count } else { row.stall_count };
+    let mut sample_counts = BTreeMap::<_, f64>::new();
+    rows.iter().for_each(|row| {
+        *sample_counts.entry(row.link.0).or_default() += f64::from(row.sample_count)
+    });
+    // The tally of each machine, and under `None` that of all.
+    let mut tallies = BTreeMap::<_, Tally>::new();
+    for row @ &LinkDelay { link: (source, store), .. } in &rows {
+        for key in [None, Some(source), Some(Machine::Server(store))] {
+            let tally = tallies.entry(key).or_default();
+            tally.weight += f64::from(row.sample_count) / sample_counts[&source];
+            tally.late_weight += f64::from(count_late(row)) / sample_counts[&source];
+            tally.late_link_count += usize::from(count_late(row) > 0);
         }
     }
-    busy_machines
-}
-
-fn find_lower_median<T: Ord + Copy + Default>(values: impl Iterator<Item = T>) -> T {
-    let mut values = Vec::from_iter(values);
-    let index = values.len().checked_sub(1).map(|last| last / 2);
-    index.map(|index| *values.select_nth_unstable(index).1).unwrap_or_default()
+    let is_unusual = |machine| {
+        let (own, all) = (tallies[&Some(machine)], tallies[&None]);
+        // Few sources can miss a share that is usual, so one further late sample is assumed.
+        let usual_share =
+            (all.late_weight - own.late_weight + SAMPLE_WEIGHT) / (all.weight - own.weight);
+        let min_share = f64::from(config.slowness_ratio) * usual_share.max(MIN_USUAL_LATE_SHARE);
+        own.late_link_count > 1 && own.late_weight >= min_share * own.weight
+    };
+    let slow_rows = rows.iter().filter(|row| {
+        let (source, server) = (row.link.0, Machine::Server(row.link.1));
+        count_late(row) > 0
+            && (is_unusual(source)
+                || !is_busy(server) && (row.median >= limit || is_unusual(server)))
+    });
+    slow_rows.map(|row| row.link).collect()
 }

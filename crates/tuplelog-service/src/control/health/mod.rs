@@ -69,11 +69,11 @@ impl HealthTable {
                 report.eviction
         {
             let verdict = self.verdicts.entry(Machine::Server(store)).or_default();
-            verdict.penalty.record_fault(&self.config.penalty, now);
+            verdict.penalty = Penalty::start(report.penalty_duration, now);
             verdict.fault = (cause == EvictionCause::Slow).then_some(LinkFault::Slow);
             self.evicted_servers.insert(Machine::Server(store));
         }
-        if report.own_report.load.operations_per_second > MAX_IDLE_OPERATIONS_PER_SECOND {
+        if report.load.operations_per_second > MAX_IDLE_OPERATIONS_PER_SECOND {
             self.last_operation_at = now;
         }
         self.evidence.record_server_report(&self.config, store, report, now);
@@ -99,9 +99,14 @@ impl HealthTable {
             leader_store,
             now,
         );
-        // An evicted server stays the choice. A new control leader would start every confirmation again.
+        // A server that the leader cannot reach would not learn of its eviction. Otherwise an evicted server
+        // stays the choice, and a new control leader would start every confirmation again.
+        let leader = Machine::Server(leader_store);
+        let is_leader_cut_off =
+            topology.servers.iter().any(|&store| !self.can_reach_server(leader, store));
         let cover = cover::choose_cover(&topology, &self.bad_links, |machine| {
-            (self.evicted_servers.contains(&machine), machine != Machine::Server(leader_store))
+            let is_evicted = self.evicted_servers.contains(&machine);
+            (machine == leader && is_leader_cut_off, is_evicted, machine != leader)
         });
         if !self.bad_links.is_empty() {
             tracing::debug!(bad_links = ?self.bad_links, ?cover);
@@ -226,12 +231,26 @@ impl HealthTable {
         })
     }
 
+    pub fn is_agent_suspected(&self, agent: AgentId) -> bool {
+        self.verdicts.get(&Machine::Agent(agent)).is_some_and(|row| !row.suspicion.is_zero())
+    }
+
     pub fn is_agent_blamed(&self, agent: AgentId) -> bool {
         self.verdicts.get(&Machine::Agent(agent)).is_some_and(|verdict| verdict.is_blamed)
     }
 
-    pub fn get_agent_penalty(&self, agent: AgentId) -> Penalty {
-        self.verdicts.get(&Machine::Agent(agent)).map(|verdict| verdict.penalty).unwrap_or_default()
+    /// Returns whether the checkpoint store of `agent` is silent, or the agent was blamed and has not been cleared. One that loses most
+    /// packets is silent at times, and then not blamed.
+    pub fn is_holder_faulty(&self, agent: AgentId, now: Uptime) -> bool {
+        !self.evidence.holders.is_heard_within(agent, self.config.confirmation_time, now)
+            || self
+                .verdicts
+                .get(&Machine::Agent(agent))
+                .is_some_and(|row| row.confirmed_at.is_some())
+    }
+
+    pub fn get_penalty(&self, machine: Machine) -> Penalty {
+        self.verdicts.get(&machine).map(|verdict| verdict.penalty).unwrap_or_default()
     }
 
     /// Records that a process of `job` has to leave `agent`.
@@ -278,7 +297,7 @@ impl HealthTable {
         let observed_at = self.evidence.get_observation_time(config, now)?;
         let is_heard =
             machines.is_heard_within(agent, config.heartbeat_timeout + timeout, observed_at);
-        (is_heard || !machines.is_excused(agent, observed_at)).then_some(is_heard)
+        (is_heard || !machines.shares_mass_silence(agent, observed_at)).then_some(is_heard)
     }
 
     pub fn get_idle_time(&self, now: Uptime) -> Duration {

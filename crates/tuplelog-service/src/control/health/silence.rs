@@ -30,7 +30,7 @@ impl<K> Default for SilenceTable<K> {
 
 impl<K: Copy + Eq + Hash> SilenceTable<K> {
     /// Records that `sender` was heard `age` before `now`.
-    pub(super) fn record_message(&mut self, sender: K, age: Duration, now: Uptime) {
+    pub fn record_message(&mut self, sender: K, age: Duration, now: Uptime) {
         let row = self.rows.entry(sender).or_insert((now, age));
         if age < now - row.0 + row.1 {
             *row = (now, age);
@@ -57,7 +57,7 @@ impl<K: Copy + Eq + Hash> SilenceTable<K> {
     }
 
     /// Returns whether `sender` has not been heard since most were silent.
-    pub(super) fn is_excused(&self, sender: K, now: Uptime) -> bool {
+    pub(super) fn shares_mass_silence(&self, sender: K, now: Uptime) -> bool {
         self.mass_silence_at.is_some_and(|time| !self.is_heard_within(sender, now - time, now))
     }
 

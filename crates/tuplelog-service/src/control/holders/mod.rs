@@ -24,8 +24,6 @@ use super::clock::Uptime;
 struct HolderConfig {
     /// A leader has heard from every running agent after this time.
     warm_up_time: Duration,
-    /// An agent that has not reported for this long is not used as a holder.
-    report_timeout: Duration,
     /// The number of agents that are compared to choose one holder.
     candidate_count: usize,
     /// `status` shows a problem that has lasted this long. Reports of different agents are not simultaneous.
@@ -36,7 +34,6 @@ impl Default for HolderConfig {
     fn default() -> Self {
         Self {
             warm_up_time: Duration::from_secs(2),
-            report_timeout: Duration::from_secs(4),
             candidate_count: 32,
             warning_delay: Duration::from_secs(3),
         }
@@ -64,6 +61,8 @@ pub(super) struct Holders {
     loads: BTreeMap<AgentId, Load>,
     /// The candidates for the next choice follow this agent.
     last_candidate: AgentId,
+    /// The agents that are silent or have bad links. They are not used as holders.
+    faulty_agents: BTreeSet<AgentId>,
 }
 
 impl Holders {
@@ -84,9 +83,7 @@ impl Holders {
             }
         }
         let (copies, obsolete_copies): (Vec<CopyHeader>, Vec<_>) = (report.copies.iter())
-            .partition(|header| {
-                is_usable(state, header) && !self.is_surplus(state, id, header, now)
-            });
+            .partition(|header| is_usable(state, header) && !self.is_surplus(state, id, header));
         self.copies.extend(copies.iter().map(|header| ((header.label.process, id), *header)));
         let entry = AgentEntry {
             holder: report.sender,
@@ -111,14 +108,25 @@ impl Holders {
         let opened_processes = report.local_processes.iter().copied().filter(is_unassigned);
         for process in BTreeSet::from_iter(agent.processes().chain(opened_processes)) {
             let current = current_holders.remove(&process).unwrap_or_default();
-            self.plan_holders(state, (process, id), current, &failed_holders, now);
+            let mut excluded_holders = failed_holders.clone();
+            excluded_holders.extend(self.find_fallback_holder(state, process, id));
+            self.plan_holders(state, (process, id), current, &excluded_holders);
         }
-        let problem = self.find_problem(state, agent, &report, now);
+        let problem = self.find_problem(state, agent, &report);
         self.agents.get_mut(&id).expect("it has just been inserted").problem =
             problem.map(|problem| (problem, problem_since.unwrap_or(now)));
-        let processes = self.agents[&id].plans.iter().map(|(&process, plan)| {
-            let held_id = self.find_held_copy(process, Some(id), now).map(|copy| copy.label.id);
-            (process, ProcessHolders { holders: self.add_addresses(&plan.holders), held_id })
+        let plans = self.agents[&id].plans.iter().map(|(&process, plan)| (process, plan));
+        let orphan_plans = copies.iter().filter_map(|header| {
+            let process = header.label.process;
+            let owner = state.get_process(process)?.agent()?;
+            let plan = self.agents.get(&owner)?.plans.get(&process)?;
+            self.faulty_agents.contains(&owner).then_some((process, plan))
+        });
+        let processes = plans.chain(orphan_plans).map(|(process, plan)| {
+            let mut holders = self.add_addresses(&plan.holders);
+            holders.retain(|holder| holder.agent != id);
+            let held_id = self.find_held_copy(process, Some(id)).map(|copy| copy.label.id);
+            (process, ProcessHolders { holders, held_id })
         });
         Ok(HolderPlan {
             processes: processes.collect(),
@@ -128,19 +136,33 @@ impl Holders {
         })
     }
 
-    /// Returns whether `agent` is no longer a holder of the process of `header`, and one that is has a
-    /// copy at least as new. The memory may be planned for another process.
-    fn is_surplus(
+    /// Returns the agent with the newest checked copy of a process that recovers. It gets no checkpoint
+    /// of the replay, which may diverge (R8).
+    fn find_fallback_holder(
         &self,
         state: &ControlState,
-        agent: AgentId,
-        header: &CopyHeader,
-        now: Uptime,
-    ) -> bool {
+        process: ProcessId,
+        owner: AgentId,
+    ) -> Option<AgentId> {
+        state.get_process(process).filter(|row| row.agent().is_some() && !row.is_live())?;
+        let copies = self.iterate_copies(process).filter(|(agent, header)| {
+            *agent != owner
+                && !header.label.is_unchecked
+                && self.get_running_agent(*agent).is_some()
+        });
+        copies.max_by_key(|(_, header)| header.label.id).map(|(agent, _)| agent)
+    }
+
+    /// Returns whether `agent` is no longer a holder of the process of `header`, and one that is has a
+    /// checked copy at least as new. The memory may be planned for another process.
+    fn is_surplus(&self, state: &ControlState, agent: AgentId, header: &CopyHeader) -> bool {
         let CheckpointLabel { process, id, .. } = header.label;
         let has_copy = |holder: &AgentId| {
-            self.get_running_agent(*holder, now).is_some()
-                && self.copies.get(&(process, *holder)).is_some_and(|copy| copy.label.id >= id)
+            self.get_running_agent(*holder).is_some()
+                && self
+                    .copies
+                    .get(&(process, *holder))
+                    .is_some_and(|copy| copy.label.id >= id && !copy.label.is_unchecked)
         };
         // The entry of `agent` itself has been removed, so its own processes have no holders here.
         let holders = self.get_planned_holders(state, process);
@@ -153,32 +175,22 @@ impl Holders {
     }
 
     /// Returns the newest copy of `process` on a running agent other than `owner`.
-    fn find_held_copy(
-        &self,
-        process: ProcessId,
-        owner: Option<AgentId>,
-        now: Uptime,
-    ) -> Option<CopyHeader> {
-        let copies = self.iterate_copies(process).filter(|(agent, _)| {
-            Some(*agent) != owner && self.get_running_agent(*agent, now).is_some()
-        });
+    fn find_held_copy(&self, process: ProcessId, owner: Option<AgentId>) -> Option<CopyHeader> {
+        let copies = self
+            .iterate_copies(process)
+            .filter(|(agent, _)| Some(*agent) != owner && self.get_running_agent(*agent).is_some());
         copies.map(|(_, header)| *header).max_by_key(|header| header.label.id)
     }
 
     /// Lists the running agents that may have a copy of `process`: first those that reported one,
     /// newest first, and then its other planned holders.
-    pub fn list_holders(
-        &self,
-        state: &ControlState,
-        process: ProcessId,
-        now: Uptime,
-    ) -> Vec<AgentId> {
+    pub fn list_holders(&self, state: &ControlState, process: ProcessId) -> Vec<AgentId> {
         let mut copies: Vec<_> = self.iterate_copies(process).collect();
         copies.sort_by_key(|(_, header)| Reverse(header.label.id));
         let mut holders: Vec<_> = copies.into_iter().map(|(agent, _)| agent).collect();
         let has_no_copy = |agent: &&AgentId| !self.copies.contains_key(&(process, **agent));
         holders.extend(self.get_planned_holders(state, process).iter().filter(has_no_copy));
-        holders.retain(|agent| self.get_running_agent(*agent, now).is_some());
+        holders.retain(|agent| self.get_running_agent(*agent).is_some());
         holders
     }
 
@@ -189,7 +201,7 @@ impl Holders {
         process: ProcessId,
         now: Uptime,
     ) -> Result<Vec<Holder>, Refusal> {
-        let holders = self.list_holders(state, process, now);
+        let holders = self.list_holders(state, process);
         if holders.is_empty() && now < self.config.warm_up_time {
             return Err(Refusal::Busy(BusyCause::Initializing));
         }
@@ -212,7 +224,7 @@ impl Holders {
             else {
                 return true;
             };
-            let Some(entry) = self.get_running_agent(agent, now) else {
+            let Some(entry) = self.get_running_agent(agent) else {
                 return now >= self.config.warm_up_time;
             };
             let copy = self.copies.get(&(id, agent));
@@ -223,13 +235,13 @@ impl Holders {
     }
 
     /// Sets `held_checkpoint` in each of `processes`.
-    pub fn add_held_checkpoints(&self, processes: &mut [ProcessSummary], now: Uptime) {
+    pub fn add_held_checkpoints(&self, processes: &mut [ProcessSummary]) {
         for process in processes {
             // A process that a worker has opened besides its own is assigned to no agent.
             let mut agents = self.iterate_copies(process.id).map(|(agent, _)| agent);
             let is_owner = |agent: &AgentId| self.agents[agent].plans.contains_key(&process.id);
             let owner = process.agent.or_else(|| agents.find(is_owner));
-            process.held_checkpoint = self.find_held_copy(process.id, owner, now);
+            process.held_checkpoint = self.find_held_copy(process.id, owner);
         }
     }
 
@@ -244,12 +256,12 @@ impl Holders {
         self.copies.range(keys).map(|((_, agent), header)| (*agent, header))
     }
 
-    fn get_running_agent(&self, agent: AgentId, now: Uptime) -> Option<&AgentEntry> {
-        self.agents.get(&agent).filter(|entry| self.is_running(entry, now))
+    pub fn mark_faulty_agents(&mut self, is_faulty: impl Fn(AgentId) -> bool) {
+        self.faulty_agents = self.agents.keys().copied().filter(|id| is_faulty(*id)).collect();
     }
 
-    fn is_running(&self, entry: &AgentEntry, now: Uptime) -> bool {
-        now - entry.reported_at < self.config.report_timeout
+    fn get_running_agent(&self, agent: AgentId) -> Option<&AgentEntry> {
+        self.agents.get(&agent).filter(|_| !self.faulty_agents.contains(&agent))
     }
 
     fn add_addresses(&self, agents: &[AgentId]) -> Vec<Holder> {

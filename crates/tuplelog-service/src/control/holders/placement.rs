@@ -13,7 +13,6 @@ use tuplelog_protocol::ids::{AgentId, ProcessId};
 use tuplelog_state::control::ControlState;
 
 use super::{AgentEntry, Holders};
-use crate::control::clock::Uptime;
 
 /// Checkpoints alternate between this many holders.
 const HOLDER_COUNT: usize = 2;
@@ -40,8 +39,7 @@ impl Holders {
         state: &ControlState,
         (process, owner): (ProcessId, AgentId),
         current: Vec<AgentId>,
-        failed_holders: &BTreeSet<AgentId>,
-        now: Uptime,
+        excluded_holders: &BTreeSet<AgentId>,
     ) {
         let rack = self.agents[&owner].rack.clone();
         let length = self.get_newest_length(process).unwrap_or(0);
@@ -55,9 +53,9 @@ impl Holders {
             };
             let [first_bytes, second_bytes] = self.get_planned_bytes(entry.holder.agent);
             let other_bytes = if chosen.is_empty() { 0 } else { second_bytes + slack_bytes };
-            self.is_running(entry, now)
+            !self.faulty_agents.contains(&entry.holder.agent)
                 && first_bytes + other_bytes + length.max(1) <= entry.quota_bytes
-                && !failed_holders.contains(&entry.holder.agent)
+                && !excluded_holders.contains(&entry.holder.agent)
                 && chosen.iter().chain([&owner]).all(is_separate_from)
         };
         // A second copy leaves room for one that is arriving, and a new one twice that, so that a

@@ -11,7 +11,7 @@ impl Holders {
     /// Returns one line for each running agent that has had a problem for some time.
     pub fn list_warnings(&self, state: &ControlState, now: Uptime) -> Vec<String> {
         let warnings = state.agents().iter().filter_map(|(id, agent)| {
-            let (problem, since) = self.get_running_agent(*id, now)?.problem.as_ref()?;
+            let (problem, since) = self.get_running_agent(*id)?.problem.as_ref()?;
             let name = &agent.descriptor.name;
             (now - *since >= self.config.warning_delay)
                 .then(|| format!("peer checkpoints on {name}: {problem}"))
@@ -25,7 +25,6 @@ impl Holders {
         state: &ControlState,
         agent: &Agent,
         report: &CopyReport,
-        now: Uptime,
     ) -> Option<String> {
         if report.problem.is_some() {
             return report.problem.clone();
@@ -35,7 +34,7 @@ impl Holders {
             state.agents().iter().any(|(other, row)| *other != id && !row.is_lost);
         for (&process, plan) in self.agents[&id].plans.iter().filter(|_| has_other_agent) {
             let Some(header) = self.copies.get(&(process, id)) else { continue };
-            if self.find_held_copy(process, Some(id), now).is_some() {
+            if self.find_held_copy(process, Some(id)).is_some() {
                 continue;
             }
             if report.push_failure.is_some() {

@@ -37,7 +37,9 @@ impl Plan<'_> {
             let view = self.servers[source].view;
             let may_shed = view.is_lastingly_full || view.is_lastingly_uneven && is_stable;
             while (may_shed && self.get_fill(source) > self.uneven_fill
-                || view.is_lastingly_full && self.servers[source].retiring_count == 0)
+                || view.is_lastingly_full
+                    && !view.is_freeing_space
+                    && self.servers[source].retiring_count == 0)
                 && let Some((shard_index, target)) = self.choose_relief(source)
             {
                 self.move_member(shard_index, source, target);

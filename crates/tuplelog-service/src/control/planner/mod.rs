@@ -52,6 +52,8 @@ pub(super) struct ServerView {
     pub is_lastingly_uneven: bool,
     /// Whether its disk or its memory has been full for as long.
     pub is_lastingly_full: bool,
+    /// Whether it is full, and a replica has just left it.
+    pub is_freeing_space: bool,
     /// The shards whose replica on this server has failed and is to be replaced.
     pub failed_shards: Vec<ShardId>,
 }
@@ -104,7 +106,7 @@ pub(super) fn plan_placements<'a>(
 
 /// Returns how many members the shard of `record` should have.
 ///
-/// The control shard grows when enough servers are up, and shrinks when too few are left that may
+/// The control shard grows when enough servers are up and have room, and shrinks when too few are left that may
 /// return: three working members of three survive a further loss, and three of five do not.
 pub(super) fn get_target_replica_count(
     cluster: &Cluster,
@@ -117,7 +119,10 @@ pub(super) fn get_target_replica_count(
     }
     let is_extended = record.placement.members.len() >= CONTROL_REPLICA_COUNT;
     let worst_health = if is_extended { Health::Silent } else { Health::Up };
-    let usable = servers.iter().filter(|server| server.health <= worst_health);
+    let is_member = |server: &ServerView| record.stores().any(|id| id == server.descriptor.store);
+    let usable = servers.iter().filter(|server| {
+        server.health <= worst_health && (server.pressure < Pressure::Full || is_member(server))
+    });
     // A store that is being replaced and its successor have one name, and count once.
     let names: BTreeSet<&str> = usable.map(|server| server.descriptor.name.as_str()).collect();
     if names.len() >= CONTROL_REPLICA_COUNT { CONTROL_REPLICA_COUNT } else { replica_count }
@@ -246,7 +251,7 @@ impl<'a> Plan<'a> {
     ) {
         let placement = &record.placement;
         let find_index = |store: StoreId| indexes.get(&store).copied();
-        // Only the founder can be a member before it is registered, and only for one commit.
+        // Only the bootstrap server can be a member before it is registered, and only for one commit.
         let Some(members) = record.stores().map(find_index).collect::<Option<Vec<_>>>() else {
             return;
         };

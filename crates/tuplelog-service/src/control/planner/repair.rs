@@ -26,14 +26,22 @@ impl Plan<'_> {
         }
     }
 
-    /// A copy to a server that stays full would never end.
+    /// A copy to a server that stays full would never end. The replacement of an exhausted server
+    /// continues, also under a new control leader that has yet to see it stay full.
     fn get_member_health(&self, shard: &ShardPlan, member: ServerIndex) -> Health {
         let view = self.servers[member].view;
         let is_stuck = view.is_lastingly_full
             && view.pressure >= Pressure::Full
             && shard.joining.contains(&member)
             && !shard.current.contains(&member);
-        if is_stuck { Health::Dead } else { view.health }
+        let is_being_replaced = view.pressure >= Pressure::Exhausted
+            && shard.members.len() > shard.target_count
+            && !shard.joining.contains(&member);
+        match (is_stuck, is_being_replaced) {
+            (true, _) => Health::Dead,
+            (false, true) => view.health.max(Health::Draining),
+            (false, false) => view.health,
+        }
     }
 
     fn list_members(&self, shard: &ShardPlan, worst_health: Health) -> Vec<ServerIndex> {

@@ -48,6 +48,7 @@ impl Model {
             capacity_bytes: CAPACITY_BYTES,
             is_lastingly_uneven: true,
             is_lastingly_full: false,
+            is_freeing_space: false,
             failed_shards: Vec::new(),
         });
     }
@@ -356,6 +357,20 @@ fn returning_or_reactivated_server_cancels_its_unfinished_replacements() {
 }
 
 #[test]
+fn new_control_leader_continues_the_drain_of_an_exhausted_server() {
+    let mut model = Model::new(0..5);
+    (model.servers[3].health, model.servers[3].pressure) = (Health::Draining, Pressure::Exhausted);
+    assert!(model.start_changes() > 0);
+    model.servers[3].health = Health::Up;
+    model.run_until_stable();
+    assert_eq!(model.cluster.count_replicas(StoreId(3)), 0);
+    for record in model.cluster.placements().values() {
+        let target_count = get_target_replica_count(&model.cluster, &model.servers, record);
+        assert_eq!((record.stores().count(), target_count), (3, 3));
+    }
+}
+
+#[test]
 fn lost_server_is_copied_once_whether_or_not_an_empty_one_replaces_it() {
     for has_successor in [false, true] {
         let mut model = Model::new(0..20);
@@ -416,6 +431,9 @@ fn full_server_gives_up_one_replica_at_a_time_and_only_to_servers_with_room() {
     (model.servers[0].pressure, model.servers[0].is_lastingly_full) = (Pressure::Full, true);
     assert_eq!(model.plan_changes(), []);
     model.servers[1..].iter_mut().for_each(|server| server.pressure = Pressure::Normal);
+    model.servers[0].is_freeing_space = true;
+    assert_eq!(model.plan_changes(), []);
+    model.servers[0].is_freeing_space = false;
     assert_eq!(model.start_changes(), 1);
     assert_eq!(model.plan_changes(), []);
     model.run_until_stable();

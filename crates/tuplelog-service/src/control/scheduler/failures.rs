@@ -12,6 +12,7 @@ use tuplelog_state::control::{
 
 use super::SchedulerConfig;
 use crate::control::ControlService;
+use crate::control::health::Machine;
 use crate::control::leases::get_lease;
 
 /// Returns the agents that may be the cause of the failures in `history`.
@@ -106,10 +107,15 @@ impl ControlService {
         let has_slot = untried_agents.clone().any(|(&id, other)| {
             other.has_free_slot()
                 && !health.is_agent_blamed(id)
-                && (may_try_any || !health.get_agent_penalty(id).is_active(now))
+                && (may_try_any || !health.get_penalty(Machine::Agent(id)).is_active(now))
         });
+        // The lost agents of a held job are those of its last allocation, and its program may have changed.
+        let may_await_agents = suspects.len() < 2 || state.get_held_revision(history.job).is_none();
         let may_get_slot = untried_agents.any(|(&id, other)| match other.is_lost {
-            true => health.evidence.agents.measure_silence(id, now) < config.agent_return_timeout,
+            true => {
+                may_await_agents
+                    && health.evidence.agents.measure_silence(id, now) < config.agent_return_timeout
+            }
             false => other.is_usable() && !is_stalled,
         });
         if has_slot {

@@ -11,11 +11,13 @@ use tuplelog_state::control::{Agent, ControlState, ProcessPlacement, SlotKind};
 
 use super::failures::list_suspects;
 use crate::control::ControlService;
+use crate::control::health::Machine;
 
 /// The next free slot of an agent. The order of the fields is the order of preference.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct FreeSlot {
-    is_blamed: bool,
+    /// Its blame need not be confirmed: a process that goes there might have to move again.
+    has_bad_links: bool,
     /// The duration of the agent's last penalty. A spare slot is better than a worse machine.
     penalty: Duration,
     kind: SlotKind,
@@ -142,9 +144,9 @@ impl<'a> Planner<'a> {
     /// nor more spare slots than `max_process_count` allows. The most crowded machine sets the step of
     /// a coupled job for the rest of its run.
     fn choose_holder(&self, id: ProcessId, max_process_count: usize) -> Option<FreeSlot> {
-        let get_rank = |slot: &FreeSlot| (slot.is_blamed, slot.penalty, slot.kind);
+        let get_rank = |slot: &FreeSlot| (slot.has_bad_links, slot.penalty, slot.kind);
         let best_rank = get_rank(self.free_slots.first()?);
-        (self.service.holders.list_holders(self.state, id, self.service.clock.now()).iter())
+        (self.service.holders.list_holders(self.state, id).iter())
             .filter_map(|holder| self.get_free_slot(self.state.agents().get(holder)?))
             .filter(|slot| {
                 slot.kind == SlotKind::Ordinary || slot.process_count < max_process_count
@@ -158,7 +160,7 @@ impl<'a> Planner<'a> {
         let suspect_racks: Vec<_> = suspects.iter().map(get_rack).collect();
         let get_rank = |slot: &&FreeSlot| {
             let is_in_suspect_rack = suspect_racks.contains(&get_rack(&slot.agent));
-            (slot.is_blamed, suspects.contains(&slot.agent), slot.penalty, is_in_suspect_rack)
+            (slot.has_bad_links, suspects.contains(&slot.agent), slot.penalty, is_in_suspect_rack)
         };
         let ideal_slot = self.free_slots.iter().find(|slot| get_rank(slot) == Default::default());
         ideal_slot.or_else(|| self.free_slots.iter().min_by_key(get_rank)).copied()
@@ -183,8 +185,8 @@ impl<'a> Planner<'a> {
         let process_count = agent.count_used_slots() + added.process_count;
         let kind = agent.get_slot_kind(process_count)?;
         let slot = FreeSlot {
-            is_blamed: health.is_agent_blamed(id),
-            penalty: health.get_agent_penalty(id).get_duration(now),
+            has_bad_links: health.is_agent_suspected(id),
+            penalty: health.get_penalty(Machine::Agent(id)).get_duration(now),
             kind,
             process_count,
             index_in_rack: agent.index_in_rack(),

@@ -15,9 +15,14 @@ pub(super) struct Network {
     machine_qualities: BTreeMap<Machine, LinkQuality>,
     broken_links: BTreeSet<(Machine, Machine)>,
     loads: BTreeMap<Machine, Load>,
-    is_starved: bool,
+    link_qualities: BTreeMap<(Machine, Machine), LinkQuality>,
+    saturated_machines: BTreeSet<Machine>,
+    agents_without_reports: BTreeSet<AgentId>,
+    are_servers_starting: bool,
+    are_servers_refusing: bool,
     client_reports: Vec<(Reporter, LinkReport)>,
-    evictions: BTreeMap<StoreId, EvictionCause>,
+    /// What each server has from its last heartbeat reply.
+    pub evictions: BTreeMap<StoreId, (Option<EvictionCause>, Duration)>,
 }
 
 const fn get_server(number: u64) -> Machine {
@@ -29,8 +34,18 @@ const fn get_agent(number: u64) -> Machine {
 }
 
 fn build_delay(milliseconds: u64) -> LinkQuality {
-    LinkQuality::Delay(Duration::from_millis(milliseconds))
+    let delay = Duration::from_millis(milliseconds);
+    LinkQuality::Delay {
+        median: delay,
+        sample_count: 1,
+        stall_count: u8::from(milliseconds >= 100),
+    }
 }
+
+/// A link on which one probe was retransmitted.
+const STALL: LinkQuality =
+    LinkQuality::Delay { median: Duration::from_millis(1), sample_count: 1, stall_count: 1 };
+const BUSY_LOAD: Load = Load { operations_per_second: 10_000, bytes_per_second: 0 };
 
 fn build_outage_report(stores: impl IntoIterator<Item = u64>) -> LinkReport {
     let links = stores.into_iter().map(|store| (StoreId(store), LinkQuality::Unreachable));
@@ -39,12 +54,13 @@ fn build_outage_report(stores: impl IntoIterator<Item = u64>) -> LinkReport {
 
 impl Harness {
     fn build_link_report(&self, source: Machine) -> LinkReport {
-        let Network { machine_qualities, broken_links, loads, .. } = &self.network;
+        let Network { machine_qualities, broken_links, link_qualities, .. } = &self.network;
         let measure_link = |store: StoreId| {
             let ends = [source, Machine::Server(store)];
             let is_broken = broken_links.contains(&(ends[0], ends[1]))
                 || broken_links.contains(&(ends[1], ends[0]));
             let qualities = ends.iter().filter_map(|end| machine_qualities.get(end).copied());
+            let qualities = qualities.chain(link_qualities.get(&ends.into()).copied());
             let quality = qualities.chain(is_broken.then_some(LinkQuality::Unreachable)).max();
             (store, quality.unwrap_or(build_delay(1)))
         };
@@ -54,28 +70,36 @@ impl Harness {
                 .filter(|&store| source != Machine::Server(store))
                 .map(measure_link)
                 .collect(),
-            load: loads.get(&source).copied().unwrap_or_default(),
             has_isolated_worker: false,
-            is_starved: self.network.is_starved,
+            is_saturated: self.network.saturated_machines.contains(&source),
         }
     }
 
     pub(super) fn build_health_report(&self, store: StoreId) -> HealthReport {
         let agents = self.live_holders.iter().filter_map(|holder| match *holder {
+            LeaseHolder::Agent(agent) if self.network.agents_without_reports.contains(&agent) => {
+                None
+            }
             LeaseHolder::Agent(agent) => {
                 Some((Reporter::Agent(agent), self.build_link_report(Machine::Agent(agent))))
             }
             LeaseHolder::Process(..) => None,
         });
         let reports = agents.chain(self.network.client_reports.iter().cloned());
+        let (eviction, penalty_duration) =
+            self.network.evictions.get(&store).copied().unwrap_or_default();
         HealthReport {
             own_report: self.build_link_report(Machine::Server(store)),
+            load: self.network.loads.get(&Machine::Server(store)).copied().unwrap_or_default(),
+            is_starting: self.network.are_servers_starting,
+            is_refusing: self.network.are_servers_refusing,
             forwarded_reports: if self.has_network && store == StoreId(0) {
                 reports.collect()
             } else {
                 Vec::new()
             },
-            eviction: self.network.evictions.get(&store).copied(),
+            eviction,
+            penalty_duration,
         }
     }
 
@@ -156,6 +180,16 @@ fn faulty_worker_machine_loses_its_workers_and_no_server_is_evicted() {
         assert_eq!(harness.list_moved_processes(), processes);
         assert!(harness.leader.state.get_failure_history(processes[0]).is_none());
     }
+}
+
+#[test]
+fn workers_do_not_move_to_a_machine_whose_blame_is_yet_to_be_confirmed() {
+    let mut harness = Harness::start_with_network(5, 4, 3);
+    harness.break_links(0, 0..2);
+    harness.run_for_seconds(3.0);
+    harness.break_links(3, 2..4);
+    assert_eq!(harness.run_and_list_blamed(3.0), [get_agent(0)]);
+    assert_eq!([0, 3].map(|agent| harness.list_assignments(agent).len()), [0, 0]);
 }
 
 #[test]
@@ -241,50 +275,114 @@ fn fault_that_most_machines_share_moves_nothing() {
 }
 
 #[test]
-fn machine_whose_load_explains_its_delay_is_not_blamed() {
+fn server_whose_load_explains_its_delay_is_not_evicted() {
     let mut harness = Harness::start_with_network(7, 9, 9);
-    let load = Load { operations_per_second: 5_000, bytes_per_second: 15 << 20 };
-    let Network { loads, machine_qualities, .. } = &mut harness.network;
-    loads
-        .extend((0..7).map(get_server).chain((0..9).map(get_agent)).map(|machine| (machine, load)));
-    loads.insert(get_server(2), Load { operations_per_second: 40_000, ..load });
-    for machine in [get_server(3), get_agent(3)] {
-        loads.insert(machine, Load { bytes_per_second: 120 << 20, ..load });
-    }
-    let slow_machines = [get_server(2), get_server(3), get_agent(3)];
+    let Network { loads, machine_qualities, saturated_machines, .. } = &mut harness.network;
+    loads.insert(get_server(2), BUSY_LOAD);
+    loads.insert(get_server(3), Load { operations_per_second: 0, bytes_per_second: 120 << 20 });
+    saturated_machines.insert(get_server(4));
+    let slow_machines = [2, 3, 4].map(get_server);
     machine_qualities.extend(slow_machines.map(|machine| (machine, build_delay(200))));
     assert_eq!(harness.run_and_list_blamed(30.0), []);
     harness.network.loads.clear();
-    assert_eq!(harness.run_and_list_blamed(6.0), slow_machines);
+    harness.network.saturated_machines.clear();
+    assert_eq!(harness.run_and_list_blamed(7.0), slow_machines);
 }
 
 #[test]
 fn weakest_server_of_a_saturated_cluster_is_not_evicted() {
-    for (operations_per_second, median_ms, delay_ms, expected_count) in
-        [(10_000, 10, 150, 0), (10_000, 10, 300, 0), (10_000, 3, 150, 1), (100, 10, 150, 1)]
-    {
+    for (usual_rate, rate, median_ms, delay_ms, expected_count) in [
+        (10_000, 10_000, 10, 150, 0),
+        (10_000, 20_000, 1, 300, 0),
+        (10_000, 4_000, 10, 150, 1),
+        (10_000, 4_000, 10, 300, 1),
+        (10_000, 4_000, 3, 150, 1),
+        (100, 100, 10, 150, 1),
+    ] {
         let mut harness = Harness::start_with_network(5, 3, 3);
-        let Network { loads, machine_qualities, .. } = &mut harness.network;
         for server in (0..5).map(get_server) {
-            loads.insert(server, Load { operations_per_second, bytes_per_second: 0 });
-            machine_qualities.insert(server, build_delay(median_ms));
+            harness
+                .network
+                .loads
+                .insert(server, Load { operations_per_second: usual_rate, ..BUSY_LOAD });
+            harness.network.machine_qualities.insert(server, build_delay(median_ms));
         }
-        machine_qualities.insert(get_server(2), build_delay(delay_ms));
-        assert_eq!(harness.run_and_list_blamed(30.0).len(), expected_count, "{delay_ms} ms");
+        assert_eq!(harness.run_and_list_blamed(120.0), []);
+        harness.network.loads.values_mut().for_each(|load| load.operations_per_second = rate);
+        harness.network.machine_qualities.insert(get_server(2), build_delay(delay_ms));
+        for seconds in [7.0, 60.0] {
+            let blamed = harness.run_and_list_blamed(seconds);
+            assert_eq!(blamed.len(), expected_count, "{rate} operations/s, {delay_ms} ms");
+        }
     }
+}
+
+#[test]
+fn machine_that_keeps_its_lease_and_loses_its_reports_is_blamed_unless_it_was_saturated() {
+    let mut harness = Harness::start_with_network(5, 9, 9);
+    harness.network.saturated_machines.insert(get_agent(5));
+    assert_eq!(harness.run_and_list_blamed(1.0), []);
+    harness.network.agents_without_reports.extend([AgentId(4), AgentId(5)]);
+    assert_eq!(harness.run_and_list_blamed(7.0), []);
+    assert_eq!(harness.run_and_list_blamed(3.0), [get_agent(4)]);
+}
+
+#[test]
+fn idle_machine_is_not_blamed_for_a_link_that_an_evicted_server_explains() {
+    // Agents 0 and 20 share a rack, and so are one witness. Only the first has a worker.
+    let mut harness = Harness::start_with_network(5, 21, 1);
+    [0, 20].into_iter().for_each(|agent| harness.break_links(agent, [2]));
+    assert_eq!(harness.run_and_list_blamed(8.0), [get_server(2)]);
 }
 
 #[test]
 fn lossy_machine_is_blamed_although_the_cluster_is_saturated() {
     let mut harness = Harness::start_with_network(5, 9, 9);
     let Network { loads, machine_qualities, .. } = &mut harness.network;
-    let load = Load { operations_per_second: 10_000, bytes_per_second: 200 << 20 };
-    for machine in (0..5).map(get_server).chain((0..9).map(get_agent)) {
-        loads.insert(machine, load);
+    for machine in (0..5).map(get_server) {
+        loads.insert(machine, BUSY_LOAD);
         machine_qualities.insert(machine, build_delay(5));
     }
     machine_qualities.insert(get_agent(4), build_delay(45));
     assert_eq!(harness.run_and_list_blamed(6.0), [get_agent(4)]);
+}
+
+#[test]
+fn machine_with_a_stall_on_every_tenth_link_is_blamed_unless_that_is_usual() {
+    for (background_period, expected) in [(None, vec![get_agent(7)]), (Some(20), vec![])] {
+        let mut harness = Harness::start_with_network(20, 200, 200);
+        let pairs = (0..200).flat_map(|agent| (0..20).map(move |store| (agent, store)));
+        let stalled_pairs = pairs.filter(|&(agent, store)| {
+            agent == 7 && store % 10 == 0
+                || background_period.is_some_and(|period| (agent + store) % period == 0)
+        });
+        harness.network.link_qualities = stalled_pairs
+            .map(|(agent, store)| ((get_agent(agent), get_server(store)), STALL))
+            .collect();
+        assert_eq!(harness.run_and_list_blamed(6.0), expected);
+    }
+}
+
+#[test]
+fn machine_that_probes_more_often_is_not_blamed_for_the_usual_share_of_stalls() {
+    let mut harness = Harness::start_with_network(5, 2, 2);
+    let median = Duration::from_millis(1);
+    for store in 0..5 {
+        let quality = LinkQuality::Delay { median, sample_count: 24, stall_count: 1 };
+        harness.network.link_qualities.insert((get_agent(0), get_server(store)), quality);
+    }
+    assert_eq!(harness.run_and_list_blamed(30.0), []);
+}
+
+#[test]
+fn rare_stalls_of_different_links_do_not_add_up_against_a_server() {
+    let mut harness = Harness::start_with_network(20, 80, 640);
+    for agent in 0..40 {
+        harness.network.link_qualities = [((get_agent(agent), get_server(3)), STALL)].into();
+        assert_eq!(harness.run_and_list_blamed(0.5), []);
+    }
+    harness.network.link_qualities = [((get_agent(0), get_server(3)), build_delay(50))].into();
+    assert_eq!(harness.run_and_list_blamed(4.0), [get_server(3)]);
 }
 
 #[test]
@@ -326,13 +424,45 @@ fn last_report_of_a_dead_agent_moves_no_worker_and_rare_reports_do() {
 }
 
 #[test]
-fn no_machine_is_blamed_while_most_agents_wait_for_a_processor() {
+fn saturation_explains_an_overdue_probe_and_not_a_failed_connection() {
+    for machine in [get_agent(4), get_server(2)] {
+        let mut harness = Harness::start_with_network(5, 9, 9);
+        harness.network.saturated_machines.insert(machine);
+        harness.network.machine_qualities.insert(machine, LinkQuality::Overdue);
+        assert_eq!(harness.run_and_list_blamed(30.0), []);
+        harness.network.machine_qualities.insert(machine, LinkQuality::Unreachable);
+        assert_eq!(harness.run_and_list_blamed(6.0), [machine]);
+        harness.network.saturated_machines.clear();
+        harness.network.machine_qualities.insert(machine, LinkQuality::Overdue);
+        harness.run_for_seconds(4.0);
+        assert_eq!(harness.run_and_list_blamed(30.0), [machine]);
+    }
+}
+
+#[test]
+fn connections_that_failed_during_a_restart_of_all_servers_blame_nobody() {
     let mut harness = Harness::start_with_network(5, 9, 9);
-    harness.network.is_starved = true;
+    harness.change_leader();
+    harness.network.are_servers_starting = true;
     harness.break_links(4, 0..3);
+    assert_eq!(harness.run_and_list_blamed(3.0), []);
+    harness.network.are_servers_starting = false;
+    assert_eq!(harness.run_and_list_blamed(6.0), []);
+    assert_eq!(harness.run_and_list_blamed(3.0), [get_agent(4)]);
+}
+
+#[test]
+fn nothing_is_blamed_for_the_connections_that_servers_refuse() {
+    let mut harness = Harness::start_with_network(5, 3, 3);
+    let isolation = LinkReport { has_isolated_worker: true, ..LinkReport::default() };
+    harness.network.client_reports = vec![
+        (Reporter::Client(0), build_outage_report([2])),
+        (Reporter::Agent(AgentId(1)), isolation),
+    ];
+    harness.network.are_servers_refusing = true;
     assert_eq!(harness.run_and_list_blamed(30.0), []);
-    harness.network.is_starved = false;
-    assert_eq!(harness.run_and_list_blamed(6.0), [get_agent(4)]);
+    harness.network.are_servers_refusing = false;
+    assert_eq!(harness.run_and_list_blamed(10.0), [get_server(2), get_agent(1)]);
 }
 
 #[test]
@@ -364,6 +494,13 @@ fn control_leader_is_evicted_if_it_alone_cannot_reach_a_server() {
     harness.network.broken_links.insert((get_server(0), get_server(2)));
     harness.live_servers.remove(&StoreId(2));
     assert_eq!(harness.run_and_list_blamed(20.0), [get_server(0)]);
+}
+
+#[test]
+fn control_leader_is_evicted_if_it_alone_cannot_send_to_a_server() {
+    let mut harness = Harness::start_with_network(3, 3, 3);
+    harness.network.link_qualities.insert((get_server(0), get_server(2)), LinkQuality::Unreachable);
+    assert_eq!(harness.run_and_list_blamed(4.0), [get_server(0)]);
 }
 
 #[test]
@@ -417,8 +554,13 @@ fn saturated_server_is_evicted_if_it_is_unreachable() {
 #[test]
 fn new_control_leader_continues_an_eviction() {
     let mut harness = Harness::start_with_network(5, 3, 3);
-    harness.network.evictions.insert(StoreId(3), EvictionCause::Slow);
+    for seconds in [20.0, 30.0, 1.0] {
+        harness.network.machine_qualities.insert(get_server(3), build_delay(50));
+        assert_eq!(harness.run_and_list_blamed(4.0), [get_server(3)]);
+        harness.heal_network();
+        harness.run_for_seconds(seconds);
+    }
     harness.change_leader();
-    assert_eq!(harness.run_and_list_blamed(9.0), [get_server(3)]);
+    assert_eq!(harness.run_and_list_blamed(39.0), [get_server(3)]);
     assert_eq!(harness.run_and_list_blamed(2.0), []);
 }

@@ -2,6 +2,7 @@
 
 use tuplelog_protocol::control::JobChange;
 use tuplelog_protocol::ids::{CheckpointId, JobId, ProcessId};
+use tuplelog_protocol::job::{ExitCause, ExitReport};
 use tuplelog_protocol::peer::{CheckpointLabel, CopyHeader, CopyReport, Holder, HolderPlan};
 
 use super::*;
@@ -40,6 +41,7 @@ fn build_header(process: ProcessId, counter: u64) -> CopyHeader {
             part_counts,
             open_token: 1,
             untrimmed_log,
+            is_unchecked: false,
         },
         &[],
     )
@@ -84,6 +86,9 @@ impl Harness {
                 report.copies.extend(index.map(|index| build_header(process, 2 - index as u64)));
             }
             for (process, plan) in self.send_report(report).unwrap_or_default().processes {
+                if self.leader.state.get_process(process).unwrap().agent() != Some(AgentId(agent)) {
+                    continue;
+                }
                 new_plans.insert(
                     process,
                     (agent, plan.holders.iter().map(|holder| holder.agent).collect()),
@@ -125,6 +130,50 @@ fn processes_of_a_lost_rack_start_on_their_holders() {
         let agent = harness.leader.state.get_process(*process).unwrap().agent();
         assert_eq!(agent, Some(holders[0]), "process {process}");
     }
+}
+
+#[test]
+fn holder_learns_the_other_holder_once_the_machine_of_the_process_is_silent() {
+    let (mut harness, plans) = Harness::start_full_job();
+    let (&process, (owner, holders)) = plans.first_key_value().unwrap();
+    let report =
+        CopyReport { copies: vec![build_header(process, 2)], ..build_report(holders[0].0) };
+    let [before, after] = [(); 2].map(|()| {
+        harness.run_for_seconds(2.5);
+        harness.exchange_plans(&plans, (0..AGENT_COUNT).filter(|agent| agent != owner));
+        let processes = harness.send_report(report.clone()).unwrap().processes;
+        BTreeMap::from_iter(processes).remove(&process)
+    });
+    assert_eq!(before, None);
+    let plan = after.unwrap();
+    assert_eq!(Vec::from_iter(plan.holders.iter().map(|holder| holder.agent)), [holders[1]]);
+    assert_eq!(plan.held_id, Some(build_header(process, 1).label.id));
+}
+
+#[test]
+fn r8_checkpoints_of_a_replay_replace_the_checked_copy_of_no_holder() {
+    let (mut harness, plans) = Harness::start_full_job();
+    let (&process, (owner, holders)) = plans.first_key_value().unwrap();
+    let assignment = harness.list_assignments(*owner).into_iter().find(|it| it.process == process);
+    let assignment = assignment.unwrap();
+    let report = ExitReport {
+        process,
+        epoch: assignment.epoch,
+        cause: ExitCause::Signal(9),
+        output_tail: String::new(),
+    };
+    harness.call_control(ControlRequest::ReportExit(report));
+
+    harness.exchange_plans(&plans, holders.iter().map(|holder| holder.0));
+    let new_holders = harness.exchange_plans(&plans, [*owner].into_iter())[&process].1.clone();
+
+    assert!(new_holders.len() == 2 && !new_holders.contains(&holders[0]), "{new_holders:?}");
+    let mut header = build_header(process, 3);
+    header.label.is_unchecked = true;
+    harness.send_report(CopyReport { copies: vec![header], ..build_report(new_holders[0].0) });
+    let copies = vec![build_header(process, 2)];
+    let plan = harness.send_report(CopyReport { copies, ..build_report(holders[0].0) }).unwrap();
+    assert_eq!(plan.obsolete_copies, []);
 }
 
 #[test]

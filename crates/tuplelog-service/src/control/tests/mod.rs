@@ -1,6 +1,7 @@
 //! Tests of the control service, in virtual time, on a replica that commits at once.
 
 mod flushes;
+mod formations;
 mod health;
 mod holders;
 mod leases;
@@ -176,7 +177,7 @@ impl Harness {
     fn send(&mut self, request: ControlRequest) -> Origin {
         self.request_count += 1;
         let connection = ConnectionId(self.request_count);
-        let origin = Origin { connection, request: RequestId { handle: 0, number: 0 } };
+        let origin = Origin { connection, request: RequestId(0) };
         self.service.handle_request(&mut self.leader, origin, request.into());
         self.commit_proposals();
         while let Some((origin, request)) = self.leader.confirmations.pop_front() {
@@ -262,7 +263,7 @@ impl Harness {
         ServerHeartbeat {
             replicas: replicas.collect(),
             failed_replicas: self.failed_replicas.get(&server.store).cloned().unwrap_or_default(),
-            health: self.build_health_report(server.store),
+            health: self.build_health_report(server.store).into(),
             server,
             settings: self.settings.clone(),
             map_version: MapVersion(u64::MAX),
@@ -277,8 +278,12 @@ impl Harness {
 
     fn send_heartbeat(&mut self, server: ServerDescriptor, renewals: Vec<LeaseHolder>) {
         let renewals = renewals.into_iter().map(|holder| (holder, None)).collect();
+        let store = server.store;
         let heartbeat = ServerHeartbeat { renewals, ..self.build_heartbeat(server) };
-        self.call_control(ControlRequest::ServerHeartbeat(heartbeat));
+        let response = self.call_control(ControlRequest::ServerHeartbeat(heartbeat));
+        if let ControlResponse::Heartbeat(reply) = response {
+            self.network.evictions.insert(store, (reply.eviction, reply.penalty_duration));
+        }
     }
 
     fn send_heartbeats(&mut self, mut renewals: Vec<LeaseHolder>) {

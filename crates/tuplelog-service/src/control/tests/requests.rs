@@ -32,8 +32,7 @@ fn invalid_job_is_refused_with_its_cause_and_creates_nothing() {
 fn reads_that_clients_act_on_wait_for_confirmation() {
     let mut harness = Harness::start(1);
     harness.start_agent(0);
-    let origin =
-        Origin { connection: ConnectionId(0), request: RequestId { handle: 0, number: 0 } };
+    let origin = Origin { connection: ConnectionId(0), request: RequestId(0) };
     for request in [
         ControlRequest::Describe { space: SPACE.into(), name: "a".into() },
         ControlRequest::PollAssignments { agent: build_agent(0), known_version: None },

@@ -62,6 +62,7 @@ impl Harness {
         let open = Open {
             expected_incarnation: worker.incarnation,
             token: worker.epoch.0,
+            worker: Some(worker.process),
             ..build_open(&worker.name, Some(worker.epoch))
         };
         self.call_control(ControlRequest::Open(open, GUARD));
@@ -230,6 +231,18 @@ fn broken_program_fails_job_after_few_starts_and_leaves_no_quarantine() {
 }
 
 #[test]
+fn failed_job_that_is_resumed_at_once_leaves_no_quarantine() {
+    let mut harness = start_job(3, 4);
+    harness.run_workers(|_| Some(CRASH));
+    let JobSummary { id: job, revision, .. } = harness.get_job();
+
+    let change = JobChange::Resume;
+    harness.call_control(ControlRequest::ChangeJob { job, revision, change });
+
+    assert_eq!(harness.list_quarantined_agents(), []);
+}
+
+#[test]
 fn retry_leaves_broken_rack() {
     let mut harness = Harness::start(1);
     for id in 0..30 {
@@ -285,7 +298,13 @@ fn failing_process_without_a_free_slot_fails_its_job_once_the_others_are_blocked
     for (blocked_seconds, expected_state) in [(9, JobState::Running), (10, JobState::Suspending)] {
         let (location, time_since_call, time_usage) = Default::default();
         let time_in_call = Duration::from_secs(blocked_seconds);
-        let activity = Some(WorkerActivity { location, time_since_call, time_in_call, time_usage });
+        let activity = Some(WorkerActivity {
+            location,
+            time_since_call,
+            time_in_call,
+            is_stoppable: false,
+            time_usage,
+        });
         let renewals = vec![(LeaseHolder::Process(opened.process, opened.incarnation), activity)];
         let heartbeat = harness.build_heartbeat(harness.live_servers[&StoreId(0)].clone());
         harness.call_control(ControlRequest::ServerHeartbeat(ServerHeartbeat {
@@ -319,6 +338,23 @@ fn job_does_not_fail_on_its_only_usable_agent_while_another_may_return() {
         harness.run_workers(|agent| (agent == 0).then_some(CRASH));
         assert_eq!(harness.get_job().state, expected_state);
     }
+}
+
+#[test]
+fn held_job_that_fails_on_its_new_agents_does_not_wait_for_the_old_ones() {
+    let mut harness = start_job(1, 1);
+    harness.recover_worker(Some(1));
+    harness.live_holders.clear();
+    harness.run_for_seconds(25.0);
+    (1..3).for_each(|agent| harness.start_agent(agent));
+    harness.run_for_seconds(12.0);
+    harness.recover_worker(None);
+    assert!(harness.leader.state.get_held_revision(harness.get_job().id).is_some());
+    for _ in 0..20 {
+        harness.list_workers().iter().for_each(|(_, worker)| harness.exit_worker(worker, CRASH));
+    }
+    harness.run_for_seconds(3.0);
+    assert_eq!(harness.get_job().state, JobState::Failed);
 }
 
 #[test]

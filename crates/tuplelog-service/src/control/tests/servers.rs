@@ -17,7 +17,7 @@ fn is_fully_replicated(harness: &mut Harness) -> bool {
 }
 
 #[test]
-fn cluster_adopts_settings_of_founder_and_initializes_without_timer() {
+fn cluster_adopts_settings_of_bootstrap_server_and_initializes_without_timer() {
     let mut harness = Harness::new(3);
     harness.settings.tuple_shard_count = 99;
     harness.start_server(1, 1);
@@ -187,8 +187,7 @@ fn server_gets_its_first_map_only_from_a_confirmed_leader() {
     let heartbeat = harness.build_heartbeat(harness.live_servers[&StoreId(1)].clone());
     let heartbeat = ServerHeartbeat { map_version: MapVersion(0), ..heartbeat };
     let request = ControlRequest::ServerHeartbeat(heartbeat);
-    let origin =
-        Origin { connection: ConnectionId(0), request: RequestId { handle: 0, number: 0 } };
+    let origin = Origin { connection: ConnectionId(0), request: RequestId(0) };
     harness.service.handle_request(&mut harness.leader, origin, request.clone().into());
     assert!(!harness.leader.replies.contains_key(&origin));
     let response = harness.call_control(request);

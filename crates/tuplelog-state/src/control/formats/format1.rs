@@ -76,7 +76,7 @@ impl ControlState {
                 Current::CommitCheckpoint { process, manifest }
             }
             Old::Spawn(header, name, command) => Current::Spawn { header, name, command },
-            Old::Finish(process, incarnation) => Current::Finish { process, incarnation },
+            Old::Finish(process, incarnation) => Current::UnguardedFinish { process, incarnation },
             Old::SubmitJob(token, spec) => Current::SubmitJob { token, spec },
             Old::ChangeJob(job, revision, change) => Current::ChangeJob { job, revision, change },
             Old::SetSpaceLimits(space, limits) => Current::SetSpaceLimits { space, limits },

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use tuplelog_protocol::control::Branch;
+use tuplelog_protocol::group::Formation;
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::JobState;
 
@@ -173,4 +174,26 @@ fn branch_is_refused_if_its_source_changed_during_the_copy_and_is_created_once()
     assert!(branch_job(&mut state, 3, 1).unwrap_err().contains("in use"));
     let jobs: Vec<_> = state.list_jobs().iter().map(|job| (job.state, job.process_count)).collect();
     assert_eq!(jobs, [(JobState::Suspended, 2); 2]);
+}
+
+#[test]
+fn branch_keeps_the_groups_of_its_source() {
+    let (mut state, workers) = start_job(2);
+    let opened = workers.iter().map(|worker| state.open_worker(worker).unwrap());
+    let members = opened.map(|opened| (opened.process, opened.incarnation)).collect();
+    let formation = Formation { name: "ocean".into(), members };
+    state.run_command(ControlCommand::FormGroup(formation)).unwrap();
+    state.change_first_job(SUSPEND).unwrap();
+    state.run_command(ControlCommand::EndSuspension { job: JOB, revision: 1 }).unwrap();
+    let (settings, version) = (SpaceSettings::default(), SpaceTableVersion::default());
+    let name = "copy".into();
+    state.run_command(ControlCommand::CreateSpace { name, settings, version }).unwrap();
+
+    let branch =
+        Branch { token: 2, source: JOB, revision: 1, space: SpaceId(2), output_directory: None };
+    state.run_command(ControlCommand::BranchJob(branch)).unwrap();
+
+    let [original, copy] = [SPACE, "copy"]
+        .map(|space| state.describe_process(space, "worker-1").unwrap().memberships.unwrap());
+    assert_eq!((original["ocean"].rank, &original), (1, &copy));
 }

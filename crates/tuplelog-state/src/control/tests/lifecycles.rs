@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tuplelog_protocol::control::{Branch, JobRun};
+use tuplelog_protocol::control::Branch;
 use tuplelog_protocol::event::EventTimes;
 
 use super::*;
@@ -24,10 +24,8 @@ fn draw_job_command(state: &ControlState, random: &mut fastrand::Rng) -> Control
         13..15 => JobChange::ResumeAcceptingDivergence,
         15 => JobChange::Cancel,
         16..19 => return Command::EndSuspension { job, revision },
-        19..23 => {
-            let resume_count = state.tables.jobs.records[&job].resume_count;
-            return Command::EndVerification(JobRun { job, resume_count });
-        }
+        19..22 => return Command::ExpireVerification(job),
+        22 => return Command::HoldSilentJob(job),
         23 => return Command::UpdateJob { job, revision, spec: state.get_job_spec(job).unwrap() },
         24 => {
             let (name, version) = (format!("copy-{token}"), state.tables.spaces.get_version());
@@ -66,11 +64,18 @@ fn draw_worker_command(
             Command::Open(open, OpenGuard::Process(process))
         }
         14..20 => {
-            let progress =
-                random.choice([RecoveryProgress::Live, RecoveryProgress::Verified]).unwrap();
+            let empty_log = RecoveryProgress::Replaying {
+                frontier: manifest.mark.sequence,
+                replay_bytes: 0,
+                restore_point: manifest.mark.sequence,
+                restored: Some((manifest.mark.id, manifest.digest)),
+            };
+            let reports = [empty_log, RecoveryProgress::Live, RecoveryProgress::Waiting];
+            let progress = random.choice(reports).unwrap();
             Command::ReportRecovery { process, incarnation, progress }
         }
-        20..23 => Command::CommitCheckpoint { process, manifest },
+        20 => Command::ReportSurvivor(process, incarnation),
+        21..23 => Command::CommitCheckpoint { process, manifest },
         23..28 => Command::CommitFinalCheckpoint { process, manifest },
         28 => Command::Finish { process, incarnation },
         29 => build_spawn(process, incarnation.0, step, &format!("child-{step}")),
@@ -116,7 +121,7 @@ fn stops_resumes_and_branches_keep_the_invariants() {
                     "{:?} {:?} {}",
                     job.state,
                     process.state,
-                    job.unverified.is_empty()
+                    job.verification.is_complete()
                 ));
             }
         }

@@ -57,6 +57,8 @@ pub async fn run_depth(bench: &Bench, options: &DepthOptions) -> Result<Report> 
     traffic.fill_space(options.tuples).await?;
     let mut figures = vec![("fill_seconds", started_at.elapsed().as_secs_f64())];
     tracing::info!(?figures, "filled the space");
+    // Each tag of each shard builds an index at its first use, which `time_first_uses` measures.
+    probes::read_sample(bench, "indexer", options.tuples, probes::INDEX_SAMPLE_COUNT).await?;
     let deep = Report::new(&traffic.run_small_calls("deep").await?);
     figures.extend([
         ("empty_ops_per_second", empty.ops_per_second),

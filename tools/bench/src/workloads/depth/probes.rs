@@ -12,6 +12,8 @@ use crate::measurement::{ALL_SECONDS, Latencies, Measurement, Sample};
 
 /// Enough random keys to reach every shard of a small cluster.
 pub(super) const SHARD_SAMPLE_COUNT: usize = 256;
+/// Enough random keys to reach every tag on every such shard.
+pub(super) const INDEX_SAMPLE_COUNT: usize = 1024;
 /// The number of the tuples that fill the space whose content is checked at the end.
 pub(super) const VERIFIED_SAMPLE_COUNT: usize = 5_000;
 const PUT_BATCH_LENGTH: usize = 1024;

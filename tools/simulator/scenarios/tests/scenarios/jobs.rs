@@ -68,8 +68,10 @@ pub fn stop_job(cluster: &mut Cluster, workers: &[Client]) {
 }
 
 pub fn open_worker(cluster: &mut Cluster, assignment: &Assignment) -> Client {
-    let id = Some(assignment.get_id());
-    let worker = cluster.start_open_with(&assignment.name, |options| options.assignment = id);
+    let worker = cluster.start_open_with(&assignment.name, |options| {
+        (options.assignment, options.worker) =
+            (Some(assignment.get_id()), Some(assignment.process));
+    });
     assert!(matches!(cluster.poll_event(worker), Some(Event::Opened { .. })));
     worker
 }
@@ -82,8 +84,15 @@ pub fn start_workers<const N: usize>(cluster: &mut Cluster) -> [Client; N] {
 }
 
 pub fn report_exit(cluster: &mut Cluster, assignment: &Assignment, code: i32) {
-    let Assignment { process, epoch, .. } = *assignment;
-    let (cause, output_tail) = (ExitCause::Code(code), String::new());
+    report_exit_cause(cluster, assignment, ExitCause::Code(code));
+}
+
+pub fn report_kill(cluster: &mut Cluster, assignment: &Assignment) {
+    report_exit_cause(cluster, assignment, ExitCause::Signal(9));
+}
+
+fn report_exit_cause(cluster: &mut Cluster, assignment: &Assignment, cause: ExitCause) {
+    let (process, epoch, output_tail) = (assignment.process, assignment.epoch, String::new());
     cluster.send_control_request(ControlRequest::ReportExit(ExitReport {
         process,
         epoch,

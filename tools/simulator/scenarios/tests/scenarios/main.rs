@@ -3,6 +3,7 @@
 mod admission;
 mod divergence;
 mod flushes;
+mod groups;
 mod hints;
 mod jobs;
 mod limits;
@@ -10,6 +11,7 @@ mod parking;
 mod peer_checkpoints;
 mod random_faults;
 mod replay;
+mod replay_checkpoints;
 mod resumes;
 mod retention;
 mod rules;

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{ShardId, SpaceId};
+use tuplelog_protocol::job::{Assignment, JobState};
 use tuplelog_protocol::message::Refusal;
 use tuplelog_scenarios::{Cluster, Message};
 use tuplelog_session::{Call, CallOutput, DivergenceCause, Error, Event};
 
+use crate::jobs::*;
 use crate::support::*;
 
 #[test]
@@ -214,6 +216,44 @@ fn r10_old_incarnation_cannot_finish_the_process() {
 
     assert!(matches!(result, Err(Error::Fenced { .. })));
     cluster.put_tuple(worker, &make_item(1));
+}
+
+/// Its agent is about to kill it, so it could not write its results after the `finish`.
+#[test]
+fn r10_replaced_worker_cannot_finish_before_its_successor_opens() {
+    let mut cluster = Cluster::default();
+    submit_job(&mut cluster, build_job_spec(1));
+    let [replaced] = start_workers(&mut cluster);
+    let Assignment { process, epoch, .. } = list_assignments(&mut cluster, AGENT)[0];
+    let restart = ControlRequest::RestartProcess { process, epoch };
+    cluster.send_request(ShardId::CONTROL, restart.into()).unwrap();
+
+    let result = cluster.run_call(replaced, Call::Finish);
+
+    assert!(matches!(result, Err(Error::Fenced { .. })), "{result:?}");
+    let [successor] = start_workers(&mut cluster);
+    assert_eq!(cluster.run_call(successor, Call::Finish), Ok(CallOutput::Done));
+}
+
+#[test]
+fn r10_worker_that_outlives_the_finish_of_its_successor_does_not_fail_the_job() {
+    let mut cluster = Cluster::default();
+    submit_job(&mut cluster, build_job_spec(1));
+    let [replaced] = start_workers(&mut cluster);
+    let stale = list_assignments(&mut cluster, AGENT).remove(0);
+    let restart = ControlRequest::RestartProcess { process: stale.process, epoch: stale.epoch };
+    cluster.send_request(ShardId::CONTROL, restart.into()).unwrap();
+    let [successor] = start_workers(&mut cluster);
+    let current = list_assignments(&mut cluster, AGENT).remove(0);
+    cluster.run_call(successor, Call::Finish).unwrap();
+    cluster.deliver_feed();
+
+    let result = cluster.run_call(replaced, make_put(make_item(1)));
+    report_exit(&mut cluster, &stale, 1);
+    report_exit(&mut cluster, &current, 0);
+
+    assert!(matches!(result, Err(Error::AlreadyFinished { .. })), "{result:?}");
+    assert_eq!((get_job(&mut cluster).state, count_tuples(&mut cluster)), (JobState::Finished, 0));
 }
 
 #[test]

@@ -55,6 +55,22 @@ fn r30_period_is_the_shortest_that_keeps_the_cost_near_two_percent() {
 }
 
 #[test]
+fn process_that_only_waits_saves_once_its_log_is_larger_than_its_checkpoint() {
+    let mut cluster = Cluster::with_peer_checkpoints();
+    let worker = cluster.open_process("worker");
+    cluster.start_checkpoint(worker, &"x".repeat(2 * STEP_RETAINED_BYTES as usize));
+    let due_answers = [1, 2, 3].map(|step| {
+        cluster.start_call(worker, make_take(item_template()));
+        cluster.advance_time(Duration::from_secs(3));
+        let producer = cluster.open_process(&format!("producer-{step}"));
+        cluster.put_tuple(producer, &make_item(step));
+        while cluster.poll_event(worker).is_some() {}
+        cluster.is_checkpoint_due(worker)
+    });
+    assert_eq!(due_answers, [false, false, true]);
+}
+
+#[test]
 fn r30_expensive_checkpoints_leave_time_for_the_start_and_for_a_second_crash() {
     for set_up_seconds in [0, 10, 25, 38] {
         let set_up_time = Duration::from_secs(set_up_seconds);

@@ -1,0 +1,133 @@
+//! The checkpoints that an incarnation restores or saves before its frontier.
+//!
+//! A replay flushes nothing (R8). The replay of a job's own process does give its checkpoints to the
+//! agent: restoring one continues that replay, which is checked at the same frontier. If it fails
+//! before that, the control shard voids its checkpoints.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use tuplelog_protocol::call::LastCall;
+use tuplelog_protocol::control::Opened;
+use tuplelog_protocol::ids::Sequence;
+use tuplelog_protocol::peer::{CallPartCounts, CheckpointCopy};
+
+use crate::checkpoint::recovery_monitor::RecoveryMonitor;
+use crate::checkpoint::schedule::Usage;
+use crate::checkpoint::{Checkpointer, Durability};
+use crate::context::Context;
+
+/// The state after a replayed call, which only this process has. It is stored at the frontier if it
+/// `is_shareable`, and otherwise only if the retention limit needs it (R18).
+pub(super) struct ReplayedCheckpoint {
+    pub is_shareable: bool,
+    durability: Durability,
+    last_call: LastCall,
+    part_counts: CallPartCounts,
+    data: Bytes,
+    usage: Usage,
+}
+
+impl Checkpointer {
+    /// Learns that the replay starts from `copy`, which is newer than the durable checkpoint.
+    pub fn record_restored(&mut self, copy: CheckpointCopy) {
+        let usage = self.schedule.record_restore(&copy.header);
+        self.part_counts = copy.header.label.part_counts;
+        self.restore_point = copy.header.label.last_call.sequence;
+        self.standby_usages.push((copy.header.label.last_call.sequence, usage));
+        self.restored = Some((copy, usage));
+    }
+
+    /// Adopts the trim point of a promotion, which the original may have advanced while this session was
+    /// a standby (R23). An older checkpoint is forgotten, because its flush would be refused (R3).
+    pub fn handle_promotion(&mut self, opened: &Opened) {
+        let trim_point = opened.checkpoint.map(|manifest| manifest.mark).unwrap_or_default();
+        self.restored.take_if(|(copy, _)| copy.header.label.id < opened.min_peer_checkpoint);
+        self.replayed.take_if(|replayed| replayed.last_call.sequence <= trim_point.sequence);
+        let mut usages = std::mem::take(&mut self.standby_usages).into_iter();
+        if let Some((_, usage)) = usages.rfind(|&(sequence, _)| sequence <= trim_point.sequence) {
+            self.schedule.record_trim(usage);
+        }
+    }
+
+    /// Returns whether a peer may get a checkpoint of the replay after the call `sequence`. One
+    /// without a new call would make a process that always crashes look as if it made progress.
+    fn is_replay_shareable(&self, context: &Context, sequence: Sequence) -> bool {
+        self.sharing.is_some()
+            && context.options.assignment.is_some()
+            && !context.is_held
+            && sequence > self.restore_point
+    }
+
+    /// Keeps `data`, the state after the replayed call `last_call`, without flushing it (R8).
+    pub fn keep_replayed(
+        &mut self,
+        context: &mut Context,
+        last_call: LastCall,
+        data: Bytes,
+        durability: Durability,
+    ) {
+        let is_shareable = self.is_replay_shareable(context, last_call.sequence);
+        let (part_counts, usage) = (self.part_counts, self.schedule.get_usage(context.now));
+        self.replayed = Some(ReplayedCheckpoint {
+            is_shareable,
+            durability,
+            last_call,
+            part_counts,
+            data,
+            usage,
+        });
+        self.schedule.record_pause(context.now);
+        // A standby has no incarnation that could name the checkpoint.
+        if is_shareable && !context.is_standby() {
+            self.adopt_replayed(context);
+            self.advance(context);
+        }
+    }
+
+    /// Makes `replayed` the newest checkpoint of this incarnation.
+    pub(super) fn adopt_replayed(&mut self, context: &Context) {
+        let ReplayedCheckpoint { durability, last_call, part_counts, data, usage, .. } =
+            self.replayed.take().expect("the caller has seen the checkpoint");
+        self.restored = None;
+        self.schedule.record_adoption(usage, data.len() as u64);
+        let checkpoint = self.add_checkpoint(context, last_call, data, usage);
+        (checkpoint.label.part_counts, checkpoint.durability) = (part_counts, durability);
+    }
+
+    /// A replay may end in the middle of a step, where the program cannot save its state. So it keeps a
+    /// checkpoint at least as often as the retention limit would have made one due.
+    pub fn is_due_in_replay(&self, context: &Context, now: Instant, sequence: Sequence) -> bool {
+        let (schedule, kept_usage) = (&self.schedule, self.replayed.as_ref().map(|it| it.usage));
+        let is_lent = self.sharing.as_ref().is_some_and(|it| it.unreplicated_since().is_some());
+        let is_due_for_peers = match is_lent {
+            true => schedule.is_due_for_replay(now),
+            false => schedule.has_replay_period_ended(now) || self.was_released(),
+        };
+        let is_due = schedule.is_due_for_retention(kept_usage)
+            || (is_due_for_peers && self.is_replay_shareable(context, sequence));
+        if is_due {
+            schedule.record_due_answer(now);
+        }
+        is_due
+    }
+
+    /// Starts to check the replay budget, and flushes the newest checkpoint that was restored from a
+    /// peer or saved for one (R18). The frontier call must have been checked, so that a divergent
+    /// replay replaces no durable checkpoint (R8).
+    pub fn handle_frontier(&mut self, context: &Context) {
+        let mut monitor = RecoveryMonitor::new(context.now, &self.schedule);
+        if let Some(newest) = &self.newest {
+            monitor.record_checkpoint(newest.label.id, newest.usage);
+        }
+        self.recovery_monitor = Some(monitor);
+        if self.replayed.as_ref().is_some_and(|replayed| replayed.is_shareable) {
+            self.adopt_replayed(context);
+        } else if let Some((CheckpointCopy { header, data }, usage)) = self.restored.take() {
+            let checkpoint = self.add_checkpoint(context, header.label.last_call, data, usage);
+            checkpoint.digest = Some(header.digest);
+            checkpoint.label.part_counts = header.label.part_counts;
+        }
+        self.requested_counter = self.last_counter;
+    }
+}

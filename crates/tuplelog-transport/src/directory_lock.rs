@@ -1,0 +1,131 @@
+//! Keeps a second server or agent from taking over a data directory by mistake.
+//!
+//! `flock` alone cannot tell whether its holder is running: NFSv3 keeps the lock of a dead machine. So
+//! a process that finds the directory locked may write to the file `lock-probe`, and take over unless
+//! the holder empties it in time. The holder only reads that file until then. It may merely be paused,
+//! so the caller must make a takeover safe.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+const LOCK_FILE_NAME: &str = "lock";
+const PROBE_FILE_NAME: &str = "lock-probe";
+
+/// The lock of a data directory, which is released when this is dropped.
+#[derive(Debug)]
+pub struct DirectoryLock {
+    _file: File,
+    probe_path: PathBuf,
+    /// Dropping it ends the thread that answers probes.
+    stop_sender: Option<mpsc::Sender<()>>,
+}
+
+impl DirectoryLock {
+    /// How often the holder answers probes.
+    pub const POLL_INTERVAL: Duration = Duration::from_secs(1);
+    /// The time in which a running holder answers a probe, even on a busy file system.
+    pub const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+
+    /// Locks `directory`. Returns `None` if it is locked and the holder answers within
+    /// `probe_timeout`, or if that is `None`.
+    pub fn acquire(directory: &Path, probe_timeout: Option<Duration>) -> io::Result<Option<Self>> {
+        let (lock_path, probe_path) =
+            (directory.join(LOCK_FILE_NAME), directory.join(PROBE_FILE_NAME));
+        let mut file = try_lock_file(&lock_path)?;
+        if let Some(timeout) = probe_timeout.filter(|_| file.is_none())
+            && !is_probe_answered(&probe_path, timeout)?
+        {
+            tracing::warn!("the holder of {lock_path:?} was silent for {timeout:?}; taking over");
+            fs::remove_file(&lock_path)?;
+            file = try_lock_file(&lock_path)?;
+        }
+        let Some(file) = file else { return Ok(None) };
+        // A machine may cache for a minute that a file does not exist.
+        File::create(&probe_path)?;
+        Ok(Some(Self { _file: file, probe_path, stop_sender: None }))
+    }
+
+    /// Answers a pending probe. It blocks, and is due in each [`Self::POLL_INTERVAL`].
+    pub fn answer_probe(&self) {
+        answer_probe(&self.probe_path);
+    }
+
+    /// Starts a thread that answers probes until the lock is dropped.
+    pub fn start_answering(&mut self) -> io::Result<()> {
+        let (path, (sender, receiver)) = (self.probe_path.clone(), mpsc::channel());
+        self.stop_sender = Some(sender);
+        let answer_probes = move || {
+            while receiver.recv_timeout(Self::POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                answer_probe(&path);
+            }
+        };
+        thread::Builder::new().name("lock".into()).spawn(answer_probes).map(drop)
+    }
+}
+
+fn try_lock_file(path: &Path) -> io::Result<Option<File>> {
+    let file = File::create(path)?;
+    match file.try_lock() {
+        Ok(()) => Ok(Some(file)),
+        Err(TryLockError::WouldBlock) => Ok(None),
+        Err(TryLockError::Error(cause)) => Err(cause),
+    }
+}
+
+/// Opens the file, because NFS validates its cached length only then.
+fn is_probe_pending(path: &Path) -> io::Result<bool> {
+    Ok(File::open(path)?.metadata()?.len() > 0)
+}
+
+fn is_probe_answered(path: &Path, timeout: Duration) -> io::Result<bool> {
+    // A hole needs no free block.
+    File::create(path)?.set_len(1)?;
+    let deadline = Instant::now() + timeout;
+    while Instant::now() < deadline {
+        thread::sleep(DirectoryLock::POLL_INTERVAL / 4);
+        if !is_probe_pending(path)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// A failure is retried after the next interval.
+fn answer_probe(path: &Path) {
+    if is_probe_pending(path).unwrap_or(false) {
+        let _ = File::create(path);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn running_holder_keeps_the_lock_until_it_is_dropped() {
+        let directory = tempfile::tempdir().unwrap();
+        let acquire = || {
+            DirectoryLock::acquire(directory.path(), Some(DirectoryLock::PROBE_TIMEOUT)).unwrap()
+        };
+        let mut holder = acquire().unwrap();
+        holder.start_answering().unwrap();
+        assert!(acquire().is_none());
+        drop(holder);
+        assert!(acquire().is_some());
+    }
+
+    #[test]
+    fn lock_of_a_silent_holder_is_taken_over_only_with_a_timeout() {
+        let directory = tempfile::tempdir().unwrap();
+        let _dead_holder = try_lock_file(&directory.path().join(LOCK_FILE_NAME)).unwrap().unwrap();
+        let acquire = |timeout| DirectoryLock::acquire(directory.path(), timeout).unwrap();
+        assert!(acquire(None).is_none());
+        let mut successor = acquire(Some(DirectoryLock::POLL_INTERVAL)).unwrap();
+        successor.start_answering().unwrap();
+        assert!(acquire(Some(DirectoryLock::PROBE_TIMEOUT)).is_none());
+    }
+}

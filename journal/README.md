@@ -1,0 +1,141 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time, and within a
+subject a later one may supersede an earlier one. [The manual](../README.md#documentation) describes the present.
+
+## The protocol
+
+- [The logging scheme](logging-scheme.md)
+- [Routing: keys to shards, and requests to leaders](routing.md)
+- [How a tuple shard stores and finds tuples](matching.md)
+- [What a shard does for a scatter](scatter.md)
+- [What a taker does with hints that it does not need](scatter-hints.md)
+- [A nearly empty bag: attempts that park](parked-attempts.md)
+- [Withdrawing the takes of processes that have stopped](withdrawal.md)
+- [A deadline that was ignored](deadline.md)
+- [What a replay must keep](replay-and-retention.md)
+- [Resuming with another program](rescue.md)
+
+## Checkpoints and recovery
+
+- [When a checkpoint is due, and what a second one does](checkpoint-schedule.md)
+- [Two levels of checkpoint](peer-checkpoints.md)
+- [Reused checkpoint buffers](checkpoint-buffers.md)
+- [The period follows from the cost and the deadline (R30)](recovery-deadline.md)
+- [The workers of a machine save in turn](checkpoint-turns.md)
+- [A second crash does not repeat the replay](replay-checkpoints.md)
+- [Checkpoints of named variables](named-checkpoints.md)
+- [Restart files beside other incarnations](restart-files.md)
+- [Standbys](standbys.md)
+- [What outlives a restore of the servers](restored-backups.md)
+
+## Clients and porting
+
+- [The client runtime and its connections](client-runtime.md)
+- [Children of a fork that hang](fork.md)
+- [The Python client](python-client.md)
+- [The C and Fortran clients](c-and-fortran.md)
+- [Collectives without a counter](collectives.md)
+- [Where a halo exchange spends its time](halo-exchange.md)
+- [Hiding the commit of an exchange](overlapped-exchange.md)
+- [Inputs that were accepted and misread](misread-inputs.md)
+- [Porting a real model, and getting its results out](porting-a-model.md)
+
+## Supervision and self-healing
+
+- [Starting, finding and stopping workers](supervision.md)
+- [A shim for each worker, and an agent without I/O](worker-shim.md)
+- [Leases and failure counting](leases.md)
+- [Placement that learns, and hung workers](learning-placement.md)
+- [Health measured end to end](health.md)
+- [Blame: one table, one decision, one penalty](blame.md)
+- [Placement](placement.md)
+- [Data movement that ends](data-movement.md)
+- [Leaders by load](leaders-by-load.md)
+- [The history of a job](job-events.md)
+
+## Replication
+
+- [The consensus library, and how much of it to use](consensus-library.md)
+- [Detecting an old disk](old-disks.md)
+- [Rollback markers in memory](rollback-markers.md)
+- [Retiring, reopening and replacing single replicas](failed-replicas.md)
+
+## Storage
+
+- [Storage layout](storage-layout.md)
+- [Stored formats](stored-formats.md)
+- [Fencing the storage of a server](storage-fencing.md)
+- [Locks, markers and ballast on the file systems of a lab](stale-locks.md)
+- [Storage at the depth of the mission](depth.md)
+- [Smaller indexes, and a faster first use](index-size.md)
+- [Indexes by tag, and builds that do not grow](indexes-by-tag.md)
+- [Limits and disks on real clusters](limits-and-disks.md)
+
+## Flow control
+
+- [Admission that cannot deadlock](admission.md)
+- [Small commits beside large values: the bulk window](bulk-window.md)
+- [Pacing flushes by the latency of calls](flush-pacing.md)
+- [One scheduler for bulk transfers](bulk-scheduler.md)
+- [Large values](large-values.md)
+
+## The path of a call
+
+- [Server threads: one engine for each log](server-threads.md)
+- [Small operations: what a message costs](small-operations.md)
+- [What a tuple engine spends per operation](engine-cache-misses.md)
+- [Tail latency of small calls, alone and in a checkpoint storm](tail-latency.md)
+- [Threads, rounds and polling](rounds.md)
+- [Datagrams for small calls](datagrams.md)
+- [Forwarding calls for the hottest server](forwarding.md)
+- [A per-machine relay: built, measured and removed](relay.md)
+- [Batched system calls, deleted mechanisms, and the number of relays](call-path.md)
+- [Cold state, cores and the pipeline on one machine](cold-state.md)
+- [Bag, hot key, lock and ocean](access-patterns.md)
+
+## Operation
+
+- [One `sbatch` for a whole job](slurm.md)
+- [Metrics](metrics.md)
+- [Renewing credentials, and agents as listeners](credential-renewal.md)
+
+## Testing
+
+- [The whole-cluster simulator, and what it found](simulator.md)
+- [Agents, lasting faults and replica audits in the simulator](simulated-supervision.md)
+- [Stability as a simulated invariant](stability-tests.md)
+- [Randomized tests of the newer features](feature-workloads.md)
+- [Planted bugs](planted-bugs.md)
+- [Stalls that the simulator had exempted](remaining-stalls.md)
+- [Seed campaigns](seed-campaigns.md)
+- [The fault harness and the history checker](fault-harness.md)
+- [Persistent faults in the harness, and what the long runs found](persistent-faults.md)
+- [Recovery faults in the fault harness](recovery-faults.md)
+- [An independent audit](audit.md)
+- [Review of the tests that changed after 0.1.0](changed-tests.md)
+
+## Reviews
+
+- [Faults that the first release listed as known](known-faults.md)
+- [Review of the client, the agent, the command and the bindings](review-client.md)
+- [Review of the server crates](review-server.md)
+- [Security review of datagrams, agents and rollback markers](review-security.md)
+- [Review of the changes after 9409699](review-changes.md)
+
+## Measurements
+
+- [How the benchmarks generate load and verify it](benchmarks.md)
+- [Running Valkey at its best](peers.md)
+- [Baseline](baseline.md)
+- [Recovery at the mission's size, on one machine](recovery-at-scale.md)
+- [The rack failure on one machine: where the time went](rack-recovery.md)
+- [Recovery on one machine, with peer checkpoints and standbys](recovery-measurements.md)
+- [Runs on separate machines](separate-machines.md)
+- [The ensemble benchmark on separate machines](ensemble.md)
+- [The first run with 1 TB live, and what is still open](one-terabyte.md)
+- [The run at the mission's size](full-size.md)
+- [Past figures: one machine](figures-one-machine.md)
+- [Past figures: recovery on one machine](figures-recovery.md)
+- [Past figures: separate machines](figures-separate-machines.md)
+- [Past figures: deep servers](figures-depth.md)

@@ -1,0 +1,134 @@
+# Seed campaigns
+
+## Problem
+
+Only 5,548 seeds had run on the code of 0.2.0, and 6 had failed. A release needs 100,000, on a machine that others use too.
+
+## The speed of the simulator
+
+The profile is flat. The allocator has 10%, nearly all of it one cache miss on its free list, copies have 5%, and no other function
+has 3%. The simulator's own code and checks have under a tenth, so there was nothing to gain from checking less.
+
+| Build, with all assertions | CPU time of seeds 5000 to 5039 |
+|---|---|
+| `--profile simulation` | 36.0 s |
+| The same with thin LTO, `-Ctarget-cpu=native` and a profile of 101 other seeds | 22.3 s |
+
+Both ran at once on a loaded machine, once. The three changes were not measured apart. The second build takes 25 minutes of CPU, so it pays
+from about 5,000 seeds on. It follows the recipe for a profile-guided build of the server.
+
+## What the seeds found
+
+**An old disk with an earlier replica stopped the control shard** (1000001595). The disk of the founder was restored to when it held
+replica 1, although the membership now had replica 13 on it, and all servers then lost power. The two other voters needed one more
+peer to store their marks. Replica 1 answered their requests to replica 13, and said that it had yet to store them, but never handled
+such a request. Only a cluster map would have deleted it, and that needs a control leader. A replica with another id now answers as
+an absent one does. The seed no longer fails on any recent commit, so the proof is
+`old_disk_with_an_earlier_replica_does_not_block_the_other_voters`, which failed before.
+
+**A slow follower cost a tenth to a fifth of the speed** (2000000044, 2000001058, 2000001067, 2000002030). Blame had moved its leaders
+within 4 s, but a third of the fetches of its shards still went to it. A fetch that takes 450 ms does not fail, so no client learned anything.
+
+| Option | Verdict |
+|---|---|
+| Each client avoids the servers that it has found slow | Not built. Each of 6,400 workers would have to delay the job once. |
+| The leader announces which followers to avoid | Not built. It needs a new field in every route, and a hysteresis for servers with loss. |
+| Every fetch tries the leader first | Not built. A value that thousands read would have one source instead of three. |
+| **The chunks of a take are fetched from the leader first** | They have one reader, and the chunk shards spread them. All four seeds pass. |
+
+Reads and replays still use every replica, so a job that reads large values every step is slowed by a slow follower.
+
+**A read-only replay reported a false divergence** (variation 104 of 1000010542). It had the groups of its process as of its open, and
+a log that it gathered later. It now asks again before it reports one.
+
+**Uniform loss moved a survivor** (1000010542), and **an eviction could not reach its server** (10006670): see [blame](blame.md). The first
+failed in 2 of 180 variations. With a faster search for loss that was about to land, it failed in 30 of 100. Variations of one rare seed
+measure such a change in two minutes, where a campaign would need hours.
+
+**A leader with a disk of 200 ms left the job 42% of its speed** (2000003164, 2000003189, 2000050129). A leader applies only what it has synced, and gave up its
+shard only when it was a second behind. It now also does when every entry for 3 s has reached its disk 100 ms after the commit, and a preferred leader
+returns only after an entry that it has synced in time. Blame by the sync latency of servers was not built: under overload the longest queue forms at one
+healthy disk. A comparison within one shard costs a wrong guess only a transfer of the leadership. The three seeds pass.
+
+**A partition of 4.4 s moved a survivor 8 s after its end** (12005667). Connections kept failing for 2 s after the partition, each failure postponed
+the next probe by a second, and a delayed report added the rest. Only the first failure after a probe now starts that pause. Any change shifts such a
+coincidence, so the test is `late_failures_of_connections_do_not_prolong_an_outage`.
+
+**A full server gave up one replica after another** (2000003038, 2500000010), each before the space of the last had returned. In the first seed a disk
+that takes 1.1 s for each job was full of garbage, and was emptied in 8 s. In the second a healthy server gave up three replicas and at once got three back.
+It now waits after each replica for as long as its cleaner needs. Both seeds and two variations of each pass.
+
+**A machine with a link of 10 KB/s was never blamed** (2000004056, and two of its three variations). Its own probes filled the link. A heartbeat passed every few
+seconds and renewed the lease, and the reports that named the fault were lost. An agent that is heard, and whose reports have stopped, now has slow links, unless its
+last report showed saturation. Six of six pass. Repetitions of probes still have no common limit, which would be the better fix and changes the timing of all evidence.
+
+**An idle machine was blamed for an unreachable server** (500025133, 500026886). The machines of one rack are one witness, so the greedy cover took the
+idle ones first, which cost nothing, and then the server. A new process was placed on such a machine and moved at once. The cover now drops each worker machine
+whose links its servers explain.
+
+**Two checks were wrong.** In 1012003091 the new resident tuples were the same in the changed program, which the simulator expected to diverge at any put.
+In 1000000532 the check of P6 did not know of a new rule. When the hold after a resume stalls for lack of slots, a held worker yields its slot to a process that has
+yet to check its log. The check now excuses a worker that has been held for 27 s, while another process lacks a worker.
+
+## Delay and throttling in the harness
+
+The kernel has no `netem`. The harness routes the packets of a machine through a TUN device and writes them back 100 ms later. That needs
+a routing rule before the table of local addresses. Without `src 127.0.0.1` in the route, clients with an unbound socket could not connect
+at all, which looked like a control shard without a leader.
+
+## A machine behind a policer
+
+A worker machine that was limited to 2 Mbit/s was never blamed, and its puts took 67 s. That also failed one of three one-hour runs. The limit is a
+token bucket without a queue. Smaller packets kept it nearly empty, so the probes of 9 KiB passed, and the packets of an upload, with up to 64 KiB, did
+not. The client took each stuck connection for the end of an outage, opened another and began the upload again.
+
+| Change | Longest call of each run | Machine blamed |
+|---|---|---|
+| None: one limit for the agent, and one for its workers | 67 s | no |
+| One limit for the whole machine, which is kept | 66, 31 s | no |
+| Packets of 9,000 bytes in the harness | 7, 10, 3 s | yes |
+| `TCP_MAXSEG` of 8,960 on every connection | 113, 31, 58, 45 s | no |
+| A link is overdue while the connections of one upload keep failing | 9, 8, 27, 9 s | in 3 of 4 runs |
+| **It is overdue for 16 s once an upload has failed again after a probe had passed** | 8, 17, 15, 15, 11, 9 s | after 10 to 22 s |
+
+The third row was on main for an hour, on the wrong ground that no link has such packets. A policer sees them before segmentation on any
+Ethernet, and InfiniBand has them on the wire. It changed the test and hid a real fault. The fourth fails because the kernel still sends several segments as one packet. In the
+fifth, a worker is stuck on one link at a time, so the evidence named one server after another and seldom the machine.
+
+In three of the last six runs one server lost its leaders first. A download that starves is still no evidence, because only its sender sees the retransmissions.
+
+## The last campaign
+
+It is short of 100,000 seeds, and no single commit has more than 31,200. The machine was shared, and each fix started a new count. No seed lost data or
+gave a wrong answer. Each cell has the new seeds of a class, and in parentheses those that failed.
+
+| Commit | protocol | features | stability |
+|---|---|---|---|
+| de86805 | 13,000 (0) | 6,000 (0) | 140 (1, fixed) |
+| 37dce83 | 22,000 (2, fixed) | 9,000 (1) | 200 (0) |
+| c1fb078 | 7,000 (0) | 3,000 (0) | 60 (2) |
+| 2c4689c | 1,000 (0) | | 24 (0) |
+
+Before it, the harness ran each of the eight impairments on one worker machine, seven on one server, and 15 pairs. All passed, and the longest call took 36 s.
+Those runs had the throttle with packets of 9,000 bytes.
+
+## Still open
+
+- 1500014646, at 37dce83 and c1fb078: the job stalls in an `alltoall` of 660 KB, with a quota of 1 MiB per log and two of three servers `Depleted`. No member can checkpoint
+  inside a collective. The scenario sizes its arrays for 2(N+1) messages, and this one has N(N-1), so it may ask for more than fits. That is not verified. Sixty variations pass.
+- 2500001206, at both commits too: beside a server whose disk takes 1.1 s, the job has 85% of its speed. Not examined.
+- 2500001207, at both commits too: a server that was cut off for 4 s while another was destroyed copied 1.6 times what it had missed. Not examined.
+- 2000050108, at a7cebff: a server that was throttled for 4 s copied 1.7 times what it had missed. Four variations pass. A guess: an import repeats
+  requests whose answers are still queued on the link. The same guess was wrong for 2500000010, where 1% of the payloads arrived twice.
+- The harness, seed 311 with `--servers 5 --agents 5 --standby`, at de86805: one worker was replaced without a cause. An agent had been dead for 12 s while a server was
+  partitioned, and a standby took over from a worker that was alive. No result was wrong. Not examined further.
+- `consumer_with_large_checkpoints_drains_the_backlog_of_many_producers` deadlocked once at a load of about 150: the producers waited for space, and the consumer for a tuple, for 120 s.
+  It passed 26 further runs, 20 of them at once, so the cause is not known.
+- In that same run, one client of `connections_leave_descriptors_to_the_logs_of_a_server_with_many_threads` got an error that did not name the descriptor limit. Six further runs passed.
+
+## One hour of the harness
+
+| Commit | Seeds | Faults in each | Result |
+|---|---|---|---|
+| 9b88d96 | 211 with standbys, 212, 213 | about 500 | 212 had two calls of 65 and 66 s on an impaired machine; the others passed |
+| de86805 | 311 with standbys, 312, 313 | 519 to 537 | 311 restarted one survivor; the others passed. The longest recovery took 40.5 s, and the longest call 12.4 s |
