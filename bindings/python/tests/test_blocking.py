@@ -1,5 +1,6 @@
 """Threads, signals, forks and outages during calls."""
 
+import contextlib
 import logging
 import os
 import random
@@ -7,7 +8,7 @@ import shutil
 import signal
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -191,3 +192,40 @@ def test_missing_credential_is_an_authentication_error(cluster: Path, tmp_path: 
     shutil.copy(cluster, tmp_path)
     with pytest.raises(tuplelog.AuthenticationError):
         tuplelog.open(tmp_path / cluster.name, "space", "worker")
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_child_of_a_fork_does_not_keep_the_connections_of_its_parent(open_process: Opener) -> None:
+    def list_tcp_sockets() -> set[str]:
+        rows = Path("/proc/self/net/tcp").read_text().splitlines()[1:]
+        links = {os.path.realpath(path) for path in Path("/proc/self/fd").iterdir()}
+        return {Path(link).name for link in links} & {f"socket:[{row.split()[9]}]" for row in rows}
+
+    earlier_sockets = list_tcp_sockets()
+    with open_process("parent") as process:
+        sockets = list_tcp_sockets() - earlier_sockets
+        assert sockets
+        if (child_pid := os.fork()) == 0:
+            os._exit(bool(sockets & list_tcp_sockets()))
+        assert os.waitpid(child_pid, 0)[1] == 0
+        process.put(("after the fork",))
+
+
+def test_exchange_of_a_closed_handle_is_withdrawn(process: Process, open_process: Opener) -> None:
+    def duplicate_sockets() -> Iterator[int]:
+        for path in Path("/proc/self/fd").iterdir():
+            with contextlib.suppress(OSError):
+                if os.readlink(path).startswith("socket:"):
+                    yield os.dup(int(path.name))
+
+    producer = open_process("producer")
+    process.start_exchange([("halo", 0, "request")], [("halo", 0, "reply")])
+    producer.take(("halo", 0, "request"))
+    # The server must not depend on the end of the connections, which it may see late.
+    duplicates = list(duplicate_sockets())
+    process.close()
+    producer.put(("halo", 0, "reply"))
+    reply = producer.try_take(("halo", 0, "reply"))
+    for descriptor in duplicates:
+        os.close(descriptor)
+    assert reply is not None

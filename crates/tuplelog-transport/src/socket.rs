@@ -11,6 +11,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
 use crate::descriptors::{SocketUse, check_descriptor};
+use crate::fork::create_uninherited_socket;
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
@@ -97,7 +98,8 @@ async fn connect_once(
     source: Option<IpAddr>,
     user_timeout: Duration,
 ) -> io::Result<TcpStream> {
-    let socket = create_socket(address, DIALER_KEEPALIVE_TIME, user_timeout)?;
+    let socket =
+        create_uninherited_socket(|| create_socket(address, DIALER_KEEPALIVE_TIME, user_timeout))?;
     check_descriptor(&socket, SocketUse::Outgoing)?;
     if let Some(source) = source {
         #[cfg(target_os = "linux")]

@@ -13,7 +13,7 @@ use tuplelog_transport::Dialer;
 use crate::collectives::{TupleSpace, check_take_templates};
 use crate::fork::ProcessLocal;
 use crate::options::{GroupPosition, WorkerEnvironment};
-use crate::restart_file::{RestartFiles, read_restart_file};
+use crate::restart_file::{RestartFileReader, RestartFiles};
 use crate::session_driver::{Progress, SessionDriver};
 use crate::{ArgumentError, CheckpointBuffer, Error, Result};
 
@@ -95,7 +95,12 @@ impl AsyncProcess {
     }
 
     pub(crate) fn finish_withdrawal(&self) -> Option<impl Future<Output = ()> + Send + use<>> {
-        self.driver.get().ok()?.finish_withdrawal()
+        let driver = self.driver.get().ok()?;
+        if self.exchange_start.is_some() {
+            // Nothing can wait for the exchange any more, so its takes are withdrawn.
+            driver.fail_session(Error::Interrupted);
+        }
+        driver.finish_withdrawal()
     }
 
     /// Runs `call`, and returns what `convert` makes of its output.
@@ -176,14 +181,18 @@ impl AsyncProcess {
     pub(crate) async fn read_restart_file(&mut self, path: PathBuf) -> Result<CheckpointBuffer> {
         self.check_no_exchange()?;
         self.lock_restart_files()?.claim_path(&path)?;
+        let open_file = move || RestartFileReader::open(path);
+        let reader =
+            tokio::task::spawn_blocking(open_file).await.expect("opening does not panic")?;
+        // This may drop the previous checkpoint, so the file has been checked first.
         let mut buffer = self.reuse_checkpoint_buffer();
-        let read_file = move || read_restart_file(&path, &mut buffer).map(|()| buffer);
+        let read_file = move || reader.append_contents(&mut buffer).map(|()| buffer);
         tokio::task::spawn_blocking(read_file).await.expect("reading does not panic")
     }
 
     pub(crate) fn fail_session(&mut self, error: Error) {
         if let Ok(driver) = self.driver.get() {
-            driver.lock().session_mut().fail(error);
+            driver.fail_session(error);
         }
     }
 
@@ -210,9 +219,10 @@ impl AsyncProcess {
         self.driver.get()?.run(start, get_result).await
     }
 
-    /// After a fork the buffer is a default one, and the next call fails.
+    /// After a fork or during an exchange the buffer is a default one, since a checkpoint is refused.
     pub(crate) fn reuse_checkpoint_buffer(&self) -> CheckpointBuffer {
-        self.driver.get().map(SessionDriver::create_checkpoint_buffer).unwrap_or_default()
+        let driver = self.check_no_exchange().and_then(|()| self.driver.get());
+        driver.map(SessionDriver::create_checkpoint_buffer).unwrap_or_default()
     }
 
     /// Reads the session. After a fork it returns the default value, and the next call fails.

@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::mpsc;
-use std::task::{Context, Poll};
+use std::task::Poll;
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -40,26 +40,35 @@ impl Process {
         opening: impl Future<Output = Result<AsyncProcess>>,
         interrupt_hook: Option<InterruptHook>,
     ) -> Result<Self> {
-        let mut executor = BlockingExecutor::start(interrupt_hook).map_err(|cause| {
+        let executor = BlockingExecutor::start(interrupt_hook).map_err(|cause| {
             Error::Configuration(format!("cannot start the client: {cause}; check `ulimit -a`"))
         })?;
-        let process = executor.block_on(opening)?;
-        executor.thread.set_has_work(process.has_background_work());
-        Ok(Self { process, executor: ProcessLocal::new(executor) })
+        let mut executor = ProcessLocal::new(executor);
+        let process = executor.get_mut()?.block_on(opening)?;
+        executor.get()?.thread.set_has_work(process.has_background_work());
+        Ok(Self { process, executor })
     }
 
     pub(crate) fn block_on<T>(
         &mut self,
         call: impl AsyncFnOnce(&mut AsyncProcess) -> Result<T>,
     ) -> Result<T> {
-        let executor = self.executor.get_mut()?;
-        let result = executor.block_on(call(&mut self.process));
+        let result = self.executor.get_mut()?.block_on(call(&mut self.process));
+        // The interrupt hook may have forked.
+        let executor = self.executor.get()?;
         if self.process.exchange_start.is_some() {
             executor.thread.start_urgent_work();
         } else {
             executor.thread.set_has_work(self.process.has_background_work());
         }
         result
+    }
+
+    /// Fails the handle with [`Error::Interrupted`]. A binding calls it if the program does not get
+    /// the result of a call, which the next incarnation then replays.
+    #[doc(hidden)]
+    pub fn interrupt(&mut self) {
+        self.process.fail_session(Error::Interrupted);
     }
 
     /// Returns [`Error::Forked`] in the child of a `fork`.
@@ -108,21 +117,32 @@ impl BlockingExecutor {
     }
 
     /// An interrupt drops `future`, which fails the session.
+    ///
+    /// The hook runs outside the runtime, so the child of a `fork` in the hook can start its own.
     fn block_on<T>(&mut self, future: impl Future<Output = Result<T>>) -> Result<T> {
         let mut future = pin!(future);
-        let mut claim = None;
-        self.thread.runtime().block_on(poll_fn(|context| {
-            if let Poll::Ready(result) = future.as_mut().poll(context) {
-                return Poll::Ready(result);
+        let mut claim = ProcessLocal::new(None);
+        loop {
+            let claim_slot = claim.get_mut()?;
+            let result = self.thread.runtime().block_on(poll_fn(|context| {
+                if let Poll::Ready(result) = future.as_mut().poll(context) {
+                    return Poll::Ready(Some(result));
+                }
+                // The request is on its way by now. A replayed call does not get here, and leaves
+                // the background thread prefetching.
+                claim_slot.get_or_insert_with(|| self.thread.claim_runtime());
+                match &mut self.interrupt_check {
+                    Some(check) => check.timer.as_mut().poll(context).map(|()| None),
+                    None => Poll::Pending,
+                }
+            }));
+            if let Some(result) = result {
+                return result;
             }
-            // The request is on its way by now. A replayed call does not get here, and leaves the
-            // background thread prefetching.
-            claim.get_or_insert_with(|| self.thread.claim_runtime());
-            match &mut self.interrupt_check {
-                Some(check) => check.poll_interrupt(context).map(|()| Err(Error::Interrupted)),
-                None => Poll::Pending,
+            if self.interrupt_check.as_mut().is_some_and(InterruptCheck::run_hook) {
+                return Err(Error::Interrupted);
             }
-        }))
+        }
     }
 }
 
@@ -133,13 +153,9 @@ struct InterruptCheck {
 }
 
 impl InterruptCheck {
-    fn poll_interrupt(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        while self.timer.as_mut().poll(context).is_ready() {
-            self.timer.as_mut().reset(Instant::now() + INTERRUPT_CHECK_INTERVAL);
-            if (self.hook)() {
-                return Poll::Ready(());
-            }
-        }
-        Poll::Pending
+    /// Restarts the timer, and returns whether the call must stop.
+    fn run_hook(&mut self) -> bool {
+        self.timer.as_mut().reset(Instant::now() + INTERRUPT_CHECK_INTERVAL);
+        (self.hook)()
     }
 }

@@ -149,6 +149,17 @@ impl SessionDriver {
         CheckpointBuffer::new(self.pool.clone())
     }
 
+    /// Fails the session between calls. The background task withdraws an overlapped call.
+    pub fn fail_session(&self, error: Error) {
+        let mut state = self.lock();
+        state.session_mut().fail(error);
+        if let Some(waker) = &state.background_waker
+            && state.session().is_withdrawing()
+        {
+            waker.wake_by_ref();
+        }
+    }
+
     pub fn lock(&self) -> MutexGuard<'_, State> {
         lock_state(&self.state)
     }

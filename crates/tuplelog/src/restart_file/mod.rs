@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use tuplelog_protocol::ids::{Incarnation, ProcessId};
 
 use self::claim::{Claimant, DirectoryClaim};
-pub use self::stable_read::read_restart_file;
+pub use self::stable_read::{RestartFileReader, read_restart_file};
 use crate::{ArgumentError, Error, Result};
 
 const PRIVATE_PREFIX: &str = "tuplelog-restart-";

@@ -4,14 +4,14 @@ use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 
 use super::describe_error;
 use crate::limits::MAX_CHECKPOINT_BYTES;
-use crate::{ArgumentError, CheckpointBuffer, Result};
+use crate::{ArgumentError, CheckpointBuffer, Error, Result};
 
 /// The child of a fork has the descriptors of its parent until it executes a program.
 const WRITER_TIMEOUT: Duration = Duration::from_millis(200);
@@ -25,15 +25,38 @@ const F_SETSIG: libc::c_int = 10;
 
 /// Appends the contents of `path` to `buffer`.
 pub fn read_restart_file(path: &Path, buffer: &mut CheckpointBuffer) -> Result<()> {
-    let convert_error = |cause| describe_error("read restart file", path, &cause);
-    let reader = StableReader::open(path).map_err(convert_error)?;
-    let (length, limit) = (reader.version.length, MAX_CHECKPOINT_BYTES);
-    if length > limit {
-        return Err(ArgumentError::TooLarge { subject: "restart file", length, limit }.into());
+    RestartFileReader::open(path.into())?.append_contents(buffer)
+}
+
+/// A restart file that has passed every check that needs no read.
+pub struct RestartFileReader {
+    path: PathBuf,
+    reader: StableReader,
+}
+
+impl RestartFileReader {
+    /// Refuses a file that is missing, too large, or open for writing.
+    pub fn open(path: PathBuf) -> Result<Self> {
+        let reader =
+            StableReader::open(&path).map_err(|cause| describe_read_error(&path, &cause))?;
+        let (length, limit) = (reader.version.length, MAX_CHECKPOINT_BYTES);
+        if length > limit {
+            return Err(ArgumentError::TooLarge { subject: "restart file", length, limit }.into());
+        }
+        Ok(Self { path, reader })
     }
-    buffer.append_with(length as usize, |destination| {
-        reader.read_contents(destination).map_err(convert_error)
-    })
+
+    /// Appends the contents to `buffer`, unless they have changed since the open.
+    pub fn append_contents(self, buffer: &mut CheckpointBuffer) -> Result<()> {
+        let Self { path, reader } = self;
+        buffer.append_with(reader.version.length as usize, |destination| {
+            reader.read_contents(destination).map_err(|cause| describe_read_error(&path, &cause))
+        })
+    }
+}
+
+fn describe_read_error(path: &Path, cause: &io::Error) -> Error {
+    describe_error("read restart file", path, cause)
 }
 
 #[derive(PartialEq, Eq)]
