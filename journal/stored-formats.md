@@ -56,5 +56,5 @@ some after segments of format 1. The test now also checks the invariants of the 
 
 ## Test data of format 3
 
-Release 0.2.0 recorded 10,000 commands of the three state machines, the increments of the tuple shards, and the cluster of the test of format 2. The
-logs of tuple and chunk shards had none since format 1. The program beside the logs ran as an example of `tuplelog-state`, in that directory.
+Commit 9b88d96 recorded 18,000 commands of the three state machines, the increments of the tuple shards, and a cluster with three jobs. See
+[the bug](bugs/format-3-changed-in-place.md) that made this necessary. The logs of tuple and chunk shards had none since format 1. The program beside the logs ran as an example of `tuplelog-state`, in that directory.

@@ -4,6 +4,7 @@ use std::fmt;
 use std::time::Instant;
 
 use bytes::Bytes;
+use tuplelog_protocol::control::GroupOrigin;
 use tuplelog_protocol::datagram::PathSample;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId, Sequence, StoreId};
 use tuplelog_protocol::limits::MAX_CHECKPOINT_BYTES;
@@ -219,9 +220,10 @@ impl Session {
         self.context.incarnation
     }
 
-    /// Returns whether the collectives of the process have version 1, which forms no groups.
-    pub fn has_version_1_collectives(&self) -> bool {
-        self.process.as_ref().is_some_and(|process| process.executor.groups.memberships.is_none())
+    /// Returns the origin of a process whose collectives have version 1 or 2, which form no groups.
+    pub fn get_group_origin(&self) -> Option<GroupOrigin> {
+        let groups = &self.process.as_ref()?.executor.groups;
+        groups.memberships.is_none().then_some(groups.origin)
     }
 
     /// Returns whether the log continues with an attempt that [`Call::BeginAttempt`] would skip.

@@ -80,8 +80,12 @@ fn tuple_increments_of_release_0_2_restore_the_state_of_their_log() {
 /// command of the current format.
 #[test]
 fn control_replicas_agree_after_an_upgrade_whichever_snapshot_they_restored() {
-    let fixture = Bytes::from_static(include_bytes!("../testdata/format-2/control.bin"));
-    for segments in codec::decode::<Vec<Vec<Segment>>>(&fixture).unwrap() {
+    let fixtures: [&[u8]; _] = [
+        include_bytes!("../testdata/format-2/control.bin"),
+        include_bytes!("../testdata/format-3/control.bin"),
+    ];
+    let decode_logs = |fixture| codec::decode::<Vec<Vec<Segment>>>(&Bytes::from_static(fixture));
+    for segments in fixtures.into_iter().flat_map(|fixture| decode_logs(fixture).unwrap()) {
         let snapshots = (0..segments.len()).map(|index| {
             let mut state = ControlState::restore_snapshot(&segments[index].1.0).unwrap();
             let entries = segments[index + 1..].iter().map(|(Payload(entry), _)| entry);
@@ -89,6 +93,8 @@ fn control_replicas_agree_after_an_upgrade_whichever_snapshot_they_restored() {
             for command in commands.chain([ControlCommand::AssignProcesses(Vec::new())]) {
                 state.apply(command, &mut Vec::new());
             }
+            state.assert_invariants();
+            state.assert_invariants();
             encode_snapshot(&state)
         });
         assert_eq!(snapshots.collect::<BTreeSet<_>>().len(), 1);

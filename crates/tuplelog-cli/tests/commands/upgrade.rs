@@ -1,6 +1,8 @@
 //! Continues jobs from the data directories of earlier releases. The program beside each archive shows
 //! what those jobs had done when their cluster stopped.
 
+#[path = "../../testdata/format-3/model.rs"]
+mod format_3_model;
 #[path = "../../testdata/format-2/model.rs"]
 mod model;
 
@@ -11,7 +13,7 @@ use tuplelog::{ANY, FieldType, Group, OpenOptions, Process, Reduction, template,
 use tuplelog_local::LocalOptions;
 use tuplelog_protocol::cluster::ClusterSettings;
 
-use crate::support::{Background, TestCluster};
+use crate::support::{Background, TestCluster, wait_until};
 
 /// Its calls must stay those of the stored log.
 #[test]
@@ -38,6 +40,12 @@ fn run_worker() {
 #[ignore = "this is the worker of another test"]
 fn run_model() {
     model::run_model();
+}
+
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_format_3_model() {
+    format_3_model::run_model();
 }
 
 /// Version 1 of the collectives refuses these operands.
@@ -97,20 +105,42 @@ fn start_from_archive(archive: &str, settings: ClusterSettings, worker: &str) ->
 
 #[test]
 fn job_of_format_2_that_was_suspended_in_an_allreduce_resumes_to_the_same_bits() {
-    resume_model("format-2/servers.tar.gz");
+    let cluster = start_model("format-2/servers.tar.gz", "run_model");
+    assert_eq!(cluster.get_json("job list")[1]["state"], "suspended");
+    resume_model(&cluster, model::RANK_COUNT);
+    assert_eq!(cluster.get_json("job list")[1]["restart_count"], model::RANK_COUNT);
 }
 
-/// The program in `format-2` wrote this archive too, linked with release 0.2.0.
 #[test]
-fn job_of_format_3_that_was_suspended_in_an_allreduce_resumes_to_the_same_bits() {
-    resume_model("format-3/servers.tar.gz");
+fn job_of_format_3_with_further_handles_completes_its_suspension_and_resumes_to_the_same_bits() {
+    let cluster = start_model("format-3/servers.tar.gz", "run_format_3_model");
+    wait_until("the end of the suspension", || {
+        (cluster.get_json("job list")[1]["state"] == "suspended").then_some(())
+    });
+    resume_model(&cluster, format_3_model::RANK_COUNT);
 }
 
-fn resume_model(archive: &str) {
+#[test]
+fn job_of_format_3_resumes_after_its_aborted_collective_is_corrected() {
+    let cluster = start_model("format-3/servers.tar.gz", "run_format_3_model");
+    cluster.expect_exit("job update aborted --env CORRECTED=1", 0);
+    cluster.expect_exit("job resume aborted", 0);
+    Background::spawn(&mut cluster.build_command("job attach aborted")).expect_exit(0);
+
+    let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("aborted");
+    let results =
+        options.name("reader").open().unwrap().read_all(&template!["result", ANY, 6], None);
+    assert_eq!(results.unwrap().len(), 3);
+}
+
+fn start_model(archive: &str, worker: &str) -> TestCluster {
     let settings =
         ClusterSettings { tuple_shard_count: 3, chunk_shard_count: 2, ..ClusterSettings::new(3) };
-    let cluster = start_from_archive(archive, settings, "run_model");
-    assert_eq!(cluster.get_json("job list")[1]["state"], "suspended");
+    start_from_archive(archive, settings, worker)
+}
+
+/// Resumes the job in the space `test`, and compares its results with those in `reference`.
+fn resume_model(cluster: &TestCluster, rank_count: u32) {
     assert!(cluster.get_json("process inspect worker-1")["checkpoint_sequence"].is_u64());
 
     cluster.expect_exit("job resume test", 0);
@@ -120,21 +150,18 @@ fn resume_model(archive: &str) {
     let [results, expected] = ["test", "reference"].map(|space| {
         let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space(space);
         let mut reader = options.name("reader").open().unwrap();
-        let ranks = 0..model::RANK_COUNT;
+        let ranks = 0..rank_count;
         ranks
             .map(|rank| reader.try_take(&template!["result", rank, ANY]).unwrap().unwrap())
             .collect::<Vec<_>>()
     });
     assert_eq!(results, expected);
-    assert_eq!(cluster.get_json("job list")[1]["restart_count"], model::RANK_COUNT);
     assert_eq!(cluster.get_json("tuple list"), Value::Array(Vec::new()));
 }
 
 #[test]
 fn new_processes_in_the_space_of_a_cancelled_job_of_format_2_form_their_own_groups() {
-    let settings =
-        ClusterSettings { tuple_shard_count: 3, chunk_shard_count: 2, ..ClusterSettings::new(3) };
-    let cluster = start_from_archive("format-2/servers.tar.gz", settings, "run_model");
+    let cluster = start_model("format-2/servers.tar.gz", "run_model");
     cluster.expect_exit("job cancel test", 0);
 
     let mut command = cluster.build_command("run --name second --count 4 --max-failures 1 --");

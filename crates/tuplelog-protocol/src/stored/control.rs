@@ -111,7 +111,8 @@ pub enum RecoveryProgress {
     },
     /// The replay has reached the frontier call.
     Live,
-    /// The program has a call or a checkpoint that waits for the hold of its job (R26).
+    /// The program has a call or a checkpoint that waits for the hold of its job (R26). In control
+    /// format 3, it has accepted its checkpoint and its log.
     Waiting,
 }
 

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{GroupId, Incarnation, ProcessId};
 
+/// A group whose name starts with this may have members from any job of the space.
+pub const SPACE_PREFIX: char = '/';
+
 /// What a program states about a group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupSpec {

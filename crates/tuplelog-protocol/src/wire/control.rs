@@ -194,12 +194,24 @@ pub struct Opened {
     pub resume_count: Option<u64>,
     /// Whether the incarnation must wait for the verification of that job (R26).
     pub is_held: bool,
-    /// The groups of the process. `None` if it is older than control format 3, or was opened or spawned
-    /// by such a process. Its collectives then have version 1, which forms no groups.
+    /// The groups of the process. `None` if it is older than control format 4, or was opened or spawned
+    /// by such a process. Its collectives then have version 1 or 2, which form no groups.
     pub memberships: Option<Memberships>,
+    /// What selects between those two versions.
+    pub group_origin: GroupOrigin,
     /// Whether the replay may differ in the floats, bytes and arrays that it puts (R25).
     pub accepts_divergence: bool,
     /// The calls up to this one have the single hash chain of control format 2. `None` stands for the
     /// frontier, until an incarnation has reported that.
     pub last_format_2_call: Option<Sequence>,
+}
+
+/// Where the group names of a process without [`Opened::memberships`] are unique.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupOrigin {
+    /// The job that created the process or its original, itself or through a worker, unless that job is
+    /// older than control format 3.
+    pub job: Option<JobId>,
+    /// Whether the space is older than control format 3.
+    pub is_format_2_space: bool,
 }

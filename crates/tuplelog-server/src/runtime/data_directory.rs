@@ -32,7 +32,7 @@ use crate::engine::{EngineId, EngineLayout};
 
 /// Version 2 has epochs in the names of log files, which a reader of version 1 would overlook.
 /// Version 3 has increments of snapshots, which a reader of version 2 would take for damage.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 const IDENTITY_FILE_NAME: &str = "store.json";
 const STORE_DIRECTORY_PREFIX: &str = "store-";
 

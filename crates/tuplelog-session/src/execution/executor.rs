@@ -69,6 +69,7 @@ impl CallExecutor {
             watches: Watches::default(),
             groups: Groups {
                 memberships: opened.memberships.clone(),
+                origin: opened.group_origin,
                 requested: None,
                 may_be_stale: false,
             },

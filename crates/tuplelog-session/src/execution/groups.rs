@@ -1,6 +1,6 @@
 //! The groups of a process. A membership never changes, so a join needs no entry in the log.
 
-use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse, GroupOrigin};
 use tuplelog_protocol::group::{GroupSpec, Membership, Memberships};
 use tuplelog_protocol::ids::{GroupId, ShardId};
 use tuplelog_protocol::join::{Join, JoinResult};
@@ -13,6 +13,8 @@ use crate::error::Error;
 pub(crate) struct Groups {
     /// As in `Opened::memberships`.
     pub memberships: Option<Memberships>,
+    /// As in `Opened::group_origin`.
+    pub origin: GroupOrigin,
     /// The argument of the outstanding `Call::JoinGroup`.
     pub requested: Option<GroupSpec>,
     /// Whether `memberships` may lack a group of the log. Without a fence, the process can form one

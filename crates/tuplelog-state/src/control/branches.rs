@@ -9,6 +9,7 @@ use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::message::Refusal;
 
 use super::ControlState;
+use super::groups::Groups;
 use super::jobs::Job;
 use super::spaces::iterate_ids;
 
@@ -37,7 +38,7 @@ impl ControlState {
             let name = self.get_process_name(original).expect("a job lists existing processes");
             let id = match self.process_ids.get(&space).and_then(|ids| ids.get(&name)) {
                 Some(&id) => id,
-                None => self.create_process(space, &name, None)?,
+                None => self.create_process(space, &name, Groups::default())?,
             };
             let original = self.get_process(original).filter(|process| !process.is_finished());
             finished.extend(original.is_none().then_some(id));
@@ -45,7 +46,7 @@ impl ControlState {
         }
         finished.into_iter().for_each(|id| self.finish_process(id));
         self.copy_finished_names(source.space, space)?;
-        self.copy_groups(source.space, space);
+        self.copy_groups(source.space, space)?;
         Ok(job)
     }
 
@@ -82,21 +83,24 @@ impl ControlState {
             .filter(|name| !is_copied(name))
             .collect();
         for name in names {
-            let id = self.create_process(target, &name, None)?;
+            let id = self.create_process(target, &name, Groups::default())?;
             self.finish_process(id);
         }
         Ok(())
     }
 
     /// The copies stay in the groups of their originals, whose messages the copied tuples may be.
-    fn copy_groups(&mut self, source: SpaceId, target: SpaceId) {
+    fn copy_groups(&mut self, source: SpaceId, target: SpaceId) -> Result<(), Refusal> {
+        let is_of_format_3 = self.tables.spaces.get(source)?.is_of_format_3;
+        self.tables.spaces.get_mut(target)?.is_of_format_3 = is_of_format_3;
         for (name, id) in &self.process_ids[&target] {
             let original = self.process_ids[&source].get(name).and_then(|&id| self.get_process(id));
-            let groups = original.and_then(|original| original.groups.clone());
+            let groups = original.map(|original| original.groups.clone()).unwrap_or_default();
             if let Some(copy) = self.tables.processes.get_mut(id) {
                 copy.groups = groups;
             }
         }
+        Ok(())
     }
 
     /// Returns the name of a process, finished or not.

@@ -44,7 +44,7 @@ pub enum ControlCommand {
         name: String,
         command: Vec<String>,
     },
-    /// A `Finish` that needs no current worker: that of an operator, and any of formats 1 and 2.
+    /// A `Finish` that needs no current worker: that of an operator, and any of formats 1 to 3.
     UnguardedFinish {
         process: ProcessId,
         incarnation: Incarnation,
@@ -119,12 +119,8 @@ pub enum ControlCommand {
         process: ProcessId,
         manifest: CheckpointManifest,
     },
-    /// Holds a running job whose workers may all be gone (R26).
-    HoldSilentJob(JobId),
-    /// Ends that hold, because this incarnation is still running.
-    ReportSurvivor(ProcessId, Incarnation),
-    /// Acts on a hold that has stalled.
-    ExpireVerification(JobId),
+    /// Only in format 3: ends the hold of a job that has had this many resumes.
+    ObsoleteEndVerification(JobId, u64),
     BranchJob(Branch),
     /// Gives the time of the leader to the newest events.
     SetEventTimes(EventTimes),
@@ -138,6 +134,12 @@ pub enum ControlCommand {
         incarnation: Incarnation,
     },
     FormGroup(Formation),
+    /// Holds a running job whose workers may all be gone (R26).
+    HoldSilentJob(JobId),
+    /// Ends that hold, because this incarnation is still running.
+    ReportSurvivor(ProcessId, Incarnation),
+    /// Acts on a hold that has stalled.
+    ExpireVerification(JobId),
 }
 
 /// What the leader decided for a process that has failed.

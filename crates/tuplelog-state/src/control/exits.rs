@@ -118,7 +118,8 @@ impl ControlState {
         self.record_interruption(id, InterruptionCause::Exit(cause.clone()));
         let process = self.tables.processes.get_mut(&id)?;
         // The replay may have diverged, whether or not it has noticed (R8).
-        if process.state == ProcessState::Recovering
+        if self.old_format.is_none()
+            && process.state == ProcessState::Recovering
             && process.replay.is_some()
             && !cause.is_external()
         {

@@ -5,31 +5,32 @@
 //! outside the group that it formed.
 
 use serde::{Deserialize, Serialize};
-use tuplelog_protocol::group::{Formation, Membership, Memberships};
+use tuplelog_protocol::format::AddedIn;
+use tuplelog_protocol::group::{Formation, Membership, Memberships, SPACE_PREFIX};
 use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId, SpaceId};
 use tuplelog_protocol::message::{BusyCause, Refusal};
 
 use super::ControlState;
 
-/// A group whose name starts with this may have members from any job of the space.
-const SPACE_PREFIX: char = '/';
-
 /// What a process has in order to form groups.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Groups {
     /// The job that created the process or its original, itself or through a worker.
+    #[serde(with = "AddedIn::<3>")]
     pub job: Option<JobId>,
-    pub memberships: Memberships,
+    /// See [`Opened::memberships`](tuplelog_protocol::control::Opened::memberships).
+    #[serde(with = "AddedIn::<4>")]
+    pub memberships: Option<Memberships>,
 }
 
 impl Groups {
     pub fn new(job: Option<JobId>) -> Self {
-        Self { job, memberships: Memberships::new() }
+        Self { job, memberships: Some(Memberships::new()) }
     }
 
-    /// Returns those of a process that the owner of `parent` opens or spawns.
-    pub fn inherit(parent: Option<&Self>) -> Option<Self> {
-        parent.map(|parent| Self::new(parent.job))
+    /// Returns those of a process that the owner of these opens or spawns.
+    pub fn inherit(&self) -> Self {
+        Self { job: self.job, memberships: self.memberships.as_ref().map(|_| Memberships::new()) }
     }
 }
 
@@ -62,13 +63,13 @@ impl ControlState {
             None if id <= self.tables.last_process => return Err(Refusal::Finished),
             _ => return Err(Refusal::Busy(BusyCause::Overloaded)),
         };
-        let groups = process.groups.as_ref().ok_or_else(|| {
+        let memberships = process.groups.memberships.as_ref().ok_or_else(|| {
             Refusal::Invalid(format!(
-                "process {id} is older than control format 3, and has no groups"
+                "process {id} is older than control format 4, and has no groups"
             ))
         })?;
-        let job = groups.job.filter(|_| !name.starts_with(SPACE_PREFIX));
-        Ok(match groups.memberships.get(name) {
+        let job = process.groups.job.filter(|_| !name.starts_with(SPACE_PREFIX));
+        Ok(match memberships.get(name) {
             Some(&membership) => GroupLookup::Member(membership),
             None => GroupLookup::Candidate((process.space, job)),
         })
@@ -85,8 +86,8 @@ impl ControlState {
         let (group, size) = (self.tables.last_group, members.len() as u32);
         for (rank, (id, _)) in (0..).zip(members) {
             let process = self.tables.processes.get_mut(&id);
-            let groups = process.and_then(|process| process.groups.as_mut());
-            let memberships = &mut groups.expect("a candidate has groups").memberships;
+            let memberships = process.and_then(|process| process.groups.memberships.as_mut());
+            let memberships = memberships.expect("a candidate has memberships");
             memberships.insert(name.clone(), Membership { group, rank, size });
         }
     }

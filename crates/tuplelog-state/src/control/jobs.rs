@@ -55,7 +55,10 @@ pub(super) struct Job {
     pub restart_count: u64,
     #[serde(with = "AddedIn::<3>")]
     pub resume_count: u64,
+    /// Only commands of format 3 use it.
     #[serde(with = "AddedIn::<3>")]
+    pub format_3_hold: BTreeSet<ProcessId>,
+    #[serde(with = "AddedIn::<4>")]
     pub verification: Verification,
     #[serde(with = "AddedIn::<3>")]
     pub events: EventLog,
@@ -117,6 +120,7 @@ impl Job {
             pending_count: 0,
             restart_count: 0,
             resume_count: 0,
+            format_3_hold: BTreeSet::new(),
             verification: Verification::default(),
             events: EventLog::default(),
         }
@@ -180,7 +184,7 @@ impl ControlState {
         self.tables.jobs.ids_by_token.insert(token, job);
         self.record_event(job, JobEventKind::StateChanged(JobState::Running));
         for (name, launch) in iterate_members(&groups) {
-            let process = self.create_process(space, &name, Some(Groups::new(Some(job))))?;
+            let process = self.create_process(space, &name, Groups::new(Some(job)))?;
             self.add_to_job(job, process, Some(launch));
         }
         Ok(job)
@@ -259,9 +263,13 @@ impl ControlState {
             }
             (_, Suspended | Failed) if is_resume => {
                 self.resume_job(job, self.tables.jobs.list_remaining(job));
-                if change != JobChange::UnverifiedResume {
-                    self.void_peer_checkpoints(job);
-                    self.begin_verification(job);
+                match (change, self.old_format) {
+                    (JobChange::UnverifiedResume, _) => {}
+                    (_, Some(_)) => self.begin_format_3_hold(job),
+                    (_, None) => {
+                        self.void_peer_checkpoints(job);
+                        self.begin_verification(job);
+                    }
                 }
             }
             (JobChange::Suspend { timeout }, Running) => self.begin_suspension(job, timeout),

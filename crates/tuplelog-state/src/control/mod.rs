@@ -77,7 +77,7 @@ struct Tables {
     cluster: Cluster,
     spaces: Spaces,
     last_process: ProcessId,
-    #[serde(with = "AddedIn::<3>")]
+    #[serde(with = "AddedIn::<4>")]
     last_group: GroupId,
     /// The processes that have not finished, or whose worker has not yet exited.
     processes: BTreeMap<ProcessId, Process>,
@@ -85,6 +85,9 @@ struct Tables {
     jobs: Jobs,
     agents: Agents,
     feed: Feed,
+    /// Whether a command of format 4 or later has been applied. See [`formats`].
+    #[serde(with = "AddedIn::<4>")]
+    has_entered_format_4: bool,
 }
 
 impl ControlState {
@@ -170,6 +173,10 @@ impl ControlState {
             }
             Command::SetEventTimes(times) => {
                 self.set_event_times(times);
+                return Ok(Response::Done);
+            }
+            Command::ObsoleteEndVerification(job, resume_count) => {
+                self.end_format_3_hold(job, resume_count);
                 return Ok(Response::Done);
             }
             Command::HoldSilentJob(job) => {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::call::{CallHeader, LastCall};
 use tuplelog_protocol::chunk::CheckpointManifest;
-use tuplelog_protocol::control::{ControlResponse, Open, OpenGuard, Opened, RecoveryProgress};
+use tuplelog_protocol::control::{
+    ControlResponse, GroupOrigin, Open, OpenGuard, Opened, RecoveryProgress,
+};
 use tuplelog_protocol::format::{AddedIn, RemovedIn};
 use tuplelog_protocol::ids::{
     AgentId, AssignmentEpoch, CheckpointId, Incarnation, JobId, ProcessId, Sequence, SpaceId,
@@ -48,11 +50,12 @@ pub struct Process {
     pub(super) last_call: LastCall,
     pub(super) replay: Option<RecoveryProgress>,
     pub(super) job: Option<JobId>,
-    /// See [`Opened::memberships`].
+    pub(super) groups: Groups,
+    /// The job of the worker that last opened it. Only commands of format 3 use it.
     #[serde(with = "AddedIn::<3>")]
-    pub(super) groups: Option<Groups>,
+    pub(super) format_3_worker_job: Option<JobId>,
     /// The assigned process of the worker that last opened it.
-    #[serde(with = "AddedIn::<3>")]
+    #[serde(with = "AddedIn::<4>")]
     pub(super) worker: Option<ProcessId>,
     /// `None` for a process that only an outside launcher can start.
     pub(super) launch: Option<LaunchSource>,
@@ -65,7 +68,7 @@ pub struct Process {
     /// Whether the history of its job has an interruption of it, and no recovery since.
     #[serde(with = "AddedIn::<3>")]
     pub(super) is_interrupted: bool,
-    #[serde(with = "AddedIn::<3>")]
+    #[serde(with = "AddedIn::<4>")]
     pub(super) is_cooperative: bool,
     #[serde(with = "AddedIn::<2>")]
     pub(super) standby_agent: Option<AgentId>,
@@ -158,7 +161,7 @@ impl ControlState {
         &mut self,
         space: SpaceId,
         name: &str,
-        groups: Option<Groups>,
+        groups: Groups,
     ) -> Result<ProcessId, Refusal> {
         let id = self.tables.last_process.next();
         self.tables.spaces.get_mut(space)?.process_ids.insert(get_id_range(id));
@@ -181,6 +184,7 @@ impl ControlState {
             replay: None,
             job: None,
             groups,
+            format_3_worker_job: None,
             worker: None,
             launch: None,
             agent: None,
@@ -243,8 +247,8 @@ impl ControlState {
             None => {
                 let space = self.get_or_create_space(open.space, open.space_settings)?;
                 let groups = match open.worker.and_then(|id| self.get_process(id)) {
-                    Some(worker) => Groups::inherit(worker.groups.as_ref()),
-                    None => Some(Groups::new(None)),
+                    Some(worker) => worker.groups.inherit(),
+                    None => Groups::new(None),
                 };
                 self.create_process(space, &open.name, groups)?
             }
@@ -261,7 +265,10 @@ impl ControlState {
                 self.unassign_process(id);
             }
             self.start_incarnation(id, open.token)?;
-            self.set_worker(id, open.worker);
+            match self.old_format {
+                Some(_) => self.set_format_3_worker(id, open.worker),
+                None => self.set_worker(id, open.worker),
+            }
         }
         self.describe_process_id(id).map(ControlResponse::Opened)
     }
@@ -314,7 +321,12 @@ impl ControlState {
             last_call: process.last_call,
             resume_count: owner.map(|job| job.resume_count),
             is_held: self.is_held(id),
-            memberships: process.groups.as_ref().map(|groups| groups.memberships.clone()),
+            // Commands of older formats fill this field until the migration resets it.
+            memberships: process.groups.memberships.clone().filter(|_| self.old_format.is_none()),
+            group_origin: GroupOrigin {
+                job: process.groups.job,
+                is_format_2_space: !space.is_of_format_3,
+            },
             accepts_divergence: process.accepted_incarnation.is_some(),
             last_format_2_call: process
                 .open_token
@@ -335,7 +347,7 @@ impl ControlState {
             return Ok(());
         }
         let Process { space, job, .. } = *parent;
-        let groups = Groups::inherit(parent.groups.as_ref());
+        let groups = parent.groups.inherit();
         let launch = LaunchSource::inherit(parent.launch.as_ref(), command);
         if self.process_ids.get(&space).is_some_and(|ids| ids.contains_key(name)) {
             return Err(Refusal::Invalid(format!(
@@ -383,6 +395,7 @@ impl ControlState {
     pub(super) fn finish_process(&mut self, id: ProcessId) {
         self.end_standby(id);
         self.stop_awaiting_verification(id);
+        self.leave_format_3_hold(id);
         let Ok(process) = self.get_unfinished(id) else { return };
         // A worker that has not opened the process never will, so there is no exit to wait for.
         let has_worker = process.agent.is_some() && process.is_open();

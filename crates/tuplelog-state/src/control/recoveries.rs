@@ -28,7 +28,11 @@ impl Process {
 impl ControlState {
     /// Applies to the processes of `job`, and to those that its workers have opened.
     pub(super) fn accept_divergence(&mut self, job: JobId) {
-        for id in self.list_handles(job) {
+        let handles = match self.old_format {
+            Some(_) => self.list_format_3_handles(job),
+            None => self.list_handles(job),
+        };
+        for id in handles {
             let process = self.tables.processes.get_mut(&id).expect("a listed process exists");
             process.accepted_incarnation = Some(process.incarnation);
         }
@@ -56,7 +60,10 @@ impl ControlState {
                 }
             }
         }
-        self.advance_verification(id, progress);
+        match self.old_format {
+            Some(_) => self.advance_format_3_hold(id, progress),
+            None => self.advance_verification(id, progress),
+        }
         Ok(())
     }
 

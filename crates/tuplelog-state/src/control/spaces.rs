@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::SpaceTableVersion;
+use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{ProcessId, SpaceId};
 use tuplelog_protocol::message::{BusyCause, Refusal};
 use tuplelog_protocol::space::{Space, SpaceLimits, SpaceSettings};
@@ -22,6 +23,9 @@ pub(super) struct Spaces {
 pub(super) struct SpaceRecord {
     pub space: Space,
     pub process_ids: RangeSet<u64>,
+    /// False for a space that format 1 or 2 created.
+    #[serde(with = "AddedIn::<3>")]
+    pub is_of_format_3: bool,
 }
 
 impl Spaces {
@@ -103,7 +107,9 @@ impl ControlState {
             tag_spread: choose_tag_spread(cluster_settings.tuple_shard_count),
             settings,
         };
-        spaces.records.insert(id, SpaceRecord { space, process_ids: RangeSet::new() });
+        spaces
+            .records
+            .insert(id, SpaceRecord { space, process_ids: RangeSet::new(), is_of_format_3: true });
         Ok(id)
     }
 

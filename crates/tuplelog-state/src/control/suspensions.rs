@@ -15,7 +15,8 @@ impl ControlState {
         let mut awaited = self.tables.jobs.list_remaining(job);
         awaited.retain(|&id| self.get_process(id).is_some_and(|process| process.is_open()));
         // Until the verification has ended, no process has saved a checkpoint or extended its log.
-        if awaited.is_empty() || !self.tables.jobs.records[&job].verification.is_complete() {
+        let Job { verification, format_3_hold, .. } = &self.tables.jobs.records[&job];
+        if awaited.is_empty() || !verification.is_complete() || !format_3_hold.is_empty() {
             return self.complete_suspension(job);
         }
         self.set_job_state(job, JobState::Suspending);

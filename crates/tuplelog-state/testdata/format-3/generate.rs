@@ -1,11 +1,11 @@
-//! Wrote the files beside it, as an example of `tuplelog-state` 0.2.0. It draws every command of control
+//! Wrote the files beside it, as an example of `tuplelog-state` at commit 9b88d96. It draws every command of control
 //! and tuple format 3, and of chunk format 2. Some logs begin with segments of an earlier release.
 
 use std::time::Duration;
 
 use tuplelog_protocol::codec::{self, Payload};
 use tuplelog_protocol::tuple::ANY;
-use tuplelog_protocol::{call::*, chunk::*, cluster::*, control::*, event::*, group::*};
+use tuplelog_protocol::{call::*, chunk::*, cluster::*, control::*, event::*};
 use tuplelog_protocol::{ids::*, job::*, key::*, space::*, template, tuple};
 use tuplelog_state::{StateMachine, StateSnapshot, chunk::*, control::*, tuple::*};
 
@@ -129,8 +129,7 @@ fn draw_control_command(state: &ControlState, step: u64) -> ControlCommand {
                 waiting.filter_map(|(id, _)| draw_placement(state, id)).collect(),
             )
         }
-        29 => Command::HoldSilentJob(job),
-        30 => Command::ExpireVerification(job),
+        29 | 30 | 36..40 => Command::EndVerification(JobRun { job, resume_count: draw(3) }),
         31 => {
             use AgentChange::*;
             Command::ChangeAgent { agent: draw_id(5), change: choose([Drain, Activate, Activate]) }
@@ -153,11 +152,6 @@ fn draw_control_command(state: &ControlState, step: u64) -> ControlCommand {
                 space,
                 output_directory,
             })
-        }
-        36..40 => {
-            let members = assignments.iter().filter(|row| row.job == job && !row.is_standby);
-            let members = members.map(|row| (row.process, row.incarnation)).collect();
-            Command::FormGroup(Formation { name: choose(["g", "/g"]).into(), members })
         }
         40..63 => draw_supervision_command(state, assignments, step),
         _ => draw_worker_command(state, choose(assignments), step, settings, version),
@@ -207,8 +201,7 @@ fn draw_worker_command(
         0..7 => {
             Command::Open(open, choose([OpenGuard::Process(process), OpenGuard::Spaces(version)]))
         }
-        7..11 | 21..24 => draw_report(process, incarnation, step),
-        24 => Command::ReportSurvivor(process, incarnation),
+        7..11 | 21..25 => draw_report(process, incarnation, step),
         11..13 | 20 => {
             let mark =
                 CheckpointMark { id: CheckpointId { incarnation, counter: step / 2 }, sequence };
@@ -254,7 +247,7 @@ fn draw_report(process: ProcessId, incarnation: Incarnation, step: u64) -> Contr
         restored: choose([None, Some(restored)]),
     };
     let progress =
-        choose([replaying, replaying, RecoveryProgress::Live, RecoveryProgress::Waiting]);
+        choose([replaying, replaying, RecoveryProgress::Live, RecoveryProgress::Verified]);
     ControlCommand::ReportRecovery { process, incarnation, progress }
 }
 
@@ -459,7 +452,8 @@ fn write_logs<M: StateMachine>(
 }
 
 fn main() {
-    write_logs("control.bin", "format-2", 14, draw_control_command);
+    let log_count = std::env::args().nth(1).map_or(30, |count| count.parse().unwrap());
+    write_logs("control.bin", "format-2", log_count, draw_control_command);
     write_logs("chunk.bin", "format-1", 2, draw_chunk_command);
     let increments = write_logs("tuple.bin", "format-1", 4, draw_tuple_command);
     std::fs::write("tuple-increments.bin", codec::encode(&increments)).unwrap();

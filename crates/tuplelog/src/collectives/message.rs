@@ -7,7 +7,7 @@
 use tuplelog_protocol::ids::GroupId;
 use tuplelog_session::Call;
 
-use super::{Group, MEMBERS_PER_LEADER, NO_VALUE, Outcome, Version};
+use super::{Group, MAX_LEADER_COUNT, MEMBERS_PER_LEADER, NO_VALUE, Outcome, Version};
 use crate::{ANY, ArgumentError, FieldType, Pattern, Template, Tuple, Value, template, tuple};
 
 const TAG: &str = "tuplelog.collective";
@@ -27,6 +27,10 @@ const VALUE_KIND: i64 = 0;
 const DEFERRED_KIND: i64 = 1;
 const FAILURE_KIND: i64 = 2;
 const ABORT_KIND: i64 = 3;
+
+/// The collectives that all have the message pattern of `Collective::combine_values` in version 2.
+const COMBINING_CALLS: [&str; 6] =
+    ["barrier(", "allreduce(", "allgather(", "reduce(", "minloc(", "maxloc("];
 
 /// Why a collective has no result.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,7 +80,7 @@ pub(super) fn find_failure<'a>(bodies: impl IntoIterator<Item = &'a Body>) -> Op
 pub(super) struct Envelope {
     pub group: Group,
     pub version: Version,
-    /// `None` in version 1, and for a single member.
+    /// `None` before version 3, and for a single member.
     pub group_id: Option<GroupId>,
     /// Describes everything on which the members must agree.
     signature: String,
@@ -86,7 +90,12 @@ pub(super) struct Envelope {
 
 impl Envelope {
     pub fn new(group: Group, version: Version, call: &str) -> Self {
-        let signature = format!("{call} of {} ranks, version {}", group.size(), version as u8);
+        let number = match version {
+            Version::V1 => 1,
+            Version::V2(_) => 2,
+            Version::V3 => 3,
+        };
+        let signature = format!("{call} of {} ranks, version {number}", group.size());
         Self { group, version, group_id: None, signature, result_layout: None }
     }
 
@@ -122,7 +131,10 @@ impl Envelope {
         if let Value::Str(signature) = &message.0[4]
             && let Err(cause) = self.merge_signature(sender, signature)
         {
-            return Body::Failure(Failure::Aborted(cause));
+            let is_aligned = self.version == Version::V3
+                || (message.0[5] != Value::Int(FAILURE_KIND) && self.has_same_pattern(signature));
+            let failure = if is_aligned { Failure::Aborted } else { Failure::Misaligned };
+            return Body::Failure(failure(cause));
         }
         let failure = match &message.0[4..] {
             [_, Value::Int(VALUE_KIND), value, ..] => return Body::Value(value.clone()),
@@ -160,13 +172,28 @@ impl Envelope {
         }
     }
 
+    /// Returns whether, before version 3, a collective with `signature` has the first round of this one.
+    /// In a small group, where all members send to each other, `alltoall` has that of a combining call.
+    fn has_same_pattern(&self, signature: &str) -> bool {
+        let [own, other] = [&*self.signature, signature].map(|signature| {
+            let is_combining = COMBINING_CALLS.iter().any(|call| signature.starts_with(call))
+                || (signature.starts_with("alltoall(") && self.group.size() <= MAX_LEADER_COUNT);
+            signature
+                .rsplit_once(')')
+                .filter(|_| is_combining)
+                .map(|(_, size_and_version)| size_and_version)
+        });
+        own.is_some() && own == other
+    }
+
     /// A small group uses one shard, so that a call is one request. A large one uses many.
     fn format_routing_key(&self, recipient: u32) -> String {
         let (name, block) = (self.group.name(), recipient / MEMBERS_PER_LEADER);
-        // The last component is a number only in version 1, so no name can imitate another group.
-        match self.group_id {
-            Some(id) => format!("{name}/{block}/group-{id}"),
-            None => format!("{name}/{block}"),
+        // The last component is a number only in the scope of the space, so no name can imitate another.
+        match (self.group_id, self.version) {
+            (Some(id), _) => format!("{name}/{block}/group-{id}"),
+            (None, Version::V2(Some(job))) => format!("{name}/{block}/job-{}", job.0),
+            (None, _) => format!("{name}/{block}"),
         }
     }
 }

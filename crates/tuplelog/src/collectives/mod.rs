@@ -27,7 +27,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tuplelog_protocol::codec;
-use tuplelog_protocol::ids::GroupId;
+use tuplelog_protocol::ids::{GroupId, JobId};
 
 pub use self::group::Group;
 pub use self::layout::ResultLayout;
@@ -54,9 +54,12 @@ type Outcome<T = Value> = Result<T, Failure>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Version {
     /// Those of control format 2: groups do not form, and a collective is never aborted.
-    V1 = 1,
+    V1,
+    /// Those of control format 3: groups do not form, and only some collectives synchronize. The name
+    /// of a group is unique in this job, or else in the space.
+    V2(Option<JobId>),
     /// The current ones.
-    V2 = 2,
+    V3,
 }
 
 /// The calls that collectives make. The simulator implements it too.
@@ -98,7 +101,7 @@ impl<'a, S: TupleSpace> Member<'a, S> {
         // Version 1 chooses its leaders by the length, so its operands must have one layout.
         let call = match self.version {
             Version::V1 => format!("allreduce({layout}, {reduction})"),
-            Version::V2 => format!("allreduce({reduction})"),
+            Version::V2(_) | Version::V3 => format!("allreduce({reduction})"),
         };
         self.reduce_values(&call, value, reduction).await
     }
@@ -202,7 +205,7 @@ impl<'a, S: TupleSpace> Member<'a, S> {
         let value = if is_root { value } else { Some(NO_VALUE) };
         let value = value.ok_or_else(|| ArgumentError::Other(describe_missing()))?;
         let mut collective = self.start_collective(&call, std::slice::from_ref(&value)).await?;
-        if !collective.is_version_1() {
+        if collective.is_synchronizing() {
             // Among leaders, the last rank up to `root` stands for the block of the root.
             let select_value = |values: Vec<(u32, Value)>| {
                 let entry = values.into_iter().rfind(|&(rank, _)| rank <= root);
@@ -264,7 +267,7 @@ impl<'a, S: TupleSpace> Member<'a, S> {
 impl<S: TupleSpace> Collective<'_, S> {
     /// Applies the [layout](Group::with_result_layout) of this member to the combined value.
     fn require_layout(&mut self) {
-        let layout = self.envelope.group.result_layout.as_ref().filter(|_| !self.is_version_1());
+        let layout = self.envelope.group.result_layout.as_ref().filter(|_| self.is_synchronizing());
         self.envelope.result_layout = layout.map(ToString::to_string);
     }
 

@@ -23,7 +23,7 @@ pub(super) struct Collective<'a, S> {
 impl<'a, S: TupleSpace> Collective<'a, S> {
     /// Waits until the group of `envelope` has formed.
     pub async fn join(space: &'a mut S, mut envelope: Envelope) -> Result<Self> {
-        if envelope.version != Version::V1 && envelope.group.size() > 1 {
+        if envelope.version == Version::V3 && envelope.group.size() > 1 {
             envelope.group_id = Some(space.join_group(&envelope.group).await?);
         }
         Ok(Self { space, envelope, get_layout: |value| value.into() })
@@ -31,6 +31,11 @@ impl<'a, S: TupleSpace> Collective<'a, S> {
 
     pub fn is_version_1(&self) -> bool {
         self.envelope.version == Version::V1
+    }
+
+    /// Returns whether every collective begins with one pattern, and so can be aborted.
+    pub fn is_synchronizing(&self) -> bool {
+        self.envelope.version == Version::V3
     }
 
     /// Sends each of `values` to its rank, and returns the value from each of `senders`.
@@ -45,7 +50,7 @@ impl<'a, S: TupleSpace> Collective<'a, S> {
         let (rank, size) = (self.envelope.group.rank(), self.envelope.group.size());
         let mut awaited = Vec::from_iter(senders.clone());
         let mut own_value = None;
-        if self.is_version_1() || size == 1 {
+        if !self.is_synchronizing() || size == 1 {
             own_value = values.remove(&rank).map(Body::Value);
             awaited.retain(|&sender| sender != rank);
         } else if size <= MAX_LEADER_COUNT {

@@ -1,7 +1,7 @@
 //! Runs collectives on a handle, and decides when one that has failed is attempted again.
 
 use serde::{Deserialize, Serialize};
-use tuplelog_protocol::group::GroupSpec;
+use tuplelog_protocol::group::{GroupSpec, SPACE_PREFIX};
 use tuplelog_protocol::ids::GroupId;
 use tuplelog_session::{Call, CallOutput, Session};
 
@@ -13,10 +13,11 @@ use crate::{AsyncProcess, Error, Result, Template, Tuple, Value};
 
 /// What the log holds in place of the calls of a failed collective. This is a stored format.
 #[derive(Serialize, Deserialize)]
-struct AbortRecord {
+struct AbortRecord<G = GroupSpec> {
     /// That of the job when the collective failed, or `None` outside a job.
     resume_count: Option<u64>,
-    group: GroupSpec,
+    /// Only the name in version 2.
+    group: G,
     cause: String,
 }
 
@@ -24,9 +25,26 @@ impl AsyncProcess {
     /// Prepares a collective over `group`, or else over the group of the process in its job.
     pub(crate) fn create_member(&mut self, group: Option<&Group>) -> Result<Member<'_, Self>> {
         let group = group.cloned().map_or_else(|| Group::from_job(self), Ok)?;
-        let is_version_1 = self.inspect_session(Session::has_version_1_collectives);
-        let version = if is_version_1 { Version::V1 } else { Version::V2 };
+        let version =
+            self.inspect_session(Session::get_group_origin).map_or(Version::V3, |origin| {
+                match origin.job.filter(|_| !group.name().starts_with(SPACE_PREFIX)) {
+                    None if origin.is_format_2_space => Version::V1,
+                    job => Version::V2(job),
+                }
+            });
         Ok(Member { space: self, group, version })
+    }
+
+    /// Makes the calls that follow the abort record `value`, of which version 2 has none.
+    async fn complete_abort(&mut self, value: &Value) -> Result<AbortRecord<String>> {
+        let is_version_2 = self.inspect_session(Session::get_group_origin).is_some();
+        let mut report_invalid = |cause| self.report_failure(Error::InvalidResponse(cause));
+        if is_version_2 {
+            return decode_value(value).map_err(report_invalid);
+        }
+        let record: AbortRecord = decode_value(value).map_err(&mut report_invalid)?;
+        let resume_count = self.confirm_abort(&record).await?;
+        Ok(AbortRecord { resume_count, group: record.group.name, cause: record.cause })
     }
 
     /// Waits until every member has logged its abort, and returns the highest `resume_count` of those.
@@ -36,7 +54,7 @@ impl AsyncProcess {
     /// any program repeats them.
     async fn confirm_abort(&mut self, record: &AbortRecord) -> Result<Option<u64>> {
         let GroupSpec { name, rank, size } = &record.group;
-        let envelope = Envelope::new(Group::new(name, *rank, *size)?, Version::V2, "abort()");
+        let envelope = Envelope::new(Group::new(name, *rank, *size)?, Version::V3, "abort()");
         let encode_count = |count: Option<u64>| encode_value(&count);
         let select_max = |values: Vec<(u32, Value)>| {
             let counts = values.iter().map(|(_, value)| decode_value::<Option<u64>>(value));
@@ -80,13 +98,10 @@ impl TupleSpace for AsyncProcess {
         self.check_no_exchange()?;
         while let CallOutput::Value(value) = self.run_session_call(Call::BeginAttempt, Some).await?
         {
-            let record: AbortRecord = decode_value(&value)
-                .map_err(|cause| self.report_failure(Error::InvalidResponse(cause)))?;
-            let resume_count = self.confirm_abort(&record).await?;
+            let AbortRecord { resume_count, group, cause } = self.complete_abort(&value).await?;
             if resume_count.is_some() && resume_count == self.inspect_session(Session::resume_count)
             {
-                let AbortRecord { group, cause, .. } = record;
-                return Err(self.report_failure(Error::Collective { group: group.name, cause }));
+                return Err(self.report_failure(Error::Collective { group, cause }));
             }
         }
         Ok(())
@@ -94,10 +109,16 @@ impl TupleSpace for AsyncProcess {
 
     async fn abort_attempt(&mut self, group: &Group, cause: &str) -> Result<()> {
         let resume_count = self.inspect_session(Session::resume_count);
-        let record = AbortRecord { resume_count, group: group.into(), cause: cause.into() };
-        let value = encode_value(&record).expect("a cause is short");
-        self.run_session_call(Call::AbortAttempt(value), Some).await?;
-        self.confirm_abort(&record).await.map(drop)
+        let cause = cause.to_owned();
+        let value = match self.inspect_session(Session::get_group_origin) {
+            Some(_) => encode_value(&AbortRecord { resume_count, group: group.name(), cause }),
+            None => {
+                encode_value(&AbortRecord { resume_count, group: GroupSpec::from(group), cause })
+            }
+        };
+        let value = value.expect("a cause is short");
+        self.run_session_call(Call::AbortAttempt(value.clone()), Some).await?;
+        self.complete_abort(&value).await.map(drop)
     }
 
     fn fail_handle(&mut self, error: Error) {

@@ -109,7 +109,7 @@ struct TestProcess(MemorySpace, Group);
 
 impl TestProcess {
     fn create_member(&mut self) -> Member<'_, MemorySpace> {
-        self.select_version(Version::V2)
+        self.select_version(Version::V3)
     }
 
     fn select_version(&mut self, version: Version) -> Member<'_, MemorySpace> {

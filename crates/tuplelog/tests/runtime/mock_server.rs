@@ -150,6 +150,7 @@ fn answer_open(open: Open) -> ControlResponse {
         accepts_divergence: false,
         last_format_2_call: Some(Default::default()),
         memberships: None,
+        group_origin: Default::default(),
         uses_standbys: false,
         lease: Duration::from_secs(10),
         min_peer_checkpoint: Default::default(),

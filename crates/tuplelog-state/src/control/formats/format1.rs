@@ -44,6 +44,7 @@ pub(super) enum Format1Command {
     CreateSpace(String, SpaceSettings, SpaceTableVersion),
     Format2(#[serde(with = "InFormat::<2>")] ControlCommand),
     Format3(#[serde(with = "InFormat::<3>")] ControlCommand),
+    Format4(#[serde(with = "InFormat::<4>")] ControlCommand),
 }
 
 impl ControlState {
@@ -89,7 +90,9 @@ impl ControlState {
             Old::CreateSpace(name, settings, version) => {
                 Current::CreateSpace { name, settings, version }
             }
-            Old::Format2(_) | Old::Format3(_) => unreachable!("the caller unwraps later formats"),
+            Old::Format2(_) | Old::Format3(_) | Old::Format4(_) => {
+                unreachable!("the caller unwraps later formats")
+            }
         };
         self.execute_command(command).map(drop)
     }

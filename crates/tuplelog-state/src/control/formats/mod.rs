@@ -4,10 +4,11 @@
 //! the snapshot covers, and both must reach the same state. Old commands run the current apply code,
 //! which also fills fields that their format lacks. Those fields are reset before the first command
 //! of a newer format, and in every snapshot until then. So apply code needs no format check, provided
-//! that an old command has its released effect on the fields that its format has. `tests/formats.rs`
-//! verifies that.
+//! that an old command has its released effect on the fields that its format has. A command whose
+//! effect on those has changed checks `old_format`. `tests/formats.rs` verifies that.
 
 mod format1;
+mod format3;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tuplelog_protocol::codec;
@@ -17,8 +18,8 @@ use tuplelog_protocol::version::CONTROL_FORMAT_VERSION;
 use self::format1::Format1Command;
 use super::{ControlCommand, ControlState, Tables};
 
-/// The variant index of [`Format1Command::Format3`].
-const CURRENT_FORMAT_TAG: u32 = 18;
+/// The variant index of [`Format1Command::Format4`].
+const CURRENT_FORMAT_TAG: u32 = 19;
 
 /// A command that an earlier release logged. Only decoding creates one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +58,7 @@ impl Serialize for ControlCommand {
 impl<'de> Deserialize<'de> for ControlCommand {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Ok(match with_format(1, || Format1Command::deserialize(deserializer))? {
-            Format1Command::Format3(command) => command,
+            Format1Command::Format4(command) => command,
             command => Self::Old(OldCommand(Box::new(command))),
         })
     }
@@ -67,7 +68,9 @@ impl ControlState {
     /// Drops the result, because the leader that would have replied with it is gone.
     pub(super) fn apply_old_command(&mut self, OldCommand(command): OldCommand) {
         match *command {
-            Format1Command::Format2(command) => _ = self.execute_command(command),
+            Format1Command::Format2(command) | Format1Command::Format3(command) => {
+                _ = self.execute_command(command);
+            }
             command => self.apply_format_1(command),
         }
     }
@@ -75,15 +78,21 @@ impl ControlState {
     /// Completes the migration of the tables if `command` is the first one of a newer format.
     pub(super) fn enter_format_of(&mut self, command: &ControlCommand) {
         let old_format = match command {
-            ControlCommand::Old(OldCommand(command)) => {
-                Some(if matches!(**command, Format1Command::Format2(_)) { 2 } else { 1 })
-            }
+            ControlCommand::Old(OldCommand(command)) => Some(match **command {
+                Format1Command::Format3(_) => 3,
+                Format1Command::Format2(_) => 2,
+                _ => 1,
+            }),
             _ => None,
         };
         if self.old_format.is_some() && self.old_format != old_format {
             self.tables = self.copy_migrated_tables();
         }
         self.old_format = old_format;
+        // A replica that has restored a snapshot does not know the format of the last command.
+        if old_format.is_none() && !std::mem::replace(&mut self.tables.has_entered_format_4, true) {
+            self.migrate_format_3_holds();
+        }
     }
 
     /// Returns the tables as they would be restored from a snapshot in the format of the last command.
