@@ -92,6 +92,7 @@ fn main() -> ExitCode {
     let CommandLine { global, command } = parse_command_line();
     setup::initialize_logging(global.log_format, command.get_default_log_level());
     setup::raise_descriptor_limit();
+    setup::reset_sigchld();
     setup::seed_random_numbers();
     command.execute(&global).unwrap_or_else(|error| {
         // A reader such as `head` has seen enough.

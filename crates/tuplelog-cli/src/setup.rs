@@ -1,4 +1,4 @@
-//! Settings of the whole process: logging, random numbers and limits.
+//! Settings of the whole process: logging, random numbers, limits and signals.
 
 use std::io::IsTerminal;
 
@@ -40,4 +40,11 @@ pub fn raise_descriptor_limit() {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+}
+
+/// Restores the default action of SIGCHLD. A launcher may pass it on as ignored, and the kernel then
+/// discards the exit status of every child.
+pub fn reset_sigchld() {
+    // SAFETY: no handler is installed.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
 }

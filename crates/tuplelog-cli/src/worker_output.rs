@@ -126,6 +126,10 @@ impl OutputReader {
                 print_notice!("tuplelog: {} restarted", escape_lines(&file.name));
             }
             let cursor = self.cursors.entry(file.path.clone()).or_default();
+            // It was truncated, as by the `copytruncate` of logrotate.
+            if file.length < cursor.offset {
+                *cursor = FileCursor::default();
+            }
             let is_replaced = files.get(index + 1).is_some_and(|next| next.name == file.name);
             if cursor.offset < file.length {
                 copy_lines(

@@ -1,6 +1,6 @@
 //! Starts the nodes of a local cluster and waits until they serve.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::num::NonZero;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -33,7 +33,7 @@ impl LocalCluster {
         options: &LocalOptions,
     ) -> Result<Self, LocalError> {
         options.validate()?;
-        create_trusted_directory(directory, 0o777).map_err(LocalError::for_path(directory))?;
+        create_trusted_directory(directory, 0o755).map_err(LocalError::for_path(directory))?;
         let _lock = lock_directory(directory)?;
         let previous = LocalOptions::load(directory)?;
         let is_new = previous.is_none();
@@ -214,7 +214,8 @@ fn lock_directory(directory: &Path) -> Result<File, LocalError> {
 fn create_files(directory: &Path, options: &LocalOptions) -> Result<(), LocalError> {
     create_cluster_files(directory, options.get_settings(), &[])?;
     for name in ["data", "logs", "processes"] {
-        fs::create_dir_all(directory.join(name)).map_err(LocalError::for_path(directory))?;
+        create_trusted_directory(&directory.join(name), 0o755)
+            .map_err(LocalError::for_path(directory))?;
     }
     Ok(())
 }

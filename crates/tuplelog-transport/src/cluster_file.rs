@@ -21,6 +21,8 @@ use crate::trusted_directory::create_trusted_directory;
 
 const RENDEZVOUS_DIRECTORY: &str = "rendezvous";
 const BOOTSTRAP_TOKEN_FILE: &str = "bootstrap-token";
+/// Under any umask, no other user may replace the files of a cluster or hide its servers.
+pub(crate) const DIRECTORY_MODE: u32 = 0o755;
 const CLIENT_FILE: &str = "client.toml";
 const SHARD_COUNTS: RangeInclusive<u32> = 1..=20_000;
 /// A worker renews its lease every 2.25 s at most, so a shorter lease would expire without a fault.
@@ -177,7 +179,8 @@ pub fn create_cluster_files(
 }
 
 fn write_files(directory: &Path, files: &[FileContents]) -> io::Result<()> {
-    create_trusted_directory(&directory.join(RENDEZVOUS_DIRECTORY), 0o777)?;
+    create_trusted_directory(directory, DIRECTORY_MODE)?;
+    create_trusted_directory(&directory.join(RENDEZVOUS_DIRECTORY), DIRECTORY_MODE)?;
     for (path, mode, text) in files {
         let mut file = fs::File::options().write(true).create_new(true).mode(*mode).open(path)?;
         file.write_all(text.as_bytes())?;

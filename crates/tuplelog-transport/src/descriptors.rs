@@ -41,10 +41,10 @@ impl From<DescriptorShortage> for io::Error {
     }
 }
 
-/// Makes [`check_descriptor`] apply to this process.
-pub(crate) fn reserve_descriptors() {
-    LIMIT
-        .get_or_init(|| getrlimit(Resource::Nofile).current.map_or(usize::MAX, |own| own as usize));
+/// Makes [`check_descriptor`] apply to this process, and returns its limit of descriptors.
+pub(crate) fn reserve_descriptors() -> usize {
+    *LIMIT
+        .get_or_init(|| getrlimit(Resource::Nofile).current.map_or(usize::MAX, |own| own as usize))
 }
 
 /// Fails if `socket` must be closed instead of serving `socket_use`.

@@ -7,6 +7,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
@@ -68,7 +69,8 @@ impl DirectoryLock {
 }
 
 fn try_lock_file(path: &Path) -> io::Result<Option<File>> {
-    let file = File::create(path)?;
+    // Whoever can open the file can hold its lock.
+    let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
     match file.try_lock() {
         Ok(()) => Ok(Some(file)),
         Err(TryLockError::WouldBlock) => Ok(None),

@@ -57,4 +57,4 @@ pub use listener::{Accepted, Incoming, Listener};
 pub use local_socket::{LocalListener, LocalSocket};
 pub use publication::Publication;
 pub use shared_memory::{BufferPool, SharedBuffer, SharedBytes};
-pub use trusted_directory::create_trusted_directory;
+pub use trusted_directory::{create_trusted_directory, touch_file};

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use rustls::server::UnbufferedServerConnection;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tuplelog_protocol::message::{Channel, Role};
 
 use crate::connection::Connection;
@@ -23,6 +24,9 @@ use crate::tls::Tls;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the memory and descriptors of unauthenticated peers. Others wait in the backlog.
 const MAX_HANDSHAKE_COUNT: usize = 2048;
+/// While no permit is free, a handshake of this age yields its own. So peers that never complete theirs
+/// delay a connection by about twice this, the time to drain the backlog.
+const EVICTION_AGE: Duration = Duration::from_millis(500);
 /// The pause while no descriptor is free, or after a failed accept.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 
@@ -34,6 +38,8 @@ pub struct Listener {
     dialer: Dialer,
     node: NodeId,
     handshake_permits: Arc<Semaphore>,
+    /// Each notification ends the oldest handshake that has reached [`EVICTION_AGE`].
+    eviction: Arc<Notify>,
     /// The number of connections that were refused for lack of descriptors.
     refusal_count: Arc<AtomicU64>,
 }
@@ -43,14 +49,16 @@ impl Listener {
     /// `dialer` and shares its address book. Must be called within a tokio runtime.
     pub fn bind(dialer: &Dialer, node: impl Into<NodeId>, address: SocketAddr) -> io::Result<Self> {
         let socket = socket::listen(address)?;
-        reserve_descriptors();
+        // Unauthenticated peers leave most descriptors to the others.
+        let permit_count = MAX_HANDSHAKE_COUNT.min(reserve_descriptors() / 4);
         Ok(Self {
             refusal_count: Arc::default(),
             local_address: socket.local_addr()?,
             socket,
             dialer: dialer.clone(),
             node: node.into(),
-            handshake_permits: Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT)),
+            handshake_permits: Arc::new(Semaphore::new(permit_count)),
+            eviction: Arc::default(),
         })
     }
 
@@ -66,8 +74,7 @@ impl Listener {
 
     /// Waits for a TCP connection. Errors are logged and retried. Cancel-safe.
     pub async fn accept(&self) -> Incoming {
-        let permit = self.handshake_permits.clone().acquire_owned().await;
-        let _permit = permit.expect("the semaphore is never closed");
+        let _permit = self.acquire_permit().await;
         loop {
             if self.has_free_descriptor() {
                 let result = self.socket.accept().await;
@@ -81,6 +88,7 @@ impl Listener {
                             dialer,
                             node,
                             refusal_count,
+                            eviction: Arc::clone(&self.eviction),
                             _permit,
                         };
                     }
@@ -89,6 +97,17 @@ impl Listener {
             }
             tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
         }
+    }
+
+    async fn acquire_permit(&self) -> OwnedSemaphorePermit {
+        if let Ok(permit) = self.handshake_permits.clone().try_acquire_owned() {
+            return permit;
+        }
+        self.eviction.notify_one();
+        let permit = self.handshake_permits.clone().acquire_owned().await;
+        // Withdraws the notification, if a handshake has ended by itself.
+        self.eviction.notified().now_or_never();
+        permit.expect("the semaphore is never closed")
     }
 
     /// A duplicate gets the number that the next connection would. If that is too high, handshakes
@@ -108,6 +127,7 @@ pub struct Incoming {
     dialer: Dialer,
     node: NodeId,
     refusal_count: Arc<AtomicU64>,
+    eviction: Arc<Notify>,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -136,7 +156,17 @@ impl Incoming {
         // Boxed so that the task that serves the connection does not keep room for the handshake.
         let answer =
             Box::pin(answer_hello(&mut connection, &self.dialer, self.node, &self.refusal_count));
-        let peer = tokio::time::timeout(HANDSHAKE_TIMEOUT, answer).await??;
+        let wait_for_eviction = Box::pin(async {
+            tokio::time::sleep(EVICTION_AGE).await;
+            self.eviction.notified().await;
+        });
+        let peer = tokio::select! {
+            biased;
+            peer = tokio::time::timeout(HANDSHAKE_TIMEOUT, answer) => peer??,
+            () = wait_for_eviction => {
+                return Err(io::Error::other("a newer connection evicted the handshake").into());
+            }
+        };
         match peer {
             Some((_, Purpose::Requests(Channel::Bulk))) => {
                 socket::limit_upload_buffer(connection.socket())?
@@ -203,6 +233,38 @@ fn decide_reply(
                 dialer.book().set_address(store, address);
             }
             (HelloReply::Accepted { addresses: dialer.book().list_addresses() }, Ok(None))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use tuplelog_protocol::cluster::ClusterSettings;
+    use tuplelog_protocol::ids::StoreId;
+
+    use super::*;
+    use crate::{ClusterFile, create_cluster_files};
+
+    #[tokio::test]
+    async fn stalled_handshake_is_evicted_when_no_permit_is_free() {
+        let directory = tempfile::tempdir().unwrap();
+        let paths = create_cluster_files(directory.path(), ClusterSettings::new(1), &[]).unwrap();
+        let dialer = Dialer::new(ClusterFile::load(paths.server_file).unwrap(), None);
+        let mut listener = Listener::bind(&dialer, StoreId(1), ([127, 0, 0, 1], 0).into()).unwrap();
+        listener.handshake_permits = Arc::new(Semaphore::new(1));
+        let connect = || std::net::TcpStream::connect(listener.local_address()).unwrap();
+        // Nothing, and the first byte of a TLS record.
+        for prefix in [&[][..], &[0x16]] {
+            let mut peers = [connect(), connect()];
+            peers[0].write_all(prefix).unwrap();
+            let stalled = listener.accept().await;
+
+            let (result, _next) = tokio::join!(stalled.handshake(), listener.accept());
+
+            let error = result.unwrap_err();
+            assert!(error.to_string().contains("evicted"), "{error}");
         }
     }
 }

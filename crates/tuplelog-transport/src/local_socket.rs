@@ -8,6 +8,7 @@ use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::Path;
 
 use bytes::Bytes;
+use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use rustix::fs::{Mode, OFlags};
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
@@ -71,6 +72,12 @@ impl LocalSocket {
     /// Connects to the listener at `path`. Must be called within a tokio runtime.
     pub fn connect(path: &Path) -> io::Result<Self> {
         create_socket(path, Socket::connect).map(Self)
+    }
+
+    /// Returns the user id of the process at the other end.
+    pub fn read_peer_user_id(&self) -> io::Result<u32> {
+        // The pid is 0 for a peer outside of the PID namespace, which `rustix` cannot represent.
+        Ok(getsockopt(&self.0, PeerCredentials)?.uid())
     }
 
     /// Sends `message`, and shares `memory` with the receiver.

@@ -1,13 +1,16 @@
 //! Making the address of a server known.
 
+use std::fs::DirBuilder;
 use std::io;
 use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::task::JoinHandle;
 use tuplelog_protocol::ids::StoreId;
 
+use crate::cluster_file::DIRECTORY_MODE;
 use crate::dialer::Dialer;
 use crate::rendezvous::Entry;
 
@@ -42,11 +45,14 @@ impl Publication {
         let cluster_id = dialer.cluster().credentials.authority_id.clone();
         let entry = Entry { store, cluster_id, address };
         if let Some(directory) = dialer.cluster().get_rendezvous_directory() {
-            std::fs::create_dir_all(&directory).and_then(|()| entry.write(&directory)).map_err(
-                |cause| {
+            DirBuilder::new()
+                .recursive(true)
+                .mode(DIRECTORY_MODE)
+                .create(&directory)
+                .and_then(|()| entry.write(&directory))
+                .map_err(|cause| {
                     io::Error::new(cause.kind(), format!("cannot write to {directory:?}: {cause}"))
-                },
-            )?;
+                })?;
         }
         dialer.book().set_address(store, address);
         let announcer = tokio::spawn(announce_address(dialer.clone(), store, address));

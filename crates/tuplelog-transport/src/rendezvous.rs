@@ -3,10 +3,12 @@
 use std::fs::{self, Permissions};
 use std::io::{self, Read, Write};
 use std::net::SocketAddr;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use tuplelog_protocol::ids::StoreId;
+
+use crate::cluster_file::DIRECTORY_MODE;
 
 const MAX_ENTRY_BYTES: u64 = 256;
 
@@ -33,7 +35,7 @@ impl Entry {
         if Self::read(&self.get_path(directory)).as_ref() == Some(self) {
             return Ok(());
         }
-        match fs::create_dir(directory) {
+        match fs::DirBuilder::new().mode(DIRECTORY_MODE).create(directory) {
             Err(cause) if cause.kind() != io::ErrorKind::AlreadyExists => Err(cause),
             _ => self.write(directory),
         }

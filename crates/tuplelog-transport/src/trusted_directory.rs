@@ -1,21 +1,47 @@
-//! Creates directories at paths that other users of the machine can predict.
+//! Creates directories at paths that other users of the machine can predict, and keeps them.
 
 use std::fs::{self, Metadata};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
+
+const WORLD_WRITABLE: u32 = 0o002;
+const STICKY: u32 = 0o1000;
+
 /// Creates `path` and its missing parents with `mode`, less the umask, and returns the canonical path.
 ///
 /// Fails if another user owns a component of `path` that is in a world-writable directory, such as
 /// `/tmp`. Any user can create that component first, and then replace everything below it.
+/// Also fails if any user can replace the files of an existing `path`, unless `mode` allows that.
+///
+/// Both errors have the kind `PermissionDenied` and no OS error code.
 pub fn create_trusted_directory(path: &Path, mode: u32) -> io::Result<PathBuf> {
     let absolute_path = std::path::absolute(path)?;
-    fs::DirBuilder::new().recursive(true).mode(mode).create(&absolute_path)?;
-    // A check before the creation would race with the other user.
+    let creation = fs::DirBuilder::new().recursive(true).mode(mode).create(&absolute_path);
+    // A check before the creation would race with the other user, who may also have made it fail.
+    let is_checked = |path: &&Path| creation.is_ok() || path.symlink_metadata().is_ok();
+    absolute_path.ancestors().filter(is_checked).try_for_each(check_owner)?;
+    creation?;
     let canonical_path = absolute_path.canonicalize()?;
-    absolute_path.ancestors().chain(canonical_path.ancestors()).try_for_each(check_owner)?;
+    canonical_path.ancestors().try_for_each(check_owner)?;
+    let actual_mode = canonical_path.metadata()?.mode();
+    if actual_mode & !mode & WORLD_WRITABLE != 0 && actual_mode & STICKY == 0 {
+        let message = format!(
+            "any user can replace the files in {canonical_path:?}; run `chmod o-w` on it, or choose \
+             another directory"
+        );
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
+    }
     Ok(canonical_path)
+}
+
+/// Sets the times of `path` to the present, so that no cleaner of temporary files deletes it for its age.
+pub fn touch_file(path: &Path) -> io::Result<()> {
+    let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+    let times = Timestamps { last_access: now, last_modification: now };
+    Ok(utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW)?)
 }
 
 fn check_owner(path: &Path) -> io::Result<()> {
@@ -33,7 +59,7 @@ fn check_owner(path: &Path) -> io::Result<()> {
 }
 
 fn is_owner_trusted(owner_id: u32, parent: &Metadata) -> bool {
-    let is_world_writable = parent.mode() & 0o002 != 0;
+    let is_world_writable = parent.mode() & WORLD_WRITABLE != 0;
     !is_world_writable || [0, rustix::process::geteuid().as_raw(), parent.uid()].contains(&owner_id)
 }
 

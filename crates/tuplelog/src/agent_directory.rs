@@ -1,8 +1,9 @@
 //! The files in the directory of the agent, which a worker in a container may not see or change.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{env, fs};
+use std::{env, fs, io};
 
 use rustix::fs::Access;
 use tuplelog_protocol::job::{PROMOTION_WARNING, environment};
@@ -26,6 +27,24 @@ pub(crate) fn check_agent_directory(socket_path: &Path) -> bool {
         report_warning(&format!("cannot write to {directory:?}{effect}: {cause}; {BIND_ADVICE}"));
     }
     is_visible
+}
+
+/// Fails unless a socket of the user `user_id` may receive checkpoints. Another user can create the
+/// path of the socket once the directory of the agent has been removed.
+pub(crate) fn check_agent_user(user_id: u32) -> io::Result<()> {
+    // A worker in a container may run as root. The owner of its cluster file controls it anyway.
+    let owns_cluster_file = || {
+        let metadata = env::var_os(environment::CLUSTER).and_then(|path| fs::metadata(path).ok());
+        metadata.is_some_and(|metadata| metadata.uid() == user_id)
+    };
+    if [0, rustix::process::geteuid().as_raw()].contains(&user_id) || owns_cluster_file() {
+        return Ok(());
+    }
+    let message = format!("the socket of the agent belongs to user id {user_id}");
+    if !HAS_WARNED.swap(true, Ordering::Relaxed) {
+        report_warning(&format!("{message}, so this worker has no peer checkpoints"));
+    }
+    Err(io::Error::new(io::ErrorKind::PermissionDenied, message))
 }
 
 /// Returns whether the standby with the file `standby_path` has been promoted. A file whose directory

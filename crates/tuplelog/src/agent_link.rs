@@ -18,6 +18,7 @@ use tuplelog_protocol::peer::{
 use tuplelog_session::{AgentEvent, AgentRequest, Session};
 use tuplelog_transport::{Driver, LocalSocket, SharedBytes, read_thread_cpu_time};
 
+use crate::agent_directory::check_agent_user;
 use crate::checkpoint_buffer::CheckpointPool;
 
 /// Hashing or copying this much takes about as long as starting a thread. All workers of a machine
@@ -104,6 +105,7 @@ async fn run_connection(
     events: &UnboundedSender<Delivery>,
 ) -> io::Result<()> {
     let socket = LocalSocket::connect(socket_path)?;
+    check_agent_user(socket.read_peer_user_id()?)?;
     let mut connection =
         AgentConnection { socket, pool, events, pending_save: None, save_cpu_time: Duration::ZERO };
     connection.send_request(first_request).await?;

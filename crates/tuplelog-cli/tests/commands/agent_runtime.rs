@@ -1,5 +1,6 @@
 //! How an agent runs workers on its machine: descendants, exit statuses and faults of the machine.
 
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::{fs, io};
@@ -130,6 +131,39 @@ fn job_runs_and_restarts_without_the_system_calls_of_recent_kernels() {
     let (stdout, _) = Background::spawn(&mut command).expect_exit(0);
 
     assert_eq!(stdout, "[worker-0] 1:1\n[worker-0] 1:2\n");
+}
+
+#[test]
+fn job_ends_under_a_launcher_that_ignores_sigchld() {
+    let mut command = build_command("run -- true");
+    // SAFETY: the closure makes only a system call, which installs no handler.
+    unsafe {
+        command.pre_exec(|| {
+            libc::signal(libc::SIGCHLD, libc::SIG_IGN);
+            Ok(())
+        })
+    };
+
+    Background::spawn(&mut command).expect_exit(0);
+}
+
+#[test]
+fn no_umask_lets_another_user_write_to_a_cluster_directory() {
+    let parent = tempfile::tempdir().unwrap();
+    let mut command = build_command("init --dir parent/cluster");
+    // SAFETY: the closure makes only a system call.
+    unsafe {
+        command.current_dir(&parent).pre_exec(|| {
+            libc::umask(0);
+            Ok(())
+        })
+    };
+
+    Background::spawn(&mut command).expect_exit(0);
+
+    for name in ["parent", "parent/cluster", "parent/cluster/rendezvous"] {
+        assert_eq!(parent.path().join(name).metadata().unwrap().mode() & 0o022, 0, "{name}");
+    }
 }
 
 #[tokio::main(flavor = "current_thread")]

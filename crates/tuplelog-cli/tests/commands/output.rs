@@ -93,3 +93,18 @@ fn worker_continues_while_its_output_file_cannot_grow_and_the_gap_is_marked() {
     assert!(stdout.contains("bytes of output: File too large") && stdout.ends_with("] end\n"));
     assert!(job.expect_exit(0).1.contains("restart count 0"));
 }
+
+#[test]
+fn lines_after_a_truncation_of_the_output_file_are_shown() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = build_command("run --output-dir . -- sh -c");
+    let script =
+        "echo before the truncation; while test ! -e stop; do sleep 0.05; done; echo after";
+    let mut job = Background::spawn(command.arg(script).current_dir(&directory));
+    assert_eq!(job.read_line(), "[worker-0] before the truncation\n");
+
+    fs::write(directory.path().join("worker-0.1.log"), "").unwrap();
+    fs::write(directory.path().join("stop"), "").unwrap();
+
+    assert_eq!(job.expect_exit(0).0, "[worker-0] after\n");
+}

@@ -96,3 +96,11 @@ fn file_of_another_role_is_refused() {
     let error = ClusterFile::load_for_role(&cluster.paths.client_file, Role::Server).unwrap_err();
     assert!(matches!(error, ClusterFileError::WrongRole { actual: Role::Client, .. }));
 }
+
+#[test]
+fn directory_that_any_user_can_write_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::set_permissions(&directory, fs::Permissions::from_mode(0o777)).unwrap();
+    let error = create_cluster_files(directory.path(), ClusterSettings::new(3), &[]).unwrap_err();
+    assert!(format!("{error:?}").contains("chmod o-w"), "{error:?}");
+}

@@ -1,27 +1,25 @@
 //! The exclusive use of a path by one handle.
 //!
-//! Between OS processes it is a POSIX lock on a file beside the path. That ends with its process, is
-//! not inherited by a fork, and holds across a shared file system. Within one, it is a table entry.
+//! Between OS processes it is a [`FileLock`] on a file beside the path. Within one, it is a table entry.
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
-use std::fs::{self, File};
+use std::fs;
 use std::io;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, PoisonError};
 
-use rustix::fs::FlockOperation;
-use rustix::io::Errno;
 use tuplelog_protocol::ids::{Incarnation, ProcessId};
+use tuplelog_transport::touch_file;
 
+use super::file_lock::FileLock;
 use crate::fork::{ProcessLocal, defer_fork};
 
 const REMEDY: &str = "use the restart path of the process, which is private to its handle";
 
 /// The claims of this OS process, each with its lock file.
-type ClaimTable = BTreeMap<PathBuf, (Claimant, File)>;
+type ClaimTable = BTreeMap<PathBuf, (Claimant, FileLock)>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Claimant {
@@ -74,11 +72,13 @@ impl DirectoryClaim {
     /// directory does. Another lock file in its position shows that a restore may have happened since.
     pub fn renew(&self) -> io::Result<()> {
         access_table(|table| {
-            let Some((_, file)) = table.get_mut(&self.path) else { return Ok(()) };
-            match is_lock_file(file, &self.path) {
-                Ok(true) => {}
+            let Some((_, lock)) = table.get_mut(&self.path) else { return Ok(()) };
+            let lock_path = get_lock_path(&self.path);
+            match lock.is_at(&lock_path) {
+                // A cleaner of temporary files deletes by age.
+                Ok(true) => drop(touch_file(&lock_path)),
                 Ok(false) => return Err(create_conflict_error()),
-                Err(_) => *file = lock_file(&self.path)?,
+                Err(_) => *lock = lock_file(&self.path)?,
             }
             Ok(())
         })
@@ -98,9 +98,9 @@ impl Drop for DirectoryClaim {
     fn drop(&mut self) {
         access_table(|table| {
             if self.is_in_table(table)
-                && let Some((_, file)) = table.remove(&self.path)
+                && let Some((_, lock)) = table.remove(&self.path)
                 && !self.keeps_lock_file
-                && is_lock_file(&file, &self.path).unwrap_or(false)
+                && lock.is_at(&get_lock_path(&self.path)).unwrap_or(false)
             {
                 let _ = fs::remove_file(get_lock_path(&self.path));
             }
@@ -122,27 +122,19 @@ fn get_lock_path(path: &Path) -> PathBuf {
     path.with_file_name(OsString::from_iter(parts))
 }
 
-/// Fails if `path` has no lock file.
-fn is_lock_file(file: &File, path: &Path) -> io::Result<bool> {
-    Ok(fs::metadata(get_lock_path(path))?.ino() == file.metadata()?.ino())
-}
-
-fn lock_file(path: &Path) -> io::Result<File> {
+/// Forks must be deferred.
+fn lock_file(path: &Path) -> io::Result<FileLock> {
     let lock_path = get_lock_path(path);
     loop {
-        let mut options = File::options();
-        let file =
-            options.write(true).create(true).custom_flags(libc::O_NOFOLLOW).open(&lock_path)?;
-        match rustix::fs::fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
-            Ok(()) => {}
-            Err(Errno::AGAIN | Errno::ACCESS) => return Err(create_conflict_error()),
+        let lock = match FileLock::acquire(FileLock::open_file(&lock_path)?) {
+            Ok(lock) => lock.ok_or_else(create_conflict_error)?,
             Err(cause) => {
                 return Err(io::Error::other(format!("it cannot be locked: {cause}; {REMEDY}")));
             }
-        }
+        };
         // The previous holder deletes the file before it unlocks it.
-        if is_lock_file(&file, path).unwrap_or(false) {
-            return Ok(file);
+        if lock.is_at(&lock_path).unwrap_or(false) {
+            return Ok(lock);
         }
     }
 }

@@ -4,23 +4,27 @@
 //! incarnation. So a handle uses a path only while it holds the [`claim`] on it.
 
 mod claim;
+mod file_lock;
+mod private_directory;
 mod stable_read;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
-use std::fs::{self, DirBuilder};
+use std::fs;
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use tuplelog_protocol::ids::{Incarnation, ProcessId};
 
 use self::claim::{Claimant, DirectoryClaim};
+use self::private_directory::PrivateDirectory;
 pub use self::stable_read::{RestartFileReader, read_restart_file};
 use crate::{ArgumentError, Error, Result};
 
-const PRIVATE_PREFIX: &str = "tuplelog-restart-";
-/// Each claim has a descriptor, and a model may use a new path for each checkpoint.
-const MAX_CLAIM_COUNT: usize = 8;
+/// Each claim has one of the 65,530 mappings that Linux allows a process by default, and a model may
+/// use a new path for each checkpoint.
+const MAX_CLAIM_COUNT: usize = 16_384;
 /// That of Linux.
 const MAX_LINK_COUNT: usize = 40;
 
@@ -29,7 +33,7 @@ pub struct RestartFiles {
     claimant: Claimant,
     /// From the least recently used.
     claims: VecDeque<DirectoryClaim>,
-    private_directory: Option<DirectoryClaim>,
+    private_directory: Option<PrivateDirectory>,
 }
 
 impl RestartFiles {
@@ -46,52 +50,34 @@ impl RestartFiles {
     pub fn create_private_path(&mut self) -> Result<PathBuf> {
         let directory = match self.private_directory.take() {
             Some(directory) => directory,
-            None => self.create_private_directory().map_err(|cause| {
+            None => PrivateDirectory::create(&std::env::temp_dir()).map_err(|cause| {
                 describe_error("create a directory in", &std::env::temp_dir(), &cause)
             })?,
         };
         Ok(self.private_directory.insert(directory).path().join("restart"))
     }
 
-    /// Also deletes the directories of handles that were killed.
-    fn create_private_directory(&self) -> io::Result<DirectoryClaim> {
-        let parent = std::env::temp_dir().canonicalize()?;
-        let user_id = rustix::process::geteuid().as_raw();
-        for entry in fs::read_dir(&parent)?.flatten() {
-            if entry.file_name().to_string_lossy().starts_with(PRIVATE_PREFIX)
-                && entry.metadata().is_ok_and(|it| it.is_dir() && it.uid() == user_id)
-                && let Ok(claim) = DirectoryClaim::acquire(entry.path(), Claimant::new(None))
-            {
-                let _ = fs::remove_dir_all(claim.path());
-            }
-        }
-        let name = format!("{PRIVATE_PREFIX}{:016x}", getrandom::u64().map_err(io::Error::other)?);
-        let claim = DirectoryClaim::acquire(parent.join(name), Claimant::new(None))?;
-        DirBuilder::new().mode(0o700).create(claim.path())?;
-        Ok(claim)
-    }
-
     /// Claims `path` for a checkpoint, or for a restore that has nothing to write.
     pub fn claim_path(&mut self, path: &Path) -> Result<()> {
         use ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
-        match self.claim_target(path) {
+        match resolve_links(path, |_| Ok(())).and_then(|target| self.claim_target(&target)) {
             // No restore can replace a file in such a directory either.
             Err(cause)
                 if matches!(cause.kind(), NotFound | PermissionDenied | ReadOnlyFilesystem) =>
             {
                 Ok(())
             }
-            result => {
-                result.map(drop).map_err(|cause| describe_error("use restart file", path, &cause))
-            }
+            result => result.map_err(|cause| describe_error("use restart file", path, &cause)),
         }
     }
 
     /// Replaces the file that `path` names or links to. It keeps its permissions, and a new file
-    /// gets 0600, which is never wider than those of the file that was stored.
+    /// gets 0600, which is never wider than those of the file that was stored. Missing directories
+    /// are created: the program may have done that only on the machine of its last incarnation.
     pub fn write_file(&mut self, path: &Path, data: &[u8]) -> Result<()> {
         let mut write_target = || -> io::Result<()> {
-            let target = self.claim_target(path)?;
+            let target = resolve_links(path, |parent| fs::create_dir_all(parent))?;
+            self.claim_target(&target)?;
             self.claims.back_mut().into_iter().for_each(DirectoryClaim::record_restore);
             let mut file = tempfile::NamedTempFile::new_in(target.parent().unwrap_or(&target))?;
             if let Ok(metadata) = fs::metadata(&target) {
@@ -104,41 +90,32 @@ impl RestartFiles {
         write_target().map_err(|cause| describe_error("write restart file", path, &cause))
     }
 
-    /// Returns the canonical path, so that all names of a file have one claim.
-    fn claim_target(&mut self, path: &Path) -> io::Result<PathBuf> {
-        let target = resolve_links(path)?;
-        if fs::metadata(&target).is_ok_and(|metadata| !metadata.is_file()) {
+    /// `target` is canonical, so that all names of a file have one claim.
+    fn claim_target(&mut self, target: &Path) -> io::Result<()> {
+        if fs::metadata(target).is_ok_and(|metadata| !metadata.is_file()) {
             return Err(io::Error::other("it is not a regular file"));
         }
-        let index = self.claims.iter().position(|claim| claim.path() == target);
+        let index = self.claims.iter().rposition(|claim| claim.path() == target);
         let claim = match index.and_then(|index| self.claims.remove(index)) {
             Some(claim) if claim.is_held() => claim,
-            _ => DirectoryClaim::acquire(target.clone(), self.claimant)?,
+            _ => DirectoryClaim::acquire(target.to_owned(), self.claimant)?,
         };
         self.claims.push_back(claim);
         if self.claims.len() > MAX_CLAIM_COUNT {
             self.claims.pop_front();
         }
-        self.claims.back().map_or(Ok(()), DirectoryClaim::renew)?;
-        Ok(target)
+        self.claims.back().map_or(Ok(()), DirectoryClaim::renew)
     }
 }
 
-impl Drop for RestartFiles {
-    fn drop(&mut self) {
-        if let Some(directory) = &self.private_directory {
-            let _ = fs::remove_dir_all(directory.path());
-        }
-    }
-}
-
-/// Like `canonicalize`, but the file need not exist.
-fn resolve_links(path: &Path) -> io::Result<PathBuf> {
+/// Like `canonicalize`, but the file need not exist. `prepare_parent` gets each directory on the way.
+fn resolve_links(path: &Path, prepare_parent: fn(&Path) -> io::Result<()>) -> io::Result<PathBuf> {
     let mut path = std::path::absolute(path)?;
     for _ in 0..MAX_LINK_COUNT {
         let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else {
             return path.canonicalize();
         };
+        prepare_parent(parent)?;
         let parent = parent.canonicalize()?;
         match fs::read_link(parent.join(name)) {
             Ok(target) => path = parent.join(target),

@@ -1,0 +1,48 @@
+//! An exclusive lock on a file, which also holds across a shared file system.
+//!
+//! A process loses a POSIX lock when it closes any descriptor of the file, as when it copies the
+//! directory. So this is a lock of an open file description, which lasts until the last reference to
+//! that is gone. The only reference is a mapping: it needs no descriptor, and no child inherits it.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::Path;
+
+use memmap2::{Advice, Mmap, MmapOptions};
+
+pub(super) struct FileLock {
+    _mapping: Mmap,
+    inode: u64,
+}
+
+impl FileLock {
+    /// Opens or creates a lock file. Whoever can read it can block the lock, so it is private.
+    pub fn open_file(path: &Path) -> io::Result<File> {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).mode(0o600);
+        options.custom_flags(libc::O_NOFOLLOW).open(path)
+    }
+
+    /// Returns `None` if `file` is locked. Forks must have been deferred since it was opened.
+    pub fn acquire(file: File) -> io::Result<Option<Self>> {
+        // SAFETY: `flock` has only integers. Zero selects the whole file.
+        let range = libc::flock { l_type: libc::F_WRLCK as _, ..unsafe { std::mem::zeroed() } };
+        // SAFETY: the descriptor is open, and `range` outlives the call.
+        if unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &raw const range) } != 0 {
+            let error = io::Error::last_os_error();
+            let is_locked = matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::EACCES));
+            return if is_locked { Ok(None) } else { Err(error) };
+        }
+        // SAFETY: the memory is never accessed.
+        let mapping = unsafe { MmapOptions::new().len(1).map_copy_read_only(&file) }?;
+        mapping.advise(Advice::DontFork)?;
+        Ok(Some(Self { _mapping: mapping, inode: file.metadata()?.ino() }))
+    }
+
+    /// Returns whether `path` names the locked file. Fails if it names none.
+    pub fn is_at(&self, path: &Path) -> io::Result<bool> {
+        Ok(fs::metadata(path)?.ino() == self.inode)
+    }
+}
