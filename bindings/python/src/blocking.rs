@@ -12,7 +12,8 @@ use crate::warnings::log_queued_warnings;
 thread_local! {
     /// What a signal handler raised during the call on this thread.
     static INTERRUPTION: Cell<Option<PyErr>> = const { Cell::new(None) };
-    static IS_IN_HOOK: Cell<bool> = const { Cell::new(false) };
+    /// The OS process in which this thread runs the hook. A handler may have forked since.
+    static HOOK_PID: Cell<Option<u32>> = const { Cell::new(None) };
     static HAS_GIL: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -48,9 +49,9 @@ pub fn run_without_gil<T: Send>(py: Python<'_>, task: impl FnOnce() -> T + Send)
 
 /// The interrupt hook of the client, which runs on the calling thread while a call waits.
 pub fn check_interrupt() -> bool {
-    IS_IN_HOOK.set(true);
+    HOOK_PID.set(Some(std::process::id()));
     let result = Python::try_attach(|py| log_queued_warnings(py).and_then(|()| py.check_signals()));
-    IS_IN_HOOK.set(false);
+    HOOK_PID.set(None);
     let interruption = result.and_then(Result::err);
     let is_interrupted = interruption.is_some();
     INTERRUPTION.set(interruption);
@@ -61,7 +62,7 @@ pub fn run_blocking<T: Send>(
     py: Python<'_>,
     call: impl FnOnce() -> tuplelog::Result<T> + Send,
 ) -> PyResult<T> {
-    if IS_IN_HOOK.get() {
+    if HOOK_PID.get().is_some_and(|pid| pid == std::process::id()) {
         let message = "a signal or logging handler cannot make a call while another is waiting";
         return Err(PyRuntimeError::new_err(message));
     }

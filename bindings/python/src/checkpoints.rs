@@ -6,17 +6,24 @@ use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{PyBytes, PyDict, PyMapping};
 use tuplelog::limits::MAX_CHECKPOINT_BYTES;
 use tuplelog::{
-    ArgumentError, ArrayLayout, ArrayView, Bytes, CheckpointBuffer, CheckpointBuilder, Order,
-    Value, Variables,
+    ArgumentError, ArrayLayout, ArrayView, Bytes, CheckpointBuffer, CheckpointBuilder, ElementType,
+    Order, Value, Variables,
 };
 
 use crate::blocking::share_memory;
 use crate::errors::convert_error;
-use crate::fields::{add_context, borrow_memory, convert_value, extract_field, extract_layout};
+use crate::fields::{
+    add_context, borrow_memory, convert_to_owning_array, convert_value, extract_field,
+    extract_layout,
+};
+use crate::modules::get_module;
 
 type Object<'py> = Bound<'py, PyAny>;
-/// `View` of `_checkpoints.py`.
+/// `View` of `_views.py`.
 type StridedView = (u64, u64, Vec<i64>, bool);
+
+/// More than the name, the layout and the view of a variable need.
+const MAX_HEADER_BYTES: u64 = 1 << 10;
 
 /// What a checkpoint stores of one item of a mapping.
 enum Variable {
@@ -25,8 +32,8 @@ enum Variable {
     Array(ArrayLayout),
 }
 
-fn import_helpers(py: Python<'_>) -> PyResult<Bound<'_, PyModule>> {
-    py.import("tuplelog._checkpoints")
+fn get_helpers(py: Python<'_>) -> &Bound<'_, PyModule> {
+    get_module(py, "tuplelog._checkpoints")
 }
 
 /// Returns the contents of a buffer or a mapping, which the program may modify afterwards.
@@ -41,9 +48,8 @@ pub fn extract_checkpoint(
     if let Ok(mapping) = data.cast::<PyMapping>() {
         return extract_variables(mapping, create_buffer);
     }
-    let (length, pieces): (usize, Object<'_>) = import_helpers(py)?
-        .call_method1("split_buffer", (data, MAX_CHECKPOINT_BYTES))?
-        .extract()?;
+    let (length, pieces): (usize, Object<'_>) =
+        get_helpers(py).call_method1("split_buffer", (data, MAX_CHECKPOINT_BYTES))?.extract()?;
     if data.is_instance_of::<PyBytes>() {
         return Ok(share_memory(py, data.extract::<PyBackedBytes>()?));
     }
@@ -56,13 +62,15 @@ fn extract_variables(
     mapping: &Bound<'_, PyMapping>,
     create_buffer: impl FnOnce() -> PyResult<CheckpointBuffer>,
 ) -> PyResult<Bytes> {
-    let (py, helpers) = (mapping.py(), import_helpers(mapping.py())?);
+    let (py, helpers) = (mapping.py(), get_helpers(mapping.py()));
+    get_module(py, "tuplelog._self_contained")
+        .call_method1("check_mapping_attributes", (mapping,))?;
     let (mut objects, mut variables, mut length) = (Vec::new(), Vec::new(), 0_u64);
     for item in mapping.items()? {
         let (key, object): (Object<'_>, Object<'_>) = item.extract()?;
         let name: String = (key.extract())
             .map_err(|_| PyTypeError::new_err(format!("variable name {key:?} is not a str")))?;
-        let variable = extract_variable(&helpers, &object)
+        let variable = extract_variable(helpers, &object)
             .map_err(|error| add_context(py, error, format_args!("variable {name:?}")))?;
         length = length.saturating_add(match &variable {
             Variable::Value(value) => value.content_length() as u64,
@@ -79,8 +87,13 @@ fn extract_variables(
         variables.push((name, variable));
     }
     let views: Vec<Option<StridedView>> =
-        helpers.call_method1("list_views", (&objects,))?.extract()?;
-    let mut builder = CheckpointBuilder::with_buffer(create_buffer()?);
+        get_module(py, "tuplelog._views").call_method1("list_views", (&objects,))?.extract()?;
+    check_variables(helpers, &variables, &objects)?;
+    // Only the builder can tell whether the headers exceed the limit.
+    let may_exceed_limit =
+        length + variables.len() as u64 * MAX_HEADER_BYTES > MAX_CHECKPOINT_BYTES;
+    let buffer = if may_exceed_limit { CheckpointBuffer::default() } else { create_buffer()? };
+    let mut builder = CheckpointBuilder::with_buffer(buffer);
     for (((name, variable), object), view) in variables.into_iter().zip(objects).zip(views) {
         match variable {
             Variable::Value(value) => {
@@ -98,6 +111,31 @@ fn extract_variables(
         }
     }
     Ok(builder.into())
+}
+
+/// Refuses the names, ranks and elements that the builder would refuse.
+fn check_variables(
+    helpers: &Bound<'_, PyModule>,
+    variables: &[(String, Variable)],
+    objects: &[Object<'_>],
+) -> PyResult<()> {
+    let (py, mut builder) = (helpers.py(), CheckpointBuilder::new());
+    for ((name, variable), object) in variables.iter().zip(objects) {
+        let result = match variable {
+            Variable::Value(_) => builder.add_value(name, false),
+            Variable::Array(layout) => {
+                if layout.element_type == ElementType::Bool {
+                    (helpers.call_method1("check_bools", (object,))).map_err(|error| {
+                        add_context(py, error, format_args!("variable {name:?}"))
+                    })?;
+                }
+                let shape = vec![0; layout.shape.len().max(1)];
+                builder.add_array_bytes(name, ArrayLayout { shape, ..layout.clone() }, &[])
+            }
+        };
+        result.map_err(|error| convert_error(py, &error))?;
+    }
+    Ok(())
 }
 
 fn extract_variable(helpers: &Bound<'_, PyModule>, object: &Object<'_>) -> PyResult<Variable> {
@@ -135,7 +173,10 @@ pub fn convert_variables<'py>(py: Python<'py>, checkpoint: &Bytes) -> PyResult<B
     let variables = Variables::decode(checkpoint).map_err(|error| convert_error(py, &error))?;
     let (dictionary, views) = (PyDict::new(py), PyDict::new(py));
     for (name, value) in variables.iter() {
-        let object = convert_value(py, value)?;
+        let object = match value {
+            Value::Array(array) => convert_to_owning_array(py, array)?,
+            value => convert_value(py, value)?,
+        };
         let is_numpy_scalar = matches!(value, Value::Array(array)
             if array.shape().is_empty() && array.order() == Order::ColumnMajor);
         dictionary.set_item(name, if is_numpy_scalar { object.get_item(())? } else { object })?;
@@ -146,7 +187,7 @@ pub fn convert_variables<'py>(py: Python<'py>, checkpoint: &Bytes) -> PyResult<B
         }
     }
     if !views.is_empty() {
-        import_helpers(py)?.call_method1("restore_views", (&dictionary, views))?;
+        get_module(py, "tuplelog._views").call_method1("restore_views", (&dictionary, views))?;
     }
     Ok(dictionary)
 }

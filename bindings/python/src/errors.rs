@@ -5,6 +5,8 @@ use pyo3::prelude::*;
 use pyo3::types::PyType;
 use tuplelog::Error;
 
+use crate::modules::get_module;
+
 pub fn convert_error(py: Python<'_>, error: &Error) -> PyErr {
     let class_name = match error {
         Error::InvalidArgument(_) => return PyValueError::new_err(error.to_string()),
@@ -29,7 +31,7 @@ pub fn convert_error(py: Python<'_>, error: &Error) -> PyErr {
 
 pub fn create_exception(py: Python<'_>, class_name: &str, message: String) -> PyErr {
     let get_class = || -> PyResult<Bound<'_, PyType>> {
-        Ok(py.import("tuplelog._errors")?.getattr(class_name)?.cast_into()?)
+        Ok(get_module(py, "tuplelog._errors").getattr(class_name)?.cast_into()?)
     };
     get_class().map_or_else(|error| error, |class| PyErr::from_type(class, message))
 }

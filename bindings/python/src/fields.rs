@@ -4,6 +4,7 @@
 //! program without arrays never imports NumPy.
 
 use std::fmt;
+use std::path::PathBuf;
 use std::sync::OnceLock;
 
 use pyo3::buffer::PyBuffer;
@@ -19,6 +20,8 @@ use tuplelog::{
 };
 
 use crate::blocking::share_memory;
+use crate::finalization::register_finalization_handler;
+use crate::modules::get_module;
 
 const DTYPE_NAMES: [(ElementType, &str); 13] = [
     (ElementType::Int8, "i1"),
@@ -38,23 +41,25 @@ const DTYPE_NAMES: [(ElementType, &str); 13] = [
 
 macro_rules! import_helper {
     ($py:expr, $name:literal) => {{
-        static HELPER: OnceLock<Py<PyAny>> = OnceLock::new();
-        import_cached($py, &HELPER, "tuplelog._fields", $name)?
+        static HELPER: std::sync::OnceLock<Py<PyAny>> = std::sync::OnceLock::new();
+        let find_helper = || $crate::modules::get_module($py, "tuplelog._fields").getattr($name);
+        $crate::fields::get_cached($py, &HELPER, find_helper)?
     }};
 }
+pub(crate) use import_helper;
 
 /// Sets `cache` while it holds the GIL. A `PyOnceLock` releases the GIL during its initialization,
 /// and the child of a fork at that point would wait for it forever.
-fn import_cached<'a, 'py>(
+pub fn get_cached<'a, 'py>(
     py: Python<'py>,
     cache: &'a OnceLock<Py<PyAny>>,
-    module: &str,
-    name: &str,
+    find_object: impl FnOnce() -> PyResult<Bound<'py, PyAny>>,
 ) -> PyResult<&'a Bound<'py, PyAny>> {
+    register_finalization_handler();
     if let Some(object) = cache.get() {
         return Ok(object.bind(py));
     }
-    let object = py.import(module)?.getattr(name)?.unbind();
+    let object = find_object()?.unbind();
     Ok(cache.get_or_init(|| object).bind(py))
 }
 
@@ -149,6 +154,11 @@ fn extract_array(parts: &Bound<'_, PyAny>) -> PyResult<Value> {
     array.map(Value::Array).map_err(|error| PyValueError::new_err(error.to_string()))
 }
 
+pub fn extract_path(object: &Bound<'_, PyAny>) -> PyResult<PathBuf> {
+    register_finalization_handler();
+    object.extract()
+}
+
 fn extract_pattern(object: &Bound<'_, PyAny>) -> PyResult<Pattern> {
     let py = object.py();
     let Ok(class) = object.cast::<PyType>() else {
@@ -227,6 +237,7 @@ pub fn extract_each<T: BorrowsArrays>(
     iterable: &Bound<'_, PyAny>,
     extract: fn(&Bound<'_, PyAny>) -> PyResult<T>,
 ) -> PyResult<Vec<T>> {
+    register_finalization_handler();
     // A generator may refill one array for each item, so its arrays cannot be read later.
     let is_lazy = !iterable.is_instance_of::<PyList>() && !iterable.is_instance_of::<PyTuple>();
     let extract_item = |(index, item): (usize, PyResult<Bound<'_, PyAny>>)| {
@@ -291,19 +302,36 @@ pub fn convert_value<'py>(py: Python<'py>, value: &Value) -> PyResult<Bound<'py,
 
 /// The one copy makes the elements aligned and writable, which they are not in the network buffer.
 fn convert_array<'py>(py: Python<'py>, array: &Array) -> PyResult<Bound<'py, PyAny>> {
+    create_array(py, array, Some(PyByteArray::new(py, array.data())))
+}
+
+/// Returns a copy that owns its memory, as `ndarray.resize` requires.
+///
+/// It is not for the result of a call: NumPy computes in place in such a temporary, possibly with
+/// swapped operands, so the replay of an earlier log could get other bits.
+pub fn convert_to_owning_array<'py>(py: Python<'py>, array: &Array) -> PyResult<Bound<'py, PyAny>> {
+    let object = create_array(py, array, None)?;
+    let memory = object.call_method1("ravel", ("K",))?.call_method1("view", ("u1",))?;
+    PyBuffer::<u8>::get(&memory)?.copy_from_slice(py, array.data())?;
+    Ok(object)
+}
+
+/// Returns an array with the layout of `array`, in `memory` or else uninitialized.
+fn create_array<'py>(
+    py: Python<'py>,
+    array: &Array,
+    memory: Option<Bound<'py, PyByteArray>>,
+) -> PyResult<Bound<'py, PyAny>> {
     static NDARRAY: OnceLock<Py<PyAny>> = OnceLock::new();
     let entry = DTYPE_NAMES.iter().find(|(element_type, _)| *element_type == array.element_type());
     let (_, dtype) = entry.expect("every element type has a dtype");
     let order = if array.order() == Order::ColumnMajor { "F" } else { "C" };
-    let (shape, memory) = (PyTuple::new(py, array.shape())?, PyByteArray::new(py, array.data()));
-    import_cached(py, &NDARRAY, "numpy", "ndarray")?.call1((
-        shape,
-        *dtype,
-        memory,
-        0,
-        py.None(),
-        order,
-    ))
+    let shape = PyTuple::new(py, array.shape())?;
+    let class = get_cached(py, &NDARRAY, || {
+        let imports = get_module(py, "tuplelog._imports");
+        imports.call_method1("import_module", ("numpy",))?.getattr("ndarray")
+    })?;
+    class.call1((shape, *dtype, memory, 0, py.None(), order))
 }
 
 pub fn convert_tuple<'py>(py: Python<'py>, tuple: &Tuple) -> PyResult<Bound<'py, PyTuple>> {

@@ -3,10 +3,13 @@
 //! It has no protocol logic, and depends on the `tuplelog` crate alone.
 
 mod blocking;
+mod call;
 mod checkpoints;
 mod errors;
 mod fields;
+mod finalization;
 mod group;
+mod modules;
 mod process;
 mod stdio;
 mod warnings;
@@ -15,6 +18,7 @@ use pyo3::prelude::*;
 
 #[pymodule(name = "_native")]
 fn initialize_module(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    modules::import_modules(module.py())?;
     warnings::install_subscriber();
     // PyO3 would create it at the first exception, in a `PyOnceLock` that a fork could interrupt.
     module.py().get_type::<pyo3::panic::PanicException>();

@@ -7,23 +7,25 @@ use std::time::Duration;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use pyo3::exceptions::{PyRuntimeError, PySystemExit, PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyDict, PyString, PyTuple};
+use pyo3::types::{PyBytes, PyDict, PyList, PyString, PyTuple};
 use tuplelog::{Bytes, OpenOptions, Reduction, Template, Tuple, Value};
 
 use crate::blocking::{check_interrupt, run_blocking, run_without_gil};
+use crate::call::ActiveCall;
 use crate::checkpoints::{convert_variables, extract_checkpoint};
 use crate::errors::{convert_error, create_exception};
 use crate::fields::{
-    BorrowsArrays, convert_tuple, convert_value, extract_each, extract_template, extract_tuple,
-    extract_value,
+    BorrowsArrays, convert_tuple, convert_value, extract_each, extract_path, extract_template,
+    extract_tuple, extract_value,
 };
+use crate::finalization::register_finalization_handler;
 use crate::group::{Group, convert_rank};
 use crate::stdio::flush_standard_streams;
 
 type Object<'py> = Bound<'py, PyAny>;
 type OptionalTuple<'py> = PyResult<Option<Bound<'py, PyTuple>>>;
 type Extremum = tuplelog::Result<(Value, Value)>;
-type Tuples<'py> = PyResult<Vec<Bound<'py, PyTuple>>>;
+type Tuples<'py> = PyResult<Bound<'py, PyList>>;
 
 /// Open the process `name` in `space`, and fence its earlier incarnations.
 ///
@@ -33,14 +35,15 @@ type Tuples<'py> = PyResult<Vec<Bound<'py, PyTuple>>>;
 #[pyo3(signature = (cluster=None, space=None, name=None, *, deadline=None))]
 pub fn open(
     py: Python<'_>,
-    cluster: Option<PathBuf>,
+    cluster: Option<&Object<'_>>,
     space: Option<String>,
     name: Option<String>,
     deadline: Option<f64>,
 ) -> PyResult<Process> {
+    register_finalization_handler();
     let mut options = OpenOptions::new().interrupt_hook(check_interrupt);
     if let Some(cluster) = cluster {
-        options = options.cluster(cluster);
+        options = options.cluster(extract_path(cluster)?);
     }
     if let Some(space) = space {
         options = options.space(space);
@@ -102,6 +105,7 @@ pub struct Process {
 impl Process {
     /// Never waits: calls from two threads have no order that a replay could repeat.
     fn lock_handle(&self, py: Python<'_>) -> PyResult<MutexGuard<'_, Handle>> {
+        register_finalization_handler();
         self.handle.try_lock().ok_or_else(|| {
             if std::process::id() != self.owner_pid {
                 return convert_error(py, &tuplelog::Error::Forked);
@@ -128,13 +132,25 @@ impl Process {
         })
     }
 
+    fn begin_call(&self, py: Python<'_>) -> PyResult<ActiveCall<'_>> {
+        self.lock_process(py).map(ActiveCall::new)
+    }
+
+    /// Runs a call whose output needs no conversion that can fail.
     fn run_call<T: Send>(
         &self,
         py: Python<'_>,
         call: impl FnOnce(&mut tuplelog::Process) -> tuplelog::Result<T> + Send,
     ) -> PyResult<T> {
-        let process = &mut *self.lock_process(py)?;
-        run_blocking(py, || call(process))
+        self.begin_call(py)?.run(py, call, Ok)
+    }
+
+    fn run_value_call<'py>(
+        &self,
+        py: Python<'py>,
+        call: impl FnOnce(&mut tuplelog::Process) -> tuplelog::Result<Value> + Send,
+    ) -> PyResult<Object<'py>> {
+        self.begin_call(py)?.run(py, call, |value| convert_value(py, &value))
     }
 
     fn resolve_group(&self, py: Python<'_>, group: Option<&Group>) -> PyResult<tuplelog::Group> {
@@ -146,12 +162,30 @@ impl Process {
         }
     }
 
-    fn prepare_checkpoint(&self, data: &Object<'_>) -> PyResult<Bytes> {
+    /// Holds the handle throughout, so that no call comes between the copy of `data` and `call`.
+    fn store_checkpoint(
+        &self,
+        data: &Object<'_>,
+        call: impl FnOnce(&mut tuplelog::Process, Bytes) -> tuplelog::Result<()> + Send,
+    ) -> PyResult<()> {
         let py = data.py();
+        let mut active_call = self.begin_call(py)?;
         flush_standard_streams(py)?;
-        extract_checkpoint(data, || {
-            self.run_call(py, |process| Ok(process.create_checkpoint_buffer()))
-        })
+        let process = &mut *active_call.process;
+        let create_buffer = || run_blocking(py, move || Ok(process.create_checkpoint_buffer()));
+        let data = extract_checkpoint(data, create_buffer)?;
+        active_call.run(py, |process| call(process, data), Ok)
+    }
+
+    /// Holds the handle during the flush too, so that no call comes before `call`.
+    fn store_checkpoint_file(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(&mut tuplelog::Process) -> tuplelog::Result<()> + Send,
+    ) -> PyResult<()> {
+        let active_call = self.begin_call(py)?;
+        flush_standard_streams(py)?;
+        active_call.run(py, call, Ok)
     }
 
     fn locate_extremum<'py>(
@@ -162,8 +196,8 @@ impl Process {
     ) -> PyResult<(Object<'py>, Object<'py>)> {
         let (py, value) = (value.py(), extract_value(value)?);
         let group = self.resolve_group(py, group)?;
-        let (value, rank) = self.run_call(py, |process| call(process, value, Some(&group)))?;
-        Ok((convert_value(py, &value)?, convert_value(py, &rank)?))
+        let convert = |(value, rank)| Ok((convert_value(py, &value)?, convert_value(py, &rank)?));
+        self.begin_call(py)?.run(py, |process| call(process, value, Some(&group)), convert)
     }
 
     fn run_selection<'py>(
@@ -172,8 +206,8 @@ impl Process {
         call: impl FnOnce(&mut tuplelog::Process, &Template) -> tuplelog::Result<Option<Tuple>> + Send,
     ) -> OptionalTuple<'py> {
         let (py, template) = (template.py(), extract_template(template)?);
-        let tuple = self.run_call(py, |process| call(process, &template))?;
-        tuple.map(|tuple| convert_tuple(py, &tuple)).transpose()
+        let convert = |tuple: Option<Tuple>| tuple.map(|it| convert_tuple(py, &it)).transpose();
+        self.begin_call(py)?.run(py, move |process| call(process, &template), convert)
     }
 
     fn run_batch<'py>(
@@ -181,7 +215,10 @@ impl Process {
         py: Python<'py>,
         call: impl FnOnce(&mut tuplelog::Process) -> tuplelog::Result<Vec<Tuple>> + Send,
     ) -> Tuples<'py> {
-        self.run_call(py, call)?.into_iter().map(|tuple| convert_tuple(py, &tuple)).collect()
+        self.begin_call(py)?.run(py, call, |tuples| {
+            let objects = tuples.into_iter().map(|tuple| convert_tuple(py, &tuple));
+            PyList::new(py, objects.collect::<PyResult<Vec<_>>>()?)
+        })
     }
 }
 
@@ -239,14 +276,14 @@ impl Process {
     /// Take one match per template, and return them in the order of `templates`.
     fn take_each<'py>(&self, templates: &Object<'py>) -> Tuples<'py> {
         let (py, templates) = (templates.py(), extract_each(templates, extract_template)?);
-        self.run_batch(py, |process| process.take_each(&templates))
+        self.run_batch(py, move |process| process.take_each(&templates))
     }
 
     /// Do `put_many(tuples)` and `take_each(templates)` in one round trip.
     fn put_and_take_each<'py>(&self, tuples: &Object<'py>, templates: &Object<'py>) -> Tuples<'py> {
         let (py, tuples) = (tuples.py(), extract_each(tuples, extract_tuple)?);
         let templates = extract_each(templates, extract_template)?;
-        self.run_batch(py, |process| process.put_and_take_each(tuples, &templates))
+        self.run_batch(py, move |process| process.put_and_take_each(tuples, &templates))
     }
 
     /// Start a `put_and_take_each` that continues while the program computes. It copies arrays.
@@ -254,7 +291,7 @@ impl Process {
         let (py, mut tuples) = (tuples.py(), extract_each(tuples, extract_tuple)?);
         tuples.iter_mut().for_each(Tuple::copy_arrays);
         let templates = extract_each(templates, extract_template)?;
-        self.run_call(py, |process| process.start_exchange(tuples, &templates))
+        self.run_call(py, move |process| process.start_exchange(tuples, &templates))
     }
 
     /// Wait for the end of `start_exchange`, and return one match for each of its templates.
@@ -280,10 +317,7 @@ impl Process {
         let py = value.py();
         let (root, group) = (convert_rank("root", root)?, self.resolve_group(py, group)?);
         let value = (group.rank() == root).then(|| extract_value(value)).transpose()?;
-        convert_value(
-            py,
-            &self.run_call(py, |process| process.broadcast(value, root, Some(&group)))?,
-        )
+        self.run_value_call(py, |process| process.broadcast(value, root, Some(&group)))
     }
 
     /// Combine the values of all members in a fixed order, arrays element by element.
@@ -298,10 +332,7 @@ impl Process {
     ) -> PyResult<Object<'py>> {
         let (py, value) = (value.py(), extract_value(value)?);
         let (operation, group) = (convert_operation(operation)?, self.resolve_group(py, group)?);
-        convert_value(
-            py,
-            &self.run_call(py, |process| process.allreduce(value, operation, Some(&group)))?,
-        )
+        self.run_value_call(py, |process| process.allreduce(value, operation, Some(&group)))
     }
 
     /// Like `allreduce`, but members other than rank `root` get None.
@@ -316,9 +347,12 @@ impl Process {
         let (py, value, operation) =
             (value.py(), extract_value(value)?, convert_operation(operation)?);
         let (root, group) = (convert_rank("root", root)?, self.resolve_group(py, group)?);
-        let result =
-            self.run_call(py, |process| process.reduce(value, operation, root, Some(&group)))?;
-        result.map(|value| convert_value(py, &value)).transpose()
+        let convert = |value: Option<Value>| value.map(|it| convert_value(py, &it)).transpose();
+        self.begin_call(py)?.run(
+            py,
+            |process| process.reduce(value, operation, root, Some(&group)),
+            convert,
+        )
     }
 
     /// Return the least value of all members and the lowest rank that has it, element by element.
@@ -347,10 +381,11 @@ impl Process {
         &self,
         values: &Object<'py>,
         group: Option<&Group>,
-    ) -> PyResult<Vec<Object<'py>>> {
+    ) -> PyResult<Bound<'py, PyList>> {
         let (py, values) = (values.py(), extract_each(values, extract_value)?);
         let group = self.resolve_group(py, group)?;
-        convert_values(py, &self.run_call(py, |process| process.alltoall(values, Some(&group)))?)
+        let convert = |values| convert_values(py, values);
+        self.begin_call(py)?.run(py, |process| process.alltoall(values, Some(&group)), convert)
     }
 
     /// Return the values of all members in rank order to rank `root`, and None to the others.
@@ -360,11 +395,11 @@ impl Process {
         value: &Object<'py>,
         root: i128,
         group: Option<&Group>,
-    ) -> PyResult<Option<Vec<Object<'py>>>> {
+    ) -> PyResult<Option<Bound<'py, PyList>>> {
         let (py, value) = (value.py(), extract_value(value)?);
         let (root, group) = (convert_rank("root", root)?, self.resolve_group(py, group)?);
-        let values = self.run_call(py, |process| process.gather(value, root, Some(&group)))?;
-        values.map(|values| convert_values(py, &values)).transpose()
+        let convert = |values: Option<_>| values.map(|it| convert_values(py, it)).transpose();
+        self.begin_call(py)?.run(py, |process| process.gather(value, root, Some(&group)), convert)
     }
 
     /// Return the values of all members in rank order.
@@ -373,10 +408,11 @@ impl Process {
         &self,
         value: &Object<'py>,
         group: Option<&Group>,
-    ) -> PyResult<Vec<Object<'py>>> {
+    ) -> PyResult<Bound<'py, PyList>> {
         let (py, value) = (value.py(), extract_value(value)?);
         let group = self.resolve_group(py, group)?;
-        convert_values(py, &self.run_call(py, |process| process.allgather(value, Some(&group)))?)
+        let convert = |values| convert_values(py, values);
+        self.begin_call(py)?.run(py, |process| process.allgather(value, Some(&group)), convert)
     }
 
     /// Return `values[rank]` of rank `root`. The `values` of another member are ignored.
@@ -391,17 +427,14 @@ impl Process {
         let (root, group) = (convert_rank("root", root)?, self.resolve_group(py, group)?);
         let values =
             if group.rank() == root { extract_each(values, extract_value)? } else { Vec::new() };
-        convert_value(
-            py,
-            &self.run_call(py, |process| process.scatter(values, root, Some(&group)))?,
-        )
+        self.run_value_call(py, |process| process.scatter(values, root, Some(&group)))
     }
 
     /// Wait for a match of `template`, and take up to `max_count` matches.
     fn take_many<'py>(&self, template: &Object<'py>, max_count: i128) -> Tuples<'py> {
         let (py, template) = (template.py(), extract_template(template)?);
         let max_count = convert_max_count(max_count)?;
-        self.run_batch(py, |process| process.take_many(&template, max_count))
+        self.run_batch(py, move |process| process.take_many(&template, max_count))
     }
 
     /// Return each match of `template` once, or `max_count` of them, without waiting for any.
@@ -409,13 +442,13 @@ impl Process {
     fn read_all<'py>(&self, template: &Object<'py>, max_count: Option<i128>) -> Tuples<'py> {
         let (py, template) = (template.py(), extract_template(template)?);
         let max_count = max_count.map(convert_max_count).transpose()?;
-        self.run_batch(py, |process| process.read_all(&template, max_count))
+        self.run_batch(py, move |process| process.read_all(&template, max_count))
     }
 
     /// Log `value`, and return the value of the first execution of this call.
     fn record<'py>(&self, value: &Object<'py>) -> PyResult<Object<'py>> {
         let (py, value) = (value.py(), extract_value(value)?);
-        convert_value(py, &self.run_call(py, |process| process.record(value))?)
+        self.run_value_call(py, |process| process.record(value))
     }
 
     /// Add the process `name`, which runs the argument list `command`, to the job of this process.
@@ -426,6 +459,7 @@ impl Process {
                  no shell runs it, so use shlex.split",
             ));
         }
+        register_finalization_handler();
         let command: Vec<PathBuf> = command.extract()?;
         let arguments: Option<Vec<_>> = command.iter().map(|argument| argument.to_str()).collect();
         let arguments = arguments.ok_or_else(|| PyValueError::new_err("command is not UTF-8"))?;
@@ -438,18 +472,20 @@ impl Process {
     /// `wait` is true.
     #[pyo3(signature = (data, wait=false))]
     fn checkpoint(&self, data: &Object<'_>, wait: bool) -> PyResult<()> {
-        let py = data.py();
-        let data = self.prepare_checkpoint(data)?;
-        self.run_call(py, |process| {
+        self.store_checkpoint(data, |process, data| {
             if wait { process.checkpoint_and_wait(data) } else { process.checkpoint(data) }
         })
     }
 
     /// Like `checkpoint`, with the contents of the file `path`, which the program has closed.
     #[pyo3(signature = (path, wait=false))]
-    fn checkpoint_file(&self, py: Python<'_>, path: PathBuf, wait: bool) -> PyResult<()> {
-        flush_standard_streams(py)?;
-        self.run_call(py, |process| {
+    fn checkpoint_file(
+        &self,
+        py: Python<'_>,
+        #[pyo3(from_py_with = extract_path)] path: PathBuf,
+        wait: bool,
+    ) -> PyResult<()> {
+        self.store_checkpoint_file(py, |process| {
             if wait {
                 process.checkpoint_file_and_wait(path)
             } else {
@@ -477,7 +513,11 @@ impl Process {
     }
 
     /// Replace the file `path` with the restored checkpoint, and return whether there is one.
-    fn restore_file(&self, py: Python<'_>, path: PathBuf) -> PyResult<bool> {
+    fn restore_file(
+        &self,
+        py: Python<'_>,
+        #[pyo3(from_py_with = extract_path)] path: PathBuf,
+    ) -> PyResult<bool> {
         self.run_call(py, |process| process.restore_file(path))
     }
 
@@ -493,15 +533,17 @@ impl Process {
 
     /// Commit `data` as `checkpoint` does, and raise SystemExit(0) without finishing the process.
     fn suspend(&self, data: &Object<'_>) -> PyResult<()> {
-        let (py, data) = (data.py(), self.prepare_checkpoint(data)?);
-        self.run_call(py, |process| process.suspend(data))?;
+        self.store_checkpoint(data, |process, data| process.suspend(data))?;
         Err(PySystemExit::new_err(0))
     }
 
     /// Like `suspend`, with the contents of the file `path`, which the program has closed.
-    fn suspend_file(&self, py: Python<'_>, path: PathBuf) -> PyResult<()> {
-        flush_standard_streams(py)?;
-        self.run_call(py, |process| process.suspend_file(path))?;
+    fn suspend_file(
+        &self,
+        py: Python<'_>,
+        #[pyo3(from_py_with = extract_path)] path: PathBuf,
+    ) -> PyResult<()> {
+        self.store_checkpoint_file(py, |process| process.suspend_file(path))?;
         Err(PySystemExit::new_err(0))
     }
 
@@ -509,7 +551,11 @@ impl Process {
     fn finish(&self, py: Python<'_>) -> PyResult<()> {
         if !matches!(*self.lock_handle(py)?, Handle::Finished) {
             flush_standard_streams(py)?;
-            self.run_call(py, tuplelog::Process::finish)?;
+            let mut process = self.lock_process(py)?;
+            let open_process = &mut *process;
+            // It has no result to lose, so a pending signal is raised once the handle has changed.
+            run_blocking(py, || open_process.finish())?;
+            drop(process);
             *self.lock_handle(py)? = Handle::Finished;
         }
         Ok(())
@@ -562,8 +608,9 @@ impl Process {
     }
 }
 
-fn convert_values<'py>(py: Python<'py>, values: &[Value]) -> PyResult<Vec<Object<'py>>> {
-    values.iter().map(|value| convert_value(py, value)).collect()
+fn convert_values<'py>(py: Python<'py>, values: Vec<Value>) -> PyResult<Bound<'py, PyList>> {
+    let objects = values.into_iter().map(|value| convert_value(py, &value));
+    PyList::new(py, objects.collect::<PyResult<Vec<_>>>()?)
 }
 
 fn convert_operation(name: &str) -> PyResult<Reduction> {

@@ -1,19 +1,31 @@
 //! Flushes the standard streams of Python, whose buffers SIGKILL discards.
 
-use pyo3::exceptions::PyException;
+use pyo3::exceptions::{PyAttributeError, PyOSError, PyValueError};
 use pyo3::prelude::*;
+
+use crate::modules::get_module;
 
 /// Flushes `sys.stdout` and `sys.stderr`. No replay repeats what was printed before a checkpoint or
 /// `finish`. A stream that is missing, closed or on a full disk does not fail the call.
 pub fn flush_standard_streams(py: Python<'_>) -> PyResult<()> {
-    let sys = py.import("sys")?;
+    let sys = get_module(py, "sys");
     for name in ["stdout", "stderr"] {
-        match sys.getattr(name).and_then(|stream| stream.call_method0("flush")) {
-            Err(interrupt) if !interrupt.is_instance_of::<PyException>(py) => {
-                return Err(interrupt);
-            }
-            _ => {}
+        if let Err(error) = sys.getattr(name).and_then(|stream| stream.call_method0("flush"))
+            && !is_stream_error(py, &error)
+        {
+            return Err(error);
         }
     }
     Ok(())
+}
+
+/// Another exception may come from a signal handler, which a blocked `flush` runs.
+fn is_stream_error(py: Python<'_>, error: &PyErr) -> bool {
+    let class = error.get_type(py);
+    if error.is_instance_of::<PyOSError>(py) {
+        // `io.UnsupportedOperation` has no errno, and is a `ValueError` too.
+        return error.is_instance_of::<PyValueError>(py)
+            || error.value(py).getattr("errno").is_ok_and(|errno| !errno.is_none());
+    }
+    class.is(py.get_type::<PyValueError>()) || class.is(py.get_type::<PyAttributeError>())
 }

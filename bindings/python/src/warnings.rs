@@ -12,6 +12,8 @@ use tracing::level_filters::LevelFilter;
 use tracing::span::{Attributes, Id, Record};
 use tracing::{Event, Metadata, Subscriber};
 
+use crate::modules::get_module;
+
 /// Further warnings are dropped until a call has logged these.
 const MAX_QUEUED_COUNT: usize = 64;
 
@@ -62,7 +64,7 @@ pub fn install_subscriber() {
 pub fn log_queued_warnings(py: Python<'_>) -> PyResult<()> {
     let warnings = QUEUE.lock().ok().map(|mut queue| std::mem::take(&mut *queue));
     for warning in warnings.into_iter().flatten() {
-        let logger = py.import("logging")?.call_method1("getLogger", ("tuplelog",))?;
+        let logger = get_module(py, "logging").call_method1("getLogger", ("tuplelog",))?;
         logger.call_method1("warning", ("%s", warning))?;
     }
     Ok(())

@@ -3,7 +3,9 @@
 import contextlib
 import functools
 import json
+import os
 import subprocess
+import sys
 import tempfile
 import uuid
 from collections.abc import Callable, Iterator
@@ -25,6 +27,16 @@ def run_command(*arguments: str | Path) -> str:
 def run_job(cluster: Path, space: str, *arguments: str | Path) -> str:
     """Run `tuplelog run` with `arguments`, and return its standard output."""
     return run_command("run", "--cluster", cluster, "--space", space, *arguments)
+
+
+def run_worker(cluster: Path, space: str, program: str, **environment: str) -> str:
+    """Run `program` with `process` open as "worker", and return all its output."""
+    prologue = "import os, sys, numpy, tuplelog; process = tuplelog.open(*sys.argv[1:])\n"
+    command = [sys.executable, "-c", prologue + program, str(cluster), space, "worker"]
+    result = subprocess.run(
+        command, env=os.environ | environment, capture_output=True, text=True, check=False
+    )
+    return result.stdout + result.stderr
 
 
 def find_job(cluster: Path, space: str) -> str:

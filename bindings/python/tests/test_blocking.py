@@ -6,6 +6,8 @@ import os
 import random
 import shutil
 import signal
+import socket
+import stat
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -30,6 +32,16 @@ def is_in_call(process: Process) -> bool:
     except RuntimeError:
         return True
     return False
+
+
+def duplicate_sockets() -> Iterator[int]:
+    for path in list(Path("/proc/self/fd").iterdir()):
+        with contextlib.suppress(OSError):
+            descriptor = os.dup(int(path.name))
+            if stat.S_ISSOCK(os.fstat(descriptor).st_mode):
+                yield descriptor
+            else:
+                os.close(descriptor)
 
 
 def take_during(process: Process, action: Callable[[], object]) -> tuple[object, ...]:
@@ -196,10 +208,13 @@ def test_missing_credential_is_an_authentication_error(cluster: Path, tmp_path: 
 
 @pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
 def test_child_of_a_fork_does_not_keep_the_connections_of_its_parent(open_process: Opener) -> None:
-    def list_tcp_sockets() -> set[str]:
-        rows = Path("/proc/self/net/tcp").read_text().splitlines()[1:]
-        links = {os.path.realpath(path) for path in Path("/proc/self/fd").iterdir()}
-        return {Path(link).name for link in links} & {f"socket:[{row.split()[9]}]" for row in rows}
+    def list_tcp_sockets() -> set[int]:
+        inodes = set()
+        for descriptor in duplicate_sockets():
+            with socket.socket(fileno=descriptor) as duplicate:
+                if duplicate.proto == socket.IPPROTO_TCP:
+                    inodes.add(os.fstat(descriptor).st_ino)
+        return inodes
 
     earlier_sockets = list_tcp_sockets()
     with open_process("parent") as process:
@@ -212,12 +227,6 @@ def test_child_of_a_fork_does_not_keep_the_connections_of_its_parent(open_proces
 
 
 def test_exchange_of_a_closed_handle_is_withdrawn(process: Process, open_process: Opener) -> None:
-    def duplicate_sockets() -> Iterator[int]:
-        for path in Path("/proc/self/fd").iterdir():
-            with contextlib.suppress(OSError):
-                if os.readlink(path).startswith("socket:"):
-                    yield os.dup(int(path.name))
-
     producer = open_process("producer")
     process.start_exchange([("halo", 0, "request")], [("halo", 0, "reply")])
     producer.take(("halo", 0, "request"))

@@ -1,7 +1,6 @@
 """Checkpoints of named variables and of files."""
 
 import contextlib
-import os
 import pickle
 import shutil
 import stat
@@ -12,7 +11,7 @@ from typing import Any
 
 import numpy
 import pytest
-from conftest import Opener, find_job, run_command, run_job
+from conftest import Opener, find_job, run_command, run_job, run_worker, start_cluster
 
 import tuplelog
 from tuplelog import Process
@@ -80,16 +79,6 @@ def test_restart_file_that_is_truncated_at_sigkill_is_restored(
     with open_process("worker") as process:
         assert process.restore_file(tmp_path / "restart.nc")
     assert [path.read_bytes() for path in tmp_path.iterdir()] == [b"state" * 1_000_000]
-
-
-def run_worker(cluster: Path, space: str, program: str, **environment: str) -> str:
-    """Run `program` with `process` open as "worker", and return all its output."""
-    prologue = "import os, sys, numpy, tuplelog; process = tuplelog.open(*sys.argv[1:])\n"
-    command = [sys.executable, "-c", prologue + program, str(cluster), space, "worker"]
-    result = subprocess.run(
-        command, env=os.environ | environment, capture_output=True, text=True, check=False
-    )
-    return result.stdout + result.stderr
 
 
 @pytest.mark.parametrize("is_private", [False, True])
@@ -252,3 +241,49 @@ def test_cooperative_stop_exits_without_finishing(job_cluster: Path, space: str)
     output = run_command("job", "logs", *job)
     assert "restored {'step': 7}" in output
     assert "suspend returned" not in output
+
+
+def test_no_call_comes_between_the_copy_of_a_checkpoint_and_its_position(process: Process) -> None:
+    class State(dict[str, int]):
+        def items(self) -> Any:
+            with pytest.raises(RuntimeError, match="already in a call"):
+                process.take(("task",))
+            return super().items()
+
+    process.put(("task",))
+    process.checkpoint(State(task_count=0), wait=True)
+    assert process.sequence == 1
+
+
+@pytest.mark.parametrize(
+    "refused_call",
+    [
+        "process.checkpoint_file('/missing')",
+        "process.checkpoint({'': 1})",
+        "process.checkpoint({'u': numpy.zeros([1] * 17)})",
+        "process.checkpoint({'u': numpy.full(3, 2, 'u1').view(bool)})",
+        "process.start_exchange([], []); process.checkpoint({'step': 1})",
+    ],
+)
+def test_refused_checkpoint_leaves_the_previous_one_to_be_flushed(refused_call: str) -> None:
+    program = f"""if True:
+        import contextlib, time, numpy, tuplelog
+        def take_mebibytes(count):
+            for _ in range(count):
+                process.put(("block", bytes(1 << 20)))
+                process.take(("block", bytes))
+        with tuplelog.open() as process:
+            assert process.incarnation == 1
+            take_mebibytes(2)
+            process.checkpoint({{"state": bytes(1 << 20)}})
+            # Once another agent has the checkpoint, a new one may overwrite it.
+            time.sleep(2)
+            with contextlib.suppress(ValueError):
+                {refused_call}
+                raise AssertionError("the checkpoint was accepted")
+            with contextlib.suppress(ValueError):
+                process.wait_exchange()
+            take_mebibytes(9)
+    """
+    with start_cluster(1, agent_count=3) as cluster:
+        run_job(cluster, "space", "--retention-limit", "10MiB", "--", sys.executable, "-c", program)

@@ -1,6 +1,7 @@
 """A value whose meaning is not in its bytes is refused."""
 
 import array
+import collections
 import ctypes
 import enum
 import io
@@ -40,8 +41,8 @@ MASKED: Any = numpy.ma.masked_less(numpy.arange(4.0), 2)
 REFUSED_VALUES: dict[str, Any] = {
     "object array": OBJECTS,
     "view of an object array": OBJECTS.data,
+    "cast of an object array": OBJECTS.data.cast("B"),
     "record with an object": numpy.zeros(2, [("step", "i8"), ("name", "O")]),
-    "variable-length strings": numpy.array(["text" * 20], "T"),
     "masked array": MASKED,
     "view of a masked array": memoryview(pickle.PickleBuffer(memoryview(MASKED))),
     "array subclass": numpy.ones(3).view(ArrayWithUnit),
@@ -49,6 +50,8 @@ REFUSED_VALUES: dict[str, Any] = {
     "C strings": (ctypes.c_char_p * 1)(b"text"),
     "unions with a pointer": memoryview((NumberOrPointer * 2)()),
 }
+if int(numpy.__version__.split(".")[0]) >= 2:
+    REFUSED_VALUES["variable-length strings"] = numpy.array(["text" * 20], "T")
 
 
 @pytest.mark.parametrize("value", REFUSED_VALUES.values(), ids=list(REFUSED_VALUES))
@@ -83,3 +86,23 @@ def test_plain_buffer_of_any_type_is_a_checkpoint(open_process: Opener) -> None:
 def test_subclass_without_further_state_is_a_field(process: Process) -> None:
     process.put((numpy.str_("halo"), Side.NORTH, numpy.float64(0.5)))
     assert process.try_take(("halo", 1, 0.5)) == ("halo", 1, 0.5)
+
+
+@pytest.mark.parametrize("base", [dict, collections.OrderedDict, collections.UserDict])
+@pytest.mark.parametrize("namespace", [{}, {"__slots__": ("step",)}])
+def test_mapping_with_attributes_is_refused(
+    process: Process, base: type, namespace: dict[str, Any]
+) -> None:
+    state = type("State", (base,), namespace)(time=0.5)
+    process.checkpoint(state)
+    state.step = 7
+    with pytest.raises(TypeError, match=r"attributes \['step'\]"):
+        process.checkpoint(state)
+
+
+def test_mapping_whose_attributes_are_its_items_is_a_checkpoint(open_process: Opener) -> None:
+    state = type("State", (dict,), {})()
+    state.__dict__ = state
+    state.step = 7
+    open_process("worker").checkpoint(state, wait=True)
+    assert open_process("worker").restore_variables() == {"step": 7}

@@ -6,6 +6,7 @@ NumPy is imported only when a field is not of a built-in type, so that other wor
 import enum
 from typing import Any, Final
 
+from tuplelog._imports import import_module
 from tuplelog._self_contained import check_attributes, view_buffer
 
 # Other libraries define dtypes too, with the kind and size of a built-in one but another encoding.
@@ -34,8 +35,7 @@ def reduce_field(value: object, limit_bytes: int) -> object:
     if isinstance(value, type | Wildcard):
         raise TypeError(f"{value!r} is a wildcard; it is allowed only in a template")
 
-    import numpy
-
+    numpy = import_module("numpy")
     if isinstance(value, numpy.ndarray):
         _, is_column_major, _ = description = describe_array(value)
         check_length("the array", value.nbytes, limit_bytes)
@@ -58,8 +58,7 @@ def check_length(subject: str, length: int, limit_bytes: int) -> None:
 
 def describe_array(array: Any) -> tuple[str, bool, tuple[int, ...]]:
     """Return (dtype, is_column_major, shape). Raise TypeError unless `array` can be a field."""
-    import numpy
-
+    numpy = import_module("numpy")
     if type(array) is not numpy.ndarray:
         check_attributes(array)
     dtype = array.dtype
@@ -71,10 +70,13 @@ def describe_array(array: Any) -> tuple[str, bool, tuple[int, ...]]:
 
 def check_array_wildcard(wildcard: type) -> None:
     """Raise TypeError unless `wildcard` is the type of arrays."""
-    import numpy
-
+    numpy = import_module("numpy")
     if wildcard is not numpy.ndarray:
         raise TypeError(
             f"{wildcard!r} is not a wildcard; "
             "use int, float, bool, str, bytes, numpy.ndarray or tuplelog.ANY"
         )
+
+
+def raise_pending_exception() -> None:
+    """Do nothing. On entry, the interpreter raises what `PyThreadState_SetAsyncExc` has set."""

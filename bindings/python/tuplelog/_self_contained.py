@@ -4,10 +4,13 @@ Such a value has addresses among its bytes, or keeps a part of its state beside 
 """
 
 import array
+import contextlib
 import enum
 import re
-import sys
+from collections import UserDict
 from typing import Any, Final
+
+from tuplelog._imports import get_imported_module
 
 _BUILTIN_TYPES: Final = (int, float, str, bytes, bytearray, array.array)
 _FIELD_NAME: Final = r":[^:]*:"
@@ -19,7 +22,7 @@ def check_attributes(value: object) -> None:
     """Raise TypeError if `value` adds state, such as a mask or a unit, to a supported type."""
     value_type = type(value)
     # A program that has not imported NumPy has no arrays.
-    numpy = sys.modules.get("numpy")
+    numpy = get_imported_module("numpy")
     if numpy and isinstance(value, numpy.ndarray):
         if value_type not in (numpy.ndarray, numpy.memmap, numpy.recarray):
             raise TypeError(
@@ -40,17 +43,39 @@ def check_attributes(value: object) -> None:
         )
 
 
+def check_mapping_attributes(mapping: object) -> None:
+    """Raise TypeError if `mapping` is a dict or a UserDict with attributes beside its items."""
+    attributes = getattr(mapping, "__dict__", {})
+    if type(mapping) is dict or not isinstance(mapping, dict | UserDict):
+        return
+    # The state is None, the attributes, or a pair of those and the slots.
+    state: Any = object.__getstate__(mapping)
+    names = set(state[1]) if isinstance(state, tuple) else set()
+    if attributes is not mapping:
+        # `__orig_class__` holds the type arguments of a generic class.
+        names |= {*attributes} - {"__orig_class__"}
+    if names := names - ({"data"} if isinstance(mapping, UserDict) else set()):
+        raise TypeError(
+            f"a {type(mapping).__name__} would lose its attributes {sorted(names)}; "
+            "store them as items of a plain dict, or pickle it"
+        )
+
+
 def view_buffer(value: Any) -> memoryview:
     """Return a view of the buffer `value`. Raise TypeError unless its bytes are all of it."""
     try:
         view = memoryview(value)
     except (TypeError, ValueError) as error:
         raise TypeError(f"{error}; serialize the value, for example with pickle.dumps") from None
-    exporter: object = view.obj
+    exporter: Any = view.obj
     while isinstance(exporter, memoryview):
         exporter = exporter.obj
     check_attributes(exporter)
-    if _has_pointer_code(view.format) or _has_ctypes_pointer(type(exporter)):
+    # A cast hides the format of the exporter. Not every exporter gives a second view.
+    buffer_format = view.format
+    with contextlib.suppress(TypeError, ValueError, BufferError), memoryview(exporter) as original:
+        buffer_format = original.format
+    if _has_pointer_code(buffer_format) or _has_ctypes_pointer(type(exporter)):
         raise TypeError(
             f"the {type(exporter).__name__} holds objects or pointers, whose addresses mean "
             "nothing to another process; convert it to a numeric type, or pickle it"
@@ -64,7 +89,7 @@ def _has_pointer_code(buffer_format: str) -> bool:
 
 def _has_ctypes_pointer(value_type: Any) -> bool:
     """ctypes exports unions and packed structures as plain bytes, so their format tells nothing."""
-    ctypes = sys.modules.get("ctypes")
+    ctypes = get_imported_module("ctypes")
     if not ctypes:
         return False
     if issubclass(value_type, ctypes.Array):

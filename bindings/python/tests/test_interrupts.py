@@ -1,0 +1,105 @@
+"""A handle whose result has not reached the program is unusable, so that it loses no tuple."""
+
+import _thread
+import ctypes
+import errno
+import functools
+import io
+import operator
+import signal
+import subprocess
+import sys
+import threading
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import numpy
+import pytest
+from conftest import Opener
+
+import tuplelog
+from tuplelog import Group, Process
+
+CALLS: dict[str, tuple[object, ...]] = {
+    "take": (("task",),),
+    "try_take": (("task",),),
+    "take_many": (("task",), 2),
+    "take_each": ([("task",)],),
+    "put": (("result",),),
+    "record": (1,),
+    "allgather": (1, Group("single", 0, 1)),
+}
+
+
+def raise_timeout(*_: object) -> None:
+    raise TimeoutError
+
+
+@pytest.fixture(params=["signal", "asynchronous exception"])
+def set_pending_exception(request: pytest.FixtureRequest) -> Iterator[Callable[[], object]]:
+    """Yield a function that makes the next bytecode raise TimeoutError, and runs none itself."""
+    previous_handler = signal.signal(signal.SIGUSR1, raise_timeout)
+    if request.param == "signal":
+        yield functools.partial(_thread.interrupt_main, signal.SIGUSR1)
+    else:
+        arguments = ctypes.c_ulong(threading.get_ident()), ctypes.py_object(TimeoutError)
+        yield functools.partial(ctypes.pythonapi.PyThreadState_SetAsyncExc, *arguments)
+    signal.signal(signal.SIGUSR1, previous_handler)
+
+
+@pytest.mark.parametrize("name", CALLS)
+def test_exception_that_is_pending_when_a_call_completes_fails_the_handle(
+    process: Process, open_process: Opener, set_pending_exception: Callable[[], object], name: str
+) -> None:
+    open_process("producer").put(("task",))
+    call = functools.partial(getattr(process, name), *CALLS[name])
+    # This runs an overdue periodic check for signals, which would hide a missing final one.
+    process.try_read(("missing",))
+    functions: list[Callable[[], object]] = [set_pending_exception, call]
+    with pytest.raises(TimeoutError):
+        list(map(operator.methodcaller("__call__"), functions))
+    with pytest.raises(tuplelog.Error, match="interrupted"):
+        process.checkpoint(b"no task", wait=True)
+    successor = open_process("worker")
+    successor.try_read(("missing",))
+    assert getattr(successor, name)(*CALLS[name]) or name == "put"
+
+
+def test_result_that_cannot_be_converted_fails_the_handle(
+    cluster: Path, space: str, open_process: Opener
+) -> None:
+    open_process("producer").put(("field", numpy.ones(2)))
+    program = """if True:
+        import sys, tuplelog
+        sys.modules["numpy"] = None
+        with tuplelog.open(*sys.argv[1:]) as process:
+            try:
+                process.take(("field", tuplelog.ANY))
+            except ImportError:
+                pass
+    """
+    command = [sys.executable, "-c", program, str(cluster), space, "worker"]
+    assert "interrupted" in subprocess.run(command, capture_output=True, text=True).stderr
+    assert open_process("worker").take(("field", tuplelog.ANY))[1].tolist() == [1, 1]
+
+
+def test_flush_ignores_only_the_errors_of_a_stream(
+    process: Process, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    class Stream:
+        def __init__(self, error: Exception) -> None:
+            self.error = error
+
+        def flush(self) -> None:
+            raise self.error
+
+    closed_stream = io.TextIOWrapper(io.BytesIO())
+    closed_stream.close()
+    with monkeypatch.context() as patch:
+        for stream in [None, closed_stream, Stream(OSError(errno.ENOSPC, "full"))]:
+            patch.setattr(sys, "stdout", stream)
+            process.checkpoint(b"state")
+        for error in [TimeoutError(), RuntimeError()]:
+            patch.setattr(sys, "stdout", Stream(error))
+            with pytest.raises(type(error)):
+                process.checkpoint(b"state")
