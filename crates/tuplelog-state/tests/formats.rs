@@ -94,7 +94,6 @@ fn control_replicas_agree_after_an_upgrade_whichever_snapshot_they_restored() {
                 state.apply(command, &mut Vec::new());
             }
             state.assert_invariants();
-            state.assert_invariants();
             encode_snapshot(&state)
         });
         assert_eq!(snapshots.collect::<BTreeSet<_>>().len(), 1);

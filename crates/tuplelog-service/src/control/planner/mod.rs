@@ -107,7 +107,8 @@ pub(super) fn plan_placements<'a>(
 /// Returns how many members the shard of `record` should have.
 ///
 /// The control shard grows when enough servers are up and have room, and shrinks when too few are left that may
-/// return: three working members of three survive a further loss, and three of five do not.
+/// return: three working members of three survive a further loss, and three of five do not. With three racks or
+/// more, it grows only if no rack needs a majority of its members.
 pub(super) fn get_target_replica_count(
     cluster: &Cluster,
     servers: &[ServerView],
@@ -120,12 +121,19 @@ pub(super) fn get_target_replica_count(
     let is_extended = record.placement.members.len() >= CONTROL_REPLICA_COUNT;
     let worst_health = if is_extended { Health::Silent } else { Health::Up };
     let is_member = |server: &ServerView| record.stores().any(|id| id == server.descriptor.store);
-    let usable = servers.iter().filter(|server| {
-        server.health <= worst_health && (server.pressure < Pressure::Full || is_member(server))
-    });
     // A store that is being replaced and its successor have one name, and count once.
-    let names: BTreeSet<&str> = usable.map(|server| server.descriptor.name.as_str()).collect();
-    if names.len() >= CONTROL_REPLICA_COUNT { CONTROL_REPLICA_COUNT } else { replica_count }
+    let mut names_by_rack = BTreeMap::<&str, BTreeSet<&str>>::new();
+    for server in servers.iter().filter(|server| {
+        server.health <= Health::Silent && (server.pressure < Pressure::Full || is_member(server))
+    }) {
+        let names = names_by_rack.entry(&server.descriptor.rack).or_default();
+        names.extend((server.health <= worst_health).then_some(&*server.descriptor.name));
+    }
+    let tolerates_rack_loss = names_by_rack.len() >= 3 && replica_count < CONTROL_REPLICA_COUNT;
+    let max_rack_count = if tolerates_rack_loss { CONTROL_REPLICA_COUNT / 2 } else { usize::MAX };
+    let names = names_by_rack.values().flat_map(|names| names.iter().take(max_rack_count));
+    let usable_count = BTreeSet::from_iter(names).len();
+    if usable_count >= CONTROL_REPLICA_COUNT { CONTROL_REPLICA_COUNT } else { replica_count }
 }
 
 /// An index into [`Plan::servers`].

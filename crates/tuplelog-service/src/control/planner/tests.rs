@@ -199,6 +199,39 @@ fn draining_server_gets_replicas_only_while_no_other_server_can_restore_redundan
 }
 
 #[test]
+fn no_shard_has_its_majority_in_one_of_three_racks() {
+    let assert_tolerates_any_rack = |model: &Model| {
+        for (shard, record) in model.cluster.placements() {
+            let racks =
+                Vec::from_iter(record.stores().map(|it| &model.get_server(it).descriptor.rack));
+            let count_members = |rack| racks.iter().filter(|&other| other == rack).count();
+            assert!(
+                racks.iter().all(|rack| 2 * count_members(rack) < racks.len()),
+                "{shard}: {racks:?}"
+            );
+        }
+    };
+    for racks in [&[0, 0, 0, 1, 2][..], &[0, 0, 0, 0, 1, 2], &[0, 0, 1, 1, 2], &[0, 0, 0, 1, 2, 3]]
+    {
+        assert_tolerates_any_rack(&Model::new(racks.iter().copied()));
+    }
+
+    let mut model = Model::new([0, 0, 0, 1, 1, 2]);
+    model.servers[4].health = Health::Dead;
+    model.run_until_stable();
+    assert_tolerates_any_rack(&model);
+    // The only server of a rack may return, so its silence changes nothing.
+    model.servers[5].health = Health::Silent;
+    model.add_server(0);
+    assert_eq!(model.plan_changes(), []);
+
+    let mut model = Model::new([0, 0, 0, 0, 1]);
+    model.add_server(2);
+    model.run_until_stable();
+    assert_tolerates_any_rack(&model);
+}
+
+#[test]
 fn shard_without_leader_is_not_moved() {
     let mut model = Model::new(0..6);
     model.servers[1].health = Health::Dead;
@@ -260,9 +293,11 @@ proptest! {
 
         let up = model.servers.iter().filter(|server| server.health == Health::Up);
         let up_count = up.clone().count();
-        let rack_count = model.count_racks(up.map(|server| server.descriptor.store));
+        let rack_count = model.count_racks(up.clone().map(|server| server.descriptor.store));
+        let count_rack_servers = |server: &ServerView| up.clone().filter(|it| it.descriptor.rack == server.descriptor.rack).count();
+        let has_two_single_servers = rack_count == 3 && up.clone().filter(|it| count_rack_servers(it) == 1).count() >= 2;
         for (shard, record) in model.cluster.placements() {
-            let target_count = if *shard == ShardId::CONTROL && up_count >= 5 { 5 } else { 3 };
+            let target_count = if *shard == ShardId::CONTROL && up_count >= 5 && !has_two_single_servers { 5 } else { 3 };
             prop_assert_eq!(record.stores().count(), target_count);
             prop_assert!(record.stores().all(|store| model.get_server(store).health == Health::Up));
             prop_assert_eq!(model.count_racks(record.stores()), rack_count.min(target_count));
