@@ -16,6 +16,7 @@ use crate::procfs::{read_boot_id, read_if_present};
 
 const WORKERS_DIRECTORY: &str = "workers";
 const FIFOS_DIRECTORY: &str = "fifos";
+const ISOLATION_DIRECTORY: &str = "isolated-workers";
 const ID_FILE: &str = "id";
 /// Names the boot of the last holder of the lock.
 const BOOT_FILE: &str = "boot";
@@ -61,7 +62,7 @@ impl DataDirectory {
     /// another machine or boot whose agent is silent.
     pub fn lock(path: &Path) -> Result<Self, AgentError> {
         let path = std::path::absolute(path).map_err(AgentError::for_path(path))?;
-        for name in [WORKERS_DIRECTORY, FIFOS_DIRECTORY] {
+        for name in [WORKERS_DIRECTORY, FIFOS_DIRECTORY, ISOLATION_DIRECTORY] {
             create_trusted_directory(&path.join(name), 0o700)
                 .map_err(AgentError::for_path(&path))?;
         }
@@ -94,9 +95,9 @@ impl DataDirectory {
         self.path.join(FIFOS_DIRECTORY).join(process.to_string())
     }
 
-    /// Returns the path of the file that a worker creates while it reaches no server.
+    /// Returns the directory in which a worker that reaches no server writes a file, named by its assignment.
     pub(crate) fn get_isolation_path(&self) -> PathBuf {
-        self.path.join("isolated")
+        self.path.join(ISOLATION_DIRECTORY)
     }
 
     /// Returns the path of the socket on which workers save and restore peer checkpoints.

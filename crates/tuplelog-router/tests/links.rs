@@ -177,11 +177,17 @@ fn worker_sends_nothing_about_a_server_that_answers_is_down_or_names_its_limit()
 }
 
 #[test]
-fn worker_that_reaches_no_server_signals_isolation() {
+fn worker_that_reaches_no_server_signals_isolation_while_a_call_is_stalled() {
     let mut fixture = Fixture::start_worker(3);
     (0..3).for_each(|store| fixture.inject_fault(store, Fault::Disconnects));
-    fixture.run_for(10_000);
-    assert_eq!(fixture.isolation_count, 16);
+    for call_start in [Some(fixture.now), None] {
+        fixture.router.set_call_start(call_start);
+        for _ in 0..20 {
+            fixture.router.set_stall(fixture.now, STEP);
+            fixture.run_for(500);
+        }
+        assert_eq!(fixture.isolation_count, 16);
+    }
 }
 
 #[test]

@@ -166,7 +166,7 @@ impl Process {
         data: Bytes,
         durability: Durability,
     ) -> Result<Option<CheckpointId>, Error> {
-        self.supervision.handle_call_end(context.now);
+        self.supervision.handle_call_end(context);
         if durability == Durability::Final {
             self.executor.check_finish(context)?;
             self.supervision.handle_call_start(context);
@@ -181,6 +181,9 @@ impl Process {
         // A program that saves its state has read the old one, whether or not it waits (R26).
         if context.is_held {
             report_progress(context, RecoveryProgress::Waiting, Purpose::LiveReport);
+        }
+        if durability == Durability::Immediate {
+            self.supervision.handle_call_start(context);
         }
         Ok(Some(self.checkpointer.start(context, last_call, data, durability)))
     }
@@ -292,6 +295,13 @@ impl Process {
                 if self.stage == Stage::Suspending && self.checkpointer.is_flushed() {
                     return Err(Error::Suspended { process: context.get_name() });
                 }
+                // A call in this stage is a checkpoint that the program waits for.
+                if self.stage == Stage::Idle
+                    && self.supervision.is_in_call()
+                    && self.checkpointer.is_flushed()
+                {
+                    self.supervision.handle_call_end(context);
+                }
             }
             Purpose::Finish => {
                 expect_done(shard, &response)?;
@@ -380,7 +390,7 @@ impl Process {
             context.events.push_back(event);
             self.checkpointer.schedule.start_computing(context.now);
             self.stage = Stage::Idle;
-            self.supervision.handle_call_end(context.now);
+            self.supervision.handle_call_end(context);
         }
         if !self.has_reported_live
             && !context.is_standby()

@@ -1,4 +1,4 @@
-//! Notices when a fault holds up the program, warns, and enforces the deadline.
+//! Notices when a fault holds up the program, warns, reports it, and enforces the deadline.
 //!
 //! A route that names a leader does not show that the shard can commit. So a request that waits for
 //! no tuple is stalled for as long as it is unanswered, and under a deadline such a request also
@@ -92,14 +92,17 @@ impl StallMonitor {
         if let Some(deadline) = deadline {
             self.check_blocked_shards(context, executor, deadline / HEALTH_CHECKS_PER_DEADLINE);
         }
-        let Some((since, shard, cause)) = find_longest_stall(context, executor) else {
+        // The agent of a worker has no use for the stalls of its handles in another cluster.
+        let is_worker = context.options.worker.is_some() || context.options.assignment.is_some();
+        let stalled_since = find_call_stall(context, executor).filter(|_| is_worker);
+        context.router.set_stall(now, self.measure_stall(stalled_since.unwrap_or(now), now));
+        let Some((since, shard, cause)) = find_longest_stall(context, executor, |_| true) else {
             self.pauses.clear();
             return Ok(());
         };
         self.start_checking(now);
         self.pauses.retain(|pause| pause.end > since);
-        let paused_time = self.pauses.iter().map(|pause| pause.end - pause.start.max(since)).sum();
-        let duration = (now - since).saturating_sub(paused_time);
+        let duration = self.measure_stall(since, now);
         let cause = match (cause, &self.connection_refusal) {
             (StallCause::NoLeader | StallCause::NoAnswer, Some((refused_at, refusal)))
                 if *refused_at >= since =>
@@ -123,14 +126,24 @@ impl StallMonitor {
         Ok(())
     }
 
+    /// Returns the time from `since` to `now`, without the pauses of the process.
+    fn measure_stall(&self, since: Instant, now: Instant) -> Duration {
+        let paused_time = self
+            .pauses
+            .iter()
+            .map(|pause| pause.end.saturating_duration_since(pause.start.max(since)))
+            .sum();
+        (now - since).saturating_sub(paused_time)
+    }
+
     fn check_blocked_shards(
         &mut self,
         context: &mut Context,
         executor: Option<&CallExecutor>,
         interval: Duration,
     ) {
-        let blocked =
-            list_awaited_requests(context, executor).filter(|(_, due_since)| due_since.is_none());
+        let blocked = list_awaited_requests(context, executor, |_| true)
+            .filter(|(_, due_since)| due_since.is_none());
         let shards: BTreeSet<_> = blocked.map(|(stall, _)| stall.shard).collect();
         context.retain_health_checks(&shards);
         if shards.is_empty() {
@@ -156,8 +169,10 @@ impl StallMonitor {
 fn list_awaited_requests(
     context: &Context,
     executor: Option<&CallExecutor>,
+    is_selected: impl Fn(&Purpose) -> bool,
 ) -> impl Iterator<Item = (Stall, Option<Instant>)> {
-    context.list_stalls().filter_map(move |(purpose, stall, due_since)| {
+    let stalls = context.list_stalls().filter(move |(purpose, ..)| is_selected(purpose));
+    stalls.filter_map(move |(purpose, stall, due_since)| {
         let since = match purpose {
             Purpose::DeclineHint
             | Purpose::DemandQuery
@@ -182,11 +197,21 @@ fn list_awaited_requests(
     })
 }
 
+/// Returns since when the current call has had no answer from a shard. A refusal is an answer, and the
+/// upload of a checkpoint counts only if the call waits for nothing else.
+fn find_call_stall(context: &Context, executor: Option<&CallExecutor>) -> Option<Instant> {
+    let is_part_of_call = |purpose: &Purpose| !matches!(purpose, Purpose::Checkpoint(_));
+    let (since, _, cause) = find_longest_stall(context, executor, is_part_of_call)
+        .or_else(|| find_longest_stall(context, executor, |_| true))?;
+    (!matches!(cause, StallCause::Busy(_))).then_some(since)
+}
+
 fn find_longest_stall(
     context: &Context,
     executor: Option<&CallExecutor>,
+    is_selected: impl Fn(&Purpose) -> bool,
 ) -> Option<(Instant, ShardId, StallCause)> {
-    let stalls = list_awaited_requests(context, executor).map(|(stall, due_since)| {
+    let stalls = list_awaited_requests(context, executor, is_selected).map(|(stall, due_since)| {
         let (since, cause) = match due_since.filter(|&due_since| due_since < stall.since) {
             Some(due_since) if context.now - stall.since < MIN_DEADLINE => {
                 (due_since, StallCause::NoAnswer)

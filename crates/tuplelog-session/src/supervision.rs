@@ -16,6 +16,8 @@ const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(1750);
 const MAX_RENEWAL_JITTER: Duration = Duration::from_millis(500);
 /// A call sends a renewal that is due within this time, which spares the process a wakeup.
 const EARLY_RENEWAL_WINDOW: Duration = Duration::from_millis(500);
+/// A timer of a process that runs is not later than this.
+const MAX_TIMER_LATENESS: Duration = Duration::from_millis(500);
 /// The agent sends heartbeats too. Those of its workers show that only the agent has died.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(300);
 /// Each renewal scales the time usage down to this sum, so that older time decays.
@@ -52,11 +54,16 @@ impl Supervision {
         supervision
     }
 
+    pub fn is_in_call(&self) -> bool {
+        self.call_ended_at.is_none()
+    }
+
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.renew_at.into_iter().chain(self.heartbeat_at).min()
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {
+        self.discount_pause(context.now);
         self.renew_lease_due_by(context, context.now);
         let Context { now, process, incarnation, .. } = *context;
         if self.heartbeat_at.is_some_and(|due_at| due_at <= now) {
@@ -68,12 +75,25 @@ impl Supervision {
     pub fn handle_call_start(&mut self, context: &mut Context) {
         self.update_time_usage(context.now);
         (self.call_started_at, self.call_ended_at) = (Some(context.now), None);
+        context.router.set_call_start(self.call_started_at);
         self.renew_lease_due_by(context, context.now + EARLY_RENEWAL_WINDOW);
     }
 
-    pub fn handle_call_end(&mut self, now: Instant) {
-        self.update_time_usage(now);
-        (self.call_started_at, self.call_ended_at) = (None, Some(now));
+    pub fn handle_call_end(&mut self, context: &mut Context) {
+        self.update_time_usage(context.now);
+        (self.call_started_at, self.call_ended_at) = (None, Some(context.now));
+        context.router.set_call_start(None);
+    }
+
+    /// A late renewal timer shows that the whole process was stopped, at some time after the last
+    /// renewal. That time does not count toward the progress timeout.
+    fn discount_pause(&mut self, now: Instant) {
+        if let Some(due_at) = self.renew_at.filter(|due_at| now - *due_at > MAX_TIMER_LATENESS)
+            && let Some(ended_at) = &mut self.call_ended_at
+        {
+            *ended_at =
+                now.min(*ended_at + (now - due_at) + MIN_RENEWAL_INTERVAL + MAX_RENEWAL_JITTER);
+        }
     }
 
     fn update_time_usage(&mut self, now: Instant) {

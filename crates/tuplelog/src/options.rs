@@ -197,11 +197,12 @@ impl OpenOptions {
         let has_peer_checkpoints = agent_socket.is_some()
             && parse_variable(variables, environment::PEER_CHECKPOINTS)?.unwrap_or(true);
         let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
-        let worker_assignment = parse_variable::<AssignmentId>(variables, environment::ASSIGNMENT)?;
+        let worker_assignment = parse_variable::<AssignmentId>(variables, environment::ASSIGNMENT)?
+            .filter(|_| self.is_cluster_of_agent(variables));
         let options = SessionOptions {
             location: WorkerLocation { host, pid: std::process::id() },
             space_settings: self.space_settings.clone(),
-            assignment: parse_variable(&own_variables, environment::ASSIGNMENT)?,
+            assignment: worker_assignment.filter(|_| is_own_process),
             worker: worker_assignment.map(|assignment| assignment.process),
             standby: parse_variable(&standby_variables, environment::ASSIGNMENT)?,
             mode: self.mode.or(default_mode).unwrap_or_default(),

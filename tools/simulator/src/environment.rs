@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::StoreId;
-use tuplelog_protocol::job::ExitCause;
+use tuplelog_protocol::job::{AssignmentId, ExitCause};
 use tuplelog_protocol::message::{Channel, Role};
 use tuplelog_protocol::verification::LossScope;
 use tuplelog_replication::{DiskCompletion, DiskJob};
@@ -103,7 +103,7 @@ pub(crate) enum Event {
         cause: ExitCause,
     },
     /// A worker tells its agent that it reaches no server.
-    WorkerIsolated,
+    WorkerIsolated(AssignmentId),
     Store(Box<StoreEvent>),
     Agent(Box<AgentEvent>),
     Timer,

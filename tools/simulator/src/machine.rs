@@ -138,7 +138,9 @@ impl Machine {
                 }
                 self.store.iter_mut().for_each(|store| store.handle_worker_exit(now, execution));
             }
-            (Event::WorkerIsolated, Some(agent)) => agent.handle_isolated_worker(now),
+            (Event::WorkerIsolated(worker), Some(agent)) => {
+                agent.handle_isolated_worker(now, worker)
+            }
             (Event::Endpoint { boot_count, event }, Some(agent))
                 if boot_count == self.boot_count =>
             {

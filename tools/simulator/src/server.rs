@@ -197,7 +197,7 @@ impl Server {
             }
             Event::Timer => return self.run_process(environment),
             Event::WorkerExit { .. }
-            | Event::WorkerIsolated
+            | Event::WorkerIsolated(..)
             | Event::Store(_)
             | Event::Agent(_) => {
                 unreachable!("a server has no workers")

@@ -134,6 +134,10 @@ impl SupervisionHistory {
         Ok(())
     }
 
+    pub fn get_assignment(&self, execution: usize) -> Option<AssignmentId> {
+        self.workers.get(&execution).map(|worker| worker.assignment)
+    }
+
     pub fn record_phase(&mut self, execution: usize, phase: WorkerPhase) {
         let Some(worker) = self.workers.get_mut(&execution) else { return };
         worker.phase = phase;

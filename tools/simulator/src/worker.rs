@@ -298,12 +298,13 @@ impl Job {
                 &mut execution.session,
             );
             if execution.session.poll_isolation()
+                && let Some(worker) = self.supervision.get_assignment(index)
                 && let Some(&machine_index) = environment.worker_machines.get(&index)
             {
                 environment.schedule(
                     environment.now,
                     Node::Agent(machine_index),
-                    Event::WorkerIsolated,
+                    Event::WorkerIsolated(worker),
                 );
             }
             while let Some(request) = execution.session.poll_agent_request() {

@@ -14,7 +14,11 @@ pub(super) fn list_link_problems(cluster: &ClusterStatus) -> impl Iterator<Item 
 
 fn describe_blame(agent: &AgentSummary) -> Option<String> {
     let reason = agent.quarantine_reason.as_ref().filter(|_| agent.is_blamed)?;
-    Some(format!("{} is blamed, so its workers move: {reason}", agent.descriptor.name))
+    Some(format!(
+        "{} is blamed: {reason}; its workers stay while their calls complete, so if it slows a job, \
+         move them with `tuplelog node drain`",
+        agent.descriptor.name
+    ))
 }
 
 /// `links` is not empty, and has one target.

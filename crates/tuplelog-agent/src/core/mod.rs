@@ -92,9 +92,9 @@ impl Agent {
         self.advance_state(now);
     }
 
-    /// Learns that a running worker reaches no server, and tells the control shard.
-    pub fn handle_isolated_worker(&mut self, now: Instant) {
-        self.registration.isolation_signal_at = Some(now);
+    /// Learns that `worker` reaches no server during a call, and tells the control shard.
+    pub fn handle_isolated_worker(&mut self, now: Instant, worker: AssignmentId) {
+        self.registration.isolation_signals.entry(worker).or_insert(now..now).end = now;
     }
 
     /// Learns whether the processors or the link of the machine were saturated since the last call.

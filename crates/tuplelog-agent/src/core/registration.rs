@@ -1,12 +1,14 @@
 //! The membership of an agent in its cluster: link reports, heartbeats and the long poll for assignments.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Instant;
 
 use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::health::{LinkReport, REPORT_INTERVAL, Reporter};
-use tuplelog_protocol::job::{AgentDescriptor, AssignmentList};
+use tuplelog_protocol::job::{AgentDescriptor, AssignmentId, AssignmentList};
 use tuplelog_protocol::message::RequestId;
 
 use super::Action;
@@ -39,8 +41,8 @@ pub(super) struct Registration {
     poll: PollState,
     report_at: Instant,
     heartbeat_at: Instant,
-    /// When a worker last signalled that it reaches no server.
-    pub isolation_signal_at: Option<Instant>,
+    /// From the first to the last of the consecutive signals of each worker that reaches no server.
+    pub isolation_signals: BTreeMap<AssignmentId, Range<Instant>>,
 }
 
 impl Registration {
@@ -54,7 +56,7 @@ impl Registration {
             poll,
             report_at: now,
             heartbeat_at: now,
-            isolation_signal_at: None,
+            isolation_signals: BTreeMap::new(),
         }
     }
 
@@ -86,10 +88,13 @@ impl Registration {
             self.report_at = context.now + REPORT_INTERVAL;
             // The worker repeats its signal with each of its reports, and the agent samples it as often.
             let window = 3 * REPORT_INTERVAL;
+            self.isolation_signals.retain(|_, times| context.now - times.end < window);
+            let signals = self.isolation_signals.iter();
             let report = LinkReport {
-                has_isolated_worker: self
-                    .isolation_signal_at
-                    .is_some_and(|time| context.now - time < window),
+                has_isolated_worker: !self.isolation_signals.is_empty(),
+                stalled_workers: signals
+                    .map(|(&worker, times)| (worker, times.end - times.start))
+                    .collect(),
                 ..context.router.build_link_report(context.now)
             };
             context.router.send_link_report(

@@ -47,16 +47,15 @@ impl Launcher {
     /// A later variable overrides an earlier one.
     fn build_environment(&self, assignment: &Assignment) -> Vec<(String, String)> {
         let defaults = UNBUFFERED_OUTPUT_VARIABLES.map(|(name, value)| (name.into(), value.into()));
+        let isolation_path =
+            self.directory.get_isolation_path().join(assignment.get_id().to_string());
         let identity = [
             (environment::CLUSTER, self.client_file.to_string_lossy().into_owned()),
             (environment::SPACE, assignment.space.clone()),
             (environment::PROCESS, assignment.name.clone()),
             (environment::RANK, assignment.rank.to_string()),
             (environment::SIZE, assignment.size.to_string()),
-            (
-                environment::ISOLATION_FILE,
-                self.directory.get_isolation_path().to_string_lossy().into_owned(),
-            ),
+            (environment::ISOLATION_FILE, isolation_path.to_string_lossy().into_owned()),
             (environment::AGENT_SOCKET, self.directory.get_socket_path().to_string_lossy().into()),
             (environment::PEER_CHECKPOINTS, self.has_peer_checkpoints.to_string()),
             (environment::ASSIGNMENT, assignment.get_id().to_string()),

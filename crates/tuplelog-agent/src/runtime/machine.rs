@@ -1,12 +1,14 @@
 //! Samples the state of the machine that the link reports of its agent include.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tuplelog_protocol::health::{Load, REPORT_INTERVAL};
+use tuplelog_protocol::job::AssignmentId;
 use tuplelog_transport::StarvationMeter;
 
 use crate::procfs::read_network_counters;
@@ -15,20 +17,21 @@ use crate::procfs::read_network_counters;
 const PACKETS_PER_CALL: u64 = 4;
 
 pub(super) struct MachineSample {
-    /// Whether a worker has created the isolation file since the last sample, with a processor to run on.
-    pub has_isolated_worker: bool,
+    /// The workers that have written their isolation file since the last sample, with a processor to
+    /// run on.
+    pub isolated_workers: Vec<AssignmentId>,
     pub is_saturated: bool,
 }
 
-/// Sends a sample in each report interval, and removes the file at `isolation_path`.
+/// Sends a sample in each report interval, and removes the files in `isolation_path`.
 pub(super) async fn watch_machine(isolation_path: PathBuf, sender: mpsc::Sender<MachineSample>) {
     let (mut last_counters, mut last_time) = (HashMap::<_, [u64; 2]>::new(), Instant::now());
     let mut meter = StarvationMeter::default();
     loop {
         tokio::time::sleep(REPORT_INTERVAL).await;
         let path = isolation_path.clone();
-        let task = spawn_blocking(|| (std::fs::remove_file(path).is_ok(), read_network_counters()));
-        let Ok((has_isolation_file, counters)) = task.await else { return };
+        let task = spawn_blocking(move || (take_isolation_files(&path), read_network_counters()));
+        let Ok((isolated_workers, counters)) = task.await else { return };
         let (counters, time) = (counters.unwrap_or_default(), Instant::now());
         let [bytes_per_second, packets_per_second] = [0, 1].map(|index| {
             // A bond, a VLAN or a tunnel counts the same traffic again.
@@ -44,8 +47,16 @@ pub(super) async fn watch_machine(isolation_path: PathBuf, sender: mpsc::Sender<
             (Load { operations_per_second, bytes_per_second }, meter.check_starvation());
         tracing::debug!(?load, is_starved);
         let _ = sender.try_send(MachineSample {
-            has_isolated_worker: has_isolation_file && !is_starved,
+            isolated_workers: if is_starved { Vec::new() } else { isolated_workers },
             is_saturated: is_starved || load.reaches_limit(Load::MIN_BUSY),
         });
     }
+}
+
+fn take_isolation_files(directory: &Path) -> Vec<AssignmentId> {
+    let take_file = |entry: fs::DirEntry| {
+        fs::remove_file(entry.path()).ok()?;
+        entry.file_name().to_str()?.parse().ok()
+    };
+    fs::read_dir(directory).into_iter().flatten().flatten().filter_map(take_file).collect()
 }

@@ -137,8 +137,8 @@ impl Runtime<'_> {
                 Some(sample) = samples.recv() => {
                     let agent = self.driver.endpoint_mut();
                     agent.set_saturation(Instant::now(), sample.is_saturated);
-                    if sample.has_isolated_worker {
-                        agent.handle_isolated_worker(Instant::now());
+                    for worker in sample.isolated_workers {
+                        agent.handle_isolated_worker(Instant::now(), worker);
                     }
                 }
                 Some((purpose, request)) = self.store.requests.recv() => {

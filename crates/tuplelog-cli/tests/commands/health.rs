@@ -53,7 +53,7 @@ fn run_ring_worker() {
     }
 }
 
-fn count_steps() -> u64 {
+pub fn count_steps() -> u64 {
     std::fs::metadata(std::env::temp_dir().join("steps")).map_or(0, |metadata| metadata.len())
 }
 
@@ -73,7 +73,7 @@ pub struct RingJob {
     pub victim: Node,
     /// The servers of each shard before the fault.
     placement: Vec<Vec<String>>,
-    normal_step_time: Duration,
+    pub normal_step_time: Duration,
     worker_pids: BTreeSet<u32>,
 }
 

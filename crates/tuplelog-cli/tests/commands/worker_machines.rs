@@ -1,15 +1,17 @@
 //! A coupled job on worker machines whose links are bad. `--nocapture` shows the times and the speeds.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tuplelog_admin::status::StatusReport;
 use tuplelog_local::{LocalOptions, Signal};
 
 use crate::backlog::wait_for_status;
-use crate::health::{RingJob, measure_recovery, repeat_during, wait_for_steps};
+use crate::health::{RingJob, count_steps, measure_recovery, repeat_during, wait_for_steps};
 use crate::network::{PrivateNetwork, run_in_private_network};
-use crate::support::TestCluster;
+use crate::support::{TestCluster, wait_until};
+
+const LEASE: Duration = Duration::from_secs(10);
 
 fn list_evicted_servers(status: &StatusReport) -> Vec<&str> {
     let evicted = status.servers.iter().filter(|server| server.eviction.is_some());
@@ -56,6 +58,43 @@ impl RingJob {
         self.assert_replicas_have_not_moved();
         assert_eq!(self.cluster.get_json("job list")[0]["restart_count"], 1);
     }
+
+    /// Waits until `status` names `agent-1`, and until the job has made steps for two leases after that.
+    /// Random loss can hold up a call for the lease, and only then may its worker restart.
+    #[track_caller]
+    fn expect_progress_on_slow_machine(&self) {
+        let (start, first_step) = (Instant::now(), count_steps());
+        let (mut last_step, mut longest_stall) = ((first_step, start), Duration::ZERO);
+        let mut record_steps = || {
+            longest_stall = longest_stall.max(last_step.1.elapsed());
+            let has_advanced = count_steps() > last_step.0;
+            if has_advanced {
+                last_step = (count_steps(), Instant::now());
+            }
+            has_advanced
+        };
+        wait_until("status names the machine", || {
+            record_steps();
+            let status = wait_for_status(&self.cluster, "status answers", |status| status.serving);
+            assert!(list_evicted_servers(&status).len() <= 1, "{:?}", status.problems);
+            let is_advice =
+                |text: &String| text.contains("agent-1 is blamed") && text.contains("node drain");
+            (status.problems.iter().any(is_advice) || count_processes(&status, "agent-1") == 0)
+                .then_some(())
+        });
+        let end = Instant::now() + 2 * LEASE;
+        while Instant::now() < end {
+            wait_until("the job makes a step", || record_steps().then_some(()));
+        }
+        let step_time = start.elapsed() / (count_steps() - first_step) as u32;
+        println!("a step takes {step_time:.2?}, against {:.2?}", self.normal_step_time);
+        self.assert_replicas_have_not_moved();
+        let restart_count = self.cluster.get_json("job list")[0]["restart_count"].as_u64().unwrap();
+        assert!(
+            restart_count <= u64::from(longest_stall >= LEASE),
+            "{restart_count} restarts, and the longest stall was {longest_stall:?}"
+        );
+    }
 }
 
 fn check_link_fault(servers: &[u32], expression: &str) {
@@ -69,13 +108,21 @@ fn check_link_fault(servers: &[u32], expression: &str) {
 const ALL_SERVERS: [u32; 5] = [0, 1, 2, 3, 4];
 
 #[test]
-fn workers_leave_a_machine_that_loses_most_packets() {
-    check_link_fault(&ALL_SERVERS, "numgen random mod 100 < 60");
+fn job_progresses_while_a_machine_loses_most_packets() {
+    run_in_private_network(|network| {
+        let job = RingJob::start();
+        job.drop_packets(network, "agent-1", &ALL_SERVERS, "numgen random mod 100 < 60");
+        job.expect_progress_on_slow_machine();
+    });
 }
 
 #[test]
-fn workers_leave_a_machine_that_loses_some_packets() {
-    check_link_fault(&ALL_SERVERS, "numgen random mod 100 < 15");
+fn workers_stay_on_a_machine_that_loses_some_packets() {
+    run_in_private_network(|network| {
+        let job = RingJob::start();
+        job.drop_packets(network, "agent-1", &ALL_SERVERS, "numgen random mod 100 < 15");
+        job.expect_progress_on_slow_machine();
+    });
 }
 
 #[test]
@@ -89,17 +136,17 @@ fn workers_leave_a_machine_that_misses_two_servers() {
 }
 
 #[test]
-fn workers_leave_a_machine_with_a_long_delay() {
+fn workers_stay_on_a_machine_with_a_long_delay() {
     run_in_private_network(|network| {
         let job = RingJob::start();
         let ip = job.cluster.0.get_node("agent-1").unwrap().ip;
         network.delay_connections(ip, Duration::from_millis(50));
-        job.expect_move();
+        job.expect_progress_on_slow_machine();
     });
 }
 
 #[test]
-fn workers_leave_a_machine_that_is_stopped_most_of_the_time() {
+fn workers_stay_on_a_machine_that_is_stopped_most_of_the_time() {
     run_in_private_network(|_| {
         let job = RingJob::start();
         let (cluster, worker) =
@@ -111,7 +158,7 @@ fn workers_leave_a_machine_that_is_stopped_most_of_the_time() {
             worker.handle.send_signal(Signal::CONT);
             cluster.resume_node("agent-1").unwrap();
         };
-        repeat_during(stop_machine, || job.expect_move());
+        repeat_during(stop_machine, || job.expect_progress_on_slow_machine());
     });
 }
 

@@ -31,6 +31,9 @@ pub struct LinkReport {
     pub links: Vec<(StoreId, LinkQuality)>,
     /// Whether a running worker of the sending agent reaches no server.
     pub has_isolated_worker: bool,
+    /// The sending worker, or the isolated workers of the sending agent, each with the time for which
+    /// its current call has had no answer from a shard.
+    pub stalled_workers: Vec<(AssignmentId, Duration)>,
     /// Whether its machine is so busy that messages may wait in its own queues.
     pub is_saturated: bool,
 }

@@ -1,7 +1,7 @@
 //! Sends the probes of the [`LinkMonitor`](crate::links::LinkMonitor), and reports their results.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::health::{LinkQuality, LinkReport, REPORT_INTERVAL, Reporter};
@@ -26,6 +26,19 @@ pub(super) struct FailureReports {
     /// Reports continue until then, so that one without the fault reaches the control leader.
     end: Option<Instant>,
     has_isolation_signal: bool,
+    /// When the current call of the program started: `Some(None)` during its open, and `None` between calls.
+    call_start: Option<Option<Instant>>,
+    /// The last measurement of the stall, and its time.
+    stall: Option<(Duration, Instant)>,
+}
+
+impl FailureReports {
+    /// Returns the part of the stall that has held up the current call. A failed session measures no more.
+    fn get_call_stall(&self, now: Instant) -> Duration {
+        let stall = self.stall.filter(|(_, time)| now - *time <= 2 * REPORT_INTERVAL);
+        let Some(((stall, _), start)) = stall.zip(self.call_start) else { return Duration::ZERO };
+        start.map_or(stall, |start| stall.min(now - start))
+    }
 }
 
 impl Router {
@@ -37,14 +50,31 @@ impl Router {
 
     /// Probes each server to which a connection fails, and reports it while it stays unreachable.
     pub fn report_failures_as(&mut self, reporter: Reporter) {
-        self.failure_reports =
-            Some(FailureReports { reporter, due_at: None, end: None, has_isolation_signal: false });
+        self.failure_reports = Some(FailureReports {
+            reporter,
+            due_at: None,
+            end: None,
+            has_isolation_signal: false,
+            call_start: Some(None),
+            stall: None,
+        });
+    }
+
+    /// Learns that a call of the program started at `time`, or with `None` that it has ended.
+    pub fn set_call_start(&mut self, time: Option<Instant>) {
+        self.failure_reports.iter_mut().for_each(|reports| reports.call_start = time.map(Some));
+    }
+
+    /// Learns for how long a request that a call depends on has had no answer. The reports of a worker
+    /// include that, if it is measured in each report interval.
+    pub fn set_stall(&mut self, now: Instant, duration: Duration) {
+        self.failure_reports.iter_mut().for_each(|reports| reports.stall = Some((duration, now)));
     }
 
     /// Returns the state of the links that were probed recently.
     pub fn build_link_report(&self, now: Instant) -> LinkReport {
         let (links, is_saturated) = (self.links.list_links(now), self.links.is_saturated());
-        LinkReport { links, is_saturated, has_isolated_worker: false }
+        LinkReport { links, is_saturated, ..LinkReport::default() }
     }
 
     /// Returns whether the recent probes have reached no server.
@@ -72,7 +102,8 @@ impl Router {
         }
     }
 
-    /// After [`Self::report_failures_as`], returns `true` once per report while no server is reachable.
+    /// After [`Self::report_failures_as`], returns `true` once per report while no server is
+    /// reachable and a call is stalled.
     pub fn poll_isolation(&mut self) -> bool {
         (self.failure_reports.as_mut())
             .is_some_and(|reports| std::mem::take(&mut reports.has_isolation_signal))
@@ -137,15 +168,21 @@ impl Router {
         if !links.is_empty() {
             // The answer to an earlier report would have ended the isolation.
             let has_reported = reports.end.replace(now + self.config.probes.window).is_some();
-            reports.has_isolation_signal |=
-                has_reported && self.detector.is_isolated(&self.config, now);
+            reports.has_isolation_signal |= has_reported
+                && !reports.get_call_stall(now).is_zero()
+                && self.detector.is_isolated(&self.config, now);
         }
         reports.end.take_if(|end| *end <= now);
         if reports.end.is_some() || self.links.poll_timeout().is_some() {
             reports.due_at = Some(now + REPORT_INTERVAL);
         }
         if let Some(reporter) = reports.end.map(|_| reports.reporter) {
-            self.send_link_report(now, reporter, LinkReport { links, ..LinkReport::default() });
+            let stalled_workers = match reporter {
+                Reporter::Worker(worker) => vec![(worker, reports.get_call_stall(now))],
+                Reporter::Agent(_) | Reporter::Client(_) => Vec::new(),
+            };
+            let report = LinkReport { links, stalled_workers, ..LinkReport::default() };
+            self.send_link_report(now, reporter, report);
         }
     }
 }

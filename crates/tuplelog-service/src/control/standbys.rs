@@ -76,7 +76,7 @@ impl Standbys {
             let (host, epoch) = process.get_standby()?;
             let is_original_heard = health.is_machine_heard(process.agent()?, Duration::ZERO, now);
             let has_host_failed = self.is_suspected(host)
-                || health.is_agent_blamed(host)
+                || health.is_agent_cut_off(host)
                 || state.agents()[&host].is_lost;
             (is_original_heard == Some(true) || has_host_failed)
                 .then_some(AssignmentId { process: id, epoch })

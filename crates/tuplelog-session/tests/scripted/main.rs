@@ -8,3 +8,4 @@ mod peer_checkpoints;
 mod replay;
 mod scatter;
 mod script;
+mod supervision;

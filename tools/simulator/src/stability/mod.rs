@@ -29,6 +29,8 @@ const BASELINE_DURATION: Duration = Duration::from_secs(10);
 const MAX_IMPAIRMENT_GAP: Duration = Duration::from_secs(3);
 /// From this long after one fault began, the job has `MIN_SPEED_FRACTION` of its speed.
 const ADAPTATION_TIME: Duration = Duration::from_secs(15);
+/// The same from this long after the last worker has left a faulty machine.
+const RESTART_TIME: Duration = Duration::from_secs(3);
 const MIN_SPEED_FRACTION: f64 = 0.9;
 /// A shorter measurement of the speed has too few steps.
 const MIN_MEASUREMENT_DURATION: Duration = Duration::from_secs(20);
@@ -189,11 +191,52 @@ impl Run<'_> {
         }
         if impairments.len() == 1 && duration >= ADAPTATION_TIME + MIN_MEASUREMENT_DURATION {
             self.run_for(ADAPTATION_TIME)?;
-            self.check_speed(duration - ADAPTATION_TIME, baseline)?;
+            match impairments[0].host {
+                Host::Server(_) => self.check_speed(duration - ADAPTATION_TIME, baseline)?,
+                Host::Machine(_) => self.check_machine(&impairments[0], end_time, baseline)?,
+            }
         }
         self.run_for(end_time.saturating_duration_since(self.get_time()))?;
         self.world.end_impairments();
         self.is_progress_possible = true;
+        Ok(())
+    }
+
+    /// A worker machine keeps the workers whose calls complete, and so may slow the job. The status must
+    /// then name it. Once it has no worker, the job has its speed again.
+    fn check_machine(
+        &mut self,
+        impairment: &Impairment,
+        end_time: Instant,
+        baseline: &Baseline,
+    ) -> Result<(), Violation> {
+        let Host::Machine(index) = impairment.host else {
+            unreachable!("{impairment:?} is of a server")
+        };
+        let has_workers = |run: &Self| {
+            let mut agents = run.get_status().agents.iter();
+            agents
+                .any(|row| row.descriptor.name == format!("agent-{index}") && row.process_count > 0)
+        };
+        let (started_at, earlier_count) = (self.get_time(), self.world.job.count_slowest_calls());
+        while has_workers(self) && self.get_time() < end_time {
+            self.run_for(SAMPLE_INTERVAL)?;
+        }
+        let remaining_time = end_time.saturating_duration_since(self.get_time());
+        if remaining_time >= RESTART_TIME + MIN_MEASUREMENT_DURATION {
+            self.run_for(RESTART_TIME)?;
+            return self.check_speed(remaining_time - RESTART_TIME, baseline);
+        }
+        let step_count = self.world.job.count_slowest_calls() - earlier_count;
+        let expected_count = baseline.step_rate * (self.get_time() - started_at).as_secs_f64();
+        if has_workers(self)
+            && (step_count as f64) < MIN_SPEED_FRACTION * expected_count
+            && !self.actions.blamed_hosts.contains_key(&impairment.host)
+        {
+            self.findings.push(format!(
+                "the job made {step_count} of {expected_count:.0} steps, and the machine was not blamed"
+            ));
+        }
         Ok(())
     }
 

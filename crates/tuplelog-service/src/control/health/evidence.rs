@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use tuplelog_protocol::cluster::{LeaseHolder, LivenessReport};
 use tuplelog_protocol::health::{
-    HealthReport, LinkQuality, LinkReport, Load, MIN_SLOW_DELAY, Reporter,
+    HealthReport, LinkQuality, LinkReport, Load, MIN_SLOW_DELAY, REPORT_INTERVAL, Reporter,
 };
 use tuplelog_protocol::ids::{AgentId, ProcessId, StoreId};
+use tuplelog_protocol::job::AssignmentId;
 use tuplelog_state::control::{ControlState, PlacementRecord};
 
 use super::cover::Machine;
@@ -16,6 +17,9 @@ use crate::control::clock::Uptime;
 
 /// The usual load of a server is a mean over about this long, without its evictions.
 const USUAL_LOAD_DURATION: Duration = Duration::from_secs(30);
+
+/// A worker repeats the report of a stall several times within this.
+const STALL_LIFETIME: Duration = REPORT_INTERVAL.saturating_mul(3);
 
 /// What one server has last reported.
 #[derive(Default)]
@@ -50,6 +54,8 @@ pub(in crate::control) struct Evidence {
     pub(super) busy_machines: BTreeMap<Machine, Uptime>,
     /// The last report of each agent and client, and its arrival.
     reports: BTreeMap<Reporter, (Uptime, LinkReport)>,
+    /// The longest stall that each worker has reported recently, and its arrival.
+    stalls: BTreeMap<AssignmentId, (Duration, Uptime)>,
     /// When the last report of each agent arrived, unless that showed a saturated machine.
     unsaturated_reports: BTreeMap<AgentId, Uptime>,
 }
@@ -98,8 +104,17 @@ impl Evidence {
                     self.unsaturated_reports.insert(agent, now);
                 }
             }
+            for &(worker, stall) in &report.stalled_workers {
+                let row = self.stalls.entry(worker).or_default();
+                *row = (stall, now).max(*row);
+            }
             self.reports.insert(*reporter, (now, report.clone()));
         }
+    }
+
+    /// Returns for how long a call of `worker` has had no answer, while one of its links is in doubt.
+    pub fn get_call_stall(&self, worker: AssignmentId) -> Duration {
+        self.stalls.get(&worker).map_or(Duration::ZERO, |(stall, _)| *stall)
     }
 
     pub fn record_renewal(&mut self, state: &ControlState, holder: LeaseHolder, now: Uptime) {
@@ -180,6 +195,7 @@ impl Evidence {
         self.holders.drop_silent_senders(lease, |_| false, now);
         self.processes.drop_silent_senders(lease, |_| false, now);
         self.reports.retain(|_, (time, _)| now - *time < config.confirmation_time);
+        self.stalls.retain(|_, (_, time)| now - *time < STALL_LIFETIME);
         self.refused_at.take_if(|time| now - *time >= config.confirmation_time);
         self.unsaturated_reports.retain(|agent, _| is_registered(*agent));
         self.busy_machines.retain(|_, time| now - *time < config.confirmation_time);

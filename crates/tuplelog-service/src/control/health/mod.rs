@@ -1,13 +1,15 @@
 //! Keeps the evidence about machines and links, and blames the machines that explain it.
 //!
-//! A blamed server gives up its leaderships, and a blamed worker machine its workers. Blame never
-//! moves data. Standbys and leases are thresholds on the same evidence.
+//! A blamed server gives up its leaderships, and a blamed worker machine ranks last for processes.
+//! It loses only the workers that cannot continue. Blame never moves data. Standbys and leases are
+//! thresholds on the same evidence.
 
 mod config;
 mod cover;
 mod evidence;
 mod links;
 mod silence;
+mod stalls;
 mod summary;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,6 +57,8 @@ pub(super) struct HealthTable {
     /// The input of the last decision.
     bad_links: BTreeMap<Link, LinkFault>,
     decided_at: Uptime,
+    /// Known after the first decision.
+    leader_store: Option<StoreId>,
     verdicts: BTreeMap<Machine, Verdict>,
     /// The blamed servers, and those with a penalty that the shards can do without.
     evicted_servers: BTreeSet<Machine>,
@@ -88,6 +92,7 @@ impl HealthTable {
     /// Decides which machines are blamed.
     pub fn update_verdicts(&mut self, state: &ControlState, leader_store: StoreId, now: Uptime) {
         let Some(lease) = get_lease(state) else { return };
+        self.leader_store = Some(leader_store);
         self.lift_penalties_of_failed_jobs(state);
         self.evidence.drop_expired_rows(&self.config, state, lease, now);
         let topology = self.build_topology(state, now);
@@ -126,8 +131,10 @@ impl HealthTable {
 
     fn build_topology<'a>(&self, state: &'a ControlState, now: Uptime) -> Topology<'a> {
         let stores = state.cluster().servers().keys().copied();
-        let agents =
-            state.agents().iter().filter(|(_, agent)| !agent.is_lost).map(|(&id, agent)| {
+        // The workers of a lost agent may still run, and report their links.
+        let agents = (state.agents().iter())
+            .filter(|(_, agent)| !agent.is_lost || agent.processes().len() > 0)
+            .map(|(&id, agent)| {
                 let has_workers = agent.count_used_slots() > 0;
                 (id, WorkerMachine { rack: &agent.descriptor.rack, has_workers })
             });
@@ -282,11 +289,11 @@ impl HealthTable {
         self.bad_links.get(&(source, store)) != Some(&LinkFault::Unreachable)
     }
 
-    /// Returns whether `agent` sends heartbeats, and is not blamed.
+    /// Returns whether `agent` sends heartbeats, and is not cut off.
     pub fn is_agent_usable(&self, agent: AgentId, now: Uptime) -> bool {
         let observed_at = self.evidence.machines_observed_at.unwrap_or(now);
         self.evidence.agents.is_heard_within(agent, self.config.heartbeat_timeout, observed_at)
-            && !self.is_agent_blamed(agent)
+            && !self.is_agent_cut_off(agent)
     }
 
     /// Returns whether the machine of `agent` has sent a heartbeat within `timeout` beyond the usual one.

@@ -106,7 +106,7 @@ impl ControlService {
             .filter(|_| suspects.len() < config.max_suspect_count);
         let has_slot = untried_agents.clone().any(|(&id, other)| {
             other.has_free_slot()
-                && !health.is_agent_blamed(id)
+                && !health.is_agent_cut_off(id)
                 && (may_try_any || !health.get_penalty(Machine::Agent(id)).is_active(now))
         });
         // The lost agents of a held job are those of its last allocation, and its program may have changed.

@@ -1,4 +1,4 @@
-//! Chooses agents for the processes that wait for a slot, or must leave a draining or blamed agent.
+//! Chooses agents for the processes that wait for a slot, are on a draining agent, or are stalled.
 //!
 //! Blame and penalties only rank the agents, so no process waits while any has a free slot.
 
@@ -54,18 +54,21 @@ impl<'a> Planner<'a> {
         self.placements
     }
 
-    /// Also gives the remaining slots to the processes of draining and blamed agents.
+    /// Also gives the remaining slots to the processes of draining agents, and to stalled ones.
     pub fn place_all_processes(mut self) -> Vec<ProcessPlacement> {
         let (state, health) = (self.state, &self.service.health);
         self.place_waiting_jobs();
-        let processes: Vec<_> = (state.agents().iter())
-            .filter(|(id, agent)| agent.is_draining || health.is_agent_blamed(**id))
-            .flat_map(|(_, agent)| agent.processes())
+        let processes: BTreeSet<_> = (state.agents().values())
+            .filter(|agent| agent.is_draining)
+            .flat_map(|agent| agent.processes())
+            .chain(health.list_stalled_processes(state, self.service.clock.now()))
             .filter(|&id| state.get_process(id).is_some_and(|process| !process.is_finished()))
             .collect();
         if !processes.is_empty() {
-            self.find_free_slots(|agent| !health.is_agent_blamed(agent));
-            self.place_displaced_processes(processes, |planner, id| planner.list_suspects(id));
+            self.find_free_slots(|agent| !health.is_agent_cut_off(agent));
+            self.place_displaced_processes(Vec::from_iter(processes), |planner, id| {
+                planner.list_suspects(id)
+            });
         }
         self.placements
     }

@@ -4,6 +4,7 @@ use tuplelog_protocol::health::{
     EvictionCause, HealthReport, LinkQuality, LinkReport, Load, Reporter,
 };
 use tuplelog_protocol::ids::ProcessId;
+use tuplelog_protocol::job::AssignmentId;
 
 use super::*;
 use crate::control::health::Machine;
@@ -52,6 +53,11 @@ fn build_outage_report(stores: impl IntoIterator<Item = u64>) -> LinkReport {
     LinkReport { links: links.collect(), ..LinkReport::default() }
 }
 
+fn build_stall_report(worker: AssignmentId, seconds: u64) -> (Reporter, LinkReport) {
+    let stalled_workers = vec![(worker, Duration::from_secs(seconds))];
+    (Reporter::Worker(worker), LinkReport { stalled_workers, ..LinkReport::default() })
+}
+
 impl Harness {
     fn build_link_report(&self, source: Machine) -> LinkReport {
         let Network { machine_qualities, broken_links, link_qualities, .. } = &self.network;
@@ -70,8 +76,8 @@ impl Harness {
                 .filter(|&store| source != Machine::Server(store))
                 .map(measure_link)
                 .collect(),
-            has_isolated_worker: false,
             is_saturated: self.network.saturated_machines.contains(&source),
+            ..LinkReport::default()
         }
     }
 
@@ -122,6 +128,14 @@ impl Harness {
         self.network.broken_links.extend(links);
     }
 
+    /// Makes the current workers of `agent` report that their calls have been stalled for `seconds`.
+    fn stall_workers(&mut self, agent: u64, seconds: u64) {
+        let workers = self.list_assignments(agent).into_iter().map(|row| row.get_id());
+        self.network
+            .client_reports
+            .extend(workers.map(|worker| build_stall_report(worker, seconds)));
+    }
+
     pub(super) fn heal_network(&mut self) {
         self.network = Network::default();
     }
@@ -169,23 +183,76 @@ fn slow_server_among_three_is_evicted_although_it_has_most_links() {
 }
 
 #[test]
-fn faulty_worker_machine_loses_its_workers_and_no_server_is_evicted() {
-    for (server_count, quality) in [(3, build_delay(50)), (20, LinkQuality::Unreachable)] {
-        let mut harness = Harness::start_with_network(server_count, 80, 640);
-        let processes = Vec::from_iter(harness.list_assignments(7).iter().map(|row| row.process));
-        harness.network.machine_qualities.insert(get_agent(7), quality);
-        assert_eq!(harness.run_and_list_blamed(4.5), []);
-        assert_eq!(harness.run_and_list_blamed(1.5), [get_agent(7)]);
-        assert_eq!(harness.run_and_list_blamed(60.0), [get_agent(7)]);
-        assert_eq!(harness.list_moved_processes(), processes);
-        assert!(harness.leader.state.get_failure_history(processes[0]).is_none());
-    }
+fn slow_worker_machine_is_blamed_and_keeps_its_workers() {
+    let mut harness = Harness::start_with_network(3, 80, 640);
+    harness.network.machine_qualities.insert(get_agent(7), build_delay(50));
+    assert_eq!(harness.run_and_list_blamed(4.5), []);
+    assert_eq!(harness.run_and_list_blamed(1.5), [get_agent(7)]);
+    // A slow link does not explain a stall, which must be an outage of the shard.
+    harness.stall_workers(7, 60);
+    assert_eq!(harness.run_and_list_blamed(60.0), [get_agent(7)]);
+    assert_eq!(harness.list_moved_processes(), []);
+}
+
+#[test]
+fn machine_with_broken_links_loses_only_the_workers_that_are_stalled_for_the_lease() {
+    let mut harness = Harness::start_with_network(20, 80, 640);
+    harness.break_links(7, 1..20);
+    harness.stall_workers(7, 9);
+    harness.stall_workers(8, 60);
+    assert_eq!(harness.run_and_list_blamed(4.5), []);
+    assert_eq!(harness.run_and_list_blamed(1.5), [get_agent(7)]);
+    assert_eq!(harness.run_and_list_blamed(60.0), [get_agent(7)]);
+    assert_eq!(harness.list_moved_processes(), []);
+
+    let worker = harness.list_assignments(7)[3].get_id();
+    harness.network.client_reports.push(build_stall_report(worker, 10));
+    assert_eq!(harness.run_and_list_blamed(60.0), [get_agent(7)]);
+    assert_eq!(harness.list_moved_processes(), [worker.process]);
+    assert!(harness.leader.state.get_failure_history(worker.process).is_none());
+}
+
+#[test]
+fn isolated_worker_moves_without_its_neighbours() {
+    let mut harness = Harness::start_with_network(3, 4, 12);
+    let worker = harness.list_assignments(1)[0].get_id();
+    let report = LinkReport { has_isolated_worker: true, ..build_stall_report(worker, 10).1 };
+    harness.network.client_reports = vec![(Reporter::Agent(AgentId(1)), report)];
+    assert_eq!(harness.run_and_list_blamed(60.0), [get_agent(1)]);
+    assert_eq!(harness.list_moved_processes(), [worker.process]);
+}
+
+#[test]
+fn agent_that_misses_the_control_leader_loses_only_its_silent_processes() {
+    let mut harness = Harness::start_with_network(5, 3, 6);
+    let [silent, live] = &harness.list_assignments(1)[..] else { panic!("expected two workers") };
+    let opened = harness.open_process(&live.name, Some(live.epoch));
+    harness.live_holders.insert(LeaseHolder::Process(opened.process, opened.incarnation));
+    harness.break_links(1, 0..2);
+    harness.run_for_seconds(9.5);
+    assert_eq!(harness.list_moved_processes(), []);
+    assert_eq!(harness.run_and_list_blamed(60.0), [get_agent(1)]);
+    assert_eq!(harness.list_moved_processes(), [silent.process]);
+}
+
+#[test]
+fn broken_link_of_a_worker_counts_after_the_loss_of_its_agent() {
+    let mut harness = Harness::start_with_network(3, 3, 3);
+    let assignment = harness.list_assignments(1).remove(0);
+    let opened = harness.open_process(&assignment.name, Some(assignment.epoch));
+    harness.live_holders.insert(LeaseHolder::Process(opened.process, opened.incarnation));
+    harness.live_holders.remove(&LeaseHolder::Agent(AgentId(1)));
+    harness.run_for_seconds(15.0);
+    let report = (Reporter::Worker(assignment.get_id()), build_outage_report([2]));
+    harness.network.client_reports.push(report);
+    assert_eq!(harness.run_and_list_blamed(6.0), [get_server(2)]);
 }
 
 #[test]
 fn workers_do_not_move_to_a_machine_whose_blame_is_yet_to_be_confirmed() {
     let mut harness = Harness::start_with_network(5, 4, 3);
     harness.break_links(0, 0..2);
+    harness.stall_workers(0, 10);
     harness.run_for_seconds(3.0);
     harness.break_links(3, 2..4);
     assert_eq!(harness.run_and_list_blamed(3.0), [get_agent(0)]);
@@ -229,6 +296,7 @@ fn rack_with_a_bad_switch_evicts_no_server() {
     let mut harness = Harness::start_with_network(20, 800, 6400);
     let agents = Vec::from_iter((0..800).step_by(20));
     agents.iter().for_each(|&agent| harness.break_links(agent, 0..3));
+    agents.iter().for_each(|&agent| harness.stall_workers(agent, 10));
     let blamed = harness.run_and_list_blamed(6.0);
     assert!(blamed.into_iter().eq(agents.into_iter().map(get_agent)));
     assert_eq!(harness.list_moved_processes().len(), 320);
@@ -414,6 +482,7 @@ fn last_report_of_a_dead_agent_moves_no_worker_and_rare_reports_do() {
     let (holder, process) =
         (LeaseHolder::Agent(AgentId(1)), harness.list_assignments(1)[0].process);
     harness.break_links(1, 0..5);
+    harness.stall_workers(1, 10);
     for expected_processes in [vec![], vec![process]] {
         harness.live_holders.insert(holder);
         harness.run_for_seconds(0.5);
@@ -520,7 +589,9 @@ fn failed_connections_to_a_restarting_server_blame_nobody() {
 fn report_of_a_worker_counts_for_its_machine_and_does_not_follow_its_process() {
     let mut harness = Harness::start_with_network(5, 3, 1);
     let worker = harness.list_assignments(0)[0].get_id();
-    harness.network.client_reports.push((Reporter::Worker(worker), build_outage_report(0..3)));
+    let (reporter, report) = build_stall_report(worker, 10);
+    let report = LinkReport { links: build_outage_report(0..3).links, ..report };
+    harness.network.client_reports.push((reporter, report));
     assert_eq!(harness.run_and_list_blamed(30.0), []);
     assert_eq!(
         harness.leader.state.get_process(worker.process).unwrap().epoch(),

@@ -379,7 +379,7 @@ fn process_leaves_a_blamed_agent_even_for_one_on_which_it_has_failed() {
     let (second_agent, _) = harness.list_workers()[0];
     assert_ne!(second_agent, first_agent);
     harness.break_links(second_agent, 0..3);
-    harness.run_for_seconds(6.0);
+    harness.run_for_seconds(11.0);
     assert_eq!(harness.list_workers()[0].0, first_agent);
 }
 

@@ -1,0 +1,46 @@
+//! Finds the workers that cannot continue for want of a link. Only those leave a blamed machine: the
+//! delay of a link may be load, and a worker whose calls complete is a survivor.
+
+use tuplelog_protocol::ids::{AgentId, ProcessId};
+use tuplelog_protocol::job::AssignmentId;
+use tuplelog_state::control::ControlState;
+
+use super::{HealthTable, LinkFault, Machine};
+use crate::control::clock::Uptime;
+use crate::control::leases::get_lease;
+
+impl HealthTable {
+    /// Returns whether `agent` is blamed for a link that is broken, rather than slow.
+    pub fn is_agent_cut_off(&self, agent: AgentId) -> bool {
+        let verdict = self.verdicts.get(&Machine::Agent(agent));
+        verdict.is_some_and(|row| row.is_blamed && row.fault > Some(LinkFault::Slow))
+    }
+
+    /// Lists the processes of cut-off machines that have been unable to complete a call for the lease.
+    /// An agent that cannot reach the leader neither starts workers nor reports their exits, so a
+    /// process that has been silent there for the lease is listed too.
+    pub fn list_stalled_processes(&self, state: &ControlState, now: Uptime) -> Vec<ProcessId> {
+        let Some((lease, leader_store)) = get_lease(state).zip(self.leader_store) else {
+            return Vec::new();
+        };
+        let agents = self.iter_blamed_agents().filter(|(agent, _)| self.is_agent_cut_off(*agent));
+        let list_processes = |(agent, blamed_at): (AgentId, Uptime)| {
+            // The confirmation of the blame took the other half of the lease.
+            let is_unsupervised = now - blamed_at >= lease / 2
+                && !self.can_reach_server(Machine::Agent(agent), leader_store);
+            let is_stalled = move |&process: &ProcessId| {
+                let epoch = state.get_process(process).expect("an assigned process exists").epoch();
+                self.evidence.get_call_stall(AssignmentId { process, epoch }) >= lease
+                    || is_unsupervised
+                        && self.evidence.processes.measure_silence(process, now) >= lease
+            };
+            state
+                .agents()
+                .get(&agent)
+                .into_iter()
+                .flat_map(|row| row.processes())
+                .filter(is_stalled)
+        };
+        agents.flat_map(list_processes).collect()
+    }
+}
