@@ -12,6 +12,8 @@
 //! The calls enter the hash chain of the log. A change to them, to a constant here or to the order
 //! of a reduction needs a new [`Version`].
 
+mod allgather;
+mod extremum;
 mod group;
 mod layout;
 mod message;
@@ -135,63 +137,6 @@ impl<'a, S: TupleSpace> Member<'a, S> {
         collective.combine_values(value, length, combine).await
     }
 
-    /// Returns the `Min` or `Max` of the values, and the lowest rank that has it.
-    pub async fn locate_extremum(
-        self,
-        value: Value,
-        reduction: Reduction,
-    ) -> Result<(Value, Value)> {
-        reduction.describe_operand(&value)?;
-        let mut ranks = Value::from(self.group.rank());
-        if let (1, Value::Array(array)) = (self.group.size(), &value) {
-            let zeros =
-                vec![0; array.data().len() / array.element_type().size() * size_of::<i64>()];
-            let (order, shape) = (array.order(), array.shape().to_vec());
-            ranks =
-                crate::Array::new(crate::ElementType::Int64, order, shape, zeros.into())?.into();
-        }
-        let operand = encode_value(&(value, ranks)).map_err(ArgumentError::Other)?;
-        let combine = |operands| {
-            fold_operands(operands, |left, _, right| {
-                let (left, right) = (decode_value(&left)?, decode_value(&right)?);
-                encode_value(&reduction.combine_located_operands(left, right)?)
-            })
-        };
-        let mut collective = self.start_collective(&format!("{reduction}loc()"), &[]).await?;
-        collective.require_layout();
-        collective.get_layout = |result| {
-            let pair: Option<(Value, Value)> = decode_value(result).ok();
-            pair.as_ref().map_or(result, |(extremum, _)| extremum).into()
-        };
-        let result = collective.combine_values(operand, 0, combine).await?;
-        collective.resolve_outcome(decode_value(&result).map_err(Failure::Misaligned)).await
-    }
-
-    /// The members first exchange their small values, and the lengths of the others. So a total
-    /// above the limit is refused before any large value is copied.
-    pub async fn allgather(self, value: Value) -> Result<Vec<Value>> {
-        let max_inline_length =
-            MAX_COPIED_BYTES.min(MAX_TUPLE_BYTES / 2 / self.group.size() as usize);
-        let length = codec::measure_encoded_length(&value);
-        check_total_length(codec::measure_encoded_length(&vec![&value]))
-            .map_err(ArgumentError::Other)?;
-        let mut collective = self.start_collective("allgather()", &[]).await?;
-        if collective.is_version_1() {
-            return collective.concatenate_items(value).await;
-        }
-        let item = if length <= max_inline_length { Ok(value.clone()) } else { Err(length) };
-        let items = collective.concatenate_items(item).await?;
-        if items.iter().all(Result::is_ok) {
-            return Ok(items.into_iter().flatten().collect());
-        }
-        let measure_item = |item: &Result<Value, usize>| {
-            item.as_ref().map_or_else(|&length| length, codec::measure_encoded_length)
-        };
-        let total_check = check_total_length(items.iter().map(measure_item).sum());
-        collective.resolve_outcome(total_check.map_err(Failure::Aborted)).await?;
-        collective.concatenate_items(value).await
-    }
-
     pub async fn alltoall(self, values: Vec<Value>) -> Result<Vec<Value>> {
         self.check_value_count("alltoall()", &values)?;
         let senders = 0..self.group.size();
@@ -269,22 +214,6 @@ impl<S: TupleSpace> Collective<'_, S> {
     fn require_layout(&mut self) {
         let layout = self.envelope.group.result_layout.as_ref().filter(|_| self.is_synchronizing());
         self.envelope.result_layout = layout.map(ToString::to_string);
-    }
-
-    /// Returns the items of all members in rank order.
-    async fn concatenate_items<T: Serialize + DeserializeOwned>(
-        &mut self,
-        item: T,
-    ) -> Result<Vec<T>> {
-        let list = encode_value(&vec![item]).map_err(ArgumentError::Other)?;
-        let concatenate = |lists: Vec<(u32, Value)>| {
-            let lists = lists.iter().map(|(_, list)| decode_value::<Vec<T>>(list));
-            let lists = lists.collect::<Result<Vec<_>, _>>()?;
-            encode_value(&lists.into_iter().flatten().collect::<Vec<_>>())
-        };
-        let list = self.combine_values(list, 0, concatenate).await?;
-        let items = decode_value(&list).map_err(Failure::Misaligned);
-        self.resolve_outcome(items).await
     }
 }
 

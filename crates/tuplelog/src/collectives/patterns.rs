@@ -8,7 +8,11 @@ use super::{
     MAX_COPIED_BYTES, MAX_LEADER_COUNT, MEMBERS_PER_LEADER, NO_VALUE, Outcome, ResultLayout,
     TupleSpace, Version,
 };
+use crate::limits::MAX_TUPLE_BYTES;
 use crate::{Error, Result, Tuple, Value};
+
+/// The longest result of a combination. The rest of a tuple is for the header of the message.
+pub(super) const MAX_COMBINED_BYTES: usize = MAX_TUPLE_BYTES - (1 << 10);
 
 /// Values in rank order, each with its rank.
 type RankedValues = Vec<(u32, Value)>;
@@ -99,7 +103,19 @@ impl<'a, S: TupleSpace> Collective<'a, S> {
         common_length: usize,
         combine: impl Fn(RankedValues) -> Result<Value, String>,
     ) -> Result<Outcome> {
-        let combine = |values: Outcome<_>| combine(values?).map_err(Failure::Aborted);
+        // A promoted value may exceed a message, whose refusal the other members would not learn.
+        let is_limited = self.envelope.version == Version::V3 && self.envelope.group.size() > 1;
+        let combine = |values: Outcome<_>| {
+            let value = combine(values?).map_err(Failure::Aborted)?;
+            match value.content_length() {
+                length if is_limited && length > MAX_COMBINED_BYTES => {
+                    Err(Failure::Aborted(format!(
+                        "the values combine to {length} bytes; the limit is {MAX_COMBINED_BYTES}; split them"
+                    )))
+                }
+                _ => Ok(value),
+            }
+        };
         let (rank, size) = (self.envelope.group.rank(), self.envelope.group.size());
         let needs_leader = self.is_version_1() && common_length > MAX_COPIED_BYTES;
         let block_length = if size <= MAX_LEADER_COUNT && !needs_leader {

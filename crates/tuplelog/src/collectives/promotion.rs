@@ -193,7 +193,7 @@ fn convert_elements(array: &Array, element_type: ElementType) -> Option<Array> {
 }
 
 /// `array` has `shape`, or no dimensions.
-fn convert_layout(array: &Array, shape: &[u64], order: Order) -> Array {
+pub(super) fn convert_layout(array: &Array, shape: &[u64], order: Order) -> Array {
     let data = if array.shape().is_empty() {
         array.data().repeat(shape.iter().product::<u64>() as usize).into()
     } else if array.order() == order {

@@ -6,6 +6,17 @@ use std::str::FromStr;
 use super::promotion::{align_operands, convert_to_array};
 use crate::{ArgumentError, Array, Element, ElementType, Value};
 
+/// In place of the ranks of an operand that is too large to share a message with them.
+pub(super) const UNKNOWN_RANKS: Value = Value::Bool(false);
+
+/// How `minloc` and `maxloc` compare 0.0 and -0.0.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ZeroOrder {
+    Equal,
+    /// -0.0 is less, as the logs of the versions before 3 require.
+    BySign,
+}
+
 /// How `allreduce` and `reduce` combine numbers, bools, or the corresponding elements of arrays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reduction {
@@ -81,9 +92,16 @@ impl Reduction {
         self,
         (left, left_ranks): (Value, Value),
         (right, right_ranks): (Value, Value),
+        zero_order: ZeroOrder,
     ) -> Result<(Value, Value), String> {
         let (left, right) = align_operands(left, right)?;
-        let extremum = self.combine_operands(left.clone(), right)?;
+        let mut extremum = self.combine_operands(left.clone(), right)?;
+        if zero_order == ZeroOrder::Equal {
+            extremum = restore_tied_zeros(&left, extremum);
+        }
+        if left_ranks == UNKNOWN_RANKS || right_ranks == UNKNOWN_RANKS {
+            return Ok((extremum, UNKNOWN_RANKS));
+        }
         let (left, result) = (convert_to_array(&left)?, convert_to_array(&extremum)?);
         let element_bytes = result.element_type().size();
         let element_count = result.data().len() / element_bytes;
@@ -134,6 +152,34 @@ impl Reduction {
         }
         let data = bytemuck::cast_slice(&elements).to_vec().into();
         Array::new(T::TYPE, left.order(), left.shape().to_vec(), data).ok()
+    }
+}
+
+/// Returns `extremum` with the sign of `left`, which has its layout, wherever both are zero.
+fn restore_tied_zeros(left: &Value, extremum: Value) -> Value {
+    // The sign is the highest bit of the last byte.
+    let is_zero = |bytes: &[u8]| {
+        bytes
+            .split_last()
+            .is_some_and(|(last, rest)| last & 0x7f == 0 && rest.iter().all(|&it| it == 0))
+    };
+    match (left, extremum) {
+        (&Value::Float(left), Value::Float(extremum)) if left == extremum => Value::Float(left),
+        (Value::Array(left), Value::Array(extremum))
+            if matches!(left.element_type(), ElementType::Float32 | ElementType::Float64) =>
+        {
+            let (element_type, mut data) = (left.element_type(), extremum.data().to_vec());
+            let left_elements = left.data().chunks(element_type.size());
+            for (element, left_element) in data.chunks_mut(element_type.size()).zip(left_elements) {
+                if is_zero(element) && is_zero(left_element) {
+                    element.copy_from_slice(left_element);
+                }
+            }
+            let array =
+                Array::new(element_type, extremum.order(), left.shape().into(), data.into());
+            array.expect("it has the length of a valid array").into()
+        }
+        (_, extremum) => extremum,
     }
 }
 

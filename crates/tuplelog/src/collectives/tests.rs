@@ -371,6 +371,81 @@ fn extremum_is_located_at_the_lowest_rank_that_has_it() {
     }
 }
 
+#[test]
+fn zeros_of_both_signs_tie_from_version_3_on() {
+    for (version, size) in [(Version::V3, 3), (Version::V3, 300), (Version::V2(None), 3)] {
+        run_group(size, async move |process, rank| {
+            for (reduction, odd_zero) in [(Reduction::Min, -0.0_f64), (Reduction::Max, 0.0)] {
+                let get_zero = |rank| if rank == size - 1 { odd_zero } else { -odd_zero };
+                let winner = if version == Version::V3 { 0 } else { size - 1 };
+                let member = process.select_version(version);
+                let result = member.locate_extremum(get_zero(rank).into(), reduction).await;
+                let expected = (Value::from(get_zero(winner)), Value::from(winner));
+                assert_eq!(codec::encode(&result.unwrap()), codec::encode(&expected));
+                let create_array = |rank| create_vector(&[get_zero(rank) as f32]);
+                let member = process.select_version(version);
+                let result = member.locate_extremum(create_array(rank), reduction).await;
+                let expected = (create_array(winner), create_vector(&[i64::from(winner)]));
+                assert_eq!(codec::encode(&result.unwrap()), codec::encode(&expected));
+            }
+        });
+    }
+}
+
+fn create_vector<T: crate::Element>(elements: &[T]) -> Value {
+    Array::from_elements(&[elements.len() as u64], elements).unwrap().into()
+}
+
+#[test]
+fn extremum_that_exceeds_a_message_with_its_ranks_is_located() {
+    const COLUMN_COUNT: usize = 3 << 20;
+    fn create_matrix<T: crate::Element>(order: crate::Order, elements: Vec<T>) -> Value {
+        let (shape, data) =
+            (vec![2, COLUMN_COUNT as u64], bytemuck::cast_slice(&elements).to_vec());
+        Array::new(T::TYPE, order, shape, data.into()).unwrap().into()
+    }
+    fn create_rows<T: crate::Element>(first: T, second: T) -> Value {
+        let elements = [vec![first; COLUMN_COUNT], vec![second; COLUMN_COUNT]].concat();
+        create_matrix(crate::Order::RowMajor, elements)
+    }
+    for size in [1, 3] {
+        run_group(size, async move |process, rank| {
+            let value = match rank {
+                0 => create_rows(3_f32, 5.0),
+                1 => create_matrix(crate::Order::ColumnMajor, [1_f32, 4.0].repeat(COLUMN_COUNT)),
+                _ => 2.into(),
+            };
+            let expected = match size {
+                1 => (value.clone(), create_rows(0_i64, 0)),
+                _ => (create_rows(1_f32, 2.0), create_rows(1_i64, 2)),
+            };
+            let result = process.create_member().locate_extremum(value, Reduction::Min).await;
+            assert!(result.unwrap() == expected);
+        });
+    }
+}
+
+#[test]
+fn allgather_counts_only_the_contents_of_its_values() {
+    for lengths in [[16 << 20; 4], [0, MAX_TUPLE_BYTES - 5, 0, 5]] {
+        run_group(4, async move |process, rank| {
+            let create_value = |rank: u32| Value::from(vec![rank as u8; lengths[rank as usize]]);
+            let values = process.create_member().allgather(create_value(rank)).await.unwrap();
+            assert!(values.into_iter().eq((0..4).map(create_value)));
+        });
+    }
+}
+
+#[test]
+fn promoted_result_that_exceeds_a_message_is_aborted_by_every_member() {
+    let store = run_group(3, async |process, rank| {
+        let value = if rank == 0 { create_vector(&vec![0_f32; 8 << 20]) } else { 0.1.into() };
+        let result = process.create_member().allreduce(value, Reduction::Sum).await;
+        assert!(result.is_err_and(|error| error.to_string().contains("split them")));
+    });
+    assert_eq!(store.abort_count, 3);
+}
+
 /// The digests are those of the release whose logs have version 1.
 #[test]
 fn version_1_makes_the_calls_of_its_release() {

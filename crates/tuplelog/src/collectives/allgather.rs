@@ -1,0 +1,119 @@
+//! `allgather`.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tuplelog_protocol::codec;
+
+use super::patterns::{Collective, MAX_COMBINED_BYTES};
+use super::{
+    Failure, MAX_COPIED_BYTES, Member, TupleSpace, Version, check_total_length, decode_value,
+    encode_value,
+};
+use crate::limits::MAX_TUPLE_BYTES;
+use crate::{ArgumentError, Bytes, Result, Value};
+
+impl<S: TupleSpace> Member<'_, S> {
+    /// Returns the values of all members in rank order.
+    ///
+    /// The members first exchange their small values, and the lengths of the others. So a total
+    /// above the limit is refused before any large value is copied.
+    pub async fn allgather(self, value: Value) -> Result<Vec<Value>> {
+        let max_inline_length =
+            MAX_COPIED_BYTES.min(MAX_TUPLE_BYTES / 2 / self.group.size() as usize);
+        let length = codec::measure_encoded_length(&value);
+        let is_current = self.version == Version::V3;
+        let limited_length = match is_current {
+            true => value.content_length(),
+            false => codec::measure_encoded_length(&vec![&value]),
+        };
+        check_total_length(limited_length).map_err(ArgumentError::Other)?;
+        let mut collective = self.start_collective("allgather()", &[]).await?;
+        if is_current {
+            return collective.concatenate_values(value, length <= max_inline_length).await;
+        }
+        if collective.is_version_1() {
+            return collective.concatenate_items(value).await;
+        }
+        let item = if length <= max_inline_length { Ok(value.clone()) } else { Err(length) };
+        let items = collective.concatenate_items(item).await?;
+        if items.iter().all(Result::is_ok) {
+            return Ok(items.into_iter().flatten().collect());
+        }
+        let measure_item = |item: &Result<Value, usize>| {
+            item.as_ref().map_or_else(|&length| length, codec::measure_encoded_length)
+        };
+        let total_check = check_total_length(items.iter().map(measure_item).sum());
+        collective.resolve_outcome(total_check.map_err(Failure::Aborted)).await?;
+        collective.concatenate_items(value).await
+    }
+}
+
+impl<S: TupleSpace> Collective<'_, S> {
+    /// Limits only the contents of the values. Their encodings may need further rounds.
+    async fn concatenate_values(&mut self, value: Value, is_inline: bool) -> Result<Vec<Value>> {
+        let encoding = if is_inline { Bytes::new() } else { codec::encode(&value) };
+        let item =
+            if is_inline { Ok(value) } else { Err((value.content_length(), encoding.len())) };
+        let items = self.concatenate_items(item).await?;
+        let lengths = items.iter().map(|item| {
+            item.as_ref().map_or_else(|&lengths| lengths, |value| (value.content_length(), 0))
+        });
+        let (content_lengths, encoded_lengths): (Vec<_>, Vec<_>) = lengths.unzip();
+        let total_check = check_total_length(content_lengths.iter().sum());
+        self.resolve_outcome(total_check.map_err(Failure::Aborted)).await?;
+        let offset = encoded_lengths.iter().take(self.envelope.group.rank() as usize).sum();
+        let total_length = encoded_lengths.iter().sum();
+        let mut encodings = self.concatenate_bytes(&encoding, offset, total_length).await?;
+        let values = items.into_iter().map(|item| {
+            item.or_else(|(_, length)| {
+                decode_value(&Value::Bytes(encodings.split_to(length.min(encodings.len()))))
+            })
+        });
+        let values = values.collect::<Result<_, _>>().map_err(Failure::Misaligned);
+        self.resolve_outcome(values).await
+    }
+
+    /// Returns the `total_length` bytes of all members, among which `bytes` start at `offset`.
+    async fn concatenate_bytes(
+        &mut self,
+        bytes: &Bytes,
+        offset: usize,
+        total_length: usize,
+    ) -> Result<Bytes> {
+        let mut parts = Vec::new();
+        for round_start in (0..total_length).step_by(MAX_COMBINED_BYTES) {
+            let [start, end] = [round_start, round_start + MAX_COMBINED_BYTES]
+                .map(|position| position.saturating_sub(offset).min(bytes.len()));
+            let join = |parts: Vec<(u32, Value)>| {
+                join_bytes(parts.into_iter().map(|(_, part)| part).collect()).map(Value::Bytes)
+            };
+            parts.push(self.combine_values(Value::Bytes(bytes.slice(start..end)), 0, join).await?);
+        }
+        self.resolve_outcome(join_bytes(parts).map_err(Failure::Misaligned)).await
+    }
+
+    /// Returns the items of all members in rank order.
+    async fn concatenate_items<T: Serialize + DeserializeOwned>(
+        &mut self,
+        item: T,
+    ) -> Result<Vec<T>> {
+        let list = encode_value(&vec![item]).map_err(ArgumentError::Other)?;
+        let concatenate = |lists: Vec<(u32, Value)>| {
+            let lists = lists.iter().map(|(_, list)| decode_value::<Vec<T>>(list));
+            let lists = lists.collect::<Result<Vec<_>, _>>()?;
+            encode_value(&lists.into_iter().flatten().collect::<Vec<_>>())
+        };
+        let list = self.combine_values(list, 0, concatenate).await?;
+        let items = decode_value(&list).map_err(Failure::Misaligned);
+        self.resolve_outcome(items).await
+    }
+}
+
+fn join_bytes(parts: Vec<Value>) -> Result<Bytes, String> {
+    let parts = parts.into_iter().map(|part| match part {
+        Value::Bytes(bytes) => Ok(bytes),
+        part => Err(format!("{part} is not an encoding")),
+    });
+    let parts = parts.collect::<Result<Vec<_>, _>>()?;
+    Ok(if let [part] = &*parts { part.clone() } else { parts.concat().into() })
+}
