@@ -36,6 +36,7 @@ pub struct JobRow<'a> {
     state: String,
     process_count: u64,
     finished_count: u64,
+    finishing_count: u64,
     pending_count: u64,
     restart_count: u64,
     output_directory: Option<&'a str>,
@@ -49,6 +50,7 @@ impl<'a> From<&'a JobSummary> for JobRow<'a> {
             state: format_variant(job.state),
             process_count: job.process_count,
             finished_count: job.finished_count,
+            finishing_count: job.finishing_count,
             pending_count: job.pending_count,
             restart_count: job.restart_count,
             output_directory: job.output_directory.as_deref(),
@@ -151,10 +153,7 @@ impl JobMonitor {
             print_notice!("tuplelog: {summary}; see `tuplelog job events {id}`");
         }
         // A finished process is never started again, so its failure is final.
-        let has_failed = |process: &ProcessSummary| match &process.last_failure {
-            Some((cause, _)) => matches!(cause, ExitCause::Code(_)) || !cause.is_external(),
-            None => false,
-        };
+        let has_failed = |process: &ProcessSummary| process.last_failure.is_some();
         print_notice!(
             "tuplelog: job {id} {}: {finished_count} of {process_count} processes finished, \
              restart count {restart_count}",
@@ -175,6 +174,9 @@ fn report_failure(process: &ProcessSummary) {
     let Some((cause, output_tail)) = &process.last_failure else { return };
     let event = match process.state {
         ProcessState::Failed => "failed repeatedly without progress",
+        ProcessState::Finished if *cause == ExitCause::Unknown => {
+            "may not have written its results after it had called finish"
+        }
         ProcessState::Finished => "failed after it had called finish",
         _ => return,
     };

@@ -90,7 +90,7 @@ fn control_replicas_agree_after_an_upgrade_whichever_snapshot_they_restored() {
             let mut state = ControlState::restore_snapshot(&segments[index].1.0).unwrap();
             let entries = segments[index + 1..].iter().map(|(Payload(entry), _)| entry);
             let commands = entries.flat_map(|entry| codec::decode::<Vec<_>>(entry).unwrap());
-            for command in commands.chain([ControlCommand::AssignProcesses(Vec::new())]) {
+            for command in commands.chain([ControlCommand::AssignProcesses(Vec::new(), 0)]) {
                 state.apply(command, &mut Vec::new());
             }
             state.assert_invariants();

@@ -11,6 +11,7 @@ fn build_assignment(epoch: u64) -> Assignment {
     Assignment {
         process: 1.into(),
         epoch: epoch.into(),
+        placement_token: 1,
         incarnation: 0.into(),
         job: 1.into(),
         space: "space".into(),
@@ -121,7 +122,11 @@ fn list_of_restored_servers_kills_the_workers_even_if_its_version_has_caught_up(
         };
         let mut agent = Agent::new(Instant::now(), AgentConfig::default(), descriptor, [], 0);
         let mut deliver_list = |version, assignment| {
-            let list = AssignmentList { version, assignments: vec![assignment] };
+            let list = AssignmentList {
+                version,
+                assignments: vec![assignment],
+                finishing_workers: Vec::new(),
+            };
             let result = Ok(Some(ControlResponse::Assignments(list)));
             let update = agent.registration.handle_poll_response(&mut agent.context, result);
             agent.handle_list_update(update.unwrap());

@@ -69,14 +69,14 @@ fn suspension_right_after_a_resume_gets_its_own_checkpoint() {
 }
 
 #[test]
-fn crash_after_finish_fails_run_but_a_kill_from_outside_does_not() {
-    for (signal, expected_code) in [("ABRT", 1), ("KILL", 0)] {
+fn crash_or_kill_after_finish_fails_run() {
+    for signal in ["ABRT", "KILL", "TERM"] {
         let cluster = TestCluster::start(1);
         let mut command = cluster.build_command("run --space test -- sh -c");
         command.arg(format!("ulimit -c 0; \"$@\"; kill -{signal} $$")).args(get_worker_arguments());
         cluster.finish_workers(1);
 
-        let (_, stderr) = Background::spawn(&mut command).expect_exit(expected_code);
+        let (_, stderr) = Background::spawn(&mut command).expect_exit(1);
 
         assert!(stderr.contains("failed after it had called finish"), "{stderr}");
     }

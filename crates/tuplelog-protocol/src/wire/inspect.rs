@@ -115,7 +115,9 @@ pub struct JobSummary {
     pub process_count: u64,
     /// The number of those that have finished.
     pub finished_count: u64,
-    /// The number of those that wait for a free slot.
+    /// The number of finished processes whose worker still runs, and may be writing its results.
+    pub finishing_count: u64,
+    /// The number of processes that wait for a free slot.
     pub pending_count: u64,
     /// The number of incarnations after the first, over all its processes.
     pub restart_count: u64,

@@ -56,6 +56,9 @@ pub struct Assignment {
     pub process: ProcessId,
     /// `open` refuses any other epoch, so a stale agent cannot take the process back.
     pub epoch: AssignmentEpoch,
+    /// Another cluster, or this one after a restore, uses the same process ids and epochs with other
+    /// values of this. A restart on the same agent and a standby keep it.
+    pub placement_token: u64,
     /// The incarnation of the process when the list was read.
     pub incarnation: Incarnation,
     /// The job of the process.
@@ -104,11 +107,14 @@ impl FromStr for AssignmentId {
 }
 
 /// Everything that is assigned to one agent. A process stays assigned after `finish` until its exit
-/// is reported. The agent kills any worker that is not in the list.
+/// is reported. The agent kills any worker that is in neither list.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AssignmentList {
     /// Increases when an assignment begins or ends. The agent ignores an older list.
     pub version: u64,
     /// The assignments.
     pub assignments: Vec<Assignment>,
+    /// The workers of finished processes that were taken from this agent while it was lost, each with its
+    /// `placement_token`. They may be writing their results, so it only reports their exits.
+    pub finishing_workers: Vec<(AssignmentId, u64)>,
 }

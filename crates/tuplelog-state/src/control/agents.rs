@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::AgentChange;
 use tuplelog_protocol::format::{AddedIn, RemovedIn};
 use tuplelog_protocol::ids::{AgentId, JobId, ProcessId};
-use tuplelog_protocol::job::AgentDescriptor;
+use tuplelog_protocol::job::{AgentDescriptor, AssignmentId};
 use tuplelog_protocol::message::Refusal;
 
 /// A registered agent.
@@ -99,6 +99,10 @@ pub(super) struct Agents {
     _free_slots: RemovedIn<2, BTreeSet<(SlotKind, usize, u64, AgentId)>>,
     /// The processes that wait for a slot, by the last kind of slot that they may use.
     pub(super) queue: BTreeSet<(SlotKind, JobId, ProcessId)>,
+    /// The assignments of finished processes that ended without an exit report, each with its
+    /// `placement_token`. They outlast the record of their agent.
+    #[serde(with = "AddedIn::<4>")]
+    pub(super) finishing_workers: BTreeMap<AssignmentId, (AgentId, u64)>,
     #[serde(skip)]
     pub(super) changed: BTreeSet<AgentId>,
     /// Whether the current command has changed an agent or added to `queue`.

@@ -94,8 +94,8 @@ pub enum ControlCommand {
         epoch: AssignmentEpoch,
         action: FailureAction,
     },
-    /// Gives processes to agents.
-    AssignProcesses(Vec<ProcessPlacement>),
+    /// Gives processes to agents, with this `placement_token`.
+    AssignProcesses(Vec<ProcessPlacement>, #[serde(with = "AddedIn::<4>")] u64),
     /// Takes processes from an agent. Only format 2 logged it.
     ObsoleteMoveProcesses(Relocation),
     ObsoleteReleaseAgent(AgentId, u32),
@@ -269,7 +269,7 @@ impl ControlCommand {
             Self::FormGroup(_) => Some(ControlEvent::FormationApplied),
             Self::Cluster(_) => Some(ControlEvent::ClusterChanged),
             Self::ChangeStandbys { .. } => Some(ControlEvent::StandbysChanged),
-            Self::AssignProcesses(_) => Some(ControlEvent::ProcessesAssigned),
+            Self::AssignProcesses(..) => Some(ControlEvent::ProcessesAssigned),
             Self::ReportRecovery {
                 process, progress: RecoveryProgress::Replaying { .. }, ..
             } => Some(ControlEvent::FrontierReported(*process)),

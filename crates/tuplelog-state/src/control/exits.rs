@@ -8,7 +8,7 @@ use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause, ExitReport};
 
 use super::failures::{FailureCount, FailureCounter};
-use super::jobs::Job;
+use super::jobs::{Job, LaunchSource};
 use super::{ControlState, FailureAction, Process};
 
 /// The failures of a process since it last made progress.
@@ -67,6 +67,43 @@ impl ControlState {
         self.tables.jobs.records.get(&process.job?)
     }
 
+    /// Learns that the assigned worker of a process has run.
+    pub(super) fn record_start(&mut self, id: ProcessId) {
+        if self.old_format.is_none()
+            && let Some(process) = self.tables.processes.get(&id).filter(|row| row.agent.is_some())
+            && let Some((job, launch)) = process.job.zip(process.launch.as_ref())
+            && let Some(job) = self.tables.jobs.get_mut(job)
+        {
+            job.started_groups.insert(launch.get_group_index());
+        }
+    }
+
+    /// Iterates over the groups of the job of `process` that have run in its working directory, and
+    /// yields the program of each.
+    fn iterate_started_programs(&self, process: &Process) -> impl Iterator<Item = Option<&String>> {
+        let (job, source) = (self.get_job_of(process), process.launch.as_ref());
+        let get_launch = move |index: Option<usize>| Some(&job?.groups.get(index?)?.launch);
+        let get_directory = move |index| get_launch(index)?.working_directory.as_ref();
+        let directory = source.map(|source| get_directory(source.get_group_index()));
+        (job.into_iter().flat_map(|job| &job.started_groups))
+            .filter(move |&&index| Some(get_directory(index)) == directory)
+            .map(move |&index| get_launch(index)?.command.first())
+    }
+
+    /// Returns whether the program of a process has run in this job. A failure to launch it is then no
+    /// mistake in its command.
+    pub fn has_program_run(&self, id: ProcessId) -> bool {
+        let Some((process, assignment)) = self.get_process(id).zip(self.build_next_assignment(id))
+        else {
+            return false;
+        };
+        // No update changes the command of a child.
+        let is_opened_child = matches!(process.launch, Some(LaunchSource::Spawned { .. }))
+            && process.open_token.is_some();
+        (self.iterate_started_programs(process))
+            .any(|program| is_opened_child || program == assignment.launch.command.first())
+    }
+
     /// Returns the failures of `process` after an exit, or `None` if it needs no further worker.
     fn count_exit(&self, process: &Process, cause: &ExitCause) -> Option<FailureCounter> {
         // A pipeline, a signal handler or a Fortran `stop` turns a crash into exit code 0, and
@@ -75,9 +112,13 @@ impl ControlState {
         if process.is_finished() || (*cause == ExitCause::Code(0) && !was_opened) {
             return None;
         }
-        // A mistyped directory looks like a fault of every machine, but a job that has run has none.
-        let has_run =
-            was_opened || self.get_job_of(process).is_some_and(|job| job.finished_count > 0);
+        // A mistyped directory looks like a fault of every machine, but one in which a worker has run is not.
+        let has_run = match self.old_format {
+            Some(_) => {
+                was_opened || self.get_job_of(process).is_some_and(|job| job.finished_count > 0)
+            }
+            None => self.iterate_started_programs(process).next().is_some(),
+        };
         let is_exempt = has_run && matches!(cause, ExitCause::MachineFault(_));
         let mut failures = process.failures.clone();
         let agent = process.agent.filter(|_| !is_exempt);
@@ -97,7 +138,10 @@ impl ControlState {
             self.end_standby(id);
             return None;
         }
-        let process = self.get_process(id).filter(|process| process.agent.is_some())?;
+        let Some(process) = self.get_process(id).filter(|process| process.agent.is_some()) else {
+            self.record_late_exit(AssignmentId { process: id, epoch }, (cause, output_tail));
+            return None;
+        };
         if process.epoch != epoch {
             let is_repeated = process.restarted_epoch == Some(epoch) && !process.is_finished();
             return self.build_assignment(id).filter(|_| is_repeated);
@@ -109,10 +153,9 @@ impl ControlState {
             return self.build_assignment(id);
         }
         let Some(mut failures) = self.count_exit(process, &cause) else {
-            // `Unknown` is no evidence of a failure.
-            let has_failed = !matches!(cause, ExitCause::Code(0) | ExitCause::Unknown);
+            self.record_start(id);
             self.finish_process(id);
-            self.retire_process(id, has_failed.then_some((cause, output_tail)));
+            self.retire_process(id, self.filter_late_failure((cause, output_tail)));
             return None;
         };
         self.record_interruption(id, InterruptionCause::Exit(cause.clone()));

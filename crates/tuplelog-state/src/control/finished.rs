@@ -18,7 +18,7 @@ pub(super) struct FinishedProcess {
     pub name: Arc<str>,
     pub incarnation: Incarnation,
     pub job: Option<JobId>,
-    /// How its worker failed after `finish`, if it did.
+    /// How its worker failed after `finish`, if it did. `Unknown` if no exit was reported.
     pub late_failure: Option<Box<Failure>>,
 }
 
@@ -41,6 +41,12 @@ impl FinishedTable {
     pub fn get(&self, id: ProcessId) -> Option<&FinishedProcess> {
         let page = self.pages.get(&(id.0 / IDS_PER_PAGE))?;
         page.get(page.binary_search_by_key(&id, |record| record.id).ok()?)
+    }
+
+    pub fn get_mut(&mut self, id: ProcessId) -> Option<&mut FinishedProcess> {
+        let page = self.pages.get_mut(&(id.0 / IDS_PER_PAGE))?;
+        let index = page.binary_search_by_key(&id, |record| record.id).ok()?;
+        Arc::make_mut(page).get_mut(index)
     }
 
     pub fn insert(&mut self, record: FinishedProcess) {

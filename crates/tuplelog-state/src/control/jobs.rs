@@ -62,6 +62,10 @@ pub(super) struct Job {
     pub verification: Verification,
     #[serde(with = "AddedIn::<3>")]
     pub events: EventLog,
+    /// The groups of which a worker has opened its process or succeeded since the last update. `None`
+    /// stands for the children of a process without a group.
+    #[serde(with = "AddedIn::<4>")]
+    pub started_groups: BTreeSet<Option<usize>>,
 }
 
 /// The progress of a job in the state `Suspending`.
@@ -123,6 +127,7 @@ impl Job {
             format_3_hold: BTreeSet::new(),
             verification: Verification::default(),
             events: EventLog::default(),
+            started_groups: BTreeSet::new(),
         }
     }
 
@@ -308,6 +313,10 @@ impl ControlState {
                 "the names and sizes of its groups are fixed".into()
             }
             JobState::Suspended | JobState::Failed => {
+                if self.old_format.is_none() {
+                    job.output_directory = spec.output_directory;
+                    job.started_groups.clear();
+                }
                 job.groups = spec.groups.into();
                 job.max_failure_count = spec.max_failure_count;
                 job.progress_timeout = spec.progress_timeout;

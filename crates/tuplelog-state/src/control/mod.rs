@@ -18,6 +18,7 @@ mod formats;
 mod groups;
 mod invariants;
 mod jobs;
+mod late_exits;
 mod processes;
 mod recoveries;
 mod reports;
@@ -227,8 +228,8 @@ impl ControlState {
                 self.handle_failures(process, epoch, action);
                 return Ok(Response::Done);
             }
-            Command::AssignProcesses(placements) => {
-                placements.into_iter().for_each(|placement| self.place_process(placement));
+            Command::AssignProcesses(placements, token) => {
+                placements.into_iter().for_each(|placement| self.place_process(placement, token));
                 return Ok(Response::Done);
             }
             Command::ObsoleteMoveProcesses(relocation) => {

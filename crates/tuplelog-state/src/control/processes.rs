@@ -61,6 +61,9 @@ pub struct Process {
     pub(super) launch: Option<LaunchSource>,
     pub(super) agent: Option<AgentId>,
     pub(super) epoch: AssignmentEpoch,
+    /// See `Assignment::placement_token`.
+    #[serde(with = "AddedIn::<4>")]
+    pub(super) placement_token: u64,
     /// The epoch whose exit started the current assignment, on the same agent.
     pub(super) restarted_epoch: Option<AssignmentEpoch>,
     /// Whether it has lost an agent, which entitles it to a spare slot.
@@ -189,6 +192,7 @@ impl ControlState {
             launch: None,
             agent: None,
             epoch: AssignmentEpoch(0),
+            placement_token: 0,
             restarted_epoch: None,
             is_displaced: false,
             is_interrupted: false,
@@ -287,6 +291,7 @@ impl ControlState {
         if let Some(job) = process.job.and_then(|job| self.tables.jobs.get_mut(job)) {
             job.restart_count += u64::from(is_restart);
         }
+        self.record_start(id);
         if !is_restart {
             self.record_recovery(id);
         }

@@ -52,7 +52,8 @@ impl ControlState {
         let assignments = agent.processes().filter_map(|id| self.build_assignment(id));
         let standbys = agent.standbys().filter_map(|id| self.build_standby_assignment(id));
         let assignments = assignments.chain(standbys).collect();
-        AssignmentList { version: agent.list_version, assignments }
+        let finishing_workers = self.list_finishing_workers(agent.descriptor.id);
+        AssignmentList { version: agent.list_version, assignments, finishing_workers }
     }
 
     /// Returns the current cluster map.
@@ -146,6 +147,7 @@ impl ControlState {
             output_directory: job.output_directory.clone(),
             process_count: job.process_count,
             finished_count: job.finished_count,
+            finishing_count: job.remaining.len() as u64 + job.finished_count - job.process_count,
             pending_count: job.pending_count,
             restart_count: job.restart_count,
             event_count: job.events.count_events(),

@@ -60,7 +60,7 @@ impl ControlState {
         }
     }
 
-    pub(super) fn place_process(&mut self, placement: ProcessPlacement) {
+    pub(super) fn place_process(&mut self, placement: ProcessPlacement, token: u64) {
         let ProcessPlacement { process: id, epoch, agent, assignment_bytes, previous_agent } =
             placement;
         let Some(process) = self.get_process(id).filter(|row| !row.is_finished()) else { return };
@@ -75,6 +75,7 @@ impl ControlState {
                 if is_drain { InterruptionCause::Drain } else { InterruptionCause::Evacuation };
             self.record_interruption(id, cause);
             self.assign_process(id, agent, assignment_bytes);
+            self.tables.processes.get_mut(&id).expect("it was assigned").placement_token = token;
         }
     }
 
@@ -120,7 +121,7 @@ impl ControlState {
                 continue;
             }
             if process.is_finished() {
-                self.retire_process(id, None);
+                self.retire_without_exit(id);
             } else {
                 self.record_interruption(id, InterruptionCause::LeaseExpiry);
                 self.displace_process(id);
@@ -161,6 +162,7 @@ impl ControlState {
         Some(Assignment {
             process: id,
             epoch: process.get_next_epoch(),
+            placement_token: process.placement_token,
             incarnation: process.incarnation,
             job: job_id,
             space: self.tables.spaces.get(process.space).ok()?.space.name.clone(),

@@ -5,7 +5,7 @@ mod config;
 mod failures;
 mod placement;
 
-use tuplelog_protocol::job::ExitReport;
+use tuplelog_protocol::job::{ExitCause, ExitReport};
 use tuplelog_state::control::{
     ControlCommand, ControlEvent, ControlOutput, ControlState, ProcessPlacement,
 };
@@ -27,8 +27,14 @@ impl ControlService {
     pub(super) fn classify_exit(
         &mut self,
         state: &ControlState,
-        report: ExitReport,
+        mut report: ExitReport,
     ) -> ControlCommand {
+        // The file system of the program may be away, on this machine or on all.
+        if let ExitCause::LaunchFailed(reason) = &report.cause
+            && state.has_program_run(report.process)
+        {
+            report.cause = ExitCause::MachineFault(reason.clone());
+        }
         self.standbys.record_exit(state, &report);
         let action = self.choose_exit_action(state, &report);
         ControlCommand::ReportExit(report, action)
@@ -67,7 +73,9 @@ impl ControlService {
     fn propose_plan(&mut self, leader: &mut impl Leader<Self>, placements: Vec<ProcessPlacement>) {
         self.scheduler.is_plan_unapplied = !placements.is_empty();
         if self.scheduler.is_plan_unapplied {
-            leader.propose(ControlCommand::AssignProcesses(placements), None);
+            // Restored servers repeat ids and epochs, but not the time.
+            let token = leader.get_unix_time().as_nanos() as u64;
+            leader.propose(ControlCommand::AssignProcesses(placements, token), None);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Tests of the control state machine.
 
 mod cluster;
+mod exits;
 mod feed;
 mod jobs;
 mod lifecycles;
@@ -124,7 +125,7 @@ impl ControlState {
     fn apply_and_schedule(&mut self, command: ControlCommand) -> ControlOutput {
         let output = self.apply(command, &mut Vec::new());
         self.assign_pending_processes();
-        self.apply(ControlCommand::AssignProcesses(Vec::new()), &mut Vec::new());
+        self.apply(ControlCommand::AssignProcesses(Vec::new(), 0), &mut Vec::new());
         output
     }
 

@@ -66,13 +66,16 @@ fn build_command((kind, first, second, third): (u8, u64, u64, u64)) -> ControlCo
             ControlCommand::ReportRecovery { process, incarnation, progress }
         }
         17..20 => ControlCommand::HandleFailures { process, epoch, action },
-        20..24 => ControlCommand::AssignProcesses(vec![ProcessPlacement {
-            process,
-            epoch,
-            agent,
-            assignment_bytes: 1,
-            previous_agent: Some(AgentId(third)),
-        }]),
+        20..24 => ControlCommand::AssignProcesses(
+            vec![ProcessPlacement {
+                process,
+                epoch,
+                agent,
+                assignment_bytes: 1,
+                previous_agent: Some(AgentId(third)),
+            }],
+            1,
+        ),
         24 => ControlCommand::ChangeAgent { agent, change: AgentChange::Drain },
         25 => ControlCommand::ChangeAgent { agent, change: AgentChange::Activate },
         26 => ControlCommand::RestartProcess { process, epoch },

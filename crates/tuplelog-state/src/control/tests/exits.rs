@@ -1,0 +1,104 @@
+//! What the exit of a worker counts as.
+
+use tuplelog_protocol::job::{AssignmentList, JobState};
+
+use super::*;
+
+/// Returns a job of one process that has finished, and its worker, which still runs.
+fn finish_only_process() -> (ControlState, Assignment) {
+    let mut state = create_state();
+    state.add_agent(1, 1, 1);
+    state.submit_spec(1, build_job("worker", 1)).unwrap();
+    let worker = state.list_assignments(1).remove(0);
+    state.open_worker(&worker).unwrap();
+    state.request_finish(worker.process, 1).unwrap();
+    (state, worker)
+}
+
+fn get_late_cause(state: &ControlState, worker: &Assignment) -> Option<ExitCause> {
+    state.get_summary(worker.process).last_failure.map(|(cause, _)| cause)
+}
+
+fn build_list(state: &ControlState) -> AssignmentList {
+    state.build_assignment_list(&state.agents()[&AgentId(1)])
+}
+
+#[test]
+fn unknown_exit_after_finish_is_a_failure() {
+    let (mut state, worker) = finish_only_process();
+    assert_eq!(state.get_job().finishing_count, 1);
+
+    state.exit_worker(&worker, ExitCause::Unknown);
+
+    assert_eq!(get_late_cause(&state, &worker), Some(ExitCause::Unknown));
+    assert_eq!(state.get_job().finishing_count, 0);
+}
+
+#[test]
+fn finished_worker_of_a_lost_agent_has_an_unknown_outcome_until_the_agent_reports_it() {
+    for (cause, expected) in [(0, None), (1, Some(ExitCause::Code(1)))] {
+        let (mut state, worker) = finish_only_process();
+        state.lose_agent(1);
+        assert_eq!(state.get_job().state, JobState::Finished);
+        assert_eq!(get_late_cause(&state, &worker), Some(ExitCause::Unknown));
+        let expiry = LeaseExpiry { forgotten_agents: vec![AgentId(1)], ..LeaseExpiry::default() };
+        state.run_command(ControlCommand::ExpireLeases(expiry)).unwrap();
+
+        state.add_agent(1, 1, 1);
+        let list = build_list(&state);
+        assert_eq!(list.assignments, []);
+        assert_eq!(list.finishing_workers, [(worker.get_id(), worker.placement_token)]);
+        state.exit_worker(&worker, ExitCause::Code(cause));
+
+        assert_eq!(get_late_cause(&state, &worker), expected);
+        assert_eq!(build_list(&state).finishing_workers, []);
+        assert!(build_list(&state).version > list.version);
+    }
+}
+
+/// Returns whether a machine fault of the worker `name` counts toward the failure of its job.
+fn is_fault_counted(state: &ControlState, name: &str) -> bool {
+    let worker = state.list_assignments(1).into_iter().find(|row| row.name == name).unwrap();
+    let (cause, output_tail) = (ExitCause::MachineFault("no directory".into()), String::new());
+    let report = ExitReport { process: worker.process, epoch: worker.epoch, cause, output_tail };
+    !state.predict_failure_history(&report).unwrap().counts.is_empty()
+}
+
+#[test]
+fn machine_fault_is_exempt_only_in_a_directory_in_which_a_worker_has_run() {
+    let mut state = create_state();
+    state.add_agent(1, 1, 9);
+    let mut spec = build_job("loader", 2);
+    let mut group = ProcessGroup { name: "model".into(), ..spec.groups[0].clone() };
+    group.launch.working_directory = Some("/misspelled".into());
+    spec.groups.push(group);
+    state.submit_spec(1, spec).unwrap();
+    assert!(is_fault_counted(&state, "loader-1"));
+
+    let first = state.list_assignments(1).remove(0);
+    state.exit_worker(&first, ExitCause::Code(0));
+
+    assert!(!is_fault_counted(&state, "loader-1"));
+    assert!(is_fault_counted(&state, "model-0"));
+}
+
+#[test]
+fn child_and_program_of_a_running_job_outlast_an_outage_until_the_job_is_updated() {
+    let mut state = create_state();
+    state.add_agent(1, 1, 9);
+    state.submit_spec(1, build_job("worker", 1)).unwrap();
+    let worker = state.list_assignments(1).remove(0);
+    assert!(!state.has_program_run(worker.process));
+    state.open_worker(&worker).unwrap();
+    state.run_command(build_spawn(worker.process, 1, 1, "child")).unwrap();
+
+    assert!(!is_fault_counted(&state, "child"));
+    assert!(state.has_program_run(worker.process));
+    assert!(!state.has_program_run(worker.process.next()));
+
+    state.stop_job(JOB, JobState::Suspended);
+    let (revision, spec) = (state.get_job().revision, build_job("worker", 1));
+    state.run_command(ControlCommand::UpdateJob { job: JOB, revision, spec }).unwrap();
+    state.change_first_job(JobChange::Resume).unwrap();
+    assert!(is_fault_counted(&state, "worker-0") && !state.has_program_run(worker.process));
+}
