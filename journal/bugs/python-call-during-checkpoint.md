@@ -1,0 +1,14 @@
+# A call of another thread came between the copy of a checkpoint and its position
+
+**Found by** a model that followed the leads of other testers, and did not write the client.
+
+**How it showed.** One thread stored a transposed array of 128 MiB, and another took a tuple 20 ms later. Neither got the promised
+`RuntimeError`. The checkpoint had the state before the take and the position after it, so a recovery lost the tuple.
+
+**Cause.** `checkpoint` locked its handle twice, and flushed and copied in between, where NumPy and I/O release the GIL.
+
+**Fix.** `checkpoint`, `suspend` and their file forms hold the handle from start to end.
+
+**Cost.** A mapping or a stream that calls the same handle while it is read or flushed now gets `RuntimeError`.
+
+**Test.** `test_no_call_comes_between_the_copy_of_a_checkpoint_and_its_position` in `bindings/python/tests/test_checkpoints.py`.

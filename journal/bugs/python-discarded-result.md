@@ -1,0 +1,26 @@
+# Python discarded the result of a completed call
+
+**Found by** two models that tested the Python and Fortran clients, and did not write them.
+
+**How it showed.** A Ctrl-C arrived while `take` waited, and the match came before the next check for signals, 100 ms later. `take` raised
+`KeyboardInterrupt`, the handle still worked, and the program's last checkpoint freed a tuple that it had never seen: 19 of 20 trials. An
+array that NumPy could not build raised `ValueError`, which means "no effect", with the same loss.
+
+**Cause.** Only a call that was still pending could fail its handle. After it completed, the conversion of the result and the
+interpreter's own check for signals, which precedes the assignment, could both raise.
+
+**Fix.** `ActiveCall` holds the handle until the result is a Python object, and then raises what is pending itself: signals, and the
+exceptions of `PyThreadState_SetAsyncExc`, which timeout libraries use. Any exception or panic in between fails the handle, so the next
+incarnation replays the call. That includes puts, which a program would otherwise repeat. A `ValueError` of the conversion becomes
+`tuplelog.Error`. Arguments and network buffers are dropped before the check, so that only the return follows it.
+
+**What remains.** A signal that arrives during that return is raised before the assignment. To the client it equals one that arrives an
+instruction later, before the program has added the tuple to its state. No library can tell whether a state is complete, so the manual
+says that a handler should set a flag, and that a program must not checkpoint after an asynchronous exception.
+
+**Rejected.** Returning the result and keeping the signal for later is impossible: CPython checks right after the call instruction.
+
+**Cost.** One call of an empty Python function for each call; not measured.
+
+**Tests.** `bindings/python/tests/test_interrupts.py`. Without the fix, one of the 14 cases of a pending exception passed, presumably because the periodic
+check fell into its call.

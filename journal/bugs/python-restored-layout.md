@@ -1,0 +1,19 @@
+# A restored array had other strides, another alignment, or no memory of its own
+
+**Found by** a model that tested the Python client, and did not write it.
+
+**How it showed.** After a recovery, `numpy.dot` of `work[1:].view(complex)` had other bits, and so had `numpy.exp` of a reversed view of one
+element. `ndarray.resize` raised "does not own its data". Each made a deterministic worker fail at every restart.
+
+**Cause.** A view was stored only if the flags of NumPy called the array strided or unaligned. They ignore the stride of an extent of 1, and
+align a complex number as a real one, but NumPy's choice of a loop does not. Every restored array was a view of a `bytearray`.
+
+**Fix.** The view is omitted only if the strides equal those of a new array, and the address is a multiple of the element size. An array
+without gaps that shares with no other variable is restored with memory of its own, also if it is big-endian. The format is unchanged.
+
+**Rejected.** The results of calls stay views of a `bytearray`. NumPy computes in place in a large temporary that owns its memory, and may swap
+the operands for that, so the replay of an old log might get other bits. Those arrays are the same in every incarnation anyway.
+
+**Unchanged.** A variable comes back as its field type: a `bytearray` as `bytes`, an `IntEnum` as `int`. Released programs may rely on that.
+
+**Test.** `test_restored_array_has_the_layout_of_the_original` in `bindings/python/tests/test_views.py`.
