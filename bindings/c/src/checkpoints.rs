@@ -104,8 +104,8 @@ impl Handle {
 
     pub(crate) fn take_variables(&mut self) -> Result<CheckpointBuilder> {
         flush_stdout();
-        // The child of a fork must not touch the builder, and gets `Forked` here.
-        self.process.check_fork()?;
+        // A refused checkpoint must keep the variables, and the child of a fork must not touch them.
+        self.process.check_checkpoint_allowed()?;
         self.next_checkpoint.take_if(|builder| !builder.is_empty()).ok_or_else(|| {
             reject_argument(
                 "the checkpoint has no variable; call tuplelog_add_variable before each one",

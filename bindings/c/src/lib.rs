@@ -21,3 +21,4 @@ mod process;
 mod status;
 mod stdio;
 mod suspension;
+mod thread_state;

@@ -1,14 +1,12 @@
 //! Turns errors and panics into status codes.
 
-use std::cell::RefCell;
-use std::ffi::{CString, c_char};
+use std::ffi::c_char;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use tuplelog::{ArgumentError, Error, Result};
+use tuplelog::{ArgumentError, Error, Result, run_in_default_float_mode};
 
 use crate::pointer::borrow_text;
-
-thread_local!(static LAST_ERROR: RefCell<CString> = RefCell::default());
+use crate::thread_state::{get_last_error, run_with_thread_locals, set_last_error};
 
 /// The result of a call. After any error but `INVALID_ARGUMENT`, every later call on the process
 /// fails, and the program recovers by opening it again.
@@ -64,7 +62,7 @@ impl From<&Error> for Status {
 /// Returns the message of the last error on this thread, or "". It is valid until the next error.
 #[unsafe(no_mangle)]
 pub extern "C" fn tuplelog_last_error() -> *const c_char {
-    LAST_ERROR.try_with(|message| message.borrow().as_ptr()).unwrap_or(c"".as_ptr())
+    get_last_error()
 }
 
 /// Makes `message` the last error, and returns `TUPLELOG_STATUS_INVALID_ARGUMENT`. It is for a binding
@@ -79,9 +77,11 @@ pub(crate) fn reject_argument(message: impl Into<String>) -> Error {
     ArgumentError::Other(message.into()).into()
 }
 
-/// Runs the body of an exported function, so that no panic unwinds into its caller.
+/// Runs the body of an exported function, so that no panic unwinds into its caller, and the
+/// floating-point mode of the caller does not apply.
 pub(crate) fn run_guarded(body: impl FnOnce() -> Result<()>) -> Status {
-    match catch_unwind(AssertUnwindSafe(body)) {
+    let run_body = || run_with_thread_locals(|| run_in_default_float_mode(body));
+    match catch_unwind(AssertUnwindSafe(run_body)) {
         Ok(Ok(())) => Status::Ok,
         Ok(Err(error)) => {
             set_last_error(&error.to_string());
@@ -96,12 +96,6 @@ pub(crate) fn report_panic() -> Status {
     Status::Internal
 }
 
-fn set_last_error(message: &str) {
-    let message = CString::new(message.replace('\0', "\\0")).unwrap_or_default();
-    // This fails only in a destructor that runs while the thread exits.
-    let _ = LAST_ERROR.try_with(|last_error| last_error.replace(message));
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -109,6 +103,7 @@ mod tests {
     #[test]
     fn panic_becomes_a_status_with_a_message() {
         assert_eq!(run_guarded(|| panic!("planted")), Status::Internal);
-        assert!(LAST_ERROR.with_borrow(|message| message.to_str().unwrap().contains("panicked")));
+        // SAFETY: the message is valid until the next error.
+        assert!(unsafe { borrow_text(get_last_error(), "message") }.unwrap().contains("panicked"));
     }
 }

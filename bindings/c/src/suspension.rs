@@ -3,6 +3,8 @@
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
 
+use tuplelog::Result;
+
 use crate::checkpoints::borrow_path;
 use crate::pointer::require_pointer;
 use crate::process::{Handle, copy_checkpoint, run_call, run_with_handle};
@@ -32,19 +34,19 @@ pub unsafe extern "C" fn tuplelog_suspend(
     data: *const c_void,
     length: usize,
 ) -> Status {
-    exit_unless_failed(run_call(process, |process| {
+    suspend_and_exit(process, |Handle { process, .. }| {
         // SAFETY: the contract is the same.
         process.suspend(unsafe { copy_checkpoint(process, data, length) }?)
-    }))
+    })
 }
 
 /// Like `tuplelog_suspend`, with the variables of `tuplelog_add_variable`.
 #[unsafe(no_mangle)]
 pub extern "C" fn tuplelog_suspend_variables(process: Option<&mut Handle>) -> Status {
-    exit_unless_failed(run_with_handle(process, |handle| {
+    suspend_and_exit(process, |handle| {
         let data = handle.take_variables()?;
         handle.process.suspend(data)
-    }))
+    })
 }
 
 /// Like `tuplelog_suspend`, with the contents of the file `path`, which the program has closed.
@@ -54,12 +56,20 @@ pub unsafe extern "C" fn tuplelog_suspend_file(
     path: *const c_char,
 ) -> Status {
     flush_stdout();
-    exit_unless_failed(run_call(process, |process| {
+    suspend_and_exit(process, |handle| {
         // SAFETY: the contract is the same.
-        process.suspend_file(unsafe { borrow_path(path) }?)
-    }))
+        handle.process.suspend_file(unsafe { borrow_path(path) }?)
+    })
 }
 
-fn exit_unless_failed(status: Status) -> Status {
+/// The handle stays allocated, because an exit handler may close it.
+fn suspend_and_exit(
+    handle: Option<&mut Handle>,
+    suspend: impl FnOnce(&mut Handle) -> Result<()>,
+) -> Status {
+    let status = run_with_handle(handle, |handle| {
+        suspend(handle)?;
+        handle.process.release_restart_files()
+    });
     if status == Status::Ok { std::process::exit(0) } else { status }
 }

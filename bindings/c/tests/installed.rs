@@ -3,6 +3,11 @@
 //! The tests need CMake, pkg-config, gfortran, MPI, a C++ compiler and the Python client, so plain
 //! `cargo test` skips them.
 
+#[path = "installed/fortran_arguments.rs"]
+mod fortran_arguments;
+#[path = "installed/host_program.rs"]
+mod host_program;
+
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -29,6 +34,9 @@ static BUILD_DIRECTORY: LazyLock<PathBuf> = LazyLock::new(|| {
         cmake --build programs
         export PKG_CONFIG_PATH="$PWD/prefix/lib/pkgconfig"
         cc "$1/c/examples/ring.c" -o programs/ring-c $(pkg-config --cflags --libs tuplelog)
+        cc -DHAS_THREAD_LOCAL_DATA "$1/c/tests/programs/host.c" -o programs/thread-local-c -lm \
+            $(pkg-config --cflags --libs tuplelog)
+        gfortran -c "$1/fortran/tests/strings.f90" $(pkg-config --cflags tuplelog-fortran)
         gfortran -Ofast "$1/fortran/tests/values.f90" -o programs/values-fortran \
             $(pkg-config --cflags --libs tuplelog-fortran)
         gfortran -ffree-line-length-none "$1/fortran/tests/properties.F90" \
@@ -95,6 +103,19 @@ impl TestCluster {
         let mut command = Command::new(BUILD_DIRECTORY.join("programs").join(program));
         command.env("TUPLELOG_CLUSTER", self.0.cluster_file()).env("TUPLELOG_PROCESS", name);
         command.envs([("TUPLELOG_SPACE", "test"), ("TUPLELOG_RANK", "0"), ("TUPLELOG_SIZE", "2")]);
+        command
+    }
+
+    /// Runs the case `case` of `program` as a process of that name, which must succeed.
+    fn run_case(&self, program: &str, case: &str) {
+        Program::start(self.create_case_command(program, case).arg(case)).expect_success();
+    }
+
+    /// Returns a command that `timeout` ends if `program` hangs.
+    fn create_case_command(&self, program: impl AsRef<Path>, name: &str) -> Command {
+        let mut command = self.create_command("/usr/bin/timeout", name);
+        command.arg(TIMEOUT.as_secs().to_string());
+        command.arg(BUILD_DIRECTORY.join("programs").join(program));
         command
     }
 

@@ -2,6 +2,6 @@
   use tuplelog_calls, only: tuplelog_process
   implicit none
   type(tuplelog_process), intent(inout) :: process
-  character(*), intent(in) :: name
+  class(*), intent(in) :: name
   type(gfortran_descriptor), intent(in) :: descriptor
   integer, intent(out), optional :: stat

@@ -59,36 +59,40 @@
     module procedure add_allocatable_rank3, add_allocatable_rank4
   end interface
 
+  ! The order of the specific procedures matters; see tuplelog_bounds.f90.
   interface tuplelog_add_variable
 #ifdef __GFORTRAN__
     subroutine ADD_BY_DESCRIPTOR(1)(process, name, array, stat)
       import
       type(tuplelog_process), intent(inout) :: process
-      character(*), intent(in) :: name
+      class(*), intent(in) :: name
       ELEMENT, intent(in) :: array(:)
       integer, intent(out), optional :: stat
     end subroutine
     subroutine ADD_BY_DESCRIPTOR(2)(process, name, array, stat)
       import
       type(tuplelog_process), intent(inout) :: process
-      character(*), intent(in) :: name
+      class(*), intent(in) :: name
       ELEMENT, intent(in) :: array(:, :)
       integer, intent(out), optional :: stat
     end subroutine
     subroutine ADD_BY_DESCRIPTOR(3)(process, name, array, stat)
       import
       type(tuplelog_process), intent(inout) :: process
-      character(*), intent(in) :: name
+      class(*), intent(in) :: name
       ELEMENT, intent(in) :: array(:, :, :)
       integer, intent(out), optional :: stat
     end subroutine
     subroutine ADD_BY_DESCRIPTOR(4)(process, name, array, stat)
       import
       type(tuplelog_process), intent(inout) :: process
-      character(*), intent(in) :: name
+      class(*), intent(in) :: name
       ELEMENT, intent(in) :: array(:, :, :, :)
       integer, intent(out), optional :: stat
     end subroutine
+    module procedure add_allocatable_rank1, add_allocatable_rank2
+    module procedure add_allocatable_rank3, add_allocatable_rank4
+    module procedure add_pointer_rank1, add_pointer_rank2, add_pointer_rank3, add_pointer_rank4
 #else
     module procedure add_variable_rank1, add_variable_rank2
     module procedure add_variable_rank3, add_variable_rank4
@@ -98,6 +102,10 @@
   interface tuplelog_restore_variable
     module procedure restore_variable_rank1, restore_variable_rank2
     module procedure restore_variable_rank3, restore_variable_rank4
+#ifdef __GFORTRAN__
+    module procedure restore_pointer_rank1, restore_pointer_rank2
+    module procedure restore_pointer_rank3, restore_pointer_rank4
+#endif
   end interface
 
   interface tuplelog_restore_allocatable
@@ -195,6 +203,26 @@ contains
 #endif
   end function
 
+  subroutine append_elements(tuple, elements, extents)
+    type(tuplelog_tuple), intent(inout) :: tuple
+    integer(int64), intent(in), contiguous, target :: extents(:)
+    ELEMENT, intent(in), target :: elements(product(extents))
+    integer(int8), allocatable, target :: storage(:)
+    call append_field(tuple, view_elements(elements, extents, storage))
+  end subroutine
+
+  subroutine put_elements(process, key, elements, extents, stat)
+    type(tuplelog_process), intent(inout) :: process
+    type(tuplelog_tuple), intent(in), target :: key
+    integer(int64), intent(in), contiguous, target :: extents(:)
+    ELEMENT, intent(in), target :: elements(product(extents))
+    integer, intent(out), optional :: stat
+    integer(int8), allocatable, target :: storage(:)
+    type(c_field) :: field
+    field = view_elements(elements, extents, storage)
+    call put_fields(process, [view_fields(key), field], stat)
+  end subroutine
+
   !> Replaces `elements` with the result of `collective`, whose root or operation is in `arguments`.
   subroutine run_collective(collective, process, elements, extents, arguments, group, stat)
     procedure(broadcast_field) :: collective
@@ -212,7 +240,7 @@ contains
     call collective(process, field, arguments, matches, group, stat)
     if (matches%tuple_count == 0) return
     call copy_only_array(matches, elements, extents, stat)
-    call close_after_failed_copy(process, stat)
+    call close_after_failed_copy(process, tuplelog_status_collective, stat)
   end subroutine
 
   subroutine add_variable_elements(process, name, elements, extents, bounds, stat)
@@ -243,9 +271,11 @@ contains
 #define REDUCE_ARRAY reduce_rank1
 #define ADD_VARIABLE add_variable_rank1
 #define ADD_ALLOCATABLE add_allocatable_rank1
+#define ADD_POINTER add_pointer_rank1
 #define ADD_BOUNDED add_bounded_rank1
 #define RESTORE_VARIABLE restore_variable_rank1
 #define RESTORE_ALLOCATABLE restore_allocatable_rank1
+#define RESTORE_POINTER restore_pointer_rank1
 #include "rank.inc"
 
 #define RANK 2
@@ -265,9 +295,11 @@ contains
 #define REDUCE_ARRAY reduce_rank2
 #define ADD_VARIABLE add_variable_rank2
 #define ADD_ALLOCATABLE add_allocatable_rank2
+#define ADD_POINTER add_pointer_rank2
 #define ADD_BOUNDED add_bounded_rank2
 #define RESTORE_VARIABLE restore_variable_rank2
 #define RESTORE_ALLOCATABLE restore_allocatable_rank2
+#define RESTORE_POINTER restore_pointer_rank2
 #include "rank.inc"
 
 #define RANK 3
@@ -287,9 +319,11 @@ contains
 #define REDUCE_ARRAY reduce_rank3
 #define ADD_VARIABLE add_variable_rank3
 #define ADD_ALLOCATABLE add_allocatable_rank3
+#define ADD_POINTER add_pointer_rank3
 #define ADD_BOUNDED add_bounded_rank3
 #define RESTORE_VARIABLE restore_variable_rank3
 #define RESTORE_ALLOCATABLE restore_allocatable_rank3
+#define RESTORE_POINTER restore_pointer_rank3
 #include "rank.inc"
 
 #define RANK 4
@@ -309,9 +343,11 @@ contains
 #define REDUCE_ARRAY reduce_rank4
 #define ADD_VARIABLE add_variable_rank4
 #define ADD_ALLOCATABLE add_allocatable_rank4
+#define ADD_POINTER add_pointer_rank4
 #define ADD_BOUNDED add_bounded_rank4
 #define RESTORE_VARIABLE restore_variable_rank4
 #define RESTORE_ALLOCATABLE restore_allocatable_rank4
+#define RESTORE_POINTER restore_pointer_rank4
 #include "rank.inc"
 
 #undef ADD_BY_DESCRIPTOR

@@ -1,19 +1,16 @@
   ! The procedures for the arrays of ELEMENT with RANK dimensions.
+  !
+  ! gfortran passes a pointer to a component, as in `view => cells%height`, with the wrong stride,
+  ! unless the dummy argument is a `pointer`, or is `contiguous` and no `target`. `contiguous` can
+  ! copy to the stack of the caller, so the variables of a checkpoint, which are large, use `pointer`.
+
+  ! The `shape` of gfortran 12 is negative for a range such as `8:3`.
+#define ARRAY_SHAPE max(shape(array, int64), 0_int64)
 
   subroutine ADD_ARRAY(tuple, array)
     type(tuplelog_tuple), intent(inout) :: tuple
-    ELEMENT, intent(in), contiguous, target :: array(DIMENSIONS)
-    integer(int64), target :: extents(RANK)
-#ifdef IS_LOGICAL
-    integer(int8), allocatable, target :: stored(DIMENSIONS)
-    extents = shape(array, int64)
-    allocate (stored(EXTENTS))
-    stored(DIMENSIONS) = merge(1_int8, 0_int8, array)
-    call append_field(tuple, view_array(stored, extents))
-#else
-    extents = shape(array, int64)
-    call append_field(tuple, view_array(array, extents))
-#endif
+    ELEMENT, intent(in), contiguous :: array(DIMENSIONS)
+    call append_elements(tuple, array, ARRAY_SHAPE)
   end subroutine
 
   subroutine GET_ARRAY(tuple, index, array, stat)
@@ -32,19 +29,9 @@
   subroutine PUT_ARRAY(process, key, array, stat)
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in), target :: key
-    ELEMENT, intent(in), contiguous, target :: array(DIMENSIONS)
+    ELEMENT, intent(in), contiguous :: array(DIMENSIONS)
     integer, intent(out), optional :: stat
-    integer(int64), target :: extents(RANK)
-#ifdef IS_LOGICAL
-    integer(int8), allocatable, target :: stored(DIMENSIONS)
-    extents = shape(array, int64)
-    allocate (stored(EXTENTS))
-    stored(DIMENSIONS) = merge(1_int8, 0_int8, array)
-    call put_fields(process, [view_fields(key), view_array(stored, extents)], stat)
-#else
-    extents = shape(array, int64)
-    call put_fields(process, [view_fields(key), view_array(array, extents)], stat)
-#endif
+    call put_elements(process, key, array, ARRAY_SHAPE, stat)
   end subroutine
 
   subroutine TAKE_ARRAY(process, key, array, timeout, stat)
@@ -83,9 +70,12 @@
     type(c_field), pointer :: fields(:)
     type(c_field) :: any_array
     type(c_matches) :: matches
+    integer :: status
     any_array = c_field(tuplelog_type_array, is_wildcard=.true.)
-    call match_fields(operation, process, [view_fields(key), any_array], matches, timeout, stat)
+    call match_fields(operation, process, [view_fields(key), any_array], matches, timeout, status)
+    call report_status(status, stat)
     is_matched = matches%tuple_count > 0
+    if (status == tuplelog_status_invalid_argument) return
     if (.not. is_matched .and. allocated(array)) deallocate (array)
     if (.not. is_matched) return
     fields => view_match(matches, 1)
@@ -96,43 +86,81 @@
   subroutine COPY_FIELD(tuple, index, array, stat)
     type(tuplelog_tuple), intent(in), target :: tuple
     integer, intent(in) :: index
-    ELEMENT, intent(inout) :: array(DIMENSIONS)
+    ELEMENT, intent(inout), contiguous :: array(DIMENSIONS)
     integer, intent(out), optional :: stat
     type(c_field) :: field
     if (get_field(tuple, index, tuplelog_type_array, field, stat)) &
-      call fill_elements(field, array, shape(array, int64), stat)
+      call fill_elements(field, array, ARRAY_SHAPE, stat)
   end subroutine
 
   subroutine BROADCAST_ARRAY(process, array, root, group, stat)
     type(tuplelog_process), intent(inout) :: process
-    ELEMENT, intent(inout) :: array(DIMENSIONS)
+    ELEMENT, intent(inout), contiguous :: array(DIMENSIONS)
     integer, intent(in) :: root
     type(tuplelog_group), intent(in), optional :: group
     integer, intent(out), optional :: stat
-    call run_collective(broadcast_field, process, array, shape(array, int64), [root], group, stat)
+    call run_collective(broadcast_field, process, array, ARRAY_SHAPE, [root], group, stat)
   end subroutine
 
   subroutine ALLREDUCE_ARRAY(process, array, operation, group, stat)
     type(tuplelog_process), intent(inout) :: process
-    ELEMENT, intent(inout) :: array(DIMENSIONS)
+    ELEMENT, intent(inout), contiguous :: array(DIMENSIONS)
     integer, intent(in) :: operation
     type(tuplelog_group), intent(in), optional :: group
     integer, intent(out), optional :: stat
-    call run_collective(allreduce_field, process, array, shape(array, int64), [operation], group, &
-                        stat)
+    call run_collective(allreduce_field, process, array, ARRAY_SHAPE, [operation], group, stat)
   end subroutine
 
   subroutine REDUCE_ARRAY(process, array, operation, root, group, stat)
     type(tuplelog_process), intent(inout) :: process
-    ELEMENT, intent(inout) :: array(DIMENSIONS)
+    ELEMENT, intent(inout), contiguous :: array(DIMENSIONS)
     integer, intent(in) :: operation, root
     type(tuplelog_group), intent(in), optional :: group
     integer, intent(out), optional :: stat
-    call run_collective(reduce_field, process, array, shape(array, int64), [operation, root], &
-                        group, stat)
+    call run_collective(reduce_field, process, array, ARRAY_SHAPE, [operation, root], group, stat)
   end subroutine
 
-#ifndef __GFORTRAN__
+#ifdef __GFORTRAN__
+  subroutine ADD_POINTER(process, name, array, stat)
+    type(tuplelog_process), intent(inout) :: process
+    character(*), intent(in) :: name
+    ! With `intent(in)`, the generic would also choose this procedure for a `target`.
+    ELEMENT, pointer :: array(DIMENSIONS)
+    integer, intent(out), optional :: stat
+    ELEMENT, allocatable :: copy(DIMENSIONS)
+    integer(int64) :: extents(RANK)
+    if (.not. associated(array)) then
+      call reject_argument('the pointer of variable "' // trim(name) // '" is not associated', stat)
+      return
+    end if
+    extents = ARRAY_SHAPE
+    allocate (copy(EXTENTS))
+    copy(DIMENSIONS) = array
+    call ADD_BOUNDED(process, name, copy, create_bounds(lbound(array, kind=int64)), stat)
+  end subroutine
+
+  !> tuplelog_bounds.f90 explains the type of `name`.
+  subroutine RESTORE_POINTER(process, name, array, stat)
+    type(tuplelog_process), intent(inout) :: process
+    class(*), intent(in) :: name
+    ELEMENT, pointer :: array(DIMENSIONS)
+    integer, intent(out), optional :: stat
+    ELEMENT, allocatable :: copy(DIMENSIONS)
+    character(:), allocatable :: text
+    integer(int64) :: extents(RANK)
+    integer :: status
+    call copy_name(name, text)
+    if (.not. associated(array)) then
+      call reject_argument('the pointer of variable "' // text // '" is not associated', stat)
+      return
+    end if
+    extents = ARRAY_SHAPE
+    allocate (copy(EXTENTS))
+    call RESTORE_VARIABLE(process, text, copy, status)
+    if (status == tuplelog_status_ok) array = copy
+    call report_status(status, stat)
+  end subroutine
+#else
   subroutine ADD_VARIABLE(process, name, array, stat)
     type(tuplelog_process), intent(inout) :: process
     character(*), intent(in) :: name
@@ -147,14 +175,11 @@
     character(*), intent(in) :: name
     ELEMENT, allocatable, intent(in) :: array(DIMENSIONS)
     integer, intent(out), optional :: stat
-    type(array_bounds) :: bounds
     if (.not. allocated(array)) then
       call reject_argument('the array of variable "' // trim(name) // '" is not allocated', stat)
       return
     end if
-    bounds%state = tuplelog_bounds_known
-    bounds%lower(:RANK) = lbound(array, kind=int64)
-    call ADD_BOUNDED(process, name, array, bounds, stat)
+    call ADD_BOUNDED(process, name, array, create_bounds(lbound(array, kind=int64)), stat)
   end subroutine
 
   subroutine ADD_BOUNDED(process, name, array, bounds, stat)
@@ -163,7 +188,7 @@
     ELEMENT, intent(in) :: array(DIMENSIONS)
     type(array_bounds), intent(in) :: bounds
     integer, intent(out), optional :: stat
-    call add_variable_elements(process, name, array, shape(array, int64), bounds, stat)
+    call add_variable_elements(process, name, array, ARRAY_SHAPE, bounds, stat)
   end subroutine
 
   subroutine RESTORE_VARIABLE(process, name, array, stat)
@@ -173,7 +198,7 @@
     integer, intent(out), optional :: stat
     type(c_matches) :: matches
     call restore_variable_field(process, name, tuplelog_type_array, matches, stat)
-    call copy_only_array(matches, array, shape(array, int64), stat)
+    call copy_only_array(matches, array, ARRAY_SHAPE, stat)
   end subroutine
 
   subroutine RESTORE_ALLOCATABLE(process, name, array, stat)
@@ -195,7 +220,7 @@
     extents = get_extents(fields(1), RANK)
     bounds = restore_bounds(process, name, RANK)
     has_stored_layout = allocated(array)
-    if (has_stored_layout) has_stored_layout = all(shape(array, int64) == extents)
+    if (has_stored_layout) has_stored_layout = all(ARRAY_SHAPE == extents)
     l = bounds%lower(:RANK)
     if (has_stored_layout .and. bounds%state == tuplelog_bounds_known) &
       has_stored_layout = all(lbound(array, kind=int64) == l)
@@ -215,36 +240,23 @@
     call c_free_matches(matches)
   end subroutine
 
-  !> As in an assignment, an `array` that has the shape of `field` keeps its bounds.
+  !> As in an assignment, an `array` that has the shape of `field` keeps its bounds and its memory.
   subroutine COPY_ARRAY(field, array, stat)
     type(c_field), intent(in) :: field
     ELEMENT, allocatable, intent(inout) :: array(DIMENSIONS)
     integer, intent(out), optional :: stat
     integer(int64) :: extents(RANK)
-    integer(c_int) :: status
-    STORED_ELEMENT, allocatable :: stored(DIMENSIONS)
+    integer :: status
     extents = get_extents(field, RANK)
-    allocate (stored(EXTENTS))
-    status = copy_elements(field, stored, extents)
-    if (status == tuplelog_status_ok) then
-#ifdef IS_LOGICAL
-      array = stored /= 0
-#else
-      ! Only other lower bounds than 1 are worth a second copy.
-      if (allocated(array)) then
-        if (all(lbound(array) == 1)) deallocate (array)
-      end if
-      if (allocated(array)) then
-        array = stored
-      else
-        call move_alloc(stored, array)
-      end if
-#endif
-    else if (allocated(array)) then
-      deallocate (array)
+    if (allocated(array)) then
+      if (any(ARRAY_SHAPE /= extents)) deallocate (array)
     end if
+    if (.not. allocated(array)) allocate (array(EXTENTS))
+    call fill_elements(field, array, extents, status)
+    if (status /= tuplelog_status_ok) deallocate (array)
     call report_status(status, stat)
   end subroutine
+#undef ARRAY_SHAPE
 #undef RANK
 #undef DIMENSIONS
 #undef EXTENTS
@@ -262,6 +274,8 @@
 #undef RANGES
 #undef ADD_VARIABLE
 #undef ADD_ALLOCATABLE
+#undef ADD_POINTER
 #undef ADD_BOUNDED
 #undef RESTORE_VARIABLE
 #undef RESTORE_ALLOCATABLE
+#undef RESTORE_POINTER

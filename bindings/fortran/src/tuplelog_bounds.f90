@@ -1,15 +1,20 @@
 !> The lower bounds of the arrays in a checkpoint.
 !>
-!> Standard Fortran shows a procedure the bounds of an allocatable argument only, and a generic cannot
-!> choose by that attribute. So `tuplelog_add_allocatable` stores bounds with every compiler, and
-!> `tuplelog_add_variable` reads them from the array descriptor of gfortran.
+!> Standard Fortran shows a procedure the bounds of an allocatable or pointer argument only, and a
+!> generic cannot have both such a procedure and one for other arrays. So `tuplelog_add_allocatable`
+!> stores bounds with every compiler.
+!>
+!> gfortran accepts such a generic if `name` is a `class(*)` in one of the two procedures, and calls
+!> the last one in the interface block that accepts the arguments. So `tuplelog_add_variable` knows
+!> the bounds of an allocatable or a pointer. It reads those of another array from its descriptor.
 module tuplelog_bounds
   use, intrinsic :: iso_fortran_env, only: int64
   use tuplelog_c_api
   use tuplelog_calls
+  use tuplelog_errors
   implicit none
   private
-  public :: forward_descriptor
+  public :: create_bounds, copy_name, forward_descriptor
 
   type, public :: array_bounds
     !> One of `tuplelog_bounds_*`.
@@ -25,35 +30,68 @@ module tuplelog_bounds
 
 contains
 
+  type(array_bounds) function create_bounds(lower) result(bounds)
+    integer(int64), intent(in) :: lower(:)
+    bounds%state = tuplelog_bounds_known
+    bounds%lower(:size(lower)) = lower
+  end function
+
+  subroutine copy_name(name, text)
+    class(*), intent(in) :: name
+    character(:), allocatable, intent(out) :: text
+    select type (name)
+    type is (character(*))
+      text = trim(name)
+    class default
+      call stop_with_error("the name of a variable must be a character")
+    end select
+  end subroutine
+
   !> Calls `add_array`, whose third argument is the assumed-shape array that `descriptor` describes.
-  recursive subroutine forward_descriptor(add_array, rank, process, name, descriptor, stat)
+  !> That array is neither allocatable nor a pointer.
+  subroutine forward_descriptor(add_array, rank, process, name, descriptor, stat)
     external :: add_array
     integer, intent(in) :: rank
     type(tuplelog_process), intent(inout) :: process
-    character(*), intent(in) :: name
-    type(gfortran_descriptor), intent(in), target :: descriptor
+    class(*), intent(in) :: name
+    type(gfortran_descriptor), intent(in) :: descriptor
     integer, intent(out), optional :: stat
-    type(array_bounds), target :: bounds
-    integer(int64) :: extents(rank)
-    logical :: may_be_temporary
-    integer :: i
-    bounds%lower(:rank) = descriptor%dimensions(2, :rank)
-    extents = descriptor%dimensions(3, :rank) - bounds%lower(:rank) + 1
-    ! The bounds of an expression start at 1, but the descriptor of its temporary is on the stack and
-    ! starts at 0, or has those of the operand of `transpose`. A local variable can look the same.
-    may_be_temporary = get_address(c_loc(descriptor)) > get_address(c_loc(bounds)) .and. &
-      (all(bounds%lower(:rank) == 0) .or. (rank == 2 .and. product(extents) <= 1) .or. &
-       any(descriptor%dimensions(1, :rank) /= [(product(extents(:i - 1)), i=1, rank)]))
-    if (all(bounds%lower == 1)) then
-      bounds%state = tuplelog_bounds_none
-    else if (.not. may_be_temporary) then
-      bounds%state = tuplelog_bounds_known
+    character(:), allocatable :: text
+    call copy_name(name, text)
+    if (is_component_section(descriptor)) then
+      call reject_argument('variable "' // text // '" may be a section of a pointer to a ' // &
+        'component, which gfortran passes with the wrong stride; pass a pointer or a copy', stat)
+      return
     end if
-    call add_array(process, name, descriptor, bounds, stat)
+    call add_array(process, text, descriptor, infer_bounds(descriptor, rank), stat)
   end subroutine
 
-  integer(c_intptr_t) function get_address(pointer)
-    type(c_ptr), intent(in) :: pointer
-    get_address = transfer(pointer, get_address)
+  !> The `span` is the size of the derived type then. gfortran leaves it undefined in some other
+  !> descriptors, so it can justify a refusal, but not a stride.
+  logical function is_component_section(descriptor)
+    type(gfortran_descriptor), intent(in) :: descriptor
+    integer(int64), parameter :: max_type_bytes = 2**20
+    associate (span => descriptor%span, element_length => descriptor%element_length)
+      is_component_section = span > element_length .and. span <= max_type_bytes .and. &
+                             mod(span, max(element_length, 1_int64)) == 0
+    end associate
+  end function
+
+  type(array_bounds) function infer_bounds(descriptor, rank) result(bounds)
+    type(gfortran_descriptor), intent(in) :: descriptor
+    integer, intent(in) :: rank
+    integer(int64) :: extents(rank)
+    integer :: i
+    bounds = create_bounds(descriptor%dimensions(2, :rank))
+    extents = descriptor%dimensions(3, :rank) - bounds%lower(:rank) + 1
+    if (all(bounds%lower == 1)) then
+      ! A section or an assumed-shape argument does not have the bounds of its array.
+      bounds%state = tuplelog_bounds_none
+    else if (all(bounds%lower(:rank) == 0) .or. (rank == 2 .and. product(extents) <= 1) .or. &
+             any(descriptor%dimensions(1, :rank) /= [(product(extents(:i - 1)), i=1, rank)])) then
+      ! The bounds of an expression start at 1, but the descriptor of its temporary starts at 0, or
+      ! has those of the operand of `transpose`. A variable can look the same.
+      bounds%state = tuplelog_bounds_unknown
+    end if
   end function
 end module

@@ -341,11 +341,12 @@ module tuplelog_c_api
       logical(c_bool), intent(out) :: is_restored
     end function
 
-    integer(c_int) function c_restart_path(process, path) bind(c, name="tuplelog_restart_path")
+    ! A specification expression calls it, so it must be pure. `path` is null after an error.
+    pure subroutine c_restart_path(process, path) bind(c, name="tuplelog_restart_path")
       import
       type(c_ptr), value :: process
       type(c_ptr), intent(out) :: path
-    end function
+    end subroutine
 
     integer(c_int) function c_is_suspend_requested(process, is_requested) &
         bind(c, name="tuplelog_is_suspend_requested")
@@ -412,11 +413,11 @@ module tuplelog_c_api
       character(kind=c_char), intent(in) :: message(*)
     end function
 
-    type(c_ptr) function c_last_error() bind(c, name="tuplelog_last_error")
+    pure type(c_ptr) function c_last_error() bind(c, name="tuplelog_last_error")
       import
     end function
 
-    integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
+    pure integer(c_size_t) function c_strlen(text) bind(c, name="strlen")
       import
       type(c_ptr), value :: text
     end function

@@ -12,6 +12,7 @@ module tuplelog_calls
   public :: tuplelog_put_and_take_each, tuplelog_record, tuplelog_spawn
   public :: tuplelog_start_exchange, tuplelog_wait_exchange
   public :: put_fields, match_fields, get_handle, convert_string, flush_output_unit
+  public :: close_after_failed_copy
 
   !> One incarnation of a logical process. One thread at a time may use it.
   type, public :: tuplelog_process
@@ -60,9 +61,11 @@ contains
   subroutine tuplelog_finish(process, stat)
     type(tuplelog_process), intent(inout) :: process
     integer, intent(out), optional :: stat
+    integer(c_int) :: status
     call flush_output_unit()
-    call report_status(c_finish(process%handle), stat)
-    call tuplelog_close(process)
+    status = c_finish(process%handle)
+    call report_status(status, stat)
+    if (status /= tuplelog_status_invalid_argument) call tuplelog_close(process)
   end subroutine
 
   !> Frees `process` without finishing it. To the cluster this is a crash.
@@ -224,7 +227,9 @@ contains
     type(tuplelog_tuple), target :: tuple
     type(c_matches) :: matches
     call report_status(c_record(process%handle, view_value(value, tuple), matches), stat)
-    call copy_only_value(matches, value)
+    if (matches%tuple_count == 0) return
+    call copy_only_value(matches, value, stat)
+    call close_after_failed_copy(process, tuplelog_status_failed, stat)
   end subroutine
 
   !> Adds the process `name` to the job. It runs the words of `command`, without a shell.
@@ -242,7 +247,7 @@ contains
     call report_status(c_spawn(process%handle, c_name, words, size(words, kind=c_size_t)), stat)
   end subroutine
 
-  type(c_ptr) function get_handle(process)
+  pure type(c_ptr) function get_handle(process)
     type(tuplelog_process), intent(in) :: process
     get_handle = process%handle
   end function
@@ -250,7 +255,19 @@ contains
   !> No replay repeats what was printed before a checkpoint or `tuplelog_finish`.
   subroutine flush_output_unit()
     integer :: ignored_status
-    flush (output_unit, iostat=ignored_status)
+    if (.not. is_in_io_statement()) flush (output_unit, iostat=ignored_status)
+  end subroutine
+
+  !> Only the log has a result that did not fit its variable, so no checkpoint or finish may follow.
+  !> Unless `stat` is 0, this closes `process` and sets `stat` to `status`.
+  subroutine close_after_failed_copy(process, status, stat)
+    type(tuplelog_process), intent(inout) :: process
+    integer(c_int), intent(in) :: status
+    integer, intent(inout), optional :: stat
+    if (.not. present(stat)) return
+    if (stat == tuplelog_status_ok) return
+    call tuplelog_close(process)
+    stat = status
   end subroutine
 
   subroutine put_fields(process, fields, stat)

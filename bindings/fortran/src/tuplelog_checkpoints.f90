@@ -108,13 +108,23 @@ contains
                                          convert_flag(wait)), stat)
   end subroutine
 
+  pure integer function measure_restart_path(process) result(length)
+    type(tuplelog_process), intent(in) :: process
+    type(c_ptr) :: address
+    call c_restart_path(get_handle(process), address)
+    length = 0
+    if (c_associated(address)) length = int(c_strlen(address))
+  end function
+
   !> Returns a path for a restart file that no other handle uses. Calls must not depend on it.
   function tuplelog_restart_path(process) result(path)
     type(tuplelog_process), intent(in) :: process
-    character(:), allocatable :: path
+    ! The length is not deferred, for the reason in `tuplelog_last_error`.
+    character(measure_restart_path(process)) :: path
     type(c_ptr) :: address
-    call report_status(c_restart_path(get_handle(process), address))
-    path = copy_c_string(address)
+    call c_restart_path(get_handle(process), address)
+    if (len(path) == 0 .or. .not. c_associated(address)) call stop_with_error(tuplelog_last_error())
+    call copy_c_string(address, path)
   end function
 
   !> Replaces the file `path` with the restored checkpoint, if there is one.
@@ -137,7 +147,7 @@ contains
     logical, intent(in), optional :: wait
     integer, intent(out), optional :: stat
     logical, intent(in), optional :: is_plain_data
-    call refuse_addresses(bytes, is_plain_data)
+    if (.not. check_raw_bytes(bytes, is_plain_data, stat)) return
     call flush_output_unit()
     call report_status(c_checkpoint(get_handle(process), bytes, size(bytes, kind=c_size_t), &
                                     convert_flag(wait)), stat)
@@ -172,7 +182,7 @@ contains
     integer(int8), intent(in), contiguous :: bytes(:)
     integer, intent(out), optional :: stat
     logical, intent(in), optional :: is_plain_data
-    call refuse_addresses(bytes, is_plain_data)
+    if (.not. check_raw_bytes(bytes, is_plain_data, stat)) return
     call flush_output_unit()
     call report_status(c_suspend(get_handle(process), bytes, size(bytes, kind=c_size_t)), stat)
   end subroutine
@@ -203,6 +213,12 @@ contains
     integer, intent(out), optional :: stat
     type(c_string), target :: storage
     type(c_ptr) :: text, lower_bounds
+    integer(int8), pointer, contiguous :: bytes(:)
+    ! An expression has unknown bounds, and may be the `transfer` of a derived type.
+    if (bounds%state == tuplelog_bounds_unknown .and. field%length > 0) then
+      call c_f_pointer(field%data, bytes, [field%length])
+      if (.not. check_raw_bytes(bytes, .true., stat)) return
+    end if
     text = convert_string(name, storage)
     lower_bounds = c_null_ptr
     if (bounds%state == tuplelog_bounds_known) lower_bounds = c_loc(bounds%lower)

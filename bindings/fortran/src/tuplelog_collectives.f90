@@ -10,7 +10,7 @@ module tuplelog_collectives
   public :: tuplelog_barrier, tuplelog_broadcast, tuplelog_allreduce
   public :: tuplelog_gather, tuplelog_allgather, tuplelog_scatter
   public :: tuplelog_reduce, tuplelog_minloc, tuplelog_maxloc, tuplelog_alltoall
-  public :: broadcast_field, allreduce_field, reduce_field, expect_result, close_after_failed_copy
+  public :: broadcast_field, allreduce_field, reduce_field, expect_result
 
   !> Each member gives the same `name` and `size`, and its own `rank`, from 0.
   type, public :: tuplelog_group
@@ -260,17 +260,7 @@ contains
     integer, intent(inout), optional :: stat
     if (matches%tuple_count == 0) return
     call copy_only_value(matches, value, stat)
-    call close_after_failed_copy(process, stat)
-  end subroutine
-
-  !> Only the log has a result that did not fit its variable, so no checkpoint or finish may follow.
-  subroutine close_after_failed_copy(process, stat)
-    type(tuplelog_process), intent(inout) :: process
-    integer, intent(inout), optional :: stat
-    if (.not. present(stat)) return
-    if (stat == tuplelog_status_ok) return
-    call tuplelog_close(process)
-    stat = tuplelog_status_collective
+    call close_after_failed_copy(process, tuplelog_status_collective, stat)
   end subroutine
 
   integer function get_rank(process, group)

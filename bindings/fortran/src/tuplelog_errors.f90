@@ -4,23 +4,50 @@ module tuplelog_errors
   use tuplelog_c_api
   implicit none
   private
-  public :: tuplelog_last_error, report_status, reject_argument, copy_c_string, stop_with_error
+  public :: tuplelog_last_error, report_status, reject_argument, stop_with_error
+  public :: copy_c_string, is_in_io_statement
+
+  interface
+    integer(c_intptr_t) function c_uselocale(locale) bind(c, name="uselocale")
+      import
+      integer(c_intptr_t), value :: locale
+    end function
+
+    integer(c_intptr_t) function c_write(descriptor, text, length) bind(c, name="write")
+      import
+      integer(c_int), value :: descriptor
+      character(kind=c_char), intent(in) :: text(*)
+      integer(c_size_t), value :: length
+    end function
+  end interface
 
 contains
 
-  !> Returns the message of the last error on this thread.
-  function tuplelog_last_error() result(message)
-    character(:), allocatable :: message
-    message = copy_c_string(c_last_error())
+  pure integer function measure_last_error()
+    measure_last_error = int(c_strlen(c_last_error()))
   end function
 
-  function copy_c_string(address) result(text)
+  !> Returns the message of the last error on this thread.
+  function tuplelog_last_error() result(message)
+    ! gfortran keeps the deferred length of a result in a static variable, which threads share.
+    character(measure_last_error()) :: message
+    call copy_c_string(c_last_error(), message)
+  end function
+
+  !> `text` has the length of the string at `address`.
+  subroutine copy_c_string(address, text)
     type(c_ptr), intent(in) :: address
-    character(:), allocatable :: text
+    character(*), intent(out) :: text
     character(kind=c_char), pointer :: characters(:)
-    call c_f_pointer(address, characters, [c_strlen(address)])
-    allocate (character(size(characters)) :: text)
+    call c_f_pointer(address, characters, [len(text)])
     text = transfer(characters, text)
+  end subroutine
+
+  !> Returns whether the caller may be a function in the list of a formatted `print` or `write`, which
+  !> has locked its unit. libgfortran gives the thread a locale of its own during such a statement.
+  logical function is_in_io_statement()
+    integer(c_intptr_t), parameter :: global_locale = -1
+    is_in_io_statement = c_uselocale(0_c_intptr_t) /= global_locale
   end function
 
   subroutine reject_argument(message, stat)
@@ -41,8 +68,15 @@ contains
 
   subroutine stop_with_error(message)
     character(*), intent(in) :: message
-    write (error_unit, '(2a)') "tuplelog: ", message
-    flush (error_unit)
+    character(:), allocatable :: line
+    integer(c_intptr_t) :: ignored_length
+    line = "tuplelog: " // message
+    if (is_in_io_statement()) then
+      ignored_length = c_write(2_c_int, line // new_line(line), len(line, c_size_t) + 1)
+    else
+      write (error_unit, '(a)') line
+      flush (error_unit)
+    end if
     error stop 1
   end subroutine
 end module

@@ -1,5 +1,6 @@
-!> The specific procedures of `tuplelog_add_variable` for arrays, with gfortran. Their interfaces in
-!> element_type.inc declare an assumed-shape array, which they receive as its descriptor.
+!> The specific procedures of `tuplelog_add_variable` for arrays that are neither allocatable nor
+!> pointers, with gfortran. Their interfaces in element_type.inc declare an assumed-shape array, which
+!> they receive as its descriptor.
 #ifdef __GFORTRAN__
 #define ARRAYS tuplelog_int32_arrays
 #define ADD_BY_DESCRIPTOR(n) tuplelog_add_int32_rank/**/n

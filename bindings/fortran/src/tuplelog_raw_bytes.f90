@@ -10,7 +10,7 @@ module tuplelog_raw_bytes
   use tuplelog_errors
   implicit none
   private
-  public :: refuse_addresses
+  public :: check_raw_bytes
 
   !> The words are the address, the offset, the element length, the type word and the span.
   integer(int64), parameter :: header_bytes = 40
@@ -36,24 +36,35 @@ module tuplelog_raw_bytes
 
 contains
 
-  subroutine refuse_addresses(bytes, is_plain_data)
+  !> Returns whether `bytes` may be stored, and otherwise reports an invalid argument.
+  logical function check_raw_bytes(bytes, is_plain_data, stat) result(is_accepted)
     integer(int8), intent(in), contiguous :: bytes(:)
     logical, intent(in), optional :: is_plain_data
+    integer, intent(out), optional :: stat
     logical :: is_declared
     is_declared = .false.
     if (present(is_plain_data)) is_declared = is_plain_data
-    if (.not. is_declared .and. size(bytes, kind=int64) >= storage_size(c_null_ptr) / 8) &
-      call stop_with_error( &
-      "bytes may hold the address of an allocatable or pointer component instead of its value; " // &
-      "add each component as a variable or a field, or pass is_plain_data=.true. if there is none")
-    call refuse_descriptors(bytes)
-  end subroutine
+    is_accepted = .false.
+    if (.not. is_declared .and. size(bytes, kind=int64) >= storage_size(c_null_ptr) / 8) then
+      call reject_argument( &
+        "bytes may hold the address of an allocatable or pointer component instead of its value; " // &
+        "add each component as a variable or a field, or pass is_plain_data=.true. if there is none", &
+        stat)
+    else if (contains_descriptor(bytes)) then
+      call reject_argument( &
+        "the bytes hold the address of an allocatable or pointer component, not its elements; " // &
+        "instead of a transfer of the type, add each component as a variable or a field", stat)
+    else
+      is_accepted = .true.
+    end if
+  end function
 
   !> The program is paused meanwhile, so a loop that the compiler vectorizes rules out most blocks.
-  subroutine refuse_descriptors(bytes)
+  logical function contains_descriptor(bytes) result(is_found)
     integer(int8), intent(in), contiguous :: bytes(:)
     integer(int64) :: first, position
     integer(int8) :: rank, type_code, match_flag
+    is_found = .false.
     do first = 1, size(bytes, kind=int64), block_bytes
       if (first + rank_offset + block_bytes + 3 <= size(bytes, kind=int64)) then
         match_flag = 0
@@ -65,16 +76,18 @@ contains
         end do
         if (match_flag == 0) cycle
       end if
-      call search_block(bytes, first)
+      is_found = search_block(bytes, first)
+      if (is_found) return
     end do
-  end subroutine
+  end function
 
-  !> Refuses a descriptor that starts in the `block_bytes` from `start`.
-  subroutine search_block(bytes, start)
+  !> Returns whether a descriptor starts in the `block_bytes` from `start`.
+  logical function search_block(bytes, start) result(is_found)
     integer(int8), intent(in), contiguous :: bytes(:)
     integer(int64), intent(in) :: start
     integer(int64) :: first, last
     integer :: rank, type_code
+    is_found = .false.
     ! A type may follow a 32-bit value in a concatenation, so it need not be aligned to 8 bytes.
     do first = start, min(start + block_bytes - 1, size(bytes, kind=int64) - header_bytes), 4
       if (bytes(first + rank_offset + 3) /= 0) cycle
@@ -84,11 +97,10 @@ contains
       last = first + header_bytes + rank * dimension_bytes - 1
       if (last > size(bytes, kind=int64)) cycle
       if (any(bytes(first + rank_offset + [-4, -3, -2, -1, 2]) /= 0)) cycle
-      if (is_descriptor(transfer(bytes(first:last), [0_int64]))) call stop_with_error( &
-        "the bytes hold the address of an allocatable or pointer component, not its elements; " // &
-        "instead of a transfer of the type, add each component as a variable or a field")
+      is_found = is_descriptor(transfer(bytes(first:last), [0_int64]))
+      if (is_found) return
     end do
-  end subroutine
+  end function
 
   logical function is_descriptor(words)
     integer(int64), intent(in) :: words(:)

@@ -105,7 +105,7 @@ contains
     integer(int8), intent(in), contiguous, target :: bytes(:)
     logical, intent(in), optional :: is_plain_data
     type(c_field) :: field
-    call refuse_addresses(bytes, is_plain_data)
+    if (.not. check_raw_bytes(bytes, is_plain_data)) return
     field = c_field(tuplelog_type_bytes, length=size(bytes, kind=c_size_t))
     if (field%length > 0) field%data = c_loc(bytes)
     call append_field(tuple, field)
@@ -157,16 +157,19 @@ contains
     select type (value)
     type is (integer(int32))
       if (.not. get_field(tuple, index, tuplelog_type_int, field, stat)) return
-      if (field%integer > huge(value) .or. field%integer < -1_int64 - huge(value)) &
-        call stop_with_error("the field does not fit in 32 bits; use an integer(int64)")
+      if (field%integer > huge(value) .or. field%integer < -1_int64 - huge(value)) then
+        call reject_argument("the field does not fit in 32 bits; use an integer(int64)", stat)
+        return
+      end if
       value = int(field%integer, int32)
     type is (integer(int64))
       if (get_field(tuple, index, tuplelog_type_int, field, stat)) value = field%integer
     type is (real(real32))
       if (.not. get_field(tuple, index, tuplelog_type_float, field, stat)) return
-      ! The exponent of an infinity or a NaN is `huge(0)`.
-      if (exponent(field%real) > maxexponent(value) .and. exponent(field%real) /= huge(0)) &
-        call stop_with_error("the field overflows a real(real32); use a real(real64)")
+      if (overflows_real32(field%real)) then
+        call reject_argument("the field overflows a real(real32); use a real(real64)", stat)
+        return
+      end if
       value = real(field%real, real32)
     type is (real(real64))
       if (get_field(tuple, index, tuplelog_type_float, field, stat)) value = field%real
@@ -174,14 +177,23 @@ contains
       if (get_field(tuple, index, tuplelog_type_bool, field, stat)) value = field%integer /= 0
     type is (character(*))
       if (.not. get_field(tuple, index, tuplelog_type_str, field, stat)) return
-      if (field%length > len(value)) &
-        call stop_with_error("the field is longer than the character variable; use a longer one")
+      if (field%length > len(value)) then
+        call reject_argument("the field is longer than the character variable; use a longer one", stat)
+        return
+      end if
       value = ""
       if (field%length > 0) value(:field%length) = transfer(tuple%fields(index)%data, value)
     class default
-      call stop_with_error("a field can be copied to an integer, real, logical or character")
+      call reject_argument("a field can be copied to an integer, real, logical or character", stat)
     end select
   end subroutine
+
+  logical function overflows_real32(number)
+    real(real64), intent(in) :: number
+    overflows_real32 = .false.
+    ! The exponent of an infinity or a NaN is `huge(0)`.
+    if (exponent(number) /= huge(0)) overflows_real32 = abs(number) > huge(0.0_real32)
+  end function
 
   subroutine get_bytes(tuple, index, bytes, stat)
     type(tuplelog_tuple), intent(in), target :: tuple

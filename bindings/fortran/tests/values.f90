@@ -43,6 +43,8 @@ program values
     call exchange_oversize_array()
   case ("subnormal")
     call match_subnormal()
+  case ("subnormal-sum")
+    call sum_subnormal()
   case ("mismatch")
     call take_mismatched_array()
   case default
@@ -106,6 +108,16 @@ contains
     if (tuplelog_field_count(tuple) > 0) error stop "0.0 matches a subnormal"
     call tuplelog_try_read(process, tuplelog_fields("from rust", transfer(bits, 0.0_real64)), tuple)
     if (tuplelog_field_count(tuple) == 0) error stop "a subnormal does not match itself"
+  end subroutine
+
+  subroutine sum_subnormal()
+    integer(int64), volatile :: bits
+    real(real64) :: total
+    bits = 1
+    total = transfer(bits, total)
+    call tuplelog_allreduce(process, total, tuplelog_operation_sum, &
+                            tuplelog_group("pair", tuplelog_rank(process), 2))
+    if (transfer(total, bits) /= 2) error stop "the sum of subnormals is wrong"
   end subroutine
 
   subroutine take_mismatched_array()

@@ -9,11 +9,13 @@
 use std::future::poll_fn;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{io, mem};
 
 use tokio::runtime::Runtime;
+
+use crate::host_program::{block_signals, compute_stack_size, spawn_isolated_thread};
 
 /// The first delay before the thread polls again while there is background work. It doubles each
 /// time that the thread finds a call, since a program that is mostly in calls needs no help.
@@ -81,11 +83,16 @@ impl BackgroundThread {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
+            .thread_stack_size(compute_stack_size())
+            .on_thread_start(|| {
+                block_signals();
+            })
             .build()?;
         let (runtime, shared) = (Arc::new(runtime), Arc::<Shared>::default());
         let (thread_runtime, thread_shared) = (runtime.clone(), shared.clone());
-        let thread = (thread::Builder::new().name("tuplelog".into()))
-            .spawn(move || run_between_calls(&thread_runtime, &thread_shared))?;
+        let thread = spawn_isolated_thread(|builder| {
+            builder.spawn(move || run_between_calls(&thread_runtime, &thread_shared))
+        })?;
         Ok(Self { shared, resources: Some((runtime, thread)) })
     }
 

@@ -1,7 +1,7 @@
 //! The memory into which a checkpoint is copied, once.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::{fmt, io, mem, thread};
+use std::{fmt, io, mem};
 
 use bytes::Bytes;
 use tuplelog_protocol::limits::MAX_CHECKPOINT_BYTES;
@@ -51,7 +51,7 @@ impl CheckpointPool {
         })?;
         if spares.sum_capacity() > 0 {
             // Freeing takes longer than the copy. If no thread starts, this one does it.
-            let _ = thread::Builder::new().spawn(|| drop(spares));
+            let _ = crate::spawn_isolated_thread(|builder| builder.spawn(|| drop(spares)));
         }
         buffer.get_prefix_mut(data.len())?.copy_from_slice(data);
         Ok(buffer)

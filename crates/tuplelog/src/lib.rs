@@ -44,6 +44,7 @@ mod checkpoint_buffer;
 #[doc(hidden)]
 pub mod collectives;
 mod fork;
+mod host_program;
 mod options;
 mod process;
 mod replay_result;
@@ -60,6 +61,8 @@ pub use checkpoint_buffer::CheckpointBuffer;
 pub use collectives::{Group, Reduction, ResultLayout};
 #[doc(hidden)]
 pub use fork::defer_fork;
+#[doc(hidden)]
+pub use host_program::{run_in_default_float_mode, spawn_isolated_thread};
 pub use options::OpenOptions;
 pub use process::Process;
 pub use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};

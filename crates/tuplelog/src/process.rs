@@ -11,7 +11,9 @@ use tokio::time::{Instant, Sleep};
 
 use crate::background_thread::BackgroundThread;
 use crate::fork::ProcessLocal;
+use crate::host_program::run_in_default_float_mode;
 use crate::options::InterruptHook;
+use crate::restart_file::RestartFiles;
 use crate::{AsyncProcess, Error, Result};
 
 const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -77,6 +79,19 @@ impl Process {
         self.executor.get().map(drop)
     }
 
+    /// Returns the error of a checkpoint that would be refused whatever its data.
+    #[doc(hidden)]
+    pub fn check_checkpoint_allowed(&self) -> Result<()> {
+        self.check_fork().and_then(|()| self.process.check_no_exchange())
+    }
+
+    /// Deletes the directory of `restart_path` and unlocks the other paths, as a drop does.
+    #[doc(hidden)]
+    pub fn release_restart_files(&mut self) -> Result<()> {
+        *self.process.lock_restart_files()? = RestartFiles::new(None);
+        Ok(())
+    }
+
     pub(crate) fn as_async(&self) -> &AsyncProcess {
         &self.process
     }
@@ -124,7 +139,7 @@ impl BlockingExecutor {
         let mut claim = ProcessLocal::new(None);
         loop {
             let claim_slot = claim.get_mut()?;
-            let result = self.thread.runtime().block_on(poll_fn(|context| {
+            let run_until_check = poll_fn(|context| {
                 if let Poll::Ready(result) = future.as_mut().poll(context) {
                     return Poll::Ready(Some(result));
                 }
@@ -135,7 +150,9 @@ impl BlockingExecutor {
                     Some(check) => check.timer.as_mut().poll(context).map(|()| None),
                     None => Poll::Pending,
                 }
-            }));
+            });
+            let result =
+                run_in_default_float_mode(|| self.thread.runtime().block_on(run_until_check));
             if let Some(result) = result {
                 return result;
             }

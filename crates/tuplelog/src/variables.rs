@@ -169,6 +169,10 @@ impl CheckpointBuilder {
         if shape.len() > MAX_ARRAY_RANK {
             return Err(ArgumentError::ArrayRank { rank: shape.len() }.into());
         }
+        if !is_addressable(element_type, &shape) {
+            let message = format!("the shape {shape:?} of the array {name:?} overflows 63 bits");
+            return Err(ArgumentError::Other(message).into());
+        }
         let layout = match view {
             Some(view) => Layout::ViewedArray(element_type, order, shape, view),
             None => Layout::Array(element_type, order, shape),
@@ -204,6 +208,12 @@ impl CheckpointBuilder {
         self.names.insert(name.to_owned());
         Ok(())
     }
+}
+
+/// A restore multiplies the extents, also those of an empty array.
+fn is_addressable(element_type: ElementType, shape: &[u64]) -> bool {
+    let multiply = |length: i64, &extent: &u64| length.checked_mul(extent.max(1).try_into().ok()?);
+    shape.iter().try_fold(element_type.size() as i64, multiply).is_some()
 }
 
 fn copy_from(data: &[u8]) -> impl FnOnce(&mut [u8]) -> Result<()> {
@@ -304,14 +314,25 @@ fn decode_variable(input: &mut Bytes) -> Option<(String, Value, Option<ArrayView
         Layout::Str => str::from_utf8(&data).ok()?.into(),
         Layout::Bytes => data.into(),
         Layout::Array(element_type, order, shape) => {
-            Array::new(element_type, order, shape, data).ok()?.into()
+            decode_array(element_type, order, shape, data)?.into()
         }
         Layout::ViewedArray(element_type, order, shape, view) => {
-            let array = Array::new(element_type, order, shape, data).ok()?;
+            let array = decode_array(element_type, order, shape, data)?;
             return Some((name, array.into(), Some(view)));
         }
     };
     Some((name, value, None))
+}
+
+/// Earlier releases stored the negative extents that gfortran computes for an empty range.
+fn decode_array(
+    element_type: ElementType,
+    order: Order,
+    shape: Vec<u64>,
+    data: Bytes,
+) -> Option<Array> {
+    let shape = shape.into_iter().map(|extent| extent.cast_signed().max(0).cast_unsigned());
+    Array::new(element_type, order, shape.collect(), data).ok()
 }
 
 #[cfg(test)]
@@ -329,6 +350,26 @@ mod tests {
         builder.add_array("u", Order::ColumnMajor, &[3], &[3_i16, 4]).unwrap_err();
         builder.add_array("u", Order::ColumnMajor, &[1, 2], &[3_i16, 4]).unwrap();
         assert_eq!(Bytes::from(builder), VERSION_1);
+    }
+
+    #[test]
+    fn empty_array_with_overflowing_extents_is_refused() {
+        let mut builder = CheckpointBuilder::new();
+        for shape in [[1 << 62, 0, 1 << 62], [0, 1 << 60, 1], [u64::MAX - 9, 0, 1]] {
+            builder.add_array::<f64>("u", Order::ColumnMajor, &shape, &[]).unwrap_err();
+        }
+        builder.add_array::<f64>("u", Order::ColumnMajor, &[1 << 59, 0], &[]).unwrap();
+        Variables::decode(&builder.into()).unwrap();
+    }
+
+    #[test]
+    fn stored_negative_extent_is_restored_as_zero() {
+        let mut builder = CheckpointBuilder::new();
+        let shape = vec![(-10_i64).cast_unsigned(), 0];
+        let layout = Layout::Array(ElementType::Float64, Order::ColumnMajor, shape);
+        builder.append_variable("ice", layout, 0, copy_from(&[])).unwrap();
+        let variables = Variables::decode(&builder.into()).unwrap();
+        assert_eq!(variables.get_array("ice").unwrap().shape(), [0, 0]);
     }
 
     #[test]

@@ -1,0 +1,217 @@
+! Arguments that gfortran passes in unusual ways, and calls that are refused. It runs the case that its
+! argument names.
+module argument_cases
+  use, intrinsic :: iso_fortran_env, only: error_unit, int8, int32, int64, real32, real64
+  use tuplelog
+  implicit none
+  type :: cell
+    real(real64) :: salinity, height
+  end type
+  type(cell), target :: cells(4)
+  type(tuplelog_process) :: process
+
+contains
+
+  subroutine expect_true(condition, description)
+    logical, intent(in) :: condition
+    character(*), intent(in) :: description
+    if (.not. condition) write (error_unit, '(2a)') "failed: ", description
+    if (.not. condition) error stop 1
+  end subroutine
+
+  subroutine checkpoint_and_reopen()
+    call tuplelog_checkpoint_variables(process, wait=.true.)
+    call tuplelog_close(process)
+    call tuplelog_open(process)
+  end subroutine
+
+  subroutine test_take_in_place()
+    real(real64), allocatable, target :: halo(:, :)
+    real(real64), pointer :: west(:)
+    allocate (halo(2, 2), source=0.0_real64)
+    west => halo(:, 1)
+    call tuplelog_put(process, tuplelog_fields("halo"), halo + 8)
+    call tuplelog_take(process, tuplelog_fields("halo"), halo)
+    call expect_true(associated(west, halo(:, 1)), "the array has not moved")
+    call expect_true(all(west == 8), "the pointer has the new elements")
+  end subroutine
+
+  !> In another scope than its use, so the compiler does not know that `view` has a stride.
+  subroutine point_to_heights(view)
+    real(real64), pointer, intent(out) :: view(:)
+    view => cells%height
+  end subroutine
+
+  subroutine expect_heights(description)
+    character(*), intent(in) :: description
+    call expect_true(all(cells%height == [1, 2, 3, 4]) .and. all(cells%salinity == 35), description)
+    cells%height = 0
+  end subroutine
+
+  subroutine test_component_pointer()
+    real(real64), pointer :: heights(:)
+    real(real64), allocatable :: copy(:)
+    type(tuplelog_tuple) :: tuple
+    integer :: stat
+    call point_to_heights(heights)
+    cells%salinity = 35
+    cells%height = [1, 2, 3, 4]
+    call tuplelog_put(process, tuplelog_fields("heights"), heights)
+    call tuplelog_take(process, tuplelog_fields("heights"), copy)
+    call expect_true(all(copy == cells%height), "put")
+    call tuplelog_add(tuple, heights)
+    call tuplelog_add(tuple, heights(2:3))
+    call tuplelog_add_variable(process, "heights", heights)
+    call tuplelog_add_variable(process, "section", heights(2:3), stat)
+    call expect_true(stat == tuplelog_status_invalid_argument, "a section is refused")
+    call checkpoint_and_reopen()
+    call tuplelog_restore_allocatable(process, "heights", copy)
+    call expect_true(all(copy == cells%height), "add_variable")
+    cells%height = 0
+    call tuplelog_restore_variable(process, "heights", heights)
+    call expect_heights("restore_variable")
+    call tuplelog_copy_array(tuple, 1, heights)
+    call expect_heights("copy_array")
+    cells%height = [1, 0, 0, 4]
+    call tuplelog_copy_array(tuple, 2, heights(2:3))
+    call expect_heights("copy_array to a section")
+  end subroutine
+
+  subroutine test_bounds()
+    real(real64), allocatable, target :: halo(:), window(:), particles(:, :)
+    real(real64), allocatable :: copy(:), matrix(:, :)
+    real(real64), pointer :: view(:)
+    integer :: stat
+    allocate (halo(0:3), window(4), particles(0:2, 0), source=1.0_real64)
+    view => halo
+    call tuplelog_add_variable(process, "halo", halo)
+    call tuplelog_add_variable(process, "window", window)
+    call tuplelog_add_variable(process, "particles", particles)
+    call tuplelog_add_variable(process, "view", view)
+    call tuplelog_add_variable(process, "section", halo(3:0:-1))
+    call tuplelog_add_variable(process, "expression", 2 * window)
+    call checkpoint_and_reopen()
+    call tuplelog_restore_allocatable(process, "expression", copy, stat)
+    call expect_true(stat == tuplelog_status_invalid_argument, "an expression has unknown bounds")
+    call tuplelog_restore_allocatable(process, "halo", copy)
+    call expect_true(lbound(copy, 1) == 0, "a bound of 0")
+    call tuplelog_restore_allocatable(process, "window", copy)
+    call expect_true(lbound(copy, 1) == 1, "a bound of 1")
+    call tuplelog_restore_allocatable(process, "view", copy)
+    call expect_true(lbound(copy, 1) == 0, "the bound of a pointer")
+    call tuplelog_restore_allocatable(process, "section", copy)
+    call expect_true(lbound(copy, 1) == 0, "a section has no bounds")
+    call tuplelog_restore_allocatable(process, "particles", matrix)
+    call expect_true(lbound(matrix, 1) == 0 .and. size(matrix) == 0, "the bounds of an empty array")
+  end subroutine
+
+  !> `first` is 2 or more above `last`.
+  subroutine test_empty_ranges(first, last)
+    integer, intent(in) :: first, last
+    real(real64), allocatable :: ice(:, :), copy(:, :)
+    real(real64), target :: field(10, 10)
+    real(real64), pointer :: view(:, :)
+    type(tuplelog_tuple) :: tuple
+    field = 1
+    view => field(first:last, :0)
+    allocate (ice(first:last, 0))
+    call tuplelog_put(process, tuplelog_fields("empty"), field(first:last, :))
+    call tuplelog_take(process, tuplelog_fields("empty"), copy)
+    call expect_true(all(shape(copy) == [0, 10]), "the shape of a tuple")
+    call tuplelog_add(tuple, field(first:last, first:last))
+    call tuplelog_copy_array(tuple, 1, ice)
+    call tuplelog_allreduce(process, field(first:last, :), tuplelog_operation_sum, &
+                            tuplelog_group("self", 0, 1))
+    call tuplelog_add_allocatable(process, "ice", ice)
+    call tuplelog_add_variable(process, "section", field(first:last, :0))
+    call tuplelog_add_variable(process, "view", view)
+    call checkpoint_and_reopen()
+    call tuplelog_restore_allocatable(process, "ice", copy)
+    call expect_true(all(shape(copy) == 0), "the shape of a variable")
+    call tuplelog_restore_variable(process, "section", ice)
+    call tuplelog_restore_variable(process, "view", view)
+  end subroutine
+
+  subroutine test_refused_calls()
+    type(tuplelog_tuple) :: halos(1)
+    type(tuplelog_tuple), allocatable :: tuples(:)
+    real(real64), allocatable :: halo(:)
+    integer :: stat
+    allocate (halo(2))
+    halos(1) = tuplelog_fields("halo")
+    call tuplelog_start_exchange(process, halos, halos)
+    call tuplelog_take(process, halos(1), halo, stat=stat)
+    call expect_true(stat == tuplelog_status_invalid_argument .and. allocated(halo), "take")
+    call tuplelog_finish(process, stat)
+    call expect_true(stat == tuplelog_status_invalid_argument, "finish")
+    call tuplelog_wait_exchange(process, tuples)
+  end subroutine
+
+  subroutine test_scalar_status()
+    type(tuplelog_tuple) :: tuple
+    integer(int32) :: number
+    real(real32) :: fraction
+    character(2) :: text
+    integer :: stats(6)
+    tuple = tuplelog_fields(2_int64**40, 1e100_real64, "long")
+    call tuplelog_get(tuple, 1, number, stats(1))
+    call tuplelog_get(tuple, 2, fraction, stats(2))
+    call tuplelog_get(tuple, 3, text, stats(3))
+    call tuplelog_checkpoint(process, spread(0_int8, 1, 8), stat=stats(4))
+    call expect_true(all(stats(:4) == tuplelog_status_invalid_argument), "the statuses")
+    call tuplelog_scatter(process, tuplelog_fields(2_int64**40), number, 0, &
+                          tuplelog_group("self", 0, 1), stats(5))
+    call tuplelog_finish(process, stats(6))
+    call expect_true(stats(5) == tuplelog_status_collective .and. stats(6) /= 0, "a collective")
+  end subroutine
+
+  subroutine test_transferred_descriptor()
+    type :: model_state
+      real(real64), allocatable :: heights(:)
+    end type
+    type(model_state) :: state
+    integer :: stat
+    allocate (state%heights(4))
+    call tuplelog_add_variable(process, "state", transfer(state, [0_int64]), stat)
+    call expect_true(stat == tuplelog_status_invalid_argument, "the address is refused")
+  end subroutine
+
+  integer function save_total(name) result(total)
+    character(*), intent(in) :: name
+    total = 1
+    call tuplelog_add_variable(process, name, total)
+    call tuplelog_checkpoint_variables(process)
+  end function
+end module
+
+program arguments
+  use argument_cases
+  implicit none
+  character(32) :: case_name
+
+  call get_command_argument(1, case_name)
+  call tuplelog_open(process)
+  select case (case_name)
+  case ("take-in-place")
+    call test_take_in_place()
+  case ("component-pointer")
+    call test_component_pointer()
+  case ("bounds")
+    call test_bounds()
+  case ("empty-ranges")
+    call test_empty_ranges(7 + command_argument_count(), 3)
+  case ("refused-calls")
+    call test_refused_calls()
+  case ("scalar-status")
+    call test_scalar_status()
+  case ("transferred-descriptor")
+    call test_transferred_descriptor()
+  case ("checkpoint-in-print")
+    print *, save_total("total")
+  case ("error-in-write")
+    write (error_unit, *) save_total("")
+  case default
+    error stop "unknown case"
+  end select
+  call tuplelog_close(process)
+end program

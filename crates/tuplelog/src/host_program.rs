@@ -1,0 +1,95 @@
+//! Isolates the client from the floating-point mode, the signals and the thread-local data of the
+//! program that links it.
+
+use std::ffi::{c_int, c_void};
+use std::mem::MaybeUninit;
+use std::{ptr, slice, thread};
+
+/// The default of `std`.
+const USABLE_STACK_BYTES: usize = 2 << 20;
+/// The kernel sends these to the thread that caused them, and kills the program if it blocks them.
+const SYNCHRONOUS_SIGNALS: [c_int; 6] =
+    [libc::SIGBUS, libc::SIGFPE, libc::SIGILL, libc::SIGSEGV, libc::SIGSYS, libc::SIGTRAP];
+
+/// Storage for a `fenv_t`, which has 32 bytes on x86-64, and fewer on the other targets of Linux.
+type FloatEnvironment = MaybeUninit<[u64; 4]>;
+const FE_DFL_ENV: *const FloatEnvironment = ptr::without_provenance(usize::MAX);
+
+unsafe extern "C" {
+    fn fegetenv(environment: *mut FloatEnvironment) -> c_int;
+    fn fesetenv(environment: *const FloatEnvironment) -> c_int;
+}
+
+/// Runs `action` without floating-point traps, with subnormals, and rounding to nearest. Then it
+/// restores the mode and the exception flags of the caller.
+pub fn run_in_default_float_mode<T>(action: impl FnOnce() -> T) -> T {
+    struct SavedEnvironment(FloatEnvironment);
+    impl Drop for SavedEnvironment {
+        fn drop(&mut self) {
+            // SAFETY: `fegetenv` has written it.
+            unsafe { fesetenv(&self.0) };
+        }
+    }
+    /// The compiler cannot move the arithmetic of `action` out of a call that it does not inline.
+    #[inline(never)]
+    fn run_action<T>(action: impl FnOnce() -> T) -> T {
+        action()
+    }
+    let mut saved = SavedEnvironment(MaybeUninit::uninit());
+    // SAFETY: the storage is large enough, and the default mode is the one that Rust assumes.
+    unsafe {
+        fegetenv(&mut saved.0);
+        fesetenv(FE_DFL_ENV);
+    }
+    run_action(action)
+}
+
+/// Calls `spawn`, which starts a thread of the client with the builder that it gets. That thread has
+/// the default floating-point mode, and receives no signal that is sent to the program.
+pub fn spawn_isolated_thread<T>(spawn: impl FnOnce(thread::Builder) -> T) -> T {
+    let builder = thread::Builder::new().name("tuplelog".into()).stack_size(compute_stack_size());
+    let previous_mask = block_signals();
+    let result = run_in_default_float_mode(|| spawn(builder));
+    // SAFETY: the mask is initialized.
+    unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &previous_mask, ptr::null_mut()) };
+    result
+}
+
+/// Blocks the asynchronous signals in this thread, and returns its previous mask.
+pub(crate) fn block_signals() -> libc::sigset_t {
+    // SAFETY: a set of zero bytes is valid, and so are the pointers and the signal numbers.
+    unsafe {
+        let [mut mask, mut previous_mask]: [libc::sigset_t; 2] = std::mem::zeroed();
+        libc::sigfillset(&mut mask);
+        for signal in SYNCHRONOUS_SIGNALS {
+            libc::sigdelset(&mut mask, signal);
+        }
+        libc::pthread_sigmask(libc::SIG_BLOCK, &mask, &mut previous_mask);
+        previous_mask
+    }
+}
+
+/// glibc takes the static thread-local data of the program out of the stack of each thread.
+pub(crate) fn compute_stack_size() -> usize {
+    unsafe extern "C" fn add_module(
+        module: *mut libc::dl_phdr_info,
+        _: usize,
+        stack_size: *mut c_void,
+    ) -> c_int {
+        // SAFETY: `module` is valid during this call, and `stack_size` is the variable below.
+        let (headers, stack_size) = unsafe {
+            let headers = slice::from_raw_parts((*module).dlpi_phdr, (*module).dlpi_phnum.into());
+            (headers, &mut *stack_size.cast::<usize>())
+        };
+        for header in headers.iter().filter(|header| header.p_type == libc::PT_TLS) {
+            *stack_size += (header.p_memsz + header.p_align) as usize;
+        }
+        0
+    }
+    let mut stack_size = USABLE_STACK_BYTES;
+    // The child of a fork would inherit the lock of the list of modules.
+    let _guard = crate::defer_fork();
+    // SAFETY: the callback does not unwind, and `stack_size` outlives the call.
+    unsafe { libc::dl_iterate_phdr(Some(add_module), (&raw mut stack_size).cast()) };
+    stack_size
+}
