@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use tuplelog::limits::{CHUNK_BYTES, MAX_PAGE_LENGTH, MAX_RECORD_BYTES, MAX_TUPLE_BYTES};
 use tuplelog::{
-    ANY, ArgumentError, Array, Bytes, Error, FieldType, KeyDeclaration, OpenMode, OpenOptions,
-    Process, Sequence, SpaceLimits, SpaceSettings, Template, Tuple, Value, template, tuple,
+    ANY, ArgumentError, Array, Bytes, ElementType, Error, FieldType, KeyDeclaration, OpenMode,
+    OpenOptions, Order, Process, Sequence, SpaceLimits, SpaceSettings, Template, Tuple, Value,
+    template, tuple,
 };
 use tuplelog_local::{LocalCluster, LocalOptions};
 
@@ -384,4 +385,22 @@ async fn async_handles_exchange_tuples_and_recover() {
     assert_eq!(consumer.take(&template).await.unwrap(), task);
     consumer.checkpoint_and_wait("state").await.unwrap();
     assert_eq!(open("consumer").await.restored_checkpoint(), Some(&b"state"[..]));
+}
+
+#[test]
+fn array_matches_in_the_other_order_only_if_both_orders_are_the_same() {
+    let space = TestSpace::new("orders");
+    let mut process = space.open("worker");
+    for (shape, is_match) in [([6, 1], true), ([1, 6], true), ([3, 0], true), ([3, 2], false)] {
+        let data = create_bytes((shape[0] * shape[1]) as usize);
+        let create_array =
+            |order| Array::new(ElementType::Uint8, order, shape.into(), data.clone()).unwrap();
+        let orders = [Order::ColumnMajor, Order::RowMajor];
+        for (tag, [stored, other]) in [("f", orders), ("c", [orders[1], orders[0]])] {
+            let tuple = tuple![tag, create_array(stored)];
+            process.put(tuple.clone()).unwrap();
+            let found = process.try_take(&template![tag, create_array(other)]).unwrap();
+            assert_eq!(found, is_match.then_some(tuple), "{shape:?}");
+        }
+    }
 }

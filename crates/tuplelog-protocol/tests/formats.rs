@@ -28,6 +28,7 @@ fn tuple_has_its_released_encoding_key_and_shard() {
         chunk_shard_count: 1,
         tag_spread: 2_000,
         settings: SpaceSettings::default(),
+        ignores_vector_order: false,
     };
     assert_eq!(
         format_hex(&tuple.encode()),

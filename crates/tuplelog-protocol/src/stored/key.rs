@@ -14,7 +14,7 @@ use xxhash_rust::xxh3;
 use crate::codec;
 use crate::limits::MAX_FIELD_COUNT;
 use crate::tuple::{Pattern, Template, Tuple, format_fields};
-use crate::value::{FieldType, Value};
+use crate::value::{FieldType, Order, Value};
 
 const MAX_SHORT_LENGTH: usize = 29;
 const DIGEST_MARKER: u8 = 30;
@@ -198,16 +198,32 @@ define_key! {
     TemplateKey, |field| field.field_type().is_some() || field.0 == [ANY_HEADER]
 }
 
-impl From<&Tuple> for TupleKey {
-    fn from(tuple: &Tuple) -> Self {
+impl TupleKey {
+    /// Returns the key of `tuple` in a space that has `ignores_vector_order`.
+    pub fn new(tuple: &Tuple, ignores_vector_order: bool) -> Self {
         let mut key = KeyBytes::new();
-        tuple.0.iter().for_each(|value| append_value(&mut key, value));
+        tuple.0.iter().for_each(|value| append_value(&mut key, value, ignores_vector_order));
         Self(key)
     }
 }
 
+/// The key has the order of every array.
+impl From<&Tuple> for TupleKey {
+    fn from(tuple: &Tuple) -> Self {
+        Self::new(tuple, false)
+    }
+}
+
+/// The key has the order of every array.
 impl From<&Template> for TemplateKey {
     fn from(template: &Template) -> Self {
+        Self::new(template, false)
+    }
+}
+
+impl TemplateKey {
+    /// Returns the key of `template` in a space that has `ignores_vector_order`.
+    pub fn new(template: &Template, ignores_vector_order: bool) -> Self {
         let mut key = KeyBytes::new();
         for pattern in &template.0 {
             match pattern {
@@ -215,14 +231,12 @@ impl From<&Template> for TemplateKey {
                 Pattern::Type(field_type) => {
                     append_field(&mut key, *field_type, WILDCARD_MARKER, &[])
                 }
-                Pattern::Equal(value) => append_value(&mut key, value),
+                Pattern::Equal(value) => append_value(&mut key, value, ignores_vector_order),
             }
         }
         Self(key)
     }
-}
 
-impl TemplateKey {
     /// Formats the template, with `strings` instead of their digests.
     pub fn format_with_strings(&self, strings: &StringTable) -> String {
         let fields = self.fields().map(|field| {
@@ -246,7 +260,7 @@ fn is_valid_key(bytes: &[u8], is_valid_field: fn(FieldKey<'_>) -> bool) -> bool 
         && fields.0.is_empty()
 }
 
-fn append_value(key: &mut KeyBytes, value: &Value) {
+fn append_value(key: &mut KeyBytes, value: &Value, ignores_vector_order: bool) {
     let field_type = value.field_type();
     match value {
         Value::Int(number) => append_word(key, field_type, (number << 1 ^ number >> 63) as u64),
@@ -255,11 +269,17 @@ fn append_value(key: &mut KeyBytes, value: &Value) {
         Value::Str(text) => append_contents(key, field_type, text.as_bytes()),
         Value::Bytes(bytes) => append_contents(key, field_type, bytes),
         Value::Array(array) => {
-            let layout = (array.element_type(), array.order(), array.shape());
+            let is_row_major = ignores_vector_order && has_both_orders(array.shape());
+            let order = if is_row_major { Order::RowMajor } else { array.order() };
+            let layout = (array.element_type(), order, array.shape());
             let summary = codec::encode(&(layout, xxh3::xxh3_128(array.data())));
             append_digest(key, field_type, &summary);
         }
     }
+}
+
+fn has_both_orders(shape: &[u64]) -> bool {
+    shape.contains(&0) || shape.iter().filter(|&&extent| extent > 1).count() <= 1
 }
 
 /// Maps both zeros to one bit pattern, and all NaNs to another.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::format::AddedIn;
 use crate::ids::{ProcessId, ShardId, SpaceId};
 use crate::key::{FieldKey, Fields, TemplateKey, TupleKey};
 use crate::tuple::Tuple;
@@ -70,6 +71,10 @@ pub struct Space {
     pub tag_spread: u32,
     /// What its creator chose.
     pub settings: SpaceSettings,
+    /// Whether the key of an array omits its order where both orders are the same bytes. It is false
+    /// for a space that an earlier format created, whose keys and logs have that order.
+    #[serde(with = "AddedIn::<4>")]
+    pub ignores_vector_order: bool,
 }
 
 impl Space {

@@ -52,12 +52,14 @@ impl OutputShape {
 pub(crate) struct Planner {
     routing: KeyRouting,
     max_inline_length: usize,
+    ignores_vector_order: bool,
 }
 
 impl Planner {
     pub fn new(space: &Space) -> Self {
         let max_inline_length = MAX_INLINE_BYTES.min(space.settings.chunk_threshold_bytes as usize);
-        Self { routing: KeyRouting::new(space), max_inline_length }
+        let ignores_vector_order = space.ignores_vector_order;
+        Self { routing: KeyRouting::new(space), max_inline_length, ignores_vector_order }
     }
 
     /// Appends the steps of `call` to `steps`, or none if it is invalid. `Finish` has no steps.
@@ -109,7 +111,7 @@ impl Planner {
         let mut parts = Routed::new();
         let mut inline_bytes: BTreeMap<ShardId, usize> = BTreeMap::new();
         for tuple in tuples {
-            let key = TupleKey::from(&tuple);
+            let key = TupleKey::new(&tuple, self.ignores_vector_order);
             let shard = self.routing.route_tuple(&key);
             let length = codec::measure_encoded_length(&tuple);
             let is_chunked = length > self.max_inline_length;
@@ -214,7 +216,7 @@ impl Planner {
         if max_count == 0 {
             return Err(ArgumentError::Other("max_count is 0; it must be at least 1".into()));
         }
-        let template = TemplateKey::from(template);
+        let template = TemplateKey::new(template, self.ignores_vector_order);
         let candidates = self.routing.route_template(&template);
         Ok((Selector { index: 0, template, access, max_count }, candidates))
     }

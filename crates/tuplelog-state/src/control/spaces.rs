@@ -106,6 +106,7 @@ impl ControlState {
             chunk_shard_count: cluster_settings.chunk_shard_count,
             tag_spread: choose_tag_spread(cluster_settings.tuple_shard_count),
             settings,
+            ignores_vector_order: self.old_format.is_none(),
         };
         spaces
             .records
