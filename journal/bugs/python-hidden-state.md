@@ -7,9 +7,10 @@ checkpoint by the addresses of Python objects.
 
 **Cause.** The check for values whose meaning is not in their bytes skipped mappings, and read the format of the view, which a cast replaces.
 
-**Fix.** A `dict` or `UserDict` with attributes or slots beside its items raises `TypeError`. The format of a buffer is read from its exporter.
+**Fix.** A `dict` or `UserDict` with attributes or slots beside its items raises `TypeError`. The format of a buffer is read from its exporter, and an
+array whose base is an object array, as from `numpy.frombuffer`, is refused.
 
-**What cannot be detected.** After `objects.tobytes()` or `numpy.frombuffer`, or in a C struct passed as bytes, an address is eight bytes like any
+**What cannot be detected.** After `objects.tobytes()` or any other copy, or in a C struct passed as bytes, an address is eight bytes like any
 other. Refusing every word that lies in a mapping of the process would refuse counters, packed text and compressed data at random, and
 differently in each incarnation, because addresses are randomized. State that the program leaves out never reaches the client. A `Mapping` of
 another class keeps its items in attributes, so its further attributes cannot be told from them. Only running the program from the
@@ -17,4 +18,4 @@ checkpoint shows such a mistake: a read-only replay reports the first call that 
 
 **Cost.** A program that passes such a mapping, and never needed the attributes, must pass `dict(state)`.
 
-**Tests.** `test_mapping_with_attributes_is_refused` and the case "cast of an object array" in `bindings/python/tests/test_self_contained.py`.
+**Tests.** `test_mapping_with_attributes_is_refused` and the cases with an object array in `bindings/python/tests/test_self_contained.py`.

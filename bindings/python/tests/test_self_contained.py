@@ -42,6 +42,8 @@ REFUSED_VALUES: dict[str, Any] = {
     "object array": OBJECTS,
     "view of an object array": OBJECTS.data,
     "cast of an object array": OBJECTS.data.cast("B"),
+    "bytes of an object array": numpy.frombuffer(OBJECTS, "u1")[8:],
+    "bytes of a view of an object array": numpy.frombuffer(OBJECTS.data, "u1"),
     "record with an object": numpy.zeros(2, [("step", "i8"), ("name", "O")]),
     "masked array": MASKED,
     "view of a masked array": memoryview(pickle.PickleBuffer(memoryview(MASKED))),

@@ -7,7 +7,7 @@ import enum
 from typing import Any, Final
 
 from tuplelog._imports import import_module
-from tuplelog._self_contained import check_attributes, view_buffer
+from tuplelog._self_contained import check_array_base, check_attributes, view_buffer
 
 # Other libraries define dtypes too, with the kind and size of a built-in one but another encoding.
 _BUILTIN_DTYPE_NUMBERS: Final = range(256)
@@ -64,6 +64,8 @@ def describe_array(array: Any) -> tuple[str, bool, tuple[int, ...]]:
     dtype = array.dtype
     if dtype.kind not in "biufc" or dtype.num not in _BUILTIN_DTYPE_NUMBERS:
         raise TypeError(f"an array of dtype {dtype} is not a field; use astype")
+    if array.base is not None:
+        check_array_base(array)
     is_column_major = array.flags.f_contiguous and not array.flags.c_contiguous
     return f"{dtype.kind}{dtype.itemsize}", is_column_major, array.shape
 

@@ -61,6 +61,18 @@ def check_mapping_attributes(mapping: object) -> None:
         )
 
 
+def check_array_base(value: Any) -> None:
+    """Raise TypeError if the NumPy array `value` is a view of the memory of an object array."""
+    numpy, owner = get_imported_module("numpy"), value
+    while numpy and isinstance(owner, numpy.ndarray | memoryview):
+        if isinstance(owner, numpy.ndarray) and owner.dtype.kind == "O":
+            raise TypeError(
+                "the array is a view of objects, whose addresses mean nothing to another process; "
+                "convert them to a numeric type, or pickle them"
+            )
+        owner = owner.obj if isinstance(owner, memoryview) else owner.base
+
+
 def view_buffer(value: Any) -> memoryview:
     """Return a view of the buffer `value`. Raise TypeError unless its bytes are all of it."""
     try:
@@ -80,6 +92,7 @@ def view_buffer(value: Any) -> memoryview:
             f"the {type(exporter).__name__} holds objects or pointers, whose addresses mean "
             "nothing to another process; convert it to a numeric type, or pickle it"
         )
+    check_array_base(exporter)
     return view
 
 
