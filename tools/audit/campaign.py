@@ -10,7 +10,7 @@ from pathlib import Path
 import tuplelog
 from audit.checks import LOG_COUNTERS
 from audit.cluster import Cluster, wait_until
-from audit.faults import SPACE, FaultInjector
+from audit.faults import MIN_STANDBY_STALL_SECONDS, SPACE, FaultInjector
 from audit.history import History, read_history
 from audit.parameters import GROUP_SIZES, MODEL_COUNT
 from audit.recording import create_item, create_template
@@ -111,6 +111,9 @@ def run_campaign(
     history.final_status = status
     for ip, silence in injector.silences:
         history.add_silence(ip, silence)
+    # Only a schedule with standbys degrades a machine.
+    for ip, impairment in injector.impairments:
+        history.add_impairment(ip, impairment, MIN_STANDBY_STALL_SECONDS)
     return history, failures
 
 

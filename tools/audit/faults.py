@@ -35,6 +35,8 @@ SPACE = "audit"
 LEASE_EXPIRY_SECONDS = 13
 #: For a machine to be heard again, and for the last of its standbys to start.
 RECONNECTION_SECONDS = 5
+#: Half of the silence that starts a standby.
+MIN_STANDBY_STALL_SECONDS = 0.5
 TAKER_NAMES = [f"taker-{rank}" for rank in range(TAKER_COUNT)]
 
 
@@ -48,6 +50,8 @@ class FaultInjector:
         self.outages: list[Interval] = []
         #: The address of each machine that was silent for less than its lease, and when.
         self.silences: list[tuple[str, Interval]] = []
+        #: The address of each machine that lost packets, and when.
+        self.impairments: list[tuple[str, Interval]] = []
         self._cluster, self._history_directory = cluster, history_directory
         self._random = random.Random(seed)
 
@@ -140,13 +144,13 @@ class FaultInjector:
             self.kill_server()
 
     def degrade_machine(self) -> None:
-        """One machine loses packets for so long that it is blamed, and its workers move."""
+        """One machine loses packets for longer than the lease. Only stalled workers may move."""
         agent, percent = self._choose_busy_agent(), self._random.choice([25, 60])
         start_time, loss = time.monotonic(), f"numgen random mod 100 < {percent}"
         with drop_packets(f"ip saddr {agent.ip} {loss}", f"ip daddr {agent.ip} {loss}"):
             time.sleep(LEASE_EXPIRY_SECONDS)
         time.sleep(RECONNECTION_SECONDS)
-        self.silences.append(
+        self.impairments.append(
             (agent.ip, Interval(start_time, time.monotonic() + RECONNECTION_SECONDS))
         )
 

@@ -155,6 +155,20 @@ class History:
                     known_time = self.failure_times.get(old.pid, math.inf)
                     self.failure_times[old.pid] = min(known_time, silence.start_time)
 
+    def add_impairment(self, ip: str, impairment: Interval, min_stall_seconds: float) -> None:
+        """Like `add_silence`, but only for a worker that completed no new call for that long."""
+        for process, workers in self.workers_by_process.items():
+            for old, new in pairwise(workers):
+                if old.ip == ip and impairment.start_time < new.start_time < impairment.end_time:
+                    # A standby runs beside the old worker until its promotion.
+                    end_time = min(max(new.start_time, new.open_time), impairment.end_time)
+                    returns = (call.end_time for call in self.calls if call.process == process)
+                    times = sorted(t for t in returns if impairment.start_time < t < end_time)
+                    gaps = pairwise([impairment.start_time, *times, end_time])
+                    if any(later - earlier >= min_stall_seconds for earlier, later in gaps):
+                        known_time = self.failure_times.get(old.pid, math.inf)
+                        self.failure_times[old.pid] = min(known_time, impairment.start_time)
+
     def add_external_put(self, item: Item) -> None:
         """Adds a put at an unknown time. It must precede the first use of `puts`."""
         execution = Execution(1, -math.inf, False, [item])

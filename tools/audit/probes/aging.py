@@ -137,10 +137,15 @@ def probe_lossy_machine(space: Space) -> None:
                 evicted.update(server["name"] for server in servers if server["eviction"])
                 return all(process["agent"] != name for process in list_processes(space))
 
+            def has_reacted(name: str = agent.name, is_slow: bool = "random" in loss) -> bool:
+                """Workers may stay on a lossy machine, and then `status` names it."""
+                problems = " ".join(cluster.get_status()["problems"])
+                return has_moved() or (is_slow and f"{name} is blamed" in problems)
+
             assert not has_moved(), f"{agent.name} has no worker"
             with drop_packets(f"ip saddr {agent.ip} {loss}", f"ip daddr {agent.ip} {loss}"):
                 start_time = time.monotonic()
-                wait_until(has_moved, 3 * MOVE_LIMIT_SECONDS)
+                wait_until(has_reacted, 3 * MOVE_LIMIT_SECONDS)
                 move_seconds[loss] = round(time.monotonic() - start_time, 1)
             assert len(evicted) <= 1, f"{evicted} were evicted for {loss} at {agent.name}"
             cluster.wait_until_healthy()
@@ -148,7 +153,7 @@ def probe_lossy_machine(space: Space) -> None:
         after = cluster.get_status()
         assert after["copied_bytes_total"] == before["copied_bytes_total"]
         assert [s["servers"] for s in after["shards"]] == [s["servers"] for s in before["shards"]]
-        print(f"seconds until the workers moved: {move_seconds}")
+        print(f"seconds until the blame or the move: {move_seconds}")
         assert max(move_seconds.values()) <= MOVE_LIMIT_SECONDS, move_seconds
 
 

@@ -249,3 +249,11 @@ def test_standby_replaces_a_survivor_only_if_its_machine_was_silent() -> None:
     ):
         history.add_silence(ip, silence)
         assert len(list(checks.check_survivors(history))) == expected_count
+
+
+def test_loss_of_packets_excuses_only_the_restart_of_a_stalled_worker() -> None:
+    for min_stall_seconds, expected_count in ((8, 1), (4, 0)):
+        history = History([create_put(time, FIRST) for time in (34, 39)])
+        history.workers = [Worker("producer", 1, "", 0), Worker("producer", 2, "", 41, 2, 42)]
+        history.add_impairment("", Interval(30, 50), min_stall_seconds)
+        assert len(list(checks.check_survivors(history))) == expected_count

@@ -232,8 +232,15 @@ pub struct Fault {
     pub descriptions: Vec<String>,
     /// The processes whose workers were killed, each with the time of the kill.
     pub killed_processes: Vec<(String, u64)>,
-    /// The machines that were dead or could be taken for dead, so that their processes may move.
+    /// The machines that were dead or had faulty links. A worker there may be replaced, but only if it
+    /// has completed no call for about `lease_ms`.
     pub suspected_machines: Vec<String>,
+    /// Those among them that no server may have heard, so that a standby may take over sooner.
+    #[serde(default)]
+    pub silent_machines: Vec<String>,
+    /// The lease of the cluster. With 0, any worker of a suspected machine may be replaced.
+    #[serde(default)]
+    pub lease_ms: u64,
     /// Whether progress may have been impossible, so that this time counts toward no delay.
     pub is_outage: bool,
 }

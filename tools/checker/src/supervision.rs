@@ -5,10 +5,16 @@ use std::time::Duration;
 use rangemap::RangeSet;
 
 use crate::CheckOptions;
-use crate::history::{Call, Wait};
+use crate::history::{Call, Fault, Wait};
 use crate::process::{Incarnation, LogicalCall, NEVER, Process};
 use crate::reader::HealedFault;
 use crate::report::{Check, Report};
+
+/// The last renewal of a worker can precede its last call by this, and its first one can follow the end of
+/// a fault by this. The kill of a replaced worker can follow the decision by as much.
+const RENEWAL_ALLOWANCE_NS: u64 = 3_000_000_000;
+/// Half of the silence that starts a standby.
+const MIN_STANDBY_STALL_NS: u64 = 500_000_000;
 
 struct DelayLimit {
     outages: RangeSet<u64>,
@@ -59,13 +65,11 @@ pub(crate) fn check_supervision(
 
 fn check_restarts(process: &Process, faults: &[HealedFault], report: &mut Report) {
     for [older, newer] in process.incarnations.array_windows() {
-        let has_cause = faults.iter().any(|(fault, end_ns)| {
-            let mut killed_names = fault.killed_processes.iter().map(|(name, _)| name);
+        let was_killed = faults.iter().any(|(fault, end_ns)| {
             (older.start_ns <= *end_ns && fault.start_ns <= newer.open_ns)
-                && (killed_names.any(|name| *name == process.name)
-                    || fault.suspected_machines.contains(&older.machine))
+                && fault.killed_processes.iter().any(|(name, _)| *name == process.name)
         });
-        if !has_cause {
+        if !was_killed && !was_stalled(process, older, newer, faults) {
             let description = format!(
                 "incarnation {} of {:?} on {:?} was replaced at {} ns without a cause",
                 older.number, process.name, older.machine, newer.start_ns
@@ -73,6 +77,50 @@ fn check_restarts(process: &Process, faults: &[HealedFault], report: &mut Report
             report.add_violation(Check::NoSurvivorRestart, description);
         }
     }
+}
+
+/// Returns whether `older` went without a new call for long enough, while its machine had a fault and
+/// shortly before `newer` took over. A worker whose calls complete is a survivor, whatever its machine has.
+fn was_stalled(
+    process: &Process,
+    older: &Incarnation,
+    newer: &Incarnation,
+    faults: &[HealedFault],
+) -> bool {
+    let is_new = |&(index, _, return_ns): &(u64, u64, u64)| {
+        process.calls.get(&index).is_some_and(|call| call.return_ns == return_ns)
+    };
+    let takeover_ns = newer.get_takeover_time();
+    let returns = older.iterate_calls().filter(is_new).map(|(.., return_ns)| return_ns);
+    let mut times = Vec::from_iter(
+        [older.start_ns].into_iter().chain(returns.filter(|time| *time < takeover_ns)),
+    );
+    let min_end_ns = times[times.len() - 1].saturating_sub(RENEWAL_ALLOWANCE_NS);
+    times.push(takeover_ns);
+    let has_stall = |is_selected: &dyn Fn(&Fault) -> bool, get_min_ns: fn(&Fault) -> u64| {
+        let faults = faults.iter().filter(|(fault, _)| is_selected(fault));
+        let periods = faults
+            .clone()
+            .map(|(fault, end_ns)| fault.start_ns..end_ns.saturating_add(RENEWAL_ALLOWANCE_NS));
+        let periods = RangeSet::from_iter(periods.filter(|period| !period.is_empty()));
+        let Some(min_ns) = faults.map(|(fault, _)| get_min_ns(fault)).min() else { return false };
+        times.array_windows().filter(|[_, end_ns]| *end_ns >= min_end_ns).any(
+            |&[start_ns, end_ns]| {
+                let stall = start_ns..end_ns.max(start_ns.saturating_add(1));
+                (periods.overlapping(&stall)).any(|period| {
+                    period.end.min(stall.end) - period.start.max(stall.start) >= min_ns
+                })
+            },
+        )
+    };
+    let get_lease_stall = |fault: &Fault| {
+        fault.lease_ms.saturating_mul(1_000_000).saturating_sub(RENEWAL_ALLOWANCE_NS)
+    };
+    has_stall(&|fault| fault.suspected_machines.contains(&older.machine), get_lease_stall)
+        || newer.promotion_ns.is_some()
+            && has_stall(&|fault| fault.silent_machines.contains(&older.machine), |_| {
+                MIN_STANDBY_STALL_NS
+            })
 }
 
 /// A process has recovered when a new worker has taken it over and has invoked the last call of the

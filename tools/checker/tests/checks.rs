@@ -259,6 +259,24 @@ fn restart_needs_a_cause_and_must_be_in_time() {
 }
 
 #[test]
+fn worker_of_a_suspected_machine_may_be_replaced_only_after_a_stall_of_the_lease() {
+    let check = |last_call_ms, fault_end_ms| {
+        let first = Worker::open("a").add_put([1, 2], 1).add_put([4_999, 5_000], 2);
+        let first = first.add_put([last_call_ms; 2], 3);
+        let second = (1..=3).fold(Worker::reopen("a", 2, 11_000, None), |worker, id| {
+            worker.add_put([11_000; 2], id)
+        });
+        let suspected_machines = vec!["machine".into()];
+        let fault = Fault { suspected_machines, lease_ms: 9_000, ..Fault::default() };
+        let fault = Worker::default().add_event(fault_end_ms, Event::Fault(fault));
+        find_failures(&[first, fault, second.add_finish()])
+    };
+    assert_eq!(check(5_000, 12_000), []);
+    assert_eq!(check(8_000, 12_000), [Check::NoSurvivorRestart]);
+    assert_eq!(check(5_000, 6_000), [Check::NoSurvivorRestart]);
+}
+
+#[test]
 fn only_a_call_that_waits_for_a_tuple_may_be_slow() {
     let check = |wait| check_after_put(|a| a.add_fetch([30, 2000], create_read(wait), &[1]));
     assert_eq!((check(Wait::Forever), check(Wait::Never)), (vec![], vec![Check::BoundedDelay]));

@@ -122,7 +122,9 @@ fn run_rounds(
     let create_file = |directory| HistoryFile::create(directory, "faults", get_time_ns);
     let coupled_directory = get_coupled_directory(&history_directory);
     let mut histories = [create_file(&history_directory)?, create_file(&coupled_directory)?];
+    let lease_ms = ClusterSettings::new(options.server_count).lease.as_millis() as u64;
     let mut record_fault = |fault: Fault| {
+        let fault = Fault { lease_ms, ..fault };
         histories.iter_mut().try_for_each(|file| file.append_event(Event::Fault(fault.clone())))
     };
     let mut schedule = Schedule::new(options.common.workload.seed);

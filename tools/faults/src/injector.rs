@@ -39,8 +39,9 @@ struct Effects {
     record: history::Fault,
     stopped_nodes: Vec<String>,
     paused_workers: Vec<Worker>,
-    /// Machines that stay in contact unless the round has another fault.
-    impaired_machines: Vec<Ipv4Addr>,
+    /// The machines of `paused_workers`, which fall silent if their agents stop too.
+    paused_machines: Vec<Node>,
+    paused_nodes: Vec<String>,
 }
 
 impl Effects {
@@ -64,7 +65,8 @@ impl Injector<'_> {
             record: history::Fault::default(),
             stopped_nodes: Vec::new(),
             paused_workers: Vec::new(),
-            impaired_machines: Vec::new(),
+            paused_machines: Vec::new(),
+            paused_nodes: Vec::new(),
         };
         let exclusive_fault = round.exclusive_fault.map(|fault| {
             // A cluster is also healthy while a drained server is still reconnecting.
@@ -90,10 +92,16 @@ impl Injector<'_> {
         }
         sleep(round.fault_duration);
         self.heal_faults(&effects)?;
-        if effects.record.descriptions.len() > 1 {
-            effects.record.is_outage = true;
-            let machines = effects.impaired_machines.iter().map(Ipv4Addr::to_string);
-            effects.record.suspected_machines.extend(machines);
+        effects.record.is_outage |= effects.record.descriptions.len() > 1;
+        for agent in &effects.paused_machines {
+            if effects
+                .stopped_nodes
+                .iter()
+                .chain(&effects.paused_nodes)
+                .any(|name| *name == agent.name)
+            {
+                add_silent_machine(&mut effects.record, agent);
+            }
         }
         Ok(effects.record)
     }
@@ -152,7 +160,7 @@ impl Injector<'_> {
             }
             Fault::PauseWorker => {
                 effects.record.is_outage = true;
-                effects.impaired_machines.push(agent.ip);
+                effects.paused_machines.push(agent.clone());
                 let worker = effects.random.choice(self.cluster.list_workers(&agent.name)?);
                 worker.iter().for_each(|worker| worker.handle.send_signal(Signal::STOP));
                 let names = join_names(worker.iter().map(|worker| &worker.name));
@@ -162,6 +170,7 @@ impl Injector<'_> {
             Fault::PauseAgent | Fault::PauseServer => {
                 let node = if fault == Fault::PauseAgent { agent } else { server };
                 self.cluster.pause_node(&node.name)?;
+                effects.paused_nodes.push(node.name.clone());
                 node.name.clone()
             }
             Fault::PartitionServers => {
@@ -185,7 +194,10 @@ impl Injector<'_> {
             Fault::CutClientLinks => {
                 let agent_addresses = Vec::from_iter(agents.iter().map(|node| node.ip));
                 effects.record.is_outage = true;
-                effects.impaired_machines.extend(&agent_addresses);
+                effects
+                    .record
+                    .suspected_machines
+                    .extend(agent_addresses.iter().map(Ipv4Addr::to_string));
                 self.partition_nodes(&agent_addresses, &[server.ip])?;
                 server.name.clone()
             }
@@ -199,13 +211,13 @@ impl Injector<'_> {
             }
             Fault::IsolateMachine => {
                 effects.record.is_outage = true;
-                effects.record.suspected_machines.push(agent.ip.to_string());
+                add_silent_machine(&mut effects.record, agent);
                 self.partition_nodes(&[agent.ip], &server_addresses)?;
                 agent.name.clone()
             }
             Fault::CutMachineLink => {
                 effects.record.is_outage = true;
-                effects.impaired_machines.push(agent.ip);
+                effects.record.suspected_machines.push(agent.ip.to_string());
                 self.partition_nodes(&[agent.ip], &[server.ip])?;
                 join_names([&agent.name, &server.name])
             }
@@ -348,6 +360,12 @@ impl Injector<'_> {
     pub fn list_nodes(&self, role: NodeRole) -> Vec<Node> {
         self.cluster.nodes().iter().filter(|node| node.role == role).cloned().collect()
     }
+}
+
+/// Records that no server may hear the machine of `agent`.
+pub fn add_silent_machine(record: &mut history::Fault, agent: &Node) {
+    record.suspected_machines.push(agent.ip.to_string());
+    record.silent_machines.push(agent.ip.to_string());
 }
 
 fn join_names<'a>(names: impl IntoIterator<Item = &'a String>) -> String {

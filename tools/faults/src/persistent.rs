@@ -13,7 +13,7 @@ use tuplelog_local::{Node, NodeRole, Signal};
 use crate::clock::get_time_ns;
 use crate::full_disk::FullDisk;
 use crate::impairments::Impairment;
-use crate::injector::{Injector, STABLE_DURATION};
+use crate::injector::{Injector, STABLE_DURATION, add_silent_machine};
 use crate::network::get_worker_address;
 use crate::schedule::{PersistentFault, PersistentRound};
 use crate::slow_consumer::run_slow_consumer;
@@ -113,7 +113,14 @@ impl Injector<'_> {
         for (node, impairment) in &impairments {
             eprintln!("{} has {impairment:?}", node.name);
             record.descriptions[0] += &format!(", {impairment:?} of {}", node.name);
-            record.suspected_machines.push(node.ip.to_string());
+            match impairment {
+                // Every message arrives, and every call completes.
+                Impairment::Delay | Impairment::Stutter => {}
+                Impairment::CutLinks => record.suspected_machines.push(node.ip.to_string()),
+                Impairment::Loss(_) | Impairment::SmallMtu | Impairment::Throttle => {
+                    add_silent_machine(&mut record, node)
+                }
+            }
         }
         self.impair_nodes(&impairments, end)?;
         self.network.heal_links()?;

@@ -1,8 +1,8 @@
 //! Checks that each assignment epoch starts at most once, and that no survivor restarts (P6).
 //!
 //! The cluster may kill or fence a worker only if the operator has stopped its job, its lease may have
-//! expired, or its machine has lost links for good. The check derives that from the injected faults
-//! alone, not from the servers. With standbys, a much shorter silence suffices, and a standby may end
+//! expired, or its machine has lost links and its calls have stopped. The check derives that from the
+//! injected faults and the calls alone, not from the servers. With standbys, a much shorter silence suffices, and a standby may end
 //! at any time before its promotion. In a hold that has stalled, a worker may have to yield its slot
 //! to a process that has yet to check its log (R26).
 
@@ -18,6 +18,8 @@ use crate::{Violation, ensure};
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// A node that no fault has silenced for this long has renewed its lease.
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(4);
+/// The last renewal before a fault can be this old.
+const MAX_RENEWAL_AGE: Duration = Duration::from_millis(2500);
 /// The silence after which a server no longer reports a sender.
 const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
 /// A hold stalls after 30 s. The rest is the allowance for a delayed reply to the open.
@@ -66,6 +68,8 @@ struct WorkerHistory {
     machine_index: usize,
     phase: WorkerPhase,
     silence: Silence,
+    /// Its start, or the end of its last new call.
+    progressed_at: Instant,
     held_since: Option<Instant>,
     may_yield_until: Option<Instant>,
     may_be_replaced: bool,
@@ -123,6 +127,7 @@ impl SupervisionHistory {
             machine_index,
             phase,
             silence: self.machines[machine_index].silence,
+            progressed_at: self.sampled_at,
             held_since: None,
             may_yield_until: None,
             // The exit report of the first start may still be on its way.
@@ -160,7 +165,8 @@ impl SupervisionHistory {
     }
 
     pub fn record_new_call(&mut self, execution: usize) {
-        if let Some(worker) = self.workers.get(&execution) {
+        if let Some(worker) = self.workers.get_mut(&execution) {
+            worker.progressed_at = self.sampled_at;
             self.failing_processes.remove(&worker.assignment.process);
         }
     }
@@ -191,8 +197,10 @@ impl SupervisionHistory {
         }
         self.sampled_at = environment.now;
         let lease = environment.scenario.settings.lease;
-        // A renewal passes through any server, so any cut link may lose it.
-        let is_silent = |node| !environment.cut_links.is_empty() || is_halted(node);
+        let relays = list_relays(environment);
+        let is_silent = |node| {
+            is_halted(node) || !relays.iter().any(|&relay| is_connected(environment, node, relay))
+        };
         let is_impaired = |index| environment.is_machine_impaired(index);
         for (index, machine) in self.machines.iter_mut().enumerate() {
             let is_silent = is_silent(Node::Agent(index));
@@ -204,9 +212,20 @@ impl SupervisionHistory {
                 && (worker.phase != WorkerPhase::Open || is_silent(Node::Worker(execution)));
             let timeout =
                 if environment.scenario.uses_standbys { SUSPICION_TIMEOUT } else { lease };
+            let has_lost_link = is_impaired(worker.machine_index)
+                || environment.cut_links.iter().any(|link| {
+                    [link.0, link.1].iter().any(|end| {
+                        [Node::Worker(execution), Node::Agent(worker.machine_index)].contains(end)
+                    })
+                });
+            let min_stall = if environment.scenario.uses_standbys {
+                SUSPICION_TIMEOUT / 2
+            } else {
+                lease.saturating_sub(MAX_RENEWAL_AGE)
+            };
             worker.may_be_replaced |= worker.silence.add_sample(is_silent, elapsed, timeout)
                 || environment.get_muted_machine() == Some(worker.machine_index)
-                || is_impaired(worker.machine_index);
+                || has_lost_link && environment.now - worker.progressed_at >= min_stall;
         }
     }
 
@@ -240,4 +259,25 @@ impl SupervisionHistory {
         environment.increment_count("assigned worker replaced");
         Ok(())
     }
+}
+
+fn is_connected(environment: &Environment, left: Node, right: Node) -> bool {
+    [(left, right), (right, left)].iter().all(|link| !environment.cut_links.contains(link))
+}
+
+/// Lists the servers that certainly reach the control leader. That is a server with links to a majority.
+fn list_relays(environment: &Environment) -> Vec<Node> {
+    let servers =
+        (0..environment.scenario.settings.initial_server_count as usize).map(Node::Server);
+    if environment.cut_links.is_empty() {
+        return servers.collect();
+    }
+    let list_peers =
+        |server| servers.clone().filter(move |peer| is_connected(environment, server, *peer));
+    let candidates =
+        servers.clone().filter(|server| 2 * list_peers(*server).count() > servers.len());
+    let candidates = Vec::from_iter(candidates);
+    let is_relay =
+        |server: &Node| candidates.iter().all(|leader| is_connected(environment, *server, *leader));
+    servers.clone().filter(is_relay).collect()
 }
