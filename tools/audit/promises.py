@@ -145,7 +145,7 @@ PROMISES = [Promise(*row) for row in (
     ("jobs", "job events lists each failure, durably", "probe_job_events"),
     ("holders", "A second crash restores the same peer checkpoint", "probe_second_crash"),
     ("P7", "The schedule avoids RetentionLimit across crashes", "probe_retention_across_crashes"),
-    ("health", "A lossy machine is named, stalled workers move; no byte does", "probe_lossy_machine"),
+    ("health", "A lossy machine is named; only stalled workers move", "probe_lossy_machine"),
     ("placement", "A returning server copies what it missed", "probe_returning_server"),
     ("storage", "Crashes during snapshots and cleaning lose nothing", "probe_cleaner_crashes"),
     ("storage", "Nor do crashes during catch-ups", "probe_interrupted_catch_ups"),
