@@ -124,7 +124,11 @@ impl Context {
         let mut router = Router::new(random.u64(..));
         let client = Reporter::Client(random.u64(..));
         router.report_failures_as(
-            options.assignment.or(options.standby).map_or(client, Reporter::Worker),
+            options
+                .worker
+                .or(options.assignment)
+                .or(options.standby)
+                .map_or(client, Reporter::Worker),
         );
         Self {
             now,

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tuplelog_protocol::cluster::WorkerLocation;
-use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::space::SpaceSettings;
 
@@ -34,8 +33,8 @@ pub struct SessionOptions {
     /// mode `Recover`, the session then replays without a fence, and promotes the worker before it
     /// changes anything.
     pub standby: Option<AssignmentId>,
-    /// The assigned process of the worker, also if this session opens another one.
-    pub worker: Option<ProcessId>,
+    /// The assignment of the worker, also if this session opens another process.
+    pub worker: Option<AssignmentId>,
     /// Whether the driver can reach an agent, which relays a `finish`.
     pub has_agent: bool,
     /// Present if that agent also keeps peer checkpoints.

@@ -236,6 +236,11 @@ impl Session {
         self.process.as_ref()?.resume_count
     }
 
+    /// Returns the arguments of [`Self::new`].
+    pub fn options(&self) -> &SessionOptions {
+        &self.context.options
+    }
+
     /// Returns the sequence number of the last completed call.
     pub fn sequence(&self) -> Sequence {
         self.process.as_ref().map_or(Sequence(0), |process| process.executor.last_call().sequence)

@@ -158,14 +158,17 @@ impl OpenOptions {
 
     /// Returns whether the handle connects to the cluster of the agent that started this program.
     fn is_cluster_of_agent(&self, variables: &Variables<'_>) -> bool {
-        let Some(path) = &self.cluster else { return true };
+        let default_path = variables(environment::CLUSTER).map(PathBuf::from);
+        let Some(path) = self.cluster.as_ref().or(default_path.as_ref()) else { return true };
         let read_id = |path: &Path| {
             let _guard = crate::defer_fork();
             ClusterFile::load(path).ok().map(|file| file.cluster_id().to_owned())
         };
-        let agent_path = variables(environment::CLUSTER).map(PathBuf::from);
-        agent_path
-            .is_some_and(|agent_path| *path == agent_path || read_id(path) == read_id(&agent_path))
+        let agent_path =
+            variables(environment::AGENT_CLUSTER).map(PathBuf::from).or(default_path.clone());
+        agent_path.is_some_and(|agent_path| {
+            *path == agent_path || read_id(path).is_some_and(|id| Some(id) == read_id(&agent_path))
+        })
     }
 
     fn resolve_session(
@@ -182,7 +185,6 @@ impl OpenOptions {
         // No process of a standby may be changed before the promotion, whatever its name.
         let is_standby =
             variables(environment::STANDBY_FILE).is_some_and(|path| !is_promoted(path.as_ref()));
-        let standby_variables = |variable: &str| variables(variable).filter(|_| is_standby);
         let rank = parse_variable(&own_variables, environment::RANK)?;
         let size = parse_variable(&own_variables, environment::SIZE)?;
         // Not from a generator in memory, whose state the children of a fork would share.
@@ -203,8 +205,8 @@ impl OpenOptions {
             location: WorkerLocation { host, pid: std::process::id() },
             space_settings: self.space_settings.clone(),
             assignment: worker_assignment.filter(|_| is_own_process),
-            worker: worker_assignment.map(|assignment| assignment.process),
-            standby: parse_variable(&standby_variables, environment::ASSIGNMENT)?,
+            worker: worker_assignment,
+            standby: worker_assignment.filter(|_| is_standby),
             mode: self.mode.or(default_mode).unwrap_or_default(),
             has_agent: agent_socket.is_some(),
             peer_checkpoints: has_peer_checkpoints.then_some(peer_config),
@@ -283,6 +285,20 @@ mod tests {
         for options in [OpenOptions::new().name("observer"), OpenOptions::new().space("other")] {
             let (session, worker) = options.resolve_session(&read_worker_variable).unwrap();
             assert_eq!((session.assignment, worker.group_position), (None, None));
+        }
+    }
+
+    #[test]
+    fn handle_belongs_to_no_worker_if_the_environment_names_another_cluster() {
+        for (path, has_worker) in [("agent.toml", true), ("other.toml", false)] {
+            let variables = |variable: &str| match variable {
+                environment::CLUSTER => Some(path.to_owned()),
+                environment::AGENT_CLUSTER => Some("agent.toml".to_owned()),
+                _ => read_worker_variable(variable),
+            };
+            let (session, _) =
+                OpenOptions::new().name("observer").resolve_session(&variables).unwrap();
+            assert_eq!(session.worker.is_some(), has_worker, "{path}");
         }
     }
 

@@ -85,7 +85,7 @@ impl State {
                 Event::CallCompleted(output) => self.progress.output = Some(output),
                 Event::CheckpointCommitted(id) => self.progress.committed_checkpoint = id,
                 Event::Failed(error) => {
-                    if let Err(cause) = append_replay_result(&error) {
+                    if let Err(cause) = append_replay_result(session.options(), &error) {
                         report_warning(&format!("cannot report the result of the replay: {cause}"));
                     }
                     self.progress.failure = Some(error);

@@ -195,7 +195,7 @@ impl Job {
         );
         options.space_settings = build_space_settings(&environment.scenario);
         options.assignment = assignment.map(Assignment::get_id);
-        options.worker = assignment.map(|assignment| assignment.process);
+        options.worker = assignment.map(Assignment::get_id);
         options.standby = assignment.filter(|own| own.is_standby).map(Assignment::get_id);
         let min_period = assignment.and(environment.scenario.peer_checkpoint_period);
         options.has_agent = assignment.is_some();

@@ -51,6 +51,7 @@ impl Launcher {
             self.directory.get_isolation_path().join(assignment.get_id().to_string());
         let identity = [
             (environment::CLUSTER, self.client_file.to_string_lossy().into_owned()),
+            (environment::AGENT_CLUSTER, self.client_file.to_string_lossy().into_owned()),
             (environment::SPACE, assignment.space.clone()),
             (environment::PROCESS, assignment.name.clone()),
             (environment::RANK, assignment.rank.to_string()),

@@ -15,6 +15,7 @@ mod events;
 mod exits;
 mod fencing;
 mod flushes;
+mod handles;
 mod health;
 mod hung_disk;
 mod hung_workers;

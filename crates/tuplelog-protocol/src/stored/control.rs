@@ -52,6 +52,9 @@ pub struct Open {
     /// The assigned process of the worker that opens this one, under whatever name.
     #[serde(with = "AddedIn::<3>")]
     pub worker: Option<ProcessId>,
+    /// The epoch of that assignment. The open is refused once the assignment has ended.
+    #[serde(with = "AddedIn::<4>")]
+    pub worker_epoch: Option<AssignmentEpoch>,
 }
 
 /// Makes a standby the assignment of its process, unless the standby has ended (R22).

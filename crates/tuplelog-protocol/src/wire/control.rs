@@ -173,7 +173,7 @@ pub struct Opened {
     pub process: ProcessId,
     /// The new incarnation.
     pub incarnation: Incarnation,
-    /// The job of the process, if it has one.
+    /// The job of the worker that has opened the process as a further handle, or else its own.
     pub job: Option<JobId>,
     /// The revision of that job, or 0. A suspension with a lower revision has ended.
     pub job_revision: u64,

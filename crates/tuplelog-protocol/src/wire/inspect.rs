@@ -152,6 +152,8 @@ pub struct ProcessSummary {
     pub name: String,
     /// Its job.
     pub job: Option<JobId>,
+    /// Present for an unfinished process that the worker of another one has opened.
+    pub owner: Option<OwnerSummary>,
     /// The rank and the size that agents give it, until it has finished.
     pub group_position: Option<(u32, u32)>,
     /// Its state.
@@ -175,6 +177,19 @@ pub struct ProcessSummary {
     pub last_failure: Option<(ExitCause, String)>,
     /// What its worker last reported, plus the time since. Only the workers of jobs report.
     pub activity: Option<WorkerActivity>,
+}
+
+/// The process whose worker has opened a further handle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnerSummary {
+    /// The process.
+    pub process: ProcessId,
+    /// Its job.
+    pub job: JobId,
+    /// Whether the worker that has opened the current incarnation has been replaced or stopped.
+    pub is_replaced: bool,
+    /// Whether it has finished and has no worker, so that none will open the handle again.
+    pub has_ended: bool,
 }
 
 /// A question to the leader of a tuple or chunk shard. A quorum confirms the answer.

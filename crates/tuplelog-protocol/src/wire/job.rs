@@ -12,6 +12,8 @@ pub use crate::stored::job::*;
 pub mod environment {
     /// The path of the cluster file.
     pub const CLUSTER: &str = "TUPLELOG_CLUSTER";
+    /// The path of the cluster file of the agent, even if the program changes [`CLUSTER`].
+    pub const AGENT_CLUSTER: &str = "TUPLELOG_AGENT_CLUSTER";
     /// The name of the space.
     pub const SPACE: &str = "TUPLELOG_SPACE";
     /// The name of the process.
@@ -37,8 +39,8 @@ pub mod environment {
     pub const ISOLATION_FILE: &str = "TUPLELOG_ISOLATION_FILE";
     /// If set, `open` replays the recorded log without fencing the process or changing anything.
     pub const READ_ONLY_REPLAY: &str = "TUPLELOG_READ_ONLY_REPLAY";
-    /// A file to which each handle appends [`REPLAY_COMPLETE_LINE`](super::REPLAY_COMPLETE_LINE), or
-    /// the other error that ended it.
+    /// A file to which each handle appends the error that ended it, or, for the end of the log of
+    /// [`PROCESS`], [`REPLAY_COMPLETE_LINE`](super::REPLAY_COMPLETE_LINE).
     pub const REPLAY_RESULT_FILE: &str = "TUPLELOG_REPLAY_RESULT_FILE";
 }
 
@@ -46,8 +48,12 @@ pub mod environment {
 /// shim takes these words in the output as the same signal.
 pub const PROMOTION_WARNING: &str = "this standby was promoted, but cannot remove";
 
-/// What a handle writes to [`environment::REPLAY_RESULT_FILE`] at the end of its log.
+/// What the handle of the replayed process writes to [`environment::REPLAY_RESULT_FILE`] at the end of
+/// its log.
 pub const REPLAY_COMPLETE_LINE: &str = "complete";
+
+/// Starts the name of the process that a `tuplelog tuple` command opens.
+pub const SHELL_PROCESS_PREFIX: &str = "shell-";
 
 /// A process that an agent must keep running.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

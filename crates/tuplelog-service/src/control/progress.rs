@@ -26,8 +26,18 @@ struct Observation {
     activity: Option<WorkerActivity>,
 }
 
+/// The newest call that the further handles of a worker have reported. It outlives those handles.
+#[derive(Clone, Copy)]
+struct FurtherCall {
+    epoch: AssignmentEpoch,
+    reported_at: Uptime,
+    time_since_call: Duration,
+}
+
 #[derive(Default)]
 pub(super) struct ProgressMonitor {
+    /// By the process that the worker was assigned.
+    further_calls: FxHashMap<ProcessId, FurtherCall>,
     observations: FxHashMap<ProcessId, Observation>,
     next_check: Uptime,
 }
@@ -56,6 +66,33 @@ impl ProgressMonitor {
             self.observations
                 .insert(id, Observation { worker, time: now, activity: Some(activity.clone()) });
         }
+        // A handle of a standby has the next incarnation.
+        if let LeaseHolder::Process(id, incarnation) = holder
+            && state.get_process(id).is_some_and(|process| process.incarnation() <= incarnation)
+            && let Some(owner) = state.get_owner(id)
+            && let Some((epoch, _)) = get_worker(state, owner)
+        {
+            let time_since_call = activity.time_since_call;
+            let call = FurtherCall { epoch, reported_at: now, time_since_call };
+            let newest = self.further_calls.entry(owner).or_insert(call);
+            if newest.epoch != epoch
+                || newest.time_since_call.saturating_add(now - newest.reported_at)
+                    >= time_since_call
+            {
+                *newest = call;
+            }
+        }
+    }
+
+    /// Returns whether process `id` has sent no renewal for `duration`, all of it after `start`.
+    pub fn is_silent_after(
+        &self,
+        id: ProcessId,
+        start: Uptime,
+        duration: Duration,
+        now: Uptime,
+    ) -> bool {
+        now - self.observations.get(&id).map_or(start, |row| row.time.max(start)) >= duration
     }
 
     /// Returns for how long the worker of `id` had been in one call when it last reported.
@@ -97,6 +134,7 @@ impl ProgressMonitor {
             if let Some(Observation { worker, time, activity: Some(activity) }) =
                 self.observations.get(&row.id)
                 && *worker == (row.epoch, row.incarnation)
+                && row.job.is_some()
                 && matches!(row.state, ProcessState::Recovering | ProcessState::Running)
             {
                 let time_since_call = activity.time_since_call.saturating_add(now - *time);
@@ -118,6 +156,13 @@ impl ProgressMonitor {
         };
         self.next_check = now + CHECK_INTERVAL;
         self.observations.retain(|&id, row| get_worker(state, id) == Some(row.worker));
+        self.further_calls
+            .retain(|&id, call| get_worker(state, id).is_some_and(|it| it.0 == call.epoch));
+        // A stopped worker reports nothing. A shorter silence may be a few lost renewals.
+        let measure_idle_time = |reported: Duration, reported_at: Uptime| {
+            let silence = Some(now - reported_at).filter(|silence| *silence >= lease);
+            reported.saturating_add(silence.unwrap_or_default())
+        };
         let mut reports = Vec::new();
         for (process, agent, timeout) in state.progress_timeouts() {
             let worker = get_worker(state, process).expect("an assigned process exists");
@@ -127,14 +172,17 @@ impl ProgressMonitor {
             let agent = standby.map_or(agent, |(host, _)| host);
             if health.evidence.agents.measure_silence(agent, now) >= lease / 2 {
                 self.observations.entry(process).or_insert(unobserved).time = now;
+                self.further_calls.entry(process).and_modify(|call| call.reported_at = now);
                 continue;
             }
             let observation = self.observations.entry(process).or_insert(unobserved);
             let reported =
                 observation.activity.as_ref().map_or(Duration::ZERO, |row| row.time_since_call);
-            // A stopped worker reports nothing. A shorter silence may be a few lost renewals.
-            let silence = Some(now - observation.time).filter(|silence| *silence >= lease);
-            if reported.saturating_add(silence.unwrap_or_default()) >= timeout {
+            if measure_idle_time(reported, observation.time) >= timeout
+                && (self.further_calls.get(&process)).is_none_or(|call| {
+                    measure_idle_time(call.time_since_call, call.reported_at) >= timeout
+                })
+            {
                 let cause = ExitCause::ProgressTimeout(timeout);
                 tracing::warn!(%process, %cause, "replacing a hung worker");
                 reports.push(ExitReport {

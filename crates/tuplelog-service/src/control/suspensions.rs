@@ -9,6 +9,7 @@ use tuplelog_state::control::ControlState;
 use super::clock::Uptime;
 use super::flush::FlushAdmission;
 use super::holders::Holders;
+use super::leases::get_lease;
 use super::progress::ProgressMonitor;
 
 /// After its timeout, a suspension ends once its flushes have made no progress for this long, or
@@ -41,6 +42,7 @@ impl Suspensions {
         now: Uptime,
     ) -> Vec<(JobId, u64)> {
         let (known, mut ended) = (std::mem::take(&mut self.0), Vec::new());
+        let lease = get_lease(state).unwrap_or_default();
         for (job, revision, timeout) in state.suspensions() {
             let awaited = state.get_awaited_processes(job).expect("the job is suspending");
             let new = Progress { started_at: now, last_progress_at: now, awaited_count: 0 };
@@ -54,8 +56,13 @@ impl Suspensions {
             let has_timed_out = now - progress.started_at >= timeout
                 && now - progress.last_progress_at >= timeout.min(PROGRESS_TIMEOUT);
             let is_idle = |&id: &ProcessId| {
-                state.get_process(id).is_some_and(|process| !process.is_cooperative())
-                    && workers.is_idle_after(state, id, progress.last_progress_at, IDLE_TIME)
+                let Some(process) = state.get_process(id) else { return true };
+                // A program may drop a further handle without finishing it.
+                let is_dropped = process.job() != Some(job)
+                    && workers.is_silent_after(id, progress.started_at, lease, now);
+                is_dropped
+                    || (!process.is_cooperative()
+                        && workers.is_idle_after(state, id, progress.last_progress_at, IDLE_TIME))
             };
             if has_timed_out
                 || awaited.iter().all(is_idle)

@@ -73,7 +73,8 @@ impl Opening {
             expected_incarnation,
             token: self.token,
             assignment: options.assignment.map(|assignment| assignment.epoch),
-            worker: options.worker,
+            worker: options.worker.map(|worker| worker.process),
+            worker_epoch: options.worker.map(|worker| worker.epoch),
         };
         let guard = match options.assignment {
             Some(assignment) => OpenGuard::Process(assignment.process),

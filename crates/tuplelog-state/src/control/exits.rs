@@ -40,10 +40,9 @@ impl ControlState {
         report: &'a ExitReport,
     ) -> Option<FailureHistory<'a>> {
         self.get_assigned_agent(report.process, report.epoch)?;
-        let process = self
-            .get_process(report.process)
-            .filter(|process| process.state != ProcessState::Suspended)?;
-        self.build_history(process, &self.count_exit(process, &report.cause)?, &report.cause)
+        let process =
+            self.get_process(report.process).filter(|_| !self.has_suspended(report.process))?;
+        self.build_history(process, &self.count_exit(report.process, &report.cause)?, &report.cause)
     }
 
     fn build_history<'a>(
@@ -104,12 +103,15 @@ impl ControlState {
             .any(|program| is_opened_child || program == assignment.launch.command.first())
     }
 
-    /// Returns the failures of `process` after an exit, or `None` if it needs no further worker.
-    fn count_exit(&self, process: &Process, cause: &ExitCause) -> Option<FailureCounter> {
+    /// Returns the failures of process `id` after an exit, or `None` if it needs no further worker.
+    fn count_exit(&self, id: ProcessId, cause: &ExitCause) -> Option<FailureCounter> {
+        let process = &self.tables.processes[&id];
         // A pipeline, a signal handler or a Fortran `stop` turns a crash into exit code 0, and
         // finishing frees the checkpoint and the log. So code 0 finishes only a process without either.
         let was_opened = process.open_token.is_some();
-        if process.is_finished() || (*cause == ExitCause::Code(0) && !was_opened) {
+        let is_done =
+            *cause == ExitCause::Code(0) && !was_opened && !self.has_unfinished_handle(id);
+        if process.is_finished() || is_done {
             return None;
         }
         // A mistyped directory looks like a fault of every machine, but one in which a worker has run is not.
@@ -146,13 +148,22 @@ impl ControlState {
             let is_repeated = process.restarted_epoch == Some(epoch) && !process.is_finished();
             return self.build_assignment(id).filter(|_| is_repeated);
         }
-        if process.state == ProcessState::Suspended {
+        if self.has_suspended(id) {
+            self.tables.processes.get_mut(&id)?.state = ProcessState::Suspended;
             if !self.stop_suspended_process(id) {
                 self.restart_process(id, epoch);
             }
             return self.build_assignment(id);
         }
-        let Some(mut failures) = self.count_exit(process, &cause) else {
+        let Some(mut failures) = self.count_exit(id, &cause) else {
+            // The program may have changed, and may turn its failure to start into code 0 (R26).
+            if !process.is_finished()
+                && process.job.is_some_and(|it| self.get_held_revision(it).is_some())
+            {
+                self.tables.processes.get_mut(&id)?.has_exited_in_hold = true;
+                self.requeue_process(id);
+                return None;
+            }
             self.record_start(id);
             self.finish_process(id);
             self.retire_process(id, self.filter_late_failure((cause, output_tail)));

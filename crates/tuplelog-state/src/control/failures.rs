@@ -82,12 +82,12 @@ impl FailureCounter {
     }
 
     /// Learns where the previous incarnation ended. A newer checkpoint is progress even without a call,
-    /// unless it is the same state under a new id.
+    /// unless it is the same state under a new id. Returns whether it has made progress.
     pub fn record_frontier(
         &mut self,
         frontier: Sequence,
         restored: Option<(CheckpointId, Digest)>,
-    ) {
+    ) -> bool {
         let ((id, digest), (old_id, old_digest)) = (restored.unzip(), self.restored.unzip());
         let has_progressed = frontier > self.frontier || (id > old_id && digest != old_digest);
         (self.frontier, self.restored) = (self.frontier.max(frontier), self.restored.max(restored));
@@ -96,14 +96,17 @@ impl FailureCounter {
             self.settled_counts.clear();
         }
         self.settle_weight();
+        has_progressed
     }
 
-    /// Learns that the current incarnation has completed call `sequence`.
-    pub fn record_progress(&mut self, sequence: Sequence) {
-        if sequence > self.frontier {
+    /// Learns that the current incarnation has completed call `sequence`, and returns whether that is new.
+    pub fn record_progress(&mut self, sequence: Sequence) -> bool {
+        let has_progressed = sequence > self.frontier;
+        if has_progressed {
             self.frontier = sequence;
             self.reset_weight();
         }
+        has_progressed
     }
 
     pub fn reset_weight(&mut self) {

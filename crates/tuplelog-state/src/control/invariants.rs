@@ -97,6 +97,8 @@ impl ControlState {
         assert!(awaited_members.all(|id| unfinished.contains(&id)), "job {id}");
         let awaited = self.get_awaited_processes(id);
         assert_eq!(awaited.is_some(), job.state == JobState::Suspending, "job {id}");
-        assert!(awaited.is_none_or(|awaited| !awaited.is_empty() && awaited.is_subset(&remaining)));
+        assert!(awaited.is_none_or(|awaited| !awaited.is_empty()), "job {id}");
+        let mut awaited_members = awaited.into_iter().flatten().filter(|id| members.contains(id));
+        assert!(awaited_members.all(|id| remaining.contains(id)), "job {id}");
     }
 }

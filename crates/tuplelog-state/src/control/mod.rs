@@ -16,6 +16,7 @@ mod feed;
 mod finished;
 mod formats;
 mod groups;
+mod handles;
 mod invariants;
 mod jobs;
 mod late_exits;
@@ -193,10 +194,12 @@ impl ControlState {
                 return Ok(Response::Done);
             }
             Command::Spawn { header, name, command } => {
+                self.check_opener(header.process)?;
                 return respond_with_done(self.spawn_process(header, &name, command));
             }
             Command::Finish { process, incarnation } => {
                 self.check_worker_is_current(process)?;
+                self.check_opener(process)?;
                 return respond_with_done(self.finish_incarnation(process, incarnation));
             }
             Command::UnguardedFinish { process, incarnation } => {

@@ -13,6 +13,7 @@ use tuplelog_protocol::ids::{
     AgentId, AssignmentEpoch, CheckpointId, Incarnation, JobId, ProcessId, Sequence, SpaceId,
 };
 use tuplelog_protocol::inspect::ProcessState;
+use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::lineage::Lineage;
 use tuplelog_protocol::message::Refusal;
 
@@ -57,6 +58,13 @@ pub struct Process {
     /// The assigned process of the worker that last opened it.
     #[serde(with = "AddedIn::<4>")]
     pub(super) worker: Option<ProcessId>,
+    /// The epoch of that worker, unless a migration has only presumed it.
+    #[serde(with = "AddedIn::<4>")]
+    pub(super) worker_epoch: Option<AssignmentEpoch>,
+    /// Whether a worker has exited with 0 without opening it, while its job was held. The next one
+    /// starts after the hold.
+    #[serde(with = "AddedIn::<4>")]
+    pub(super) has_exited_in_hold: bool,
     /// `None` for a process that only an outside launcher can start.
     pub(super) launch: Option<LaunchSource>,
     pub(super) agent: Option<AgentId>,
@@ -189,6 +197,8 @@ impl ControlState {
             groups,
             format_3_worker_job: None,
             worker: None,
+            worker_epoch: None,
+            has_exited_in_hold: false,
             launch: None,
             agent: None,
             epoch: AssignmentEpoch(0),
@@ -241,7 +251,17 @@ impl ControlState {
     }
 
     pub(super) fn open_process(&mut self, open: Open) -> Result<ControlResponse, Refusal> {
-        let id = match self.find_process_id(&open.space, &open.name) {
+        let existing = self.find_process_id(&open.space, &open.name);
+        let opener = open.worker.zip(open.worker_epoch);
+        if open.assignment.is_none()
+            && opener.is_some_and(|(process, epoch)| {
+                !self.is_current_worker(AssignmentId { process, epoch })
+            })
+        {
+            let current = existing.and_then(|id| self.get_process(id)).map(Process::incarnation);
+            return Err(Refusal::Fenced { current: current.unwrap_or_default() });
+        }
+        let id = match existing {
             Some(id) => id,
             // An assignment names a process that existed, so its space has been deleted.
             None if open.assignment.is_some() => return Err(Refusal::Finished),
@@ -271,7 +291,7 @@ impl ControlState {
             self.start_incarnation(id, open.token)?;
             match self.old_format {
                 Some(_) => self.set_format_3_worker(id, open.worker),
-                None => self.set_worker(id, open.worker),
+                None => self.set_worker(id, open.worker, open.worker_epoch),
             }
         }
         self.describe_process_id(id).map(ControlResponse::Opened)
@@ -309,14 +329,15 @@ impl ControlState {
     pub(super) fn describe_process_id(&self, id: ProcessId) -> Result<Opened, Refusal> {
         let process = self.get_process(id).filter(|process| !process.is_finished());
         let process = process.ok_or(Refusal::Finished)?;
-        let job = process.job.and_then(|job| self.tables.jobs.get(job).ok());
+        let job_id = self.get_supervising_job(id);
+        let job = job_id.and_then(|job| self.tables.jobs.get(job).ok());
         let space = self.tables.spaces.get(process.space)?;
         let owner = self.get_member(id).map(|(_, job)| &self.tables.jobs.records[&job]);
         Ok(Opened {
             space: space.space.clone(),
             process: id,
             incarnation: process.incarnation,
-            job: process.job,
+            job: job_id,
             job_revision: job.map_or(0, |job| job.revision),
             uses_standbys: self.is_eligible_for_standby(id),
             lease: self.cluster().settings().map(|settings| settings.lease).unwrap_or_default(),
@@ -351,8 +372,12 @@ impl ControlState {
         if !parent.check_new_call(&header)? {
             return Ok(());
         }
-        let Process { space, job, .. } = *parent;
-        let groups = parent.groups.inherit();
+        let (space, groups) = (parent.space, parent.groups.inherit());
+        // A further handle spawns for its worker, unless the job of that has another space.
+        let owner = self.get_owner(header.process).map(|owner| &self.tables.processes[&owner]);
+        let parent = &self.tables.processes[&header.process];
+        let parent = owner.filter(|it| it.space == space && parent.job.is_none()).unwrap_or(parent);
+        let job = parent.job;
         let launch = LaunchSource::inherit(parent.launch.as_ref(), command);
         if self.process_ids.get(&space).is_some_and(|ids| ids.contains_key(name)) {
             return Err(Refusal::Invalid(format!(
@@ -401,6 +426,7 @@ impl ControlState {
         self.end_standby(id);
         self.stop_awaiting_verification(id);
         self.leave_format_3_hold(id);
+        let supervising_job = self.get_supervising_job(id);
         let Ok(process) = self.get_unfinished(id) else { return };
         // A worker that has not opened the process never will, so there is no exit to wait for.
         let has_worker = process.agent.is_some() && process.is_open();
@@ -415,6 +441,7 @@ impl ControlState {
             self.retire_process(id, None);
         }
         self.stop_awaiting_checkpoint(job, id);
+        self.stop_awaiting_checkpoint(supervising_job, id);
     }
 
     /// Replaces the record of a finished process by the compact one.
@@ -427,6 +454,7 @@ impl ControlState {
         self.tables.finished.insert(record);
         if let Some(job) = job {
             self.remove_from_job(job, id);
+            self.stop_awaiting_handles_of(job, id);
         }
     }
 }

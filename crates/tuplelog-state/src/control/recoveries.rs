@@ -55,8 +55,11 @@ impl ControlState {
                 process.lineage.record_frontier(frontier, restore_point);
                 process.last_format_2_call.get_or_insert(frontier);
                 // A report that arrives after the exit says nothing about that exit.
-                if process.replay.replace(progress).is_none() && process.is_open() {
-                    process.failures.record_frontier(frontier, restored);
+                if process.replay.replace(progress).is_none()
+                    && process.is_open()
+                    && process.failures.record_frontier(frontier, restored)
+                {
+                    self.credit_owner_with_progress(id);
                 }
             }
         }
@@ -73,7 +76,7 @@ impl ControlState {
         manifest: CheckpointManifest,
     ) -> Result<(), Refusal> {
         if self.replace_checkpoint(id, manifest)? {
-            self.stop_awaiting_checkpoint(self.tables.processes[&id].job, id);
+            self.stop_awaiting_checkpoint(self.get_supervising_job(id), id);
         }
         Ok(())
     }
@@ -114,8 +117,10 @@ impl ControlState {
         if mark.sequence >= process.get_reported_frontier() {
             process.accepted_incarnation.take_if(|accepted| *accepted < mark.id.incarnation);
         }
-        process.failures.record_progress(mark.sequence);
         process.mark_live();
+        if process.failures.record_progress(mark.sequence) {
+            self.credit_owner_with_progress(id);
+        }
         self.tables.feed.publish_checkpoint(id, mark);
         Ok(true)
     }

@@ -44,7 +44,9 @@ impl ControlState {
     /// Iterates over the waiting processes of `job` for which `kind` is the last usable kind of slot.
     pub fn waiting_processes(&self, job: JobId, kind: SlotKind) -> impl Iterator<Item = ProcessId> {
         let range = (kind, job, ProcessId(0))..(kind, job.next(), ProcessId(0));
-        self.tables.agents.queue.range(range).map(|(.., process)| *process)
+        let is_held = self.get_held_revision(job).is_some();
+        (self.tables.agents.queue.range(range).map(|(.., process)| *process))
+            .filter(move |id| !is_held || !self.tables.processes[id].has_exited_in_hold)
     }
 
     /// Returns everything that is assigned to `agent`.
@@ -195,6 +197,7 @@ impl ControlState {
             space: self.tables.spaces.get(process.space).ok()?.space.name.clone(),
             name: process.name.to_string(),
             job: process.job,
+            owner: self.summarize_owner(id),
             group_position: self.get_group_position(id),
             state: process.state,
             incarnation: process.incarnation,
@@ -216,6 +219,7 @@ impl ControlState {
             space: self.tables.spaces.get(process.space).ok()?.space.name.clone(),
             name: process.name.to_string(),
             job: process.job,
+            owner: None,
             group_position: None,
             state: ProcessState::Finished,
             incarnation: process.incarnation,

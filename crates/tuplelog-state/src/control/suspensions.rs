@@ -13,6 +13,8 @@ use super::jobs::{Job, Suspension};
 impl ControlState {
     pub(super) fn begin_suspension(&mut self, job: JobId, timeout: Duration) {
         let mut awaited = self.tables.jobs.list_remaining(job);
+        let handles = self.unfinished_processes().map(|(id, _)| id);
+        awaited.extend(handles.filter(|&id| self.get_supervising_job(id) == Some(job)));
         awaited.retain(|&id| self.get_process(id).is_some_and(|process| process.is_open()));
         // Until the verification has ended, no process has saved a checkpoint or extended its log.
         let Job { verification, format_3_hold, .. } = &self.tables.jobs.records[&job];
@@ -44,8 +46,20 @@ impl ControlState {
             self.unassign_process(id);
             self.stop_awaiting_verification(id);
             self.stop_awaiting_checkpoint(job, id);
+            job.into_iter().for_each(|job| self.stop_awaiting_handles_of(job, id));
         }
         is_stopped
+    }
+
+    /// Ends the wait for the further handles of `owner`, which gets no other worker in this suspension.
+    pub(super) fn stop_awaiting_handles_of(&mut self, job: JobId, owner: ProcessId) {
+        let awaited = self.get_awaited_processes(job).into_iter().flatten().copied();
+        let is_handle = |id: &ProcessId| {
+            self.get_process(*id).is_some_and(|it| it.job != Some(job) && it.worker == Some(owner))
+        };
+        for id in Vec::from_iter(awaited.filter(is_handle)) {
+            self.stop_awaiting_checkpoint(Some(job), id);
+        }
     }
 
     pub(super) fn end_suspension(&mut self, job: JobId, revision: u64) {
@@ -84,6 +98,7 @@ impl ControlState {
             process.state = ProcessState::Failed;
         }
         if self.tables.jobs.suspensions.contains_key(&job) {
+            self.stop_awaiting_handles_of(job, id);
             return self.stop_awaiting_checkpoint(Some(job), id);
         }
         self.begin_suspension(job, timeout);

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::RecoveryProgress;
-use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId};
+use tuplelog_protocol::ids::{AssignmentEpoch, Incarnation, JobId, ProcessId};
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::message::{BusyCause, Refusal};
 
@@ -148,10 +148,16 @@ impl ControlState {
     }
 
     /// Records that `worker` has opened process `id`, which is then awaited from that worker.
-    pub(super) fn set_worker(&mut self, id: ProcessId, worker: Option<ProcessId>) {
+    pub(super) fn set_worker(
+        &mut self,
+        id: ProcessId,
+        worker: Option<ProcessId>,
+        epoch: Option<AssignmentEpoch>,
+    ) {
         let (awaited_log, job) = (self.get_awaited_log(id), self.get_member(id).map(|it| it.1));
         self.update_worker_of(id, |it| _ = it.logs.remove(&id));
-        self.tables.processes.get_mut(&id).expect("an open process exists").worker = worker;
+        let process = self.tables.processes.get_mut(&id).expect("an open process exists");
+        (process.worker, process.worker_epoch) = (worker, epoch);
         let has_unique_name = self.has_unique_name(id);
         let awaited_log = awaited_log.filter(|_| self.get_member(id).map(|it| it.1) == job);
         self.update_worker_of(id, |it| {

@@ -230,6 +230,7 @@ async fn run_process(
         name: assignment.name,
         expected_incarnation: assignment.incarnation,
         worker: None,
+        worker_epoch: None,
         token: fastrand::u64(..),
         assignment: Some(assignment.epoch),
     };

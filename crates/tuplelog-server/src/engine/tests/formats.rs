@@ -203,6 +203,7 @@ impl TestStore {
             name: "worker-0".into(),
             expected_incarnation: Incarnation(0),
             worker: None,
+            worker_epoch: None,
             token: run.0,
             assignment: Some(AssignmentEpoch(1)),
         };

@@ -121,8 +121,8 @@ impl Evidence {
         match holder {
             LeaseHolder::Agent(agent) => self.agents.record_message(agent, Duration::ZERO, now),
             LeaseHolder::Process(id, incarnation) => {
-                if state.get_process(id).is_some_and(|row| row.incarnation() == incarnation) {
-                    self.processes.record_message(id, Duration::ZERO, now);
+                if let Some(owner) = state.get_lease_owner(id, incarnation) {
+                    self.processes.record_message(owner, Duration::ZERO, now);
                 }
             }
         }

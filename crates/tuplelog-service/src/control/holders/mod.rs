@@ -219,8 +219,8 @@ impl Holders {
         now: Uptime,
     ) -> bool {
         let is_flushed = |&id: &ProcessId| {
-            let Some((process, agent)) =
-                state.get_process(id).and_then(|row| Some((row, row.agent()?)))
+            let owner = state.get_process(state.get_owner(id).unwrap_or(id));
+            let Some((process, agent)) = state.get_process(id).zip(owner.and_then(|it| it.agent()))
             else {
                 return true;
             };

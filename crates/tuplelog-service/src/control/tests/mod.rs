@@ -2,6 +2,7 @@
 
 mod flushes;
 mod formations;
+mod handles;
 mod health;
 mod holders;
 mod leases;
@@ -124,6 +125,7 @@ fn build_open(name: &str, assignment: Option<AssignmentEpoch>) -> Open {
         name: name.into(),
         expected_incarnation: Incarnation(0),
         worker: None,
+        worker_epoch: None,
         token: 1,
         assignment,
     }

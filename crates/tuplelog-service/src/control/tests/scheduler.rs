@@ -63,6 +63,7 @@ impl Harness {
             expected_incarnation: worker.incarnation,
             token: worker.epoch.0,
             worker: Some(worker.process),
+            worker_epoch: Some(worker.epoch),
             ..build_open(&worker.name, Some(worker.epoch))
         };
         self.call_control(ControlRequest::Open(open, GUARD));

@@ -3,6 +3,7 @@
 mod cluster;
 mod exits;
 mod feed;
+mod handles;
 mod jobs;
 mod lifecycles;
 mod processes;
@@ -58,6 +59,7 @@ fn build_open(name: &str, expected_incarnation: u64, token: u64) -> Open {
         name: name.into(),
         expected_incarnation: Incarnation(expected_incarnation),
         worker: None,
+        worker_epoch: None,
         token,
         assignment: None,
     }

@@ -255,7 +255,7 @@ fn r26_nothing_is_committed_before_a_program_fails_on_its_checkpoint() {
 
 /// Opens `name` as a further handle of the worker of `worker-0`.
 fn open_child(cluster: &mut Cluster, name: &str) -> Client {
-    let worker = Some(poll_agent(cluster, AGENT, 2)[0].process);
+    let worker = Some(poll_agent(cluster, AGENT, 2)[0].get_id());
     let child = cluster.start_open_with(name, |options| options.worker = worker);
     assert!(matches!(cluster.poll_event(child), Some(Event::Opened { .. })));
     child
@@ -367,7 +367,7 @@ fn r26_worker_with_unique_handle_names_is_not_awaited_for_the_last_one() {
 fn r26_child_handle_that_another_worker_opens_is_awaited_from_that_one() {
     let (mut cluster, [first, second]) = resume_job_with_child();
     cluster.put_tuple(first, &make_item(2));
-    let worker = Some(cluster.get_session(second).process_id());
+    let worker = cluster.get_session(second).options().worker;
     let child = cluster.start_open_with("child", |options| options.worker = worker);
     assert!(matches!(cluster.poll_event(child), Some(Event::Opened { .. })));
     start_held_put(&mut cluster, first);
@@ -552,7 +552,7 @@ fn r26_frontier_take_that_now_has_a_timeout_logs_no_outcome_during_the_wait() {
 fn r26_handle_that_a_worker_opens_is_held_with_it_and_another_is_not() {
     let mut cluster = resume_job();
     let [first, second] = start_workers(&mut cluster);
-    let worker = Some(cluster.get_session(first).process_id());
+    let worker = cluster.get_session(first).options().worker;
     let child = cluster.start_open_with("child", |options| options.worker = worker);
     let outsider = cluster.open_process("outsider");
 

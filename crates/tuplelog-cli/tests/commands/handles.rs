@@ -1,0 +1,78 @@
+//! The commands of an operator cover the further handles of a worker.
+
+use tuplelog::{FieldType, OpenOptions, Process, template, tuple};
+
+use crate::support::{Background, TestCluster, expect_exit, wait_until};
+
+/// Answers each `("task", n)` through the further handle `tile`. With `CHANGED`, it makes no call with
+/// its own handle.
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_worker() {
+    let mut process = tuplelog::open().unwrap();
+    let mut tile = OpenOptions::new().name("tile").open().unwrap();
+    if std::env::var_os("CHANGED").is_some() {
+        let _ = tile.take(&template!["task", FieldType::Int]);
+        return;
+    }
+    process.put(tuple!["opened"]).unwrap();
+    loop {
+        let task = tile.take(&template!["task", FieldType::Int]).unwrap();
+        tile.put(tuple!["result", task.get_int(1).unwrap()]).unwrap();
+    }
+}
+
+fn add_worker_arguments(command: &mut std::process::Command) -> &mut std::process::Command {
+    command.arg("--").arg(std::env::current_exe().unwrap());
+    command.args(["--exact", "handles::run_worker", "--ignored"])
+}
+
+/// Starts the job, and returns a process of this test once the worker has opened both handles.
+fn start_job(cluster: &TestCluster) -> Process {
+    let mut command = cluster.build_command("run --space test --detach");
+    Background::spawn(add_worker_arguments(&mut command)).expect_exit(0);
+    let mut observer = cluster.open_process("observer");
+    observer.read(&template!["opened"]).unwrap();
+    observer
+}
+
+#[test]
+fn worker_that_outlives_the_stop_of_its_job_takes_nothing_through_a_further_handle() {
+    for stop_command in ["job cancel test", "job suspend test --timeout 0s"] {
+        let cluster = TestCluster::start(1);
+        let mut observer = start_job(&cluster);
+        observer.put(tuple!["task", 1]).unwrap();
+        observer.take(&template!["result", 1]).unwrap();
+        let find_blocked_call =
+            || cluster.get_json("status")["blocked"].as_array().unwrap().first().cloned();
+        wait_until("the take of the handle", find_blocked_call);
+        cluster.0.kill_node("agent-0").unwrap();
+
+        cluster.expect_exit(stop_command, 0);
+
+        observer.put(tuple!["task", 2]).unwrap();
+        assert_eq!(observer.try_take(&template!["task", 2]), Ok(Some(tuple!["task", 2])));
+    }
+}
+
+#[test]
+fn further_handle_of_a_suspended_job_is_finished_only_with_force() {
+    let cluster = TestCluster::start(1);
+    start_job(&cluster);
+    cluster.expect_exit("job suspend test --timeout 0s", 0);
+
+    assert!(cluster.expect_exit("process finish tile", 1).1.contains("--force"));
+    assert_eq!(cluster.get_json("process inspect tile")["job"], 1);
+    cluster.expect_exit("process finish tile --force", 0);
+}
+
+#[test]
+fn replay_that_only_a_further_handle_completes_fails() {
+    let cluster = TestCluster::start(1);
+    start_job(&cluster);
+
+    let mut command = cluster.build_command("process replay worker-0");
+    let output = add_worker_arguments(command.env("CHANGED", "1")).output().unwrap();
+
+    assert!(expect_exit(output, 1).1.contains("before the end of the log"));
+}

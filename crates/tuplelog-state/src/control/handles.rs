@@ -1,0 +1,114 @@
+//! Further handles: the processes that a worker opens besides the one that it was assigned, its *owner*.
+//!
+//! Every handle belongs to the assignment of its worker. It is a sign of life and of progress of that
+//! worker, a suspension awaits it, and it can change nothing here once the assignment has ended.
+
+use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId};
+use tuplelog_protocol::inspect::{OwnerSummary, ProcessState};
+use tuplelog_protocol::job::{AssignmentId, JobState, SHELL_PROCESS_PREFIX};
+use tuplelog_protocol::message::Refusal;
+
+use super::{ControlState, Process};
+
+impl Process {
+    /// Returns the assignment of the worker that has opened the current incarnation.
+    pub(super) fn get_opener(&self) -> Option<AssignmentId> {
+        Some(AssignmentId { process: self.worker?, epoch: self.worker_epoch? })
+    }
+}
+
+impl ControlState {
+    /// Returns whether `worker` may still run. An owner is retired when its lease expires after its
+    /// `finish`, although its worker may go on with other handles, so only a cancellation ends that one.
+    pub(super) fn is_current_worker(&self, worker: AssignmentId) -> bool {
+        match self.get_process(worker.process) {
+            Some(owner) => owner.agent.is_some() && owner.epoch == worker.epoch,
+            None => (self.get_owner_job(worker.process).and_then(|job| self.get_job_state(job)))
+                .is_some_and(|state| state != JobState::Cancelled),
+        }
+    }
+
+    fn get_owner_job(&self, owner: ProcessId) -> Option<JobId> {
+        self.get_process(owner).map_or_else(|| self.tables.finished.get(owner)?.job, |it| it.job)
+    }
+
+    /// Refuses a request of process `id` if the worker that has opened it has been replaced or stopped.
+    pub(super) fn check_opener(&self, id: ProcessId) -> Result<(), Refusal> {
+        match self.get_process(id).filter(|process| !process.is_finished()) {
+            Some(process) if process.get_opener().is_some_and(|it| !self.is_current_worker(it)) => {
+                Err(Refusal::Fenced { current: process.incarnation })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the owner of process `id`, if that is a further handle of a worker that is still assigned.
+    pub fn get_owner(&self, id: ProcessId) -> Option<ProcessId> {
+        let worker = self.get_process(id)?.get_opener().filter(|worker| worker.process != id)?;
+        self.get_process(worker.process)?;
+        self.is_current_worker(worker).then_some(worker.process)
+    }
+
+    /// Returns the process whose worker is alive, if `incarnation` of process `id` is.
+    pub fn get_lease_owner(&self, id: ProcessId, incarnation: Incarnation) -> Option<ProcessId> {
+        let process = self.get_process(id)?;
+        // A standby that another handle has promoted opens this one only when it next changes it.
+        let is_promoted = process.state == ProcessState::Starting
+            && process.epoch == process.standby_epoch
+            && process.incarnation.next() == incarnation;
+        (process.incarnation == incarnation || is_promoted)
+            .then(|| self.get_owner(id).unwrap_or(id))
+    }
+
+    /// Returns the job of the owner of process `id`, or else its own.
+    pub(super) fn get_supervising_job(&self, id: ProcessId) -> Option<JobId> {
+        self.get_process(self.get_owner(id).unwrap_or(id))?.job
+    }
+
+    /// Iterates over the unfinished further handles that any worker of `owner` has opened last.
+    fn iter_further_handles(
+        &self,
+        owner: ProcessId,
+    ) -> impl Iterator<Item = (ProcessId, &Process)> {
+        self.unfinished_processes().filter(move |&(id, process)| {
+            id != owner && process.get_opener().is_some_and(|worker| worker.process == owner)
+        })
+    }
+
+    /// Returns whether a worker of `owner` has left a log that only another worker can continue. Nothing
+    /// reopens the process of a shell command.
+    pub(super) fn has_unfinished_handle(&self, owner: ProcessId) -> bool {
+        self.iter_further_handles(owner).any(|(_, it)| !it.name.starts_with(SHELL_PROCESS_PREFIX))
+    }
+
+    /// Returns whether the current worker of `owner` has called `suspend`, with any of its handles.
+    pub(super) fn has_suspended(&self, owner: ProcessId) -> bool {
+        let process = &self.tables.processes[&owner];
+        let is_suspended = |process: &Process| process.state == ProcessState::Suspended;
+        is_suspended(process)
+            || (!process.is_finished()
+                && (self.iter_further_handles(owner))
+                    .any(|(id, handle)| is_suspended(handle) && self.get_owner(id).is_some()))
+    }
+
+    /// Counts the progress of a further handle as that of its worker. A first incarnation does not
+    /// count, because a program that crashes may open a new name each time.
+    pub(super) fn credit_owner_with_progress(&mut self, id: ProcessId) {
+        if let Some(owner) = self.get_owner(id)
+            && self.tables.processes[&id].incarnation > Incarnation(1)
+        {
+            self.tables.processes.entry(owner).and_modify(|it| it.failures.reset_weight());
+        }
+    }
+
+    pub(super) fn summarize_owner(&self, id: ProcessId) -> Option<OwnerSummary> {
+        let process = self.get_process(id).filter(|process| !process.is_finished())?;
+        let owner = process.worker.filter(|&owner| owner != id)?;
+        Some(OwnerSummary {
+            process: owner,
+            job: self.get_owner_job(owner)?,
+            is_replaced: self.check_opener(id).is_err(),
+            has_ended: self.get_process(owner).is_none(),
+        })
+    }
+}

@@ -1,0 +1,163 @@
+//! Further handles, and the workers that open them.
+
+use tuplelog_protocol::inspect::ProcessState;
+use tuplelog_protocol::job::JobState;
+
+use super::*;
+
+const SUSPEND: JobChange = JobChange::Suspend { timeout: std::time::Duration::from_secs(60) };
+
+fn start_job(process_count: u32, slot_count: u32) -> (ControlState, Vec<Assignment>) {
+    let mut state = create_state();
+    state.add_agent(1, 1, slot_count);
+    state.submit_spec(1, build_job("worker", process_count)).unwrap();
+    let workers = state.list_assignments(1);
+    (state, workers)
+}
+
+impl ControlState {
+    fn open_handle(&mut self, worker: &Assignment, name: &str) -> Result<Opened, Refusal> {
+        let current = self.describe_process(SPACE, name).map_or(0, |opened| opened.incarnation.0);
+        let (worker, worker_epoch) = (Some(worker.process), Some(worker.epoch));
+        let open = Open { worker, worker_epoch, ..build_open(name, current, current) };
+        match self.send_request(build_first_open(open))? {
+            ControlResponse::Opened(opened) => Ok(opened),
+            other => panic!("expected `Opened`, got {other:?}"),
+        }
+    }
+
+    fn count_crashes(&self, id: ProcessId) -> u64 {
+        let counts = self.get_failure_history(id).unwrap().counts;
+        counts.values().map(|count| count.crash_count).sum()
+    }
+}
+
+#[test]
+fn exit_code_0_finishes_no_worker_that_has_an_unfinished_handle() {
+    let (mut state, workers) = start_job(1, 1);
+    state.open_handle(&workers[0], "tile").unwrap();
+    state.open_handle(&workers[0], "shell-1").unwrap();
+
+    let second = state.exit_worker(&workers[0], ExitCause::Code(0)).unwrap();
+    let third = state.exit_worker(&second, ExitCause::Code(0)).unwrap();
+
+    let tile = state.open_handle(&third, "tile").unwrap();
+    state.request_finish(tile.process, 2).unwrap();
+    assert_eq!(state.exit_worker(&third, ExitCause::Code(0)), None);
+    assert_eq!(state.get_job().state, JobState::Finished);
+}
+
+#[test]
+fn replaced_worker_can_neither_open_nor_spawn_nor_finish() {
+    let (mut state, workers) = start_job(1, 1);
+    let tile = state.open_handle(&workers[0], "tile").unwrap().process;
+    let successor = state.exit_worker(&workers[0], ExitCause::Signal(9)).unwrap();
+
+    let fenced = Refusal::Fenced { current: Incarnation(1) };
+    assert_eq!(state.open_handle(&workers[0], "tile"), Err(fenced.clone()));
+    assert_eq!(state.run_command(build_spawn(tile, 1, 1, "child")), Err(fenced.clone()));
+    assert_eq!(state.request_finish(tile, 1), Err(fenced));
+    assert!(state.open_handle(&workers[0], "other").is_err());
+    assert_eq!(state.find_process_id(SPACE, "other"), None);
+    assert_eq!(state.get_lease_owner(tile, Incarnation(1)), Some(tile));
+
+    state.open_handle(&successor, "tile").unwrap();
+    assert_eq!(state.get_lease_owner(tile, Incarnation(2)), Some(successor.process));
+}
+
+#[test]
+fn stopped_job_reports_its_handles_as_replaced() {
+    for (change, has_ended) in [(JobChange::Cancel, true), (SUSPEND, false)] {
+        let (mut state, workers) = start_job(1, 1);
+        let tile = state.open_handle(&workers[0], "tile").unwrap().process;
+        assert!(!state.get_summary(tile).owner.unwrap().is_replaced);
+
+        state.change_first_job(change).unwrap();
+        state.run_command(ControlCommand::EndSuspension { job: JOB, revision: 1 }).unwrap();
+
+        let owner = state.get_summary(tile).owner.unwrap();
+        assert_eq!((owner.job, owner.is_replaced, owner.has_ended), (JOB, true, has_ended));
+        assert!(state.open_handle(&workers[0], "tile").is_err());
+    }
+}
+
+#[test]
+fn further_handle_spawns_into_the_job_of_its_worker() {
+    let (mut state, workers) = start_job(1, 2);
+    let dispatcher = state.open_handle(&workers[0], "dispatcher").unwrap().process;
+
+    state.run_command(build_spawn(dispatcher, 1, 1, "child")).unwrap();
+
+    let child = state.list_assignments(1).remove(1);
+    assert_eq!((child.job, state.list_jobs().len()), (JOB, 1));
+    assert_eq!(child.launch.environment, workers[0].launch.environment);
+}
+
+#[test]
+fn suspension_awaits_the_checkpoint_of_a_further_handle() {
+    let (mut state, workers) = start_job(1, 1);
+    let own = state.open_worker(&workers[0]).unwrap().process;
+    let tile = state.open_handle(&workers[0], "tile").unwrap();
+    assert_eq!(tile.job, Some(JOB));
+
+    state.change_first_job(SUSPEND).unwrap();
+    state.commit_manifest(own, build_manifest(1, 1, 1)).unwrap();
+    assert_eq!(state.get_job().state, JobState::Suspending);
+    state.commit_manifest(tile.process, build_manifest(1, 1, 1)).unwrap();
+
+    assert_eq!(state.get_job().state, JobState::Suspended);
+}
+
+#[test]
+fn exit_after_the_suspend_of_a_further_handle_is_no_failure() {
+    let (mut state, workers) = start_job(1, 1);
+    let process = state.open_handle(&workers[0], "tile").unwrap().process;
+    state.change_first_job(SUSPEND).unwrap();
+    let manifest = build_manifest(1, 1, 1);
+    state.run_command(ControlCommand::CommitFinalCheckpoint { process, manifest }).unwrap();
+
+    assert_eq!(state.exit_worker(&workers[0], ExitCause::Code(0)), None);
+
+    state.assert_invariants();
+    assert_eq!((state.get_job().state, state.get_job().finished_count), (JobState::Suspended, 0));
+    assert!(state.get_failure_history(workers[0].process).is_none());
+}
+
+#[test]
+fn progress_of_a_further_handle_resets_the_failures_of_its_worker() {
+    let (mut state, mut workers) = start_job(1, 1);
+    let mut worker = workers.remove(0);
+    state.open_handle(&worker, "tile").unwrap();
+    for (frontier, expected_count) in [(5, 0), (9, 0), (9, 1), (9, 2), (12, 0)] {
+        worker = state.exit_worker(&worker, ExitCause::Code(1)).unwrap();
+        let tile = state.open_handle(&worker, "tile").unwrap();
+        state.report_frontier(&tile, frontier);
+        assert_eq!(state.count_crashes(worker.process), expected_count);
+    }
+}
+
+#[test]
+fn unopened_process_that_exits_with_0_in_a_hold_runs_again_after_it() {
+    let (mut state, workers) = start_job(2, 2);
+    state.open_worker(&workers[0]).unwrap();
+    state.change_first_job(SUSPEND).unwrap();
+    state.run_command(ControlCommand::EndSuspension { job: JOB, revision: 1 }).unwrap();
+    state.change_first_job(JobChange::Resume).unwrap();
+    let [opened, unopened] = <[_; 2]>::try_from(state.list_assignments(1)).unwrap();
+
+    let (process, epoch) = (unopened.process, unopened.epoch);
+    let report = ExitReport { process, epoch, cause: ExitCause::Code(0), output_tail: "".into() };
+    state.apply(ControlCommand::ReportExit(report, FailureAction::Restart), &mut Vec::new());
+
+    state.assert_invariants();
+    assert_eq!(state.get_summary(process).state, ProcessState::Pending);
+    assert_eq!(state.waiting_processes(JOB, SlotKind::Ordinary).count(), 0);
+    let Opened { process: id, incarnation, .. } = state.open_worker(&opened).unwrap();
+    let progress = RecoveryProgress::Live;
+    state
+        .run_command(ControlCommand::ReportRecovery { process: id, incarnation, progress })
+        .unwrap();
+    let unopened = state.list_assignments(1).remove(1);
+    assert_eq!(state.exit_worker(&unopened, ExitCause::Code(0)), None);
+    assert_eq!(state.get_job().finished_count, 1);
+}
