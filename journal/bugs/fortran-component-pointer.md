@@ -17,13 +17,13 @@ assumed-shape dummy argument ignores. These are the results of a program without
 **Fix.** Puts, collectives and `tuplelog_copy_array` have a `contiguous` argument without `target`.
 `tuplelog_add_variable` and `tuplelog_restore_variable` have a specific procedure for pointers;
 [the entry on bounds](fortran-bounds-of-variables.md) explains how. A section of such a pointer is no pointer, and
-`tuplelog_add_variable` refuses it by its `span`.
+both refuse it by its `span`.
 
 **What failed.**
 
 - *Take the stride from `span`,* as the finder suggested. gfortran 12 leaves `span` undefined in an array that was
   allocated by `a = reshape(...)`: it held the 777 that a test had left on the stack. That would corrupt memory in
-  ordinary programs, and even a refusal would hit them at random. So only `tuplelog_add_variable` reads `span`, where
+  ordinary programs, and even a refusal would hit them at random. So only those two calls read `span`, where
   allocatables take another path, and only to refuse.
 - *`contiguous` for variables too.* The caller then copies every array that is not known to be contiguous. The copy has
   lower bounds of 0, so sections lose their bounds, and under `-Ofast` it is on the stack.
@@ -32,9 +32,8 @@ assumed-shape dummy argument ignores. These are the results of a program without
 `tuplelog_copy_array` now copies a pointer or an assumed-shape argument, as it already did for a put. Under `-Ofast` with
 a stack of 8 MiB, a broadcast of such an argument of 16 MB overflowed the stack, and so did a put.
 
-**What remains.** `tuplelog_restore_variable` into a section of such a pointer writes the wrong elements; a program gets
-there only if it stored the variable in another way. An `associate` name of an array with an undefined `span` can be
-refused by `tuplelog_add_variable`, if that garbage is a small multiple of the element size.
+**What remains.** An `associate` name of an array with an undefined `span` can be refused as a variable, if that garbage
+is a small multiple of the element size. It was not seen, and the error says to pass a pointer or a copy.
 
 **Test.** `pointer_to_a_component_has_its_own_elements` in `bindings/c/tests/installed/fortran_arguments.rs`. The cases
 of that file also passed once with gfortran 16.2.

@@ -17,4 +17,6 @@ stops correct programs. That holds as well for state that a checkpoint omits, an
 **Cost.** The search, which [took 0.11 s for 256 MiB](../misread-inputs.md), for expressions and for fixed arrays that start
 at 0.
 
-**Test.** `variable_that_is_a_transferred_descriptor_is_refused` in `bindings/c/tests/installed/fortran_arguments.rs`.
+**Tests.** `checkpoint_of_a_structure_with_a_pointer_is_refused` in `bindings/c/tests/installed/host_program.rs` is
+expected to fail. The fixed part has
+`variable_that_is_a_transferred_descriptor_is_refused` in `bindings/c/tests/installed/fortran_arguments.rs`.

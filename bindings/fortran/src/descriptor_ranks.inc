@@ -1,4 +1,4 @@
-! One procedure for each rank of the arrays in the module ARRAYS.
+! Two procedures for each rank of the arrays in the module ARRAYS.
 
 subroutine ADD_BY_DESCRIPTOR(1)(process, name, descriptor, stat)
   use ARRAYS, only: add_bounded_rank1
@@ -23,5 +23,30 @@ subroutine ADD_BY_DESCRIPTOR(4)(process, name, descriptor, stat)
 #include "descriptor_arguments.inc"
   call forward_descriptor(add_bounded_rank4, 4, process, name, descriptor, stat)
 end subroutine
+
+subroutine RESTORE_BY_DESCRIPTOR(1)(process, name, descriptor, stat)
+  use ARRAYS, only: restore_variable_rank1
+#include "descriptor_arguments.inc"
+  call forward_restore(restore_variable_rank1, process, name, descriptor, stat)
+end subroutine
+
+subroutine RESTORE_BY_DESCRIPTOR(2)(process, name, descriptor, stat)
+  use ARRAYS, only: restore_variable_rank2
+#include "descriptor_arguments.inc"
+  call forward_restore(restore_variable_rank2, process, name, descriptor, stat)
+end subroutine
+
+subroutine RESTORE_BY_DESCRIPTOR(3)(process, name, descriptor, stat)
+  use ARRAYS, only: restore_variable_rank3
+#include "descriptor_arguments.inc"
+  call forward_restore(restore_variable_rank3, process, name, descriptor, stat)
+end subroutine
+
+subroutine RESTORE_BY_DESCRIPTOR(4)(process, name, descriptor, stat)
+  use ARRAYS, only: restore_variable_rank4
+#include "descriptor_arguments.inc"
+  call forward_restore(restore_variable_rank4, process, name, descriptor, stat)
+end subroutine
 #undef ARRAYS
+#undef RESTORE_BY_DESCRIPTOR
 #undef ADD_BY_DESCRIPTOR

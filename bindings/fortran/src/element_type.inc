@@ -14,6 +14,8 @@
   public :: tuplelog_add_variable, tuplelog_restore_variable, tuplelog_restore_allocatable
   public :: tuplelog_add_allocatable
   public :: add_bounded_rank1, add_bounded_rank2, add_bounded_rank3, add_bounded_rank4
+  public :: restore_variable_rank1, restore_variable_rank2
+  public :: restore_variable_rank3, restore_variable_rank4
 
   interface tuplelog_add
     module procedure add_rank1, add_rank2, add_rank3, add_rank4
@@ -59,7 +61,7 @@
     module procedure add_allocatable_rank3, add_allocatable_rank4
   end interface
 
-  ! The order of the specific procedures matters; see tuplelog_bounds.f90.
+  ! The order of the specific procedures matters here and in the next generic; see tuplelog_bounds.f90.
   interface tuplelog_add_variable
 #ifdef __GFORTRAN__
     subroutine ADD_BY_DESCRIPTOR(1)(process, name, array, stat)
@@ -100,11 +102,42 @@
   end interface
 
   interface tuplelog_restore_variable
-    module procedure restore_variable_rank1, restore_variable_rank2
-    module procedure restore_variable_rank3, restore_variable_rank4
 #ifdef __GFORTRAN__
+    subroutine RESTORE_BY_DESCRIPTOR(1)(process, name, array, stat)
+      import
+      type(tuplelog_process), intent(inout) :: process
+      class(*), intent(in) :: name
+      ELEMENT, intent(inout) :: array(:)
+      integer, intent(out), optional :: stat
+    end subroutine
+    subroutine RESTORE_BY_DESCRIPTOR(2)(process, name, array, stat)
+      import
+      type(tuplelog_process), intent(inout) :: process
+      class(*), intent(in) :: name
+      ELEMENT, intent(inout) :: array(:, :)
+      integer, intent(out), optional :: stat
+    end subroutine
+    subroutine RESTORE_BY_DESCRIPTOR(3)(process, name, array, stat)
+      import
+      type(tuplelog_process), intent(inout) :: process
+      class(*), intent(in) :: name
+      ELEMENT, intent(inout) :: array(:, :, :)
+      integer, intent(out), optional :: stat
+    end subroutine
+    subroutine RESTORE_BY_DESCRIPTOR(4)(process, name, array, stat)
+      import
+      type(tuplelog_process), intent(inout) :: process
+      class(*), intent(in) :: name
+      ELEMENT, intent(inout) :: array(:, :, :, :)
+      integer, intent(out), optional :: stat
+    end subroutine
+    module procedure restore_allocated_rank1, restore_allocated_rank2
+    module procedure restore_allocated_rank3, restore_allocated_rank4
     module procedure restore_pointer_rank1, restore_pointer_rank2
     module procedure restore_pointer_rank3, restore_pointer_rank4
+#else
+    module procedure restore_variable_rank1, restore_variable_rank2
+    module procedure restore_variable_rank3, restore_variable_rank4
 #endif
   end interface
 
@@ -275,6 +308,7 @@ contains
 #define ADD_BOUNDED add_bounded_rank1
 #define RESTORE_VARIABLE restore_variable_rank1
 #define RESTORE_ALLOCATABLE restore_allocatable_rank1
+#define RESTORE_ALLOCATED restore_allocated_rank1
 #define RESTORE_POINTER restore_pointer_rank1
 #include "rank.inc"
 
@@ -299,6 +333,7 @@ contains
 #define ADD_BOUNDED add_bounded_rank2
 #define RESTORE_VARIABLE restore_variable_rank2
 #define RESTORE_ALLOCATABLE restore_allocatable_rank2
+#define RESTORE_ALLOCATED restore_allocated_rank2
 #define RESTORE_POINTER restore_pointer_rank2
 #include "rank.inc"
 
@@ -323,6 +358,7 @@ contains
 #define ADD_BOUNDED add_bounded_rank3
 #define RESTORE_VARIABLE restore_variable_rank3
 #define RESTORE_ALLOCATABLE restore_allocatable_rank3
+#define RESTORE_ALLOCATED restore_allocated_rank3
 #define RESTORE_POINTER restore_pointer_rank3
 #include "rank.inc"
 
@@ -347,10 +383,12 @@ contains
 #define ADD_BOUNDED add_bounded_rank4
 #define RESTORE_VARIABLE restore_variable_rank4
 #define RESTORE_ALLOCATABLE restore_allocatable_rank4
+#define RESTORE_ALLOCATED restore_allocated_rank4
 #define RESTORE_POINTER restore_pointer_rank4
 #include "rank.inc"
 
 #undef ADD_BY_DESCRIPTOR
+#undef RESTORE_BY_DESCRIPTOR
 #undef ELEMENT
 #undef ELEMENT_CODE
 #undef STORED_ELEMENT

@@ -139,24 +139,34 @@
     call ADD_BOUNDED(process, name, copy, create_bounds(lbound(array, kind=int64)), stat)
   end subroutine
 
-  !> tuplelog_bounds.f90 explains the type of `name`.
+  !> The `span` in the descriptor of an allocatable may be undefined, so it must not be checked.
+  subroutine RESTORE_ALLOCATED(process, name, array, stat)
+    type(tuplelog_process), intent(inout) :: process
+    character(*), intent(in) :: name
+    ELEMENT, allocatable, intent(inout) :: array(DIMENSIONS)
+    integer, intent(out), optional :: stat
+    if (allocated(array)) then
+      call RESTORE_VARIABLE(process, name, array, stat)
+    else
+      call reject_argument('the array of variable "' // trim(name) // '" is not allocated', stat)
+    end if
+  end subroutine
+
   subroutine RESTORE_POINTER(process, name, array, stat)
     type(tuplelog_process), intent(inout) :: process
-    class(*), intent(in) :: name
+    character(*), intent(in) :: name
     ELEMENT, pointer :: array(DIMENSIONS)
     integer, intent(out), optional :: stat
     ELEMENT, allocatable :: copy(DIMENSIONS)
-    character(:), allocatable :: text
     integer(int64) :: extents(RANK)
     integer :: status
-    call copy_name(name, text)
     if (.not. associated(array)) then
-      call reject_argument('the pointer of variable "' // text // '" is not associated', stat)
+      call reject_argument('the pointer of variable "' // trim(name) // '" is not associated', stat)
       return
     end if
     extents = ARRAY_SHAPE
     allocate (copy(EXTENTS))
-    call RESTORE_VARIABLE(process, text, copy, status)
+    call RESTORE_VARIABLE(process, name, copy, status)
     if (status == tuplelog_status_ok) array = copy
     call report_status(status, stat)
   end subroutine
@@ -278,4 +288,5 @@
 #undef ADD_BOUNDED
 #undef RESTORE_VARIABLE
 #undef RESTORE_ALLOCATABLE
+#undef RESTORE_ALLOCATED
 #undef RESTORE_POINTER

@@ -3,6 +3,7 @@
 
 module tuplelog_int32_arrays
 #define ADD_BY_DESCRIPTOR(n) tuplelog_add_int32_rank/**/n
+#define RESTORE_BY_DESCRIPTOR(n) tuplelog_restore_int32_rank/**/n
 #define ELEMENT integer(int32)
 #define ELEMENT_CODE tuplelog_element_int32
 #include "element_type.inc"
@@ -10,6 +11,7 @@ end module
 
 module tuplelog_int64_arrays
 #define ADD_BY_DESCRIPTOR(n) tuplelog_add_int64_rank/**/n
+#define RESTORE_BY_DESCRIPTOR(n) tuplelog_restore_int64_rank/**/n
 #define ELEMENT integer(int64)
 #define ELEMENT_CODE tuplelog_element_int64
 #include "element_type.inc"
@@ -17,6 +19,7 @@ end module
 
 module tuplelog_real32_arrays
 #define ADD_BY_DESCRIPTOR(n) tuplelog_add_real32_rank/**/n
+#define RESTORE_BY_DESCRIPTOR(n) tuplelog_restore_real32_rank/**/n
 #define ELEMENT real(real32)
 #define ELEMENT_CODE tuplelog_element_float32
 #include "element_type.inc"
@@ -24,6 +27,7 @@ end module
 
 module tuplelog_real64_arrays
 #define ADD_BY_DESCRIPTOR(n) tuplelog_add_real64_rank/**/n
+#define RESTORE_BY_DESCRIPTOR(n) tuplelog_restore_real64_rank/**/n
 #define ELEMENT real(real64)
 #define ELEMENT_CODE tuplelog_element_float64
 #include "element_type.inc"
@@ -31,6 +35,7 @@ end module
 
 module tuplelog_c_bool_arrays
 #define ADD_BY_DESCRIPTOR(n) tuplelog_add_c_bool_rank/**/n
+#define RESTORE_BY_DESCRIPTOR(n) tuplelog_restore_c_bool_rank/**/n
 #define ELEMENT logical(c_bool)
 #define ELEMENT_CODE tuplelog_element_bool
 #define IS_LOGICAL
@@ -39,6 +44,7 @@ end module
 
 module tuplelog_logical_arrays
 #define ADD_BY_DESCRIPTOR(n) tuplelog_add_logical_rank/**/n
+#define RESTORE_BY_DESCRIPTOR(n) tuplelog_restore_logical_rank/**/n
 #define ELEMENT logical
 #define ELEMENT_CODE tuplelog_element_bool
 #define IS_LOGICAL

@@ -14,7 +14,7 @@ module tuplelog_bounds
   use tuplelog_errors
   implicit none
   private
-  public :: create_bounds, copy_name, forward_descriptor
+  public :: create_bounds, forward_descriptor, forward_restore
 
   type, public :: array_bounds
     !> One of `tuplelog_bounds_*`.
@@ -58,23 +58,36 @@ contains
     integer, intent(out), optional :: stat
     character(:), allocatable :: text
     call copy_name(name, text)
-    if (is_component_section(descriptor)) then
-      call reject_argument('variable "' // text // '" may be a section of a pointer to a ' // &
-        'component, which gfortran passes with the wrong stride; pass a pointer or a copy', stat)
-      return
-    end if
-    call add_array(process, text, descriptor, infer_bounds(descriptor, rank), stat)
+    if (check_span(descriptor, text, stat)) &
+      call add_array(process, text, descriptor, infer_bounds(descriptor, rank), stat)
   end subroutine
 
-  !> The `span` is the size of the derived type then. gfortran leaves it undefined in some other
-  !> descriptors, so it can justify a refusal, but not a stride.
-  logical function is_component_section(descriptor)
+  !> Like `forward_descriptor`, for a procedure that gets no bounds.
+  subroutine forward_restore(restore_array, process, name, descriptor, stat)
+    external :: restore_array
+    type(tuplelog_process), intent(inout) :: process
+    class(*), intent(in) :: name
     type(gfortran_descriptor), intent(in) :: descriptor
+    integer, intent(out), optional :: stat
+    character(:), allocatable :: text
+    call copy_name(name, text)
+    if (check_span(descriptor, text, stat)) call restore_array(process, text, descriptor, stat)
+  end subroutine
+
+  !> Refuses a section of a pointer to a component, whose `span` is the size of the derived type.
+  !> gfortran leaves `span` undefined in some other descriptors, so it cannot serve as a stride.
+  logical function check_span(descriptor, name, stat) result(is_accepted)
+    type(gfortran_descriptor), intent(in) :: descriptor
+    character(*), intent(in) :: name
+    integer, intent(out), optional :: stat
     integer(int64), parameter :: max_type_bytes = 2**20
     associate (span => descriptor%span, element_length => descriptor%element_length)
-      is_component_section = span > element_length .and. span <= max_type_bytes .and. &
-                             mod(span, max(element_length, 1_int64)) == 0
+      is_accepted = span <= element_length .or. span > max_type_bytes .or. &
+                    mod(span, max(element_length, 1_int64)) /= 0
     end associate
+    if (.not. is_accepted) call reject_argument('variable "' // name // '" may be a section of a ' // &
+      'pointer to a component, which gfortran passes with the wrong stride; pass a pointer or a copy', &
+      stat)
   end function
 
   type(array_bounds) function infer_bounds(descriptor, rank) result(bounds)

@@ -68,6 +68,8 @@ contains
     call tuplelog_restore_allocatable(process, "heights", copy)
     call expect_true(all(copy == cells%height), "add_variable")
     cells%height = 0
+    call tuplelog_restore_variable(process, "heights", heights(4:1:-1), stat)
+    call expect_true(stat == tuplelog_status_invalid_argument, "a restore to a section is refused")
     call tuplelog_restore_variable(process, "heights", heights)
     call expect_heights("restore_variable")
     call tuplelog_copy_array(tuple, 1, heights)

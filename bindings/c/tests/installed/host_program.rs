@@ -78,3 +78,13 @@ fn suspend_deletes_the_restart_directory() {
         assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
     }
 }
+
+/// It is expected to fail; see journal/bugs/native-checkpoint-of-addresses.md.
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+#[should_panic(expected = "the address was accepted")]
+fn checkpoint_of_a_structure_with_a_pointer_is_refused() {
+    let cluster = TestCluster::start();
+    let program = Program::start(cluster.create_command("host-c", "worker").arg("address"));
+    assert_eq!(program.expect_success(), "refused\n", "the address was accepted");
+}

@@ -115,6 +115,15 @@ static void test_refused_checkpoint(void) {
   tuplelog_free_matches(&matches);
 }
 
+static void test_checkpoint_of_address(void) {
+  double heights[4] = {0};
+  struct {
+    double *heights;
+  } state = {heights};
+  EXPECT(!tuplelog_open(NULL, &process));
+  if (tuplelog_checkpoint(process, &state, sizeof state, true)) puts("refused");
+}
+
 static void close_at_exit(void) { tuplelog_close(process); }
 
 static void suspend_with_restart_file(void) {
@@ -136,6 +145,8 @@ int main(int argument_count, char **arguments) {
     test_exit_handler();
   } else if (!strcmp(arguments[1], "refused-checkpoint")) {
     test_refused_checkpoint();
+  } else if (!strcmp(arguments[1], "address")) {
+    test_checkpoint_of_address();
   } else {
     if (!strcmp(arguments[1], "suspend-and-close")) atexit(close_at_exit);
     suspend_with_restart_file();
