@@ -8,7 +8,7 @@ element. `ndarray.resize` raised "does not own its data". Each made a determinis
 **Cause.** A view was stored only if the flags of NumPy called the array strided or unaligned. They ignore the stride of an extent of 1, and
 align a complex number as a real one, but NumPy's choice of a loop does not. Every restored array was a view of a `bytearray`.
 
-**Fix.** The view is omitted only if the strides equal those of a new array, and the address is a multiple of the element size. An array
+**Fix.** The view is omitted only if the strides equal those of a new array, and the address is a multiple of 16, as that of a new one is. An array
 without gaps that shares with no other variable is restored with memory of its own, also if it is big-endian. The format is unchanged.
 
 **Rejected.** The results of calls stay views of a `bytearray`. NumPy computes in place in a large temporary that owns its memory, and may swap

@@ -23,6 +23,7 @@ ARRAYS: dict[str, Any] = {
     "big-endian": numpy.arange(3, dtype=">i4"),
     "complex128 at an odd float64": numpy.arange(9.0)[1:].view("c16"),
     "complex64 at an odd float32": numpy.arange(9, dtype="f4")[1:].view("c8"),
+    "float64 at an odd float64": numpy.arange(9.0)[1:],
     "one reversed element": numpy.ones(1)[::-1],
     "one row of a wider array": numpy.ones((3, 8))[:1, :4],
     "one column-major row": numpy.ones((1, 5), order="F"),
@@ -36,7 +37,7 @@ ARRAYS: dict[str, Any] = {
 def test_restored_array_has_the_layout_of_the_original(open_process: Opener, array: Any) -> None:
     def describe_array(array: Any) -> tuple[object, ...]:
         strides = array.strides if array.size else None
-        return array.dtype, array.shape, strides, array.ctypes.data % array.itemsize, array.tolist()
+        return array.dtype, array.shape, strides, array.ctypes.data % 16, array.tolist()
 
     restored = restore_array(open_process, array)
     assert describe_array(restored) == describe_array(array)

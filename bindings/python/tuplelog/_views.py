@@ -11,6 +11,8 @@ from typing import Any, Final, NamedTuple
 from tuplelog._imports import get_imported_module, import_module
 
 _ALIGNMENT: Final = 64
+# That of `malloc`, and so of every new array.
+_DEFAULT_ALIGNMENT: Final = 16
 # A restore needs addresses for the gaps of a view too, although it does not touch them.
 _MAX_SPAN_BYTES: Final = 64 << 30
 # A view is sparse if it needs more than this plus `_MAX_EXPANSION` times its elements.
@@ -74,7 +76,7 @@ def _has_default_layout(array: Any) -> bool:
         if actual_stride != stride:
             return False
         stride *= length
-    return bool(_get_address(array) % array.itemsize == 0)
+    return _get_address(array) % _DEFAULT_ALIGNMENT == 0
 
 
 def _is_mapped_file(array: Any) -> bool:
@@ -140,7 +142,7 @@ def _allocate_memory(viewed_arrays: list[tuple[Any, View]], is_mapped_file: bool
     numpy = import_module("numpy")
     extents = [_find_extent(array, view.offset, view.strides) for array, view in viewed_arrays]
     first, offset = viewed_arrays[0][0], viewed_arrays[0][1].offset
-    if extents == [(offset, offset + first.nbytes)] and offset % first.itemsize == 0:
+    if extents == [(offset, offset + first.nbytes)] and offset % _DEFAULT_ALIGNMENT == 0:
         return None
     length = max(end for _, end in extents) + _ALIGNMENT
     if length <= _compute_dense_limit([array for array, _ in viewed_arrays]):
