@@ -170,11 +170,19 @@ impl PendingRequest {
         (initial_timeout * (1 << self.timeout_count.min(6))).min(config.max_timeout)
     }
 
-    /// Returns whether the request is a chunk whose put has no claim to the space of its full shard.
+    /// Returns whether the request is a chunk whose put lacks a claim to the space of its full shard,
+    /// or a permit.
     pub fn is_refused_backlog_chunk(&self) -> bool {
-        self.busy_cause == Some(BusyCause::Full)
-            && matches!(&self.message.body, ClientMessageBody::Shard(_, Request::ClaimedPut(claim, part))
-                if claim.get_pressure_limit() == Pressure::Full && matches!(**part, PutPart::Chunk(_)))
+        let ClientMessageBody::Shard(_, Request::ClaimedPut(claim, part)) = &self.message.body
+        else {
+            return false;
+        };
+        matches!(**part, PutPart::Chunk(_))
+            && match self.busy_cause {
+                Some(BusyCause::Full) => claim.get_pressure_limit() == Pressure::Full,
+                Some(BusyCause::NeedsPermit) => !claim.has_permit,
+                _ => false,
+            }
     }
 
     /// Returns whether the request has now failed again, although a probe had shown that its link works.

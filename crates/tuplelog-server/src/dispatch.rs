@@ -105,14 +105,13 @@ pub enum Delivery {
 /// Connects the coordinator to the engines and the clients of its server.
 pub struct Dispatcher {
     layout: EngineLayout,
-    disk_quota_bytes: Option<u64>,
     deliveries: VecDeque<Delivery>,
 }
 
 impl Dispatcher {
-    /// Creates the dispatcher of a server whose logs share `disk_quota_bytes`.
-    pub fn new(layout: EngineLayout, disk_quota_bytes: Option<u64>) -> Self {
-        Self { layout, disk_quota_bytes, deliveries: VecDeque::new() }
+    /// Creates the dispatcher of a server with the engines of `layout`.
+    pub fn new(layout: EngineLayout) -> Self {
+        Self { layout, deliveries: VecDeque::new() }
     }
 
     /// Lets `coordinator` answer `request`.
@@ -142,10 +141,10 @@ impl Dispatcher {
         report: EngineReport,
     ) {
         let old_pressure = coordinator.get_pressure();
-        let old_disk_bytes = coordinator.sum_disk_usage(None);
+        let old_usage = coordinator.sum_disk_usage(None);
         coordinator.handle_report(now, report);
-        if coordinator.sum_disk_usage(None) != old_disk_bytes {
-            self.share_disk_quota(coordinator);
+        if coordinator.sum_disk_usage(None) != old_usage {
+            self.share_disk_usage(coordinator);
         }
         if coordinator.get_pressure() != old_pressure {
             self.deliveries.push_back(Delivery::Pressure(coordinator.get_pressure()));
@@ -181,13 +180,12 @@ impl Dispatcher {
         self.deliveries.extend(indexes.map(|index| Delivery::Engine(index, create_input())));
     }
 
-    /// Lets each log use what the others do not, as on a disk that they share.
-    fn share_disk_quota(&mut self, coordinator: &Coordinator) {
-        let Some(quota_bytes) = self.disk_quota_bytes else { return };
+    /// Tells each log of the others, so that all compute one pressure from one budget.
+    fn share_disk_usage(&mut self, coordinator: &Coordinator) {
         let engines = self.layout.engines().enumerate();
         for (index, engine) in engines.filter(|(_, engine)| engine.kind != ShardKind::Control) {
-            let share_bytes = quota_bytes.saturating_sub(coordinator.sum_disk_usage(Some(engine)));
-            self.deliveries.push_back(Delivery::Engine(index, EngineInput::Quota(share_bytes)));
+            let input = EngineInput::OtherLogs(coordinator.sum_disk_usage(Some(engine)));
+            self.deliveries.push_back(Delivery::Engine(index, input));
         }
     }
 

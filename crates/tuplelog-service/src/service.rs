@@ -56,6 +56,11 @@ pub trait Leader<S: Service> {
     /// Returns the highest pressure among the replicas of the shard.
     fn pressure(&self) -> Pressure;
 
+    /// Returns what may be written to this server before puts need a permit.
+    fn get_put_room_bytes(&self) -> u64 {
+        u64::MAX
+    }
+
     /// Returns by how many bytes the state may grow before the memory of this replica is critical.
     fn get_memory_room_bytes(&self) -> u64 {
         u64::MAX

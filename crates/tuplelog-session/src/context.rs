@@ -59,6 +59,7 @@ pub(crate) enum Purpose {
 #[derive(Clone, Copy)]
 pub(crate) enum StepRequest {
     Chunk { length: usize },
+    Permit,
     Part,
     Attempt,
     Probe,
@@ -291,14 +292,14 @@ impl Context {
         })
     }
 
-    /// Lists the requests of the current step that a full shard has refused.
-    pub fn list_step_requests_without_space(&self) -> Vec<RequestId> {
-        let is_refused = |id: &RequestId| {
-            self.router.get_stall(*id).is_some_and(|stall| stall.cause == Some(BusyCause::Full))
-        };
-        let requests = self.pending.iter();
-        let steps = requests.filter(|(_, request)| matches!(request.purpose, Purpose::Step(_)));
-        steps.map(|(id, _)| *id).filter(is_refused).collect()
+    /// Lists the parts of the current step that a full shard has refused, each with the cause.
+    pub fn list_step_requests_without_space(&self) -> Vec<(RequestId, BusyCause)> {
+        let parts = self.pending.iter().filter(|(_, request)| {
+            matches!(request.purpose, Purpose::Step(StepRequest::Chunk { .. } | StepRequest::Part))
+        });
+        (parts.filter_map(|(id, _)| Some((*id, self.router.get_stall(*id)?.cause?))))
+            .filter(|(_, cause)| matches!(cause, BusyCause::Full | BusyCause::NeedsPermit))
+            .collect()
     }
 
     /// Returns the next response. The router has retried the transient refusals, so any that

@@ -21,11 +21,11 @@ pub struct Options {
     /// leaves uncleaned besides the usual share. Each is also limited to what the log wrote in the
     /// last few seconds, and to 1/16 of the capacity.
     pub turnover_bytes: u64,
-    /// The limit on the total length of the files, besides the free space of the file system.
+    /// The limit on the files of this log and the other logs of its server, besides the free space of the file system.
     pub quota_bytes: Option<u64>,
-    /// The pressure is at least `High` while less than this is available beyond the reserve. A log
-    /// that shares a quota needs it, because a quarter of its own share is soon used by the others.
-    pub min_headroom_bytes: u64,
+    /// The most that leaders can admit before the pressure shows any of it. The write reserve covers
+    /// that, up to a quarter of the capacity.
+    pub in_flight_bytes: u64,
     /// The time in which the scrub reads every retained payload, and every file that recovery
     /// would read, once. `None` disables it.
     pub scrub_period: Option<Duration>,
@@ -53,7 +53,7 @@ impl Default for Options {
             tail_bytes: 32 << 20,
             turnover_bytes: 2 << 30,
             quota_bytes: None,
-            min_headroom_bytes: 0,
+            in_flight_bytes: 0,
             scrub_period: Some(Duration::from_hours(24)),
             corruption_policy: CorruptionPolicy::Fail,
             recovery_thread_count: 1,
@@ -72,7 +72,7 @@ impl Options {
             tail_bytes: 1 << 10,
             turnover_bytes: 128 << 10,
             quota_bytes: None,
-            min_headroom_bytes: 0,
+            in_flight_bytes: 0,
             scrub_period: Some(Duration::from_secs(10)),
             corruption_policy: CorruptionPolicy::Fail,
             recovery_thread_count: 1,

@@ -4,6 +4,7 @@ use std::io;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tuplelog_protocol::cluster::DiskRoom;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ReplicaId, ShardId, Term};
 
 use crate::error::{IoError, ReadError};
@@ -184,15 +185,32 @@ pub struct RecoveredReplica {
     pub last_index: LogIndex,
 }
 
+/// What one log knows of the others of its server, with which it shares one disk and its reserves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OtherLogs {
+    /// Their number.
+    pub count: u64,
+    /// The sum of their [`DiskUsage::used_bytes`].
+    pub used_bytes: u64,
+    /// The sum of their [`DiskUsage::recyclable_bytes`].
+    pub recyclable_bytes: u64,
+    /// The sum of their [`DiskUsage::reserve_bytes`].
+    pub reserve_bytes: u64,
+}
+
 /// The disk space of one log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DiskUsage {
     /// The total length of its files.
     pub used_bytes: u64,
+    /// The part of that in free segments, which are removed when the disk is exhausted.
+    pub recyclable_bytes: u64,
     /// What the quota and the file system still allow.
     pub available_bytes: u64,
-    /// The part of `available_bytes` that may be written before the pressure is `Depleted`.
-    pub checkpoint_room_bytes: u64,
+    /// The parts of `available_bytes` that may be written before each level of pressure.
+    pub room: DiskRoom,
+    /// What it needs in order to free space. The other logs of its server leave that much.
+    pub reserve_bytes: u64,
     /// The total length of the retained payloads.
     pub live_bytes: u64,
     /// The bytes that the log writer has written since open.

@@ -266,7 +266,7 @@ impl Server {
         self.process = Some(Process {
             engines,
             coordinator,
-            dispatcher: Dispatcher::new(layout, quota_bytes),
+            dispatcher: Dispatcher::new(layout),
             pressure: Pressure::Normal,
             forwarder: Forwarder::new(now, u64::from(self.boot_count + 1) << 32),
             known_store_count: 0,

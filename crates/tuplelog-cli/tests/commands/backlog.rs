@@ -18,7 +18,11 @@ const BATCH_BYTES: usize = 128 << 10;
 
 /// Starts three servers with two tuple logs and one chunk log each, and the words of `arguments`.
 pub fn start_cluster(arguments: &str) -> TestCluster {
-    let arguments = format!("--threads 6 {arguments}");
+    start_cluster_with_threads(6, arguments)
+}
+
+pub fn start_cluster_with_threads(thread_count: u32, arguments: &str) -> TestCluster {
+    let arguments = format!("--threads {thread_count} {arguments}");
     let server_arguments = arguments.split_whitespace().map(String::from).collect();
     let options = LocalOptions { server_arguments, ..LocalOptions::default() };
     TestCluster(LocalCluster::start_temporary(Path::new(EXECUTABLE), &options).unwrap())

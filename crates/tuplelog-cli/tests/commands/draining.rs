@@ -2,15 +2,18 @@
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, Barrier};
 use std::thread;
 use std::time::Duration;
 
-use tuplelog::{Bytes, FieldType, Process, template, tuple};
+use tuplelog::{Bytes, FieldType, OpenOptions, Process, template, tuple};
 
 use crate::backlog::*;
 use crate::support::TestCluster;
 
 const MIB: usize = 1 << 20;
+/// The default on a large machine. It gives each server 8 tuple logs and 4 chunk logs.
+const LARGE_THREAD_COUNT: u32 = 32;
 /// Ends the test if a take is part of a deadlock. No checkpoint happens within it.
 const TAKE_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -22,6 +25,7 @@ fn checkpoint_if_due(process: &mut Process, state: &Bytes) {
 
 /// Producers that fill a quota, stages of four workers that take and put, and one consumer.
 struct Pipeline {
+    thread_count: u32,
     quota_bytes: usize,
     producer_count: usize,
     /// The payload length of the producers, and then of each stage of workers.
@@ -31,7 +35,10 @@ struct Pipeline {
 
 impl Pipeline {
     fn run(&self) {
-        let cluster = &start_cluster(&format!("--disk-quota {}", self.quota_bytes));
+        let cluster = &start_cluster_with_threads(
+            self.thread_count,
+            &format!("--disk-quota {}", self.quota_bytes),
+        );
         let first_length = self.payload_lengths[0];
         let item_count = (self.quota_bytes * 9 / 8 / first_length) as i64;
         let producers =
@@ -84,6 +91,7 @@ impl Pipeline {
 }
 
 const SMALL_PIPELINE: Pipeline = Pipeline {
+    thread_count: 6,
     quota_bytes: 256 * MIB,
     producer_count: 4,
     payload_lengths: &[MIB],
@@ -101,9 +109,69 @@ fn consumer_with_large_checkpoints_drains_the_backlog_of_many_producers() {
 }
 
 #[test]
-fn producers_leave_room_for_a_checkpoint_of_a_quarter_of_the_quota() {
-    const ITEM_COUNT: i64 = 200;
+fn consumer_with_large_checkpoints_drains_a_server_with_many_logs() {
+    Pipeline {
+        thread_count: LARGE_THREAD_COUNT,
+        producer_count: 100,
+        consumer_checkpoint_bytes: 24 * MIB,
+        ..SMALL_PIPELINE
+    }
+    .run();
+}
+
+#[test]
+fn concurrent_puts_of_many_chunks_drain_a_full_quota() {
+    const BATCH_COUNT: i64 = 16;
+    const BATCH_LENGTH: i64 = 8;
+    const PAYLOAD_BYTES: usize = 4_000_000;
+    let cluster = &start_cluster("--disk-quota 256MiB");
+    let barrier = Arc::new(Barrier::new(BATCH_COUNT as usize));
+    let mut threads = Vec::new();
+    for batch in 0..BATCH_COUNT {
+        let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("test");
+        // A producer waits for as long as the others take, so only the consumer has a timeout.
+        let mut producer = options.name(format!("producer-{batch}")).open().unwrap();
+        let ids = batch * BATCH_LENGTH..(batch + 1) * BATCH_LENGTH;
+        let items = ids.map(|id| create_item(id, PAYLOAD_BYTES)).collect();
+        let barrier = Arc::clone(&barrier);
+        threads.push(thread::spawn(move || {
+            barrier.wait();
+            producer.put_many(items).unwrap();
+            producer.finish().unwrap();
+        }));
+    }
+    take_items(cluster, BATCH_COUNT * BATCH_LENGTH, |_| PAYLOAD_BYTES);
+    threads.into_iter().for_each(|thread| thread.join().unwrap());
+    assert_servers_intact(cluster);
+}
+
+#[test]
+fn put_or_checkpoint_that_exceeds_the_quota_is_refused_with_the_cause() {
     let cluster = start_cluster("--disk-quota 256MiB");
+    wait_for_status(&cluster, "the cluster is healthy", |status| status.healthy);
+    let payload = create_payload(0, 4_000_000);
+    let items = (0..70).map(|id| tuple!["item", id, payload.clone()]).collect();
+    let put_error = open_process(&cluster, "producer").put_many(items).unwrap_err();
+    let state = Bytes::from(vec![0; 260 * MIB]);
+    let checkpoint_error = open_process(&cluster, "saver").checkpoint_and_wait(state).unwrap_err();
+    for message in [put_error.to_string(), checkpoint_error.to_string()] {
+        assert!(message.contains("can never fit") && message.contains("--disk-quota"), "{message}");
+    }
+}
+
+#[test]
+fn producers_leave_room_for_a_checkpoint_of_a_quarter_of_the_quota() {
+    drain_with_checkpoints_of_a_quarter_of_the_quota(6);
+}
+
+#[test]
+fn producers_leave_room_for_a_checkpoint_on_a_server_with_many_logs() {
+    drain_with_checkpoints_of_a_quarter_of_the_quota(LARGE_THREAD_COUNT);
+}
+
+fn drain_with_checkpoints_of_a_quarter_of_the_quota(thread_count: u32) {
+    const ITEM_COUNT: i64 = 200;
+    let cluster = start_cluster_with_threads(thread_count, "--disk-quota 256MiB");
     let (mut consumer, state) = (open_process(&cluster, "consumer"), create_payload(0, 64 * MIB));
     consumer.checkpoint_and_wait(state.clone()).unwrap();
     let producers = Producers::start(&cluster, ITEM_COUNT, MIB);
@@ -145,6 +213,7 @@ fn consumer_with_large_checkpoints_drains_a_quota_of_one_gibibyte() {
             producer_count: 8,
             payload_lengths,
             consumer_checkpoint_bytes,
+            ..SMALL_PIPELINE
         }
         .run();
     }

@@ -2,13 +2,19 @@
 //!
 //! A claim is not logged, and affects only when a put is admitted (I5).
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::call::Call;
 use crate::chunk::StoreChunk;
 use crate::cluster::Pressure;
-use crate::ids::{ProcessId, SpaceId};
+use crate::ids::{ProcessId, Sequence, SpaceId};
 use crate::key::TupleKey;
+
+/// How long a permit lasts after its last [`PermitRequest`]. The servers report what was written
+/// under it within that time.
+pub const PERMIT_DURATION: Duration = Duration::from_secs(3);
 
 /// What a process has taken since its previous run of puts. It pins that until its next checkpoint,
 /// which it cannot make while a put blocks.
@@ -17,7 +23,7 @@ pub enum Credit {
     /// The process only produces.
     #[default]
     None,
-    /// It took less than it puts.
+    /// It took less than it puts, or has stored chunks of this put.
     Partial,
     /// It took at least as much as it puts.
     Full,
@@ -44,6 +50,10 @@ pub struct Claim {
     pub demand: Demand,
     /// Whether the process has waited for so long that no trimming is still to come.
     pub is_overdue: bool,
+    /// For a chunk of a put that has several, the length of those that are not stored. Otherwise 0.
+    pub unstored_bytes: u64,
+    /// Whether the control leader has granted a [`PermitRequest`] for the put.
+    pub has_permit: bool,
 }
 
 impl Claim {
@@ -51,9 +61,10 @@ impl Claim {
     ///
     /// If the space for draining is pinned by blocked processes, only a put can return one of
     /// them to its program, where a checkpoint is due. So an overdue put that unblocks its own
-    /// process, or one that awaits it, shares the reserve of the checkpoints.
+    /// process, or one that awaits it, may get a permit for the reserve of the checkpoints.
     pub fn get_pressure_limit(self) -> Pressure {
         match (self.credit, self.demand) {
+            _ if self.has_permit => Pressure::Depleted,
             (Credit::None | Credit::Partial, Demand::Backlog) => Pressure::Full,
             (Credit::None, Demand::ShortQueue) => Pressure::Critical,
             _ if self.is_overdue => Pressure::Depleted,
@@ -61,6 +72,19 @@ impl Claim {
             _ => Pressure::Critical,
         }
     }
+}
+
+/// Asks the control leader for the room of the rest of a put, or renews that permit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PermitRequest {
+    /// The sender.
+    pub process: ProcessId,
+    /// The call.
+    pub sequence: Sequence,
+    /// The bytes of the put that are not stored.
+    pub length: u64,
+    /// The pressure that the put must not cause.
+    pub pressure_limit: Pressure,
 }
 
 /// A request that adds data to a shard.

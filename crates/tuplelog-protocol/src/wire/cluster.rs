@@ -77,7 +77,7 @@ pub enum Pressure {
     Full,
     /// Only the puts of processes that have taken as much continue, and large reads queue.
     Critical,
-    /// Only overdue puts that unblock a process continue, and the store takes no new replica.
+    /// Only overdue puts that have a permit continue, and the store takes no new replica.
     Exhausted,
     /// Only takes, small reads, small checkpoints and trimming are admitted.
     Depleted,
@@ -93,6 +93,38 @@ impl Pressure {
             Self::Exhausted | Self::Depleted => (3, "exhausted"),
         }
     }
+}
+
+/// What may be written to a store before each level of [`Pressure`] on its disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskRoom {
+    /// The room before `Full`.
+    pub backlog_bytes: u64,
+    /// The room before `Critical`.
+    pub demand_bytes: u64,
+    /// The room before `Exhausted`. No put without a permit uses more.
+    pub put_bytes: u64,
+    /// The room before `Depleted`.
+    pub checkpoint_bytes: u64,
+    /// How many freed bytes the cleaner may fail to return.
+    pub garbage_bytes: u64,
+    /// The last [`HeartbeatReply::checkpoint_reserve_bytes`], which these figures include.
+    pub checkpoint_reserve_bytes: u64,
+    /// The room before `Depleted` if the store were empty, if it has a quota.
+    pub quota_bytes: Option<u64>,
+}
+
+impl DiskRoom {
+    /// The room of a store that limits nothing.
+    pub const UNLIMITED: Self = Self {
+        backlog_bytes: u64::MAX,
+        demand_bytes: u64::MAX,
+        put_bytes: u64::MAX / 2,
+        checkpoint_bytes: u64::MAX,
+        garbage_bytes: 0,
+        checkpoint_reserve_bytes: u64::MAX,
+        quota_bytes: None,
+    };
 }
 
 /// The holder of a lease.
@@ -169,8 +201,8 @@ pub struct ServerHeartbeat {
     pub disk_used_bytes: u64,
     /// The bytes that the store may occupy.
     pub disk_capacity_bytes: u64,
-    /// The bytes of checkpoints that the store admits before it is `Depleted`.
-    pub checkpoint_room_bytes: u64,
+    /// What may be written to the store.
+    pub disk_room: DiskRoom,
     /// What the sender and its clients have measured.
     pub health: Box<HealthReport>,
     /// The highest pressure on the sender.

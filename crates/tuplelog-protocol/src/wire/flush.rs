@@ -28,8 +28,13 @@ pub struct FlushRequest {
     /// The length of the chunks that are stored, or `None` until the flush is admitted.
     pub stored_bytes: Option<u64>,
     /// By how much the checkpoint exceeds what its commit frees. The flush starts only if that leaves
-    /// room for the next one. It is 0 if the program cannot go on without the flush.
+    /// room for larger checkpoints and, unless it `is_awaited`, for the next one of its process.
     pub growth_bytes: u64,
+    /// Whether the program cannot go on without the flush.
+    pub is_awaited: bool,
+    /// Present if the program is blocked until the flush commits: the bytes that nothing else can
+    /// free, which are its committed checkpoint and the tuples that it has taken since.
+    pub blocked_bytes: Option<u64>,
     /// The time in which the flush should end.
     pub deadline: Duration,
 }

@@ -9,7 +9,7 @@ use crate::call::{
     ProbeResult, Revocation, Watch,
 };
 use crate::chunk::{ChunkId, DiscardChunks, ReleaseBatch, StoreChunk};
-use crate::claim::{Claim, Demand, DemandQuery, PutPart};
+use crate::claim::{Claim, Demand, DemandQuery, PermitRequest, PutPart};
 use crate::cluster::{LeaseHolder, Pressure, ShardRoute, WorkerActivity};
 use crate::codec::Payload;
 use crate::control::{ControlRequest, ControlResponse, FeedUpdate};
@@ -166,6 +166,8 @@ pub enum Request {
 
     /// Tuple shards: stops incarnations. The response is `Done`.
     Revoke(Revocation),
+    /// The control shard: reserves room for a put. It is not logged. The response is `Done`.
+    PermitPut(PermitRequest),
 }
 
 impl Request {
@@ -176,6 +178,18 @@ impl Request {
             Self::ClaimedPut(_, part) => match &**part {
                 PutPart::Call(call) => Some(call),
                 PutPart::Chunk(_) => None,
+            },
+            _ => None,
+        }
+    }
+
+    /// Returns the chunk that this request stores.
+    pub fn get_chunk(&self) -> Option<&StoreChunk> {
+        match self {
+            Self::StoreChunk(store) | Self::FlushChunk(store, _) => Some(store),
+            Self::ClaimedPut(_, part) => match &**part {
+                PutPart::Call(_) => None,
+                PutPart::Chunk(store) => Some(store),
             },
             _ => None,
         }
@@ -207,6 +221,7 @@ impl Request {
             Self::Call(_)
             | Self::ClaimedPut(..)
             | Self::QueryDemand(_)
+            | Self::PermitPut(_)
             | Self::Watch(_)
             | Self::DeclineHint { .. }
             | Self::Probe(_)
@@ -384,4 +399,11 @@ pub enum BusyCause {
     Overloaded,
     #[error("the leader withdrew the call, because a connection of the caller closed")]
     Withdrawn,
+    #[error("the shard is out of disk or memory; take tuples, checkpoint, or add servers")]
+    NeedsPermit,
+    #[error(
+        "the servers are out of disk: a checkpoint of {length} bytes does not fit into the \
+         {room_bytes} bytes that are left; delete a space, raise --disk-quota, or add servers"
+    )]
+    NoCheckpointRoom { length: u64, room_bytes: u64 },
 }

@@ -252,7 +252,12 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         self.context.resources.store.set_checkpoint_reserve_bytes(reserve_bytes);
     }
 
-    /// Changes the limit on the files of the log, so that several hosts can share one quota.
+    /// Learns what the other logs of the server occupy and need.
+    pub fn set_other_logs(&mut self, other_logs: tuplelog_storage::OtherLogs) {
+        self.context.resources.store.set_other_logs(other_logs);
+    }
+
+    /// Changes the limit on the files of the logs of the server.
     pub fn set_quota_bytes(&mut self, quota_bytes: Option<u64>) {
         self.context.resources.store.set_quota_bytes(quota_bytes);
     }

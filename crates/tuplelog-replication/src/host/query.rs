@@ -72,9 +72,14 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         if self.context.unapplied_bytes > limit_bytes { Pressure::Depleted } else { pressure }
     }
 
-    /// Returns the total length of the files of the log.
-    pub fn get_disk_used_bytes(&self) -> u64 {
-        self.context.resources.store.get_used_bytes()
+    /// Returns what may be written to this server before puts need a permit.
+    pub fn get_put_room_bytes(&self) -> u64 {
+        self.context.resources.store.get_room().put_bytes
+    }
+
+    /// Returns the length of the files of the log that do not wait for reuse.
+    pub fn get_disk_needed_bytes(&self) -> u64 {
+        self.context.resources.store.get_needed_bytes()
     }
 
     /// Returns the bytes that catch-ups have copied to this host since it opened.

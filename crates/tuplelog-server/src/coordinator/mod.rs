@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::{
-    ClusterMap, ClusterSettings, HeartbeatReply, LeaseHolder, Pressure, ReplicaStatus,
+    ClusterMap, ClusterSettings, DiskRoom, HeartbeatReply, LeaseHolder, Pressure, ReplicaStatus,
     ServerDescriptor, ServerHeartbeat, ShardRoute, WorkerActivity,
 };
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
@@ -26,6 +26,7 @@ use tuplelog_protocol::message::{Channel, RequestId, Response, ServerMessage, Se
 use tuplelog_protocol::verification::{LossDeclaration, VerificationReport};
 use tuplelog_router::{Completion, Endpoint, Router, Transmit};
 use tuplelog_service::Backlog;
+use tuplelog_storage::OtherLogs;
 
 use self::directory::RouteDirectory;
 use self::feed::FeedRelay;
@@ -227,12 +228,17 @@ impl Coordinator {
         self.reports.insert(report.engine, report);
     }
 
-    /// Returns the disk space that the tuple and chunk engines other than `excluded` occupy.
-    pub fn sum_disk_usage(&self, excluded: Option<EngineId>) -> u64 {
+    /// Sums the disk usage of the tuple and chunk engines other than `excluded`.
+    pub fn sum_disk_usage(&self, excluded: Option<EngineId>) -> OtherLogs {
         let others = self.reports.values().filter(|report| {
             Some(report.engine) != excluded && report.engine.kind != ShardKind::Control
         });
-        others.map(|report| report.disk_used_bytes).sum()
+        others.fold(OtherLogs::default(), |sum, report| OtherLogs {
+            count: sum.count + 1,
+            used_bytes: sum.used_bytes + report.disk_used_bytes,
+            recyclable_bytes: sum.recyclable_bytes + report.disk_recyclable_bytes,
+            reserve_bytes: sum.reserve_bytes + report.disk_reserve_bytes,
+        })
     }
 
     /// Returns the highest pressure among the engines of this server.
@@ -263,7 +269,7 @@ impl Coordinator {
         let disk_used_bytes = reports.clone().map(|report| report.disk_used_bytes).sum();
         let available_bytes = reports.clone().map(|report| report.disk_available_bytes).min();
         let chunk_reports = reports.clone().filter(|report| report.engine.kind == ShardKind::Chunk);
-        let room_bytes = chunk_reports.map(|report| report.checkpoint_room_bytes).min();
+        let rooms = chunk_reports.map(|report| report.disk_room);
         let heartbeat = ServerHeartbeat {
             server: self.server.clone(),
             settings: self.settings.clone(),
@@ -278,7 +284,9 @@ impl Coordinator {
             disk_used_bytes,
             disk_capacity_bytes: disk_used_bytes + available_bytes.unwrap_or(0),
             // A log that is still opening holds up no flush.
-            checkpoint_room_bytes: room_bytes.unwrap_or(u64::MAX),
+            disk_room: rooms
+                .min_by_key(|room| room.checkpoint_bytes)
+                .unwrap_or(DiskRoom::UNLIMITED),
             health: self.health.take_report(now, &self.router).into(),
             pressure: self.get_pressure(),
         };

@@ -75,6 +75,10 @@ impl<S: Service> Leader<S> for LedShard<'_, S> {
         self.replicas.host.get_admission_pressure(self.shard)
     }
 
+    fn get_put_room_bytes(&self) -> u64 {
+        self.replicas.host.get_put_room_bytes()
+    }
+
     fn get_memory_room_bytes(&self) -> u64 {
         self.replicas.host.get_memory_room_bytes()
     }

@@ -13,7 +13,9 @@ use std::time::{Duration, Instant};
 
 use tuplelog_bulk::Share;
 use tuplelog_protocol::call::Call;
-use tuplelog_protocol::cluster::{ClusterMap, Member, Pressure, ReplicaStatus, ShardPlacement};
+use tuplelog_protocol::cluster::{
+    ClusterMap, DiskRoom, Member, Pressure, ReplicaStatus, ShardPlacement,
+};
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{LogIndex, PlacementVersion, ReplicaId, ShardId, ShardKind, StoreId};
 use tuplelog_protocol::inspect::ShardStatistics;
@@ -27,7 +29,7 @@ pub use tuplelog_service::control::{ControlConfig, HealthConfig};
 use tuplelog_service::tuple::TupleService;
 use tuplelog_service::{Backlog, ConnectionId, Origin};
 pub use tuplelog_state::tuple::TupleLimits;
-use tuplelog_storage::FileSystem;
+use tuplelog_storage::{FileSystem, OtherLogs};
 
 pub use self::layout::{EngineId, EngineLayout};
 use self::shard_engine::ShardEngine;
@@ -50,8 +52,8 @@ pub enum EngineInput {
     Map(Arc<ClusterMap>),
     /// An operator declared the data of a peer lost.
     Loss(LossDeclaration),
-    /// The bytes of the disk quota that the other engines leave to this one.
-    Quota(u64),
+    /// What the other tuple and chunk engines occupy and need of the disk.
+    OtherLogs(OtherLogs),
     /// The disk space to keep free for the largest checkpoint.
     CheckpointReserve(u64),
     /// The share of the disk that its commits leave to bulk transfers.
@@ -103,10 +105,14 @@ pub struct EngineReport {
     pub copied_bytes: u64,
     /// The bytes that its log occupies.
     pub disk_used_bytes: u64,
+    /// The part of those bytes that waits for reuse.
+    pub disk_recyclable_bytes: u64,
     /// The bytes by which its log may still grow.
     pub disk_available_bytes: u64,
-    /// The part of those bytes that checkpoints may use.
-    pub checkpoint_room_bytes: u64,
+    /// The parts of those bytes that may be written before each level of pressure.
+    pub disk_room: DiskRoom,
+    /// The bytes that its log needs in order to free space.
+    pub disk_reserve_bytes: u64,
     /// How close it is to the limit of its disk or memory.
     pub pressure: Pressure,
 }

@@ -262,8 +262,10 @@ impl<S: Service> ShardEngine<S> {
             transferred_bytes: usage.written_bytes + self.fetched_bytes,
             copied_bytes: host.get_copied_bytes(),
             disk_used_bytes: usage.used_bytes,
+            disk_recyclable_bytes: usage.recyclable_bytes,
             disk_available_bytes: usage.available_bytes,
-            checkpoint_room_bytes: usage.checkpoint_room_bytes,
+            disk_room: usage.room,
+            disk_reserve_bytes: usage.reserve_bytes,
             pressure: host.get_local_pressure(),
         }
     }
@@ -295,9 +297,7 @@ impl<S: Service> Engine for ShardEngine<S> {
             EngineInput::CheckpointReserve(reserve_bytes) => {
                 self.replicas.host.set_checkpoint_reserve_bytes(reserve_bytes)
             }
-            EngineInput::Quota(quota_bytes) => {
-                self.replicas.host.set_quota_bytes(Some(quota_bytes))
-            }
+            EngineInput::OtherLogs(other_logs) => self.replicas.host.set_other_logs(other_logs),
         }
     }
 
@@ -328,8 +328,8 @@ impl<S: Service> Engine for ShardEngine<S> {
         );
         self.flushes.record_replies(now, &self.replicas.outputs);
         outputs.append(&mut self.replicas.outputs);
-        // The logs share one quota, so the others must soon learn of each new file.
-        let disk_bytes = self.replicas.host.get_disk_used_bytes();
+        // The logs share one disk, so the others must soon learn of each new file.
+        let disk_bytes = self.replicas.host.get_disk_needed_bytes();
         if self.next_report_at <= now || disk_bytes > self.reported_disk_bytes {
             self.reported_disk_bytes = disk_bytes;
             self.next_report_at = now + REPORT_INTERVAL;

@@ -79,8 +79,7 @@ impl Coordination<'_> {
             Coordinator::new(Instant::now(), server, settings.clone(), fastrand::u64(..));
         coordinator.is_latest_copy = self.stop_record.is_latest_copy();
         let mut driver = Driver::new(self.dialer.clone(), coordinator);
-        let disk_quota_bytes = self.config.disk_quota.map(|quota| quota.0);
-        let mut dispatcher = Dispatcher::new(self.mailboxes.layout, disk_quota_bytes);
+        let mut dispatcher = Dispatcher::new(self.mailboxes.layout);
         let mut meter = StarvationMeter::default();
         loop {
             let is_saturated =

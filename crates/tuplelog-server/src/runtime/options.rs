@@ -9,6 +9,7 @@ use bytesize::ByteSize;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use tuplelog_protocol::cluster::{ClusterSettings, ServerDescriptor};
 use tuplelog_protocol::ids::{ShardKind, StoreId};
+use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_protocol::tuple::{ArgumentError, validate_name};
 use tuplelog_replication::HostConfig;
 use tuplelog_transport::ClusterFile;
@@ -20,8 +21,6 @@ use crate::engine::EngineLayout;
 
 /// Below this, the reserves of a log leave no room for data.
 const MIN_DISK_QUOTA: ByteSize = ByteSize::mib(256);
-/// What a fast disk takes in the seconds that checkpoints and the cleaner need to free space.
-const MAX_SHARED_HEADROOM: ByteSize = ByteSize::gib(8);
 /// Under a small quota segments shrink, so that the share of each log holds this many.
 const MIN_SEGMENT_COUNT: u64 = 32;
 /// The control log grows at any pressure, by a segment at a time. The other logs can absorb this
@@ -203,10 +202,12 @@ impl ServerConfig {
         if let Some(period) = self.scrub_period {
             host.storage.scrub_period = Some(period).filter(|period| !period.is_zero());
         }
+        // Each leader may send each chunk log one chunk, however little room is left.
+        host.storage.in_flight_bytes = u64::from(layout.chunk_engine_count.get())
+            * u64::from(self.settings.replica_count)
+            * CHUNK_BYTES as u64;
         if let Some(quota) = self.disk_quota {
-            // The coordinator replaces this by what the other logs leave.
             host.storage.quota_bytes = Some(quota.0);
-            host.storage.min_headroom_bytes = (quota.0 / 4).min(MAX_SHARED_HEADROOM.0);
             let segment_limit_bytes = quota.0 / data_engine_count / MIN_SEGMENT_COUNT;
             host.storage.segment_bytes = host.storage.segment_bytes.min(segment_limit_bytes);
         }

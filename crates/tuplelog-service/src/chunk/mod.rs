@@ -11,7 +11,7 @@ use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::{Refusal, Request, Response};
 use tuplelog_state::chunk::{ChunkCommand, ChunkState, ChunkStatus};
 
-use crate::admission::require_pressure_below;
+use crate::admission::{check_claim, require_pressure_below};
 use crate::validation::{refuse_wrong_shard, validate_discard, validate_store};
 use crate::{Backlog, Leader, Origin, Service};
 
@@ -79,7 +79,7 @@ fn store_chunk(
     let is_small = store.chunk.part == 0 && store.payload.0.len() as u64 <= SMALL_CHECKPOINT_BYTES;
     match store.chunk.owner {
         ChunkOwner::Put { .. } | ChunkOwner::RepeatedPut { .. } => {
-            require_pressure_below(leader.pressure(), claim.get_pressure_limit())?
+            check_claim(leader.pressure(), leader.get_put_room_bytes(), claim)?
         }
         ChunkOwner::Checkpoint(_) if is_small => {}
         ChunkOwner::Checkpoint(_) => require_pressure_below(leader.pressure(), Pressure::Depleted)?,

@@ -133,6 +133,10 @@ impl Service for ControlService {
 
     fn handle_request(&mut self, leader: &mut impl Leader<Self>, origin: Origin, request: Request) {
         self.clock.advance_to(leader.now());
+        if let Request::PermitPut(request) = request {
+            let result = self.flushes.permit_put(request, self.clock.now());
+            return leader.reply(origin, result.map(|()| Response::Done));
+        }
         let Request::Control(request) = request else {
             let message = "the control shard serves only control requests".to_owned();
             return leader.reply(origin, Err(Refusal::Invalid(message)));
@@ -440,7 +444,8 @@ impl ControlService {
         }
         self.flush_monitor.scan_if_due(leader.state(), &self.holders, now);
         let shares = ChunkShares::new(leader.state().cluster());
-        let capacity = self.servers.measure_capacity(&self.health, &shares, now);
+        let max_length = self.flush_monitor.get_max_length();
+        let capacity = self.servers.measure_capacity(&self.health, &shares, max_length, now);
         self.flushes.set_capacity(capacity);
         if !was_up && !leader.state().cluster().is_initialized() {
             self.plan_placement(leader);
@@ -449,10 +454,8 @@ impl ControlService {
         let is_outdated = heartbeat.map_version < state.cluster().map_version();
         let has_map = !state.cluster().placements().is_empty();
         let reply = HeartbeatReply {
-            checkpoint_reserve_bytes: shares.compute_max_share_bytes(
-                heartbeat.server.store,
-                self.flush_monitor.get_max_length(),
-            ),
+            checkpoint_reserve_bytes: shares
+                .compute_max_share_bytes(heartbeat.server.store, max_length),
             map: (is_outdated && has_map).then(|| state.build_map()),
             eviction: self.servers.get_eviction(&self.health, heartbeat.server.store),
             penalty_duration: (self.health.get_penalty(Machine::Server(heartbeat.server.store)))
@@ -507,7 +510,7 @@ impl ControlService {
     fn admit_flushes(&mut self, leader: &mut impl Leader<Self>) {
         let now = self.clock.now();
         while let Some((origin, result)) = self.flushes.poll_reply(now) {
-            leader.reply(origin, result.map(|()| Response::Done).map_err(Refusal::Busy));
+            leader.reply(origin, result.map(|()| Response::Done));
         }
     }
 

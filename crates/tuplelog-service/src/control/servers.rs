@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tuplelog_protocol::cluster::{
-    ClusterSettings, LeadershipStatus, Member, Pressure, ReplicaStatus, ServerDescriptor,
+    ClusterSettings, DiskRoom, LeadershipStatus, Member, Pressure, ReplicaStatus, ServerDescriptor,
     ServerHeartbeat, ShardRoute,
 };
 use tuplelog_protocol::health::EvictionCause;
@@ -41,7 +41,7 @@ struct ServerReport {
     copied_bytes: u64,
     disk_used_bytes: u64,
     disk_capacity_bytes: u64,
-    checkpoint_room_bytes: u64,
+    disk_room: DiskRoom,
     pressure: Pressure,
     failed_replicas: Vec<(ShardId, ReplicaId)>,
 }
@@ -69,7 +69,7 @@ impl ServerMonitor {
             copied_bytes: heartbeat.copied_bytes,
             disk_used_bytes,
             disk_capacity_bytes,
-            checkpoint_room_bytes: heartbeat.checkpoint_room_bytes,
+            disk_room: heartbeat.disk_room,
             pressure,
             failed_replicas,
         };
@@ -323,16 +323,19 @@ impl ServerMonitor {
         &self,
         health: &HealthTable,
         shares: &ChunkShares,
+        max_checkpoint_bytes: u64,
         now: Uptime,
     ) -> Capacity {
-        let reports = self.servers.iter().filter(|(store, _)| health.is_up(**store, now));
-        let get_room_bytes = |(&store, report): (&StoreId, &ServerReport)| {
-            let room_bytes = shares.scale_to_cluster(store, report.checkpoint_room_bytes);
-            room_bytes.filter(|_| !self.full_servers.is_bypassed(store))
-        };
+        let get_room = |store| self.servers.get(&store).map(|report| report.disk_room);
+        let up_stores = self.servers.keys().copied().filter(|&store| health.is_up(store, now));
+        let limiting_rooms = (up_stores.clone())
+            .filter(|&store| !self.full_servers.is_bypassed(store))
+            .filter_map(|store| Some((store, get_room(store)?)));
         Capacity {
-            server_count: reports.clone().count().max(1) as u64,
-            room_bytes: reports.filter_map(get_room_bytes).min().unwrap_or(0),
+            server_count: up_stores.count().max(1) as u64,
+            room: shares.combine_rooms(limiting_rooms, max_checkpoint_bytes),
+            quota_bytes: shares.combine_quotas(get_room),
+            max_checkpoint_bytes,
         }
     }
 

@@ -8,7 +8,7 @@ use tuplelog_protocol::message::{BusyCause, Refusal};
 
 use super::TupleService;
 use crate::Leader;
-use crate::admission::require_pressure_below;
+use crate::admission::check_claim;
 
 impl TupleService {
     pub(super) fn admit_put(
@@ -18,11 +18,11 @@ impl TupleService {
         mut claim: Claim,
     ) -> Result<(), Refusal> {
         let pressure = leader.pressure();
-        if pressure >= claim.get_pressure_limit() {
+        if check_claim(pressure, u64::MAX, claim).is_err() {
             let keys = operation.get_new_tuples().iter().map(|tuple| &tuple.key);
             let demand = self.estimate_demand(leader, header.space, header.process, keys);
             claim.demand = claim.demand.max(demand);
-            require_pressure_below(pressure, claim.get_pressure_limit())?;
+            check_claim(pressure, u64::MAX, claim)?;
         }
         self.demand.finish_upload(header.process);
         Ok(())

@@ -111,12 +111,16 @@ pub(crate) struct FlushGoal {
     pub trimmed_bytes: u64,
     /// Whether the program or its job cannot go on without the flush.
     pub is_awaited: bool,
+    /// Present if the program is blocked until the commit: the tuples that it has taken since the last.
+    pub blocked_bytes: Option<u64>,
 }
 
 struct Flush {
     requested_at: Instant,
     /// See [`FlushRequest::growth_bytes`].
     growth_bytes: u64,
+    is_awaited: bool,
+    blocked_bytes: Option<u64>,
     due_at: Instant,
     /// `None` before the admission.
     upload: Option<CheckpointUpload>,
@@ -146,6 +150,8 @@ impl Flush {
             length: upload.map_or(newest, |upload| &upload.checkpoint).data.len() as u64,
             stored_bytes: upload.map(|upload| upload.stored_bytes),
             growth_bytes: self.growth_bytes,
+            is_awaited: self.is_awaited,
+            blocked_bytes: self.blocked_bytes,
             deadline: self.due_at - context.now,
         })
     }
@@ -212,19 +218,30 @@ impl Flusher {
     ) {
         let (requested_at, due_at) = (context.now, context.now + goal.deadline);
         let length = newest.data.len() as u64;
-        let net_bytes = length.saturating_sub(self.committed_length + goal.trimmed_bytes);
-        let growth_bytes = if goal.is_awaited { 0 } else { net_bytes };
+        let growth_bytes = length.saturating_sub(self.committed_length + goal.trimmed_bytes);
+        let is_awaited = goal.is_awaited;
+        let blocked_bytes = goal.blocked_bytes.map(|bytes| bytes + self.committed_length);
         let Some(flush) = &mut self.flush else {
             let upload = (length <= SMALL_CHECKPOINT_BYTES
-                && net_bytes <= MAX_UNADMITTED_GROWTH_BYTES)
+                && growth_bytes <= MAX_UNADMITTED_GROWTH_BYTES)
                 .then(|| CheckpointUpload::new(context, newest, self.chunk_shard_count));
-            let flush = Box::new(Flush { requested_at, growth_bytes, due_at, upload });
+            let flush = Box::new(Flush {
+                requested_at,
+                growth_bytes,
+                is_awaited,
+                blocked_bytes,
+                due_at,
+                upload,
+            });
             return self.flush.insert(flush).send_request(context, newest);
         };
+        let has_new_need = growth_bytes < flush.growth_bytes
+            || (is_awaited, blocked_bytes) != (flush.is_awaited, flush.blocked_bytes);
         if (due_at + DEADLINE_TOLERANCE < flush.due_at && flush.is_queued())
-            || (growth_bytes < flush.growth_bytes && flush.upload.is_none())
+            || (has_new_need && flush.upload.is_none())
         {
             (flush.due_at, flush.growth_bytes) = (due_at.min(flush.due_at), growth_bytes);
+            (flush.is_awaited, flush.blocked_bytes) = (is_awaited, blocked_bytes);
             context.cancel(|purpose| matches!(purpose, Purpose::Checkpoint(_)));
             flush.send_request(context, newest);
         }

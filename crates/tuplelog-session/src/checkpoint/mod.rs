@@ -33,6 +33,9 @@ use crate::error::Error;
 use crate::event::Event;
 use crate::execution::step::Expectation;
 
+/// A call that takes this long while a flush is refused counts as waiting for that flush.
+const BLOCKED_CALL_DURATION: Duration = Duration::from_secs(20);
+
 /// Whether the program waits for a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Durability {
@@ -113,7 +116,7 @@ impl Checkpointer {
     pub fn record_call(&mut self, context: &Context, sequence: Sequence, expectation: Expectation) {
         let Expectation { determinant_count, shard_count, .. } = expectation;
         self.part_counts = CallPartCounts { determinant_count, shard_count };
-        self.schedule.record_call(determinant_count);
+        self.schedule.record_call(determinant_count, expectation.is_take);
         if context.is_standby() && determinant_count > 0 {
             self.standby_usages.push((sequence, self.schedule.get_usage(context.now)));
         }
@@ -218,12 +221,23 @@ impl Checkpointer {
             && let Some(deadline) = self.get_flush_deadline(context)
         {
             let trimmed_bytes = self.schedule.measure_untrimmed_log(newest.usage).retained_bytes;
-            let goal = FlushGoal { deadline, trimmed_bytes, is_awaited: self.is_flush_awaited() };
+            let is_awaited = self.is_flush_awaited();
+            let blocked_bytes = self.is_blocked(context).then(|| self.schedule.get_taken_bytes());
+            let goal = FlushGoal { deadline, trimmed_bytes, is_awaited, blocked_bytes };
             self.flusher.request_flush(context, newest, goal);
         }
         if let Some(newest) = &self.newest {
             self.flusher.renew_admission(context, newest);
         }
+    }
+
+    /// Returns whether the program waits for the flush, or for room that the flush would free.
+    fn is_blocked(&self, context: &Context) -> bool {
+        let duration = self.schedule.get_wait_duration(context.now).unwrap_or_default();
+        self.is_awaited()
+            || (duration >= BLOCKED_CALL_DURATION
+                && (self.schedule.is_trim_due()
+                    || context.router.get_pressure(context.now) >= Pressure::Full))
     }
 
     fn is_flush_awaited(&self) -> bool {

@@ -17,8 +17,8 @@ use crate::checkpoint::schedule::Usage;
 use crate::checkpoint::{Checkpointer, Durability};
 use crate::context::Context;
 
-/// The state after a replayed call, which only this process has. It is stored at the frontier if it
-/// `is_shareable`, and otherwise only if the retention limit needs it (R18).
+/// The state after a replayed call, which only this process has. It is stored at the frontier,
+/// unless the restored checkpoint has the same calls.
 pub(super) struct ReplayedCheckpoint {
     pub is_shareable: bool,
     durability: Durability,
@@ -113,7 +113,7 @@ impl Checkpointer {
     }
 
     /// Starts to check the replay budget, and flushes the newest checkpoint that was restored from a
-    /// peer or saved for one (R18). The frontier call must have been checked, so that a divergent
+    /// peer or saved in the replay (R18). The frontier call must have been checked, so that a divergent
     /// replay replaces no durable checkpoint (R8).
     pub fn handle_frontier(&mut self, context: &Context) {
         let mut monitor = RecoveryMonitor::new(context.now, &self.schedule);
@@ -121,7 +121,8 @@ impl Checkpointer {
             monitor.record_checkpoint(newest.label.id, newest.usage);
         }
         self.recovery_monitor = Some(monitor);
-        if self.replayed.as_ref().is_some_and(|replayed| replayed.is_shareable) {
+        let is_newer = |it: &ReplayedCheckpoint| it.last_call.sequence > self.restore_point;
+        if self.replayed.as_ref().is_some_and(is_newer) {
             self.adopt_replayed(context);
         } else if let Some((CheckpointCopy { header, data }, usage)) = self.restored.take() {
             let checkpoint = self.add_checkpoint(context, header.label.last_call, data, usage);

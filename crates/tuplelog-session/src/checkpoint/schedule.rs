@@ -52,6 +52,8 @@ pub(crate) struct Usage {
     call_count: u64,
     determinant_count: u64,
     retained_bytes: u64,
+    /// The length of the tuples that it has taken.
+    taken_bytes: u64,
 }
 
 impl Usage {
@@ -71,6 +73,7 @@ impl Sub for Usage {
             call_count: self.call_count - earlier.call_count,
             determinant_count: self.determinant_count - earlier.determinant_count,
             retained_bytes: self.retained_bytes - earlier.retained_bytes,
+            taken_bytes: self.taken_bytes - earlier.taken_bytes,
         }
     }
 }
@@ -79,6 +82,8 @@ pub(crate) struct CheckpointSchedule {
     pub fetch_rate: FetchRate,
     limits: SpaceLimits,
     usage: Usage,
+    /// The length of the matches of the current call.
+    match_bytes: u64,
     /// The lease, if an agent would restart the process.
     detection_time: Option<Duration>,
     start_time: StartTime,
@@ -113,6 +118,7 @@ impl CheckpointSchedule {
             fetch_rate: FetchRate::default(),
             limits: opened.space.settings.limits,
             usage: Usage::default(),
+            match_bytes: 0,
             detection_time: is_supervised.then_some(opened.lease),
             start_time: StartTime::new(context.options.time_since_launch),
             computing_since: None,
@@ -151,7 +157,9 @@ impl CheckpointSchedule {
         self.due_answered_at.set(None);
     }
 
-    pub fn record_call(&mut self, determinant_count: usize) {
+    pub fn record_call(&mut self, determinant_count: usize, is_take: bool) {
+        let match_bytes = std::mem::take(&mut self.match_bytes);
+        self.usage.taken_bytes += if is_take { match_bytes } else { 0 };
         self.usage.call_count += 1;
         self.usage.determinant_count += determinant_count as u64;
         self.usage.retained_bytes += determinant_count as u64 * RECORD_OVERHEAD_BYTES;
@@ -159,6 +167,7 @@ impl CheckpointSchedule {
 
     pub fn record_match(&mut self, now: Instant, length: usize) {
         self.fetch_rate.record_payload(now, length);
+        self.match_bytes += length as u64;
         self.usage.retained_bytes += length as u64 + RECORD_OVERHEAD_BYTES;
     }
 
@@ -254,6 +263,16 @@ impl CheckpointSchedule {
 
     pub fn get_retained_bytes(&self) -> u64 {
         self.measure_untrimmed_log(self.usage).retained_bytes
+    }
+
+    /// Returns the length of the tuples that were taken since the last committed checkpoint.
+    pub fn get_taken_bytes(&self) -> u64 {
+        (self.usage - self.committed_usage).taken_bytes
+    }
+
+    /// Returns for how long the program has been waiting for the session.
+    pub fn get_wait_duration(&self, now: Instant) -> Option<Duration> {
+        self.waiting_since.map(|since| now - since)
     }
 
     /// Returns the size of the log between the last committed checkpoint and `usage`.

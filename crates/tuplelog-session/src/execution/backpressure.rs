@@ -1,20 +1,24 @@
-//! Attaches a [`Claim`] to the requests of a put that full shards refuse.
+//! Attaches a [`Claim`] to the requests of a put that full shards refuse, and gets its permit.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::NewTuple;
-use tuplelog_protocol::claim::{Claim, Credit, Demand, DemandQuery, PutPart};
+use tuplelog_protocol::chunk::StoreChunk;
+use tuplelog_protocol::claim::{
+    Claim, Credit, Demand, DemandQuery, PERMIT_DURATION, PermitRequest, PutPart,
+};
 use tuplelog_protocol::cluster::Pressure;
-use tuplelog_protocol::ids::ShardId;
-use tuplelog_protocol::message::Request;
+use tuplelog_protocol::ids::{Sequence, ShardId};
+use tuplelog_protocol::message::{BusyCause, Request};
 
 use crate::checkpoint::schedule::{PRESSURE_RETAINED_BYTES, TRIM_DELAY};
-use crate::context::{Context, Purpose};
+use crate::context::{Context, Purpose, StepRequest};
 
 /// What a take earns beyond its length, so that a result with a longer tag or one more field than
 /// its task is still covered.
 const TAKE_BONUS_BYTES: u64 = 32;
+const PERMIT_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The put or `record` that is executing.
 #[derive(Default)]
@@ -23,6 +27,18 @@ struct CurrentPut {
     claim: Claim,
     first_refused_at: Option<Instant>,
     is_querying: bool,
+    stored_bytes: u64,
+    /// When its permit was last granted.
+    permitted_at: Option<Instant>,
+    /// Its unanswered request for a permit.
+    permit_request: Option<PermitRequest>,
+}
+
+impl CurrentPut {
+    fn get_claim(&self, now: Instant) -> Claim {
+        let has_permit = self.permitted_at.is_some_and(|time| now < time + PERMIT_DURATION);
+        Claim { has_permit, ..self.claim }
+    }
 }
 
 #[derive(Default)]
@@ -66,8 +82,27 @@ impl Backpressure {
     fn start_step(&mut self, length: u64, credit: Credit) {
         let is_overdue = length < self.overdue_budget_bytes;
         self.overdue_budget_bytes = self.overdue_budget_bytes.saturating_sub(length);
-        let claim = Claim { credit, demand: Demand::Backlog, is_overdue };
+        let claim = Claim { credit, is_overdue, ..Claim::default() };
         self.put = CurrentPut { length, claim, ..CurrentPut::default() };
+    }
+
+    /// Learns the progress of the chunks. See [`Claim::unstored_bytes`].
+    pub fn record_upload(&mut self, stored_bytes: u64, unstored_bytes: u64) {
+        (self.put.stored_bytes, self.put.claim.unstored_bytes) = (stored_bytes, unstored_bytes);
+        if stored_bytes > 0 && self.put.claim.credit == Credit::None {
+            self.put.claim.credit = Credit::Partial;
+        }
+    }
+
+    pub fn record_permit(&mut self, now: Instant) {
+        (self.put.permitted_at, self.put.permit_request) = (Some(now), None);
+    }
+
+    pub fn create_chunk_request(&self, store: StoreChunk, now: Instant) -> Request {
+        match self.put.get_claim(now) {
+            Claim { unstored_bytes: 0, .. } => Request::StoreChunk(store),
+            claim => Request::ClaimedPut(claim, Box::new(PutPart::Chunk(store))),
+        }
     }
 
     fn update_claim(&mut self, now: Instant) -> Claim {
@@ -77,30 +112,65 @@ impl Backpressure {
             put.claim.is_overdue = true;
             self.overdue_budget_bytes = PRESSURE_RETAINED_BYTES.saturating_sub(put.length);
         }
-        put.claim
+        put.get_claim(now)
     }
 }
 
 impl Context {
     /// Gives the current claim to the refused requests of the step. `uploading_tuples` are the
     /// tuples that wait for those requests, if they are chunks.
-    pub fn claim_space(&mut self, uploading_tuples: &[(ShardId, NewTuple)]) {
+    pub fn claim_space(&mut self, sequence: Sequence, uploading_tuples: &[(ShardId, NewTuple)]) {
+        let put = &self.backpressure.put;
         // The backoff of a refused chunk can be longer than the router remembers the pressure.
-        let was_refused = self.backpressure.put.first_refused_at.is_some();
-        if !was_refused && self.router.get_pressure(self.now) < Pressure::Full {
+        let may_be_refused = put.first_refused_at.is_some() || put.claim.unstored_bytes > 0;
+        if !may_be_refused && self.router.get_pressure(self.now) < Pressure::Full {
             return;
         }
-        let refused_ids = self.list_step_requests_without_space();
-        if refused_ids.is_empty() {
-            return;
+        let refusals = self.list_step_requests_without_space();
+        let needs_permit = refusals.iter().any(|(_, cause)| *cause == BusyCause::NeedsPermit);
+        if refusals.is_empty() {
+            return self.update_permit_request(sequence, false);
         }
         let claim = self.backpressure.update_claim(self.now);
-        for id in refused_ids {
+        for (id, _) in refusals {
             self.router.update_request(self.now, id, |request| attach_claim(request, claim));
         }
+        let is_requesting = self.backpressure.put.permit_request.is_some();
+        self.update_permit_request(sequence, needs_permit || is_requesting);
         let could_gain = claim.credit != Credit::Full && claim.demand < Demand::Awaited;
         if could_gain && !uploading_tuples.is_empty() && !self.backpressure.put.is_querying {
             self.query_demand(uploading_tuples, claim.demand);
+        }
+    }
+
+    /// Asks for a permit if one `is_needed`, and renews that of a put with chunks left to store.
+    fn update_permit_request(&mut self, sequence: Sequence, is_needed: bool) {
+        let put = &self.backpressure.put;
+        let claim = put.get_claim(self.now);
+        let is_due = match put.permitted_at.filter(|_| claim.has_permit) {
+            Some(time) => claim.unstored_bytes > 0 && self.now >= time + PERMIT_RENEWAL_INTERVAL,
+            None => is_needed,
+        };
+        // A put of one part needs a permit only as overdue, by a demand that its shard may know alone.
+        let pressure_limit = match claim.unstored_bytes {
+            0 => Pressure::Depleted,
+            _ => Claim { has_permit: false, ..claim }.get_pressure_limit(),
+        };
+        let length = put.length - put.stored_bytes;
+        let request = PermitRequest { process: self.process, sequence, length, pressure_limit };
+        if !is_due {
+            self.cancel_permit_request();
+        } else if put.permit_request != Some(request) {
+            self.cancel_permit_request();
+            self.backpressure.put.permit_request = Some(request);
+            let purpose = Purpose::Step(StepRequest::Permit);
+            self.send(ShardId::CONTROL, Request::PermitPut(request), purpose);
+        }
+    }
+
+    pub fn cancel_permit_request(&mut self) {
+        if self.backpressure.put.permit_request.take().is_some() {
+            self.cancel(|purpose| matches!(purpose, Purpose::Step(StepRequest::Permit)));
         }
     }
 

@@ -43,6 +43,8 @@ pub(crate) struct LiveStep {
     reached_shards: Option<Vec<ShardId>>,
     phase: Option<Box<StepPhase>>,
     pending_part_count: usize,
+    /// Whether a permit has arrived since the last poll.
+    has_new_permit: bool,
     determinants: Routed<Determinant>,
 }
 
@@ -64,6 +66,7 @@ impl LiveStep {
             reached_shards,
             phase: None,
             pending_part_count: 0,
+            has_new_permit: false,
             determinants: Routed::new(),
         };
         match step {
@@ -219,6 +222,7 @@ impl LiveStep {
                 self.phase = None;
                 self.determinants.extend(determinants.into_iter().map(|entry| (shard, entry)));
             }
+            (StepRequest::Permit, _, Response::Done) => self.has_new_permit = true,
             (StepRequest::Chunk { length }, Some(StepPhase::Upload { upload, .. }), response) => {
                 expect_done(shard, &response)?;
                 upload.acknowledge(length);
@@ -245,23 +249,28 @@ impl LiveStep {
         context: &mut Context,
         watches: &mut Watches,
     ) -> Option<Routed<Determinant>> {
+        if std::mem::take(&mut self.has_new_permit) {
+            context.backpressure.record_permit(context.now);
+        }
         self.advance_phase(context, watches);
         if self.phase.is_some() || self.pending_part_count > 0 {
             return None;
         }
+        context.cancel_permit_request();
         self.determinants.sort_by_key(|(_, determinant)| determinant.index);
         Some(std::mem::take(&mut self.determinants))
     }
 
     fn advance_phase(&mut self, context: &mut Context, watches: &mut Watches) {
         match self.phase.as_deref_mut() {
-            None => return context.claim_space(&[]),
+            None => return context.claim_space(self.header.sequence, &[]),
             Some(StepPhase::Upload { upload, tuples, selectors }) => {
                 upload.fill_window(context);
                 if !upload.is_complete() || self.pending_part_count > 0 {
-                    return context.claim_space(tuples);
+                    return context.claim_space(self.header.sequence, tuples);
                 }
                 context.cancel_demand_queries();
+                context.cancel_permit_request();
                 let (tuples, selectors) = (std::mem::take(tuples), std::mem::take(selectors));
                 self.send_keyed_parts(context, tuples, selectors);
             }

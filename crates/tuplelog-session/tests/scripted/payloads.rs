@@ -28,15 +28,11 @@ pub fn create_bytes(length: usize) -> Vec<u8> {
 pub fn accept_chunks(script: &mut Script) -> Chunks {
     let (mut chunks, mut stores) = (Chunks::new(), Vec::new());
     loop {
-        stores.extend(script.take_matching(|request| {
-            matches!(request, Request::StoreChunk(_) | Request::FlushChunk(..))
-        }));
+        stores.extend(script.take_matching(|request| request.get_chunk().is_some()));
         assert!(stores.len() <= 5, "{} chunks are in flight", stores.len());
         let Some(sent) = stores.pop() else { return chunks };
         script.assert_no_request();
-        let (Request::StoreChunk(store) | Request::FlushChunk(store, _)) = &sent.request else {
-            unreachable!()
-        };
+        let store = sent.request.get_chunk().unwrap();
         chunks.insert(store.chunk, store.payload.clone());
         script.reply(&sent, Response::Done);
     }

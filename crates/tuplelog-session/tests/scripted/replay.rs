@@ -127,12 +127,17 @@ fn calls_before_the_frontier_are_local_and_a_frontier_put_is_sent_again() {
     );
     script.assert_no_request();
     script.start_call(put(2));
+    // The program may block before it saves another checkpoint, so that of the replay is flushed.
+    let flushed = script.take_matching(|request| request.get_chunk().is_some());
+    let stores = flushed.iter().map(|sent| sent.request.get_chunk().unwrap());
+    let stores: Vec<_> =
+        stores.map(|store| (store.header.sequence.0, &store.payload.0[..])).collect();
+    assert_eq!(stores, [(4, &b"state"[..])]);
     let frontier_put = script.take_request();
     assert!(script.session.is_replaying());
     script.reply(&frontier_put, Response::Done);
     assert_eq!(script.take_events(), [Event::CallCompleted(CallOutput::Done)]);
     assert!(!script.session.is_replaying());
-    assert!(script.session.is_checkpoint_due(script.now));
     assert_eq!(script.session.recovery_statistics().replayed_call_count, 5);
 }
 

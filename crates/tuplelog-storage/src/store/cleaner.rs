@@ -24,6 +24,8 @@ const MAX_VICTIM_COUNT: usize = 256;
 const MAX_PASS_COUNT: u64 = 3;
 /// About the segments that one pass empties if an eighth of each is live.
 const EMPTIED_SEGMENTS_PER_PASS: u64 = 8;
+/// From [`Pressure::Full`] on, the cleaner allows one byte of garbage for this many live bytes.
+pub(super) const FULL_LIVE_PER_GARBAGE: u64 = 20;
 
 #[derive(Default)]
 pub(super) struct Cleaner {
@@ -73,7 +75,8 @@ impl LogStore {
         let segment_bytes = self.get_segment_bytes();
         let Candidate { length, live_bytes } = self.file_index.get_candidate_totals();
         // An eighth of the live bytes is more than the space that is reserved for draining.
-        let live_per_garbage = if self.get_pressure() >= Pressure::Full { 20 } else { 8 };
+        let live_per_garbage =
+            if self.get_pressure() >= Pressure::Full { FULL_LIVE_PER_GARBAGE } else { 8 };
         // Recent payloads are likely to be released soon, which frees their files without a copy.
         let optional_bytes = live_bytes / 8 * 5 + segment_bytes / 2 * 3 + self.get_turnover_bytes();
         let allowed_bytes =

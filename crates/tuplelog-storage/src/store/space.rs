@@ -1,27 +1,35 @@
 //! The capacity of a log, its pressure, and the size and preparation of segments.
+//!
+//! The logs of a server have one budget: each computes the same reserves and the same pressure, from
+//! the capacity of the server.
 
 use std::io::{self, Read};
 
-use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::cluster::{DiskRoom, Pressure};
 
 use super::LogStore;
+use super::cleaner::FULL_LIVE_PER_GARBAGE;
 use crate::disk::{measure_free_bytes, write_file};
 use crate::error::IoError;
 use crate::files::FileState;
 use crate::format::{FileId, FileKind};
 use crate::fs::{BLOCK_BYTES, FileSystem, LogUsage};
 use crate::job::JobQueue;
-use crate::types::DiskUsage;
+use crate::types::{DiskUsage, OtherLogs};
 
 const MIN_SEGMENT_BYTES: u64 = 4 * BLOCK_BYTES as u64;
 const MAX_SEGMENT_BYTES: u64 = 1 << 30;
 /// About the entries that a leader keeps for a follower. One that is further behind gets a snapshot.
 const MIN_LAG_RESERVE_BYTES: u64 = 256 << 20;
+/// [`Pressure::Full`] and [`Pressure::Critical`] begin when the room is this fraction of the capacity.
+const FULL_ROOM_DIVISOR: u64 = 10;
+const CRITICAL_ROOM_DIVISOR: u64 = 20;
 
 #[derive(Default)]
 pub(super) struct Space {
     /// The free space at the last measurement plus the length of the files at that time.
     file_system_capacity_bytes: u64,
+    other_logs: OtherLogs,
     is_measuring: bool,
     has_exceeded_quota: bool,
     /// The length of the files that wait for reuse.
@@ -40,15 +48,30 @@ impl LogStore {
         let used_bytes = self.files.get_total_bytes();
         DiskUsage {
             used_bytes,
+            recyclable_bytes: self.space.recyclable_bytes,
             available_bytes: self.get_available_bytes(),
-            checkpoint_room_bytes: self.get_checkpoint_room_bytes(),
-            live_bytes: self
-                .replicas
-                .values()
-                .map(|replica| replica.table.get_payload_bytes())
-                .sum(),
+            room: self.get_room(),
+            reserve_bytes: self.get_shared_reserve_bytes(),
+            live_bytes: self.sum_live_bytes(),
             written_bytes: self.commit.written_bytes,
             cleaned_bytes: self.cleaner.cleaned_bytes,
+        }
+    }
+
+    /// Returns what may be written to the logs of the server before each level of pressure.
+    pub fn get_room(&self) -> DiskRoom {
+        let (capacity_bytes, put_bytes) = (self.get_server_capacity_bytes(), self.space.room_bytes);
+        let get_empty_room_bytes =
+            |quota_bytes: u64| quota_bytes.saturating_sub(self.get_write_reserve_bytes() / 4);
+        DiskRoom {
+            backlog_bytes: put_bytes.saturating_sub(capacity_bytes / FULL_ROOM_DIVISOR),
+            demand_bytes: put_bytes.saturating_sub(capacity_bytes / CRITICAL_ROOM_DIVISOR),
+            put_bytes,
+            checkpoint_bytes: self.get_checkpoint_room_bytes(),
+            garbage_bytes: self.get_server_used_bytes() / (FULL_LIVE_PER_GARBAGE + 1)
+                + self.sum_maintenance_reserves() / 8,
+            checkpoint_reserve_bytes: self.space.checkpoint_reserve_bytes,
+            quota_bytes: self.options.quota_bytes.map(get_empty_room_bytes),
         }
     }
 
@@ -71,15 +94,31 @@ impl LogStore {
         self.files.get_total_bytes()
     }
 
-    /// Changes [`Options::quota_bytes`](crate::Options::quota_bytes), so that several logs can
-    /// share one quota.
+    /// Returns the length of the files that do not wait for reuse.
+    pub fn get_needed_bytes(&self) -> u64 {
+        self.files.get_total_bytes().saturating_sub(self.space.recyclable_bytes)
+    }
+
+    /// Learns what the other logs of the server occupy and need.
+    pub fn set_other_logs(&mut self, other_logs: OtherLogs) {
+        let old_bytes = std::mem::replace(&mut self.space.other_logs, other_logs).used_bytes;
+        // The first report is no growth, and what they free counts from the next measurement on.
+        if old_bytes > 0 {
+            let capacity_bytes = &mut self.space.file_system_capacity_bytes;
+            *capacity_bytes =
+                capacity_bytes.saturating_sub(other_logs.used_bytes.saturating_sub(old_bytes));
+        }
+        self.update_pressure();
+    }
+
+    /// Changes [`Options::quota_bytes`](crate::Options::quota_bytes).
     pub fn set_quota_bytes(&mut self, quota_bytes: Option<u64>) {
         self.options.quota_bytes = quota_bytes;
         self.update_pressure();
     }
 
     /// Makes every level of pressure below [`Pressure::Depleted`] begin `reserve_bytes` earlier, but
-    /// by at most a third of the capacity.
+    /// by at most a third of the capacity of the server.
     pub fn set_checkpoint_reserve_bytes(&mut self, reserve_bytes: u64) {
         self.space.checkpoint_reserve_bytes = reserve_bytes;
         self.update_pressure();
@@ -127,7 +166,7 @@ impl LogStore {
     pub(super) fn update_pressure(&mut self) {
         self.space.recyclable_bytes =
             self.files.list_recyclable().map(|(_, info)| info.length).sum();
-        let capacity_bytes = self.get_capacity_bytes();
+        let capacity_bytes = self.get_server_capacity_bytes();
         let reserve_bytes =
             self.get_reserve_bytes() + self.space.checkpoint_reserve_bytes.min(capacity_bytes / 3);
         let room_bytes = self.get_available_bytes().checked_sub(reserve_bytes);
@@ -135,8 +174,10 @@ impl LogStore {
         let pressure = match room_bytes {
             None if self.get_checkpoint_room_bytes() == 0 => Pressure::Depleted,
             None => Pressure::Exhausted,
-            Some(room_bytes) if room_bytes < capacity_bytes / 20 => Pressure::Critical,
-            Some(room_bytes) if room_bytes < capacity_bytes / 10 => Pressure::Full,
+            Some(room_bytes) if room_bytes < capacity_bytes / CRITICAL_ROOM_DIVISOR => {
+                Pressure::Critical
+            }
+            Some(room_bytes) if room_bytes < capacity_bytes / FULL_ROOM_DIVISOR => Pressure::Full,
             Some(room_bytes) if room_bytes < self.get_headroom_bytes() => Pressure::High,
             Some(_) => Pressure::Normal,
         };
@@ -145,7 +186,7 @@ impl LogStore {
 
     /// Returns the room at which [`Pressure::High`] begins.
     fn get_headroom_bytes(&self) -> u64 {
-        (self.get_capacity_bytes() / 4).max(self.options.min_headroom_bytes)
+        self.get_server_capacity_bytes() / 4
     }
 
     /// Returns what is available beyond the reserve.
@@ -163,7 +204,22 @@ impl LogStore {
     }
 
     fn get_reserve_bytes(&self) -> u64 {
-        self.get_maintenance_reserve_bytes() + self.get_write_reserve_bytes()
+        self.sum_maintenance_reserves() + self.get_write_reserve_bytes()
+    }
+
+    fn sum_maintenance_reserves(&self) -> u64 {
+        let sum_bytes = self.get_shared_reserve_bytes() + self.space.other_logs.reserve_bytes;
+        sum_bytes.max(self.get_maintenance_reserve_bytes())
+    }
+
+    /// Returns what this log adds to the reserve of its server. One without data cleans nothing.
+    fn get_shared_reserve_bytes(&self) -> u64 {
+        let unneeded_bytes = (4 * self.get_segment_bytes()).saturating_sub(self.sum_live_bytes());
+        self.get_maintenance_reserve_bytes() - unneeded_bytes
+    }
+
+    fn sum_live_bytes(&self) -> u64 {
+        self.replicas.values().map(|replica| replica.table.get_payload_bytes()).sum()
     }
 
     /// Room for the head segment, a pack of the cleaner, and the new snapshots.
@@ -174,20 +230,24 @@ impl LogStore {
     /// Room for checkpoints, and for the writes that were admitted before the pressure rose: the
     /// proposals in flight, and the committed entries by which this log is behind its leaders.
     fn get_write_reserve_bytes(&self) -> u64 {
-        let capacity_bytes = self.get_capacity_bytes();
-        (capacity_bytes / 32).max(MIN_LAG_RESERVE_BYTES.min(capacity_bytes / 8))
+        let capacity_bytes = self.get_server_capacity_bytes();
+        (capacity_bytes / 32)
+            .max(MIN_LAG_RESERVE_BYTES.min(capacity_bytes / 8))
+            .max(self.options.in_flight_bytes.min(capacity_bytes / 4))
     }
 
     /// Returns what may be written before [`Pressure::Depleted`]. Few proposals are in flight by
     /// then, so a quarter of the write reserve is left for them and for takes.
     fn get_checkpoint_room_bytes(&self) -> u64 {
-        let kept_bytes = self.get_maintenance_reserve_bytes() + self.get_write_reserve_bytes() / 4;
+        let kept_bytes = self.sum_maintenance_reserves() + self.get_write_reserve_bytes() / 4;
         self.get_available_bytes().saturating_sub(kept_bytes)
     }
 
     /// Returns the length of a full-size segment, the unit of every reserve.
     pub(super) fn get_segment_bytes(&self) -> u64 {
-        round_segment_bytes(self.options.segment_bytes.min(self.get_capacity_bytes() / 32))
+        let share_bytes = self.get_server_capacity_bytes() / (self.space.other_logs.count + 1);
+        let capacity_bytes = self.get_capacity_bytes().min(share_bytes);
+        round_segment_bytes(self.options.segment_bytes.min(capacity_bytes / 32))
     }
 
     pub(super) fn get_next_segment_bytes(&self) -> u64 {
@@ -239,12 +299,24 @@ impl LogStore {
 
     /// Returns the length that the files may reach, by the quota and the file system.
     pub fn get_capacity_bytes(&self) -> u64 {
-        self.space.file_system_capacity_bytes.min(self.options.quota_bytes.unwrap_or(u64::MAX))
+        let quota_bytes = self.options.quota_bytes.unwrap_or(u64::MAX);
+        let share_bytes = quota_bytes.saturating_sub(self.space.other_logs.used_bytes);
+        self.space.file_system_capacity_bytes.min(share_bytes)
+    }
+
+    /// Returns the length that the files of all logs of the server may reach.
+    fn get_server_capacity_bytes(&self) -> u64 {
+        self.get_capacity_bytes().saturating_add(self.space.other_logs.used_bytes)
+    }
+
+    fn get_server_used_bytes(&self) -> u64 {
+        self.get_used_bytes() + self.space.other_logs.used_bytes
     }
 
     fn get_available_bytes(&self) -> u64 {
-        let needed_bytes = self.files.get_total_bytes().saturating_sub(self.space.recyclable_bytes);
-        self.get_capacity_bytes().saturating_sub(needed_bytes)
+        let capacity_bytes =
+            self.get_capacity_bytes().saturating_add(self.space.other_logs.recyclable_bytes);
+        capacity_bytes.saturating_sub(self.get_needed_bytes())
     }
 }
 

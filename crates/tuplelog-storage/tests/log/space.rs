@@ -201,12 +201,23 @@ fn depleted_log_of_many_replicas_drains_within_its_quota_at_any_mix_of_sizes() {
 }
 
 #[test]
-fn pressure_is_high_once_other_logs_leave_less_than_the_headroom() {
-    let options = Options { min_headroom_bytes: 8 << 20, ..Options::tiny() };
-    let mut driver = Driver::create_with(MemoryFileSystem::new(1), options);
-    for (quota_bytes, expected) in [(16 << 20, Pressure::Normal), (8 << 20, Pressure::High)] {
-        driver.store.set_quota_bytes(Some(quota_bytes));
-        assert_eq!(driver.store.get_pressure(), expected);
+fn empty_log_has_the_pressure_and_the_checkpoint_reserve_of_its_server() {
+    let mut driver = create_driver(Some(64 << 20));
+    driver.store.set_checkpoint_reserve_bytes(16 << 20);
+    for (used_mebibytes, expected) in [
+        (20, Pressure::Normal),
+        (26, Pressure::High),
+        (34, Pressure::Full),
+        (41, Pressure::Exhausted),
+        (62, Pressure::Depleted),
+    ] {
+        let other_logs = tuplelog_storage::OtherLogs {
+            count: 11,
+            used_bytes: used_mebibytes << 20,
+            ..Default::default()
+        };
+        driver.store.set_other_logs(other_logs);
+        assert_eq!(driver.store.get_pressure(), expected, "at {used_mebibytes} MiB");
     }
 }
 

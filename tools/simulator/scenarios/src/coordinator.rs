@@ -104,7 +104,8 @@ impl Cluster {
         panic!("the cluster is not initialized after {MAX_HEARTBEAT_COUNT} heartbeats");
     }
 
-    pub(crate) fn send_heartbeat(&mut self) {
+    /// Tells the control leader of the server, as that does twice a second.
+    pub fn send_heartbeat(&mut self) {
         let request = ControlRequest::ServerHeartbeat(self.build_heartbeat());
         if let ControlResponse::Heartbeat(HeartbeatReply { map: Some(map), .. }) =
             self.send_control_request(request)
@@ -146,7 +147,7 @@ impl Cluster {
             copied_bytes: 0,
             disk_used_bytes: 0,
             disk_capacity_bytes: 1 << 40,
-            checkpoint_room_bytes: 1 << 39,
+            disk_room: tuplelog_protocol::cluster::DiskRoom::UNLIMITED,
             pressure: Pressure::Normal,
         }
     }

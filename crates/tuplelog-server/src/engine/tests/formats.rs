@@ -168,7 +168,7 @@ impl TestStore {
                 copied_bytes: 0,
                 disk_used_bytes: 0,
                 disk_capacity_bytes: 0,
-                checkpoint_room_bytes: 0,
+                disk_room: Default::default(),
                 pressure: Pressure::Normal,
             };
             let response = self.query_control(ControlRequest::ServerHeartbeat(heartbeat));

@@ -3,6 +3,7 @@
 //! An admitted flush has one chunk in flight, which the leader of its shard paces. None of this is
 //! logged. A new control leader learns of each flush from its next renewal.
 
+mod budget;
 mod monitor;
 mod shares;
 #[cfg(test)]
@@ -12,11 +13,14 @@ mod throughput;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use tuplelog_protocol::claim::PermitRequest;
 use tuplelog_protocol::flush::{FlushRequest, MAX_FLUSH_DEADLINE, MIN_FLUSH_CHARGE_BYTES};
 use tuplelog_protocol::ids::ProcessId;
-use tuplelog_protocol::limits::{CHUNK_BYTES, SMALL_CHECKPOINT_BYTES};
-use tuplelog_protocol::message::BusyCause;
+use tuplelog_protocol::limits::CHUNK_BYTES;
+use tuplelog_protocol::message::{BusyCause, Refusal};
 
+use self::budget::Budget;
+pub(super) use self::budget::Capacity;
 pub(super) use self::monitor::FlushMonitor;
 pub(super) use self::shares::ChunkShares;
 use self::throughput::BusyThroughput;
@@ -31,18 +35,9 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The room that the servers report lacks at most the writes of this much time.
 const ROOM_REPORT_DELAY: Duration = Duration::from_secs(1);
 
-/// What the servers that are up can take.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Capacity {
-    pub server_count: u64,
-    /// The bytes of checkpoints, before replication, at which the first of them is `Depleted`.
-    pub room_bytes: u64,
-}
-
 struct WaitingFlush {
     origin: Origin,
-    length: u64,
-    growth_bytes: u64,
+    request: FlushRequest,
     due_at: Uptime,
 }
 
@@ -69,7 +64,7 @@ impl Admission {
 
 #[derive(Default)]
 pub(super) struct FlushAdmission {
-    capacity: Capacity,
+    budget: Budget,
     waiting: BTreeMap<ProcessId, WaitingFlush>,
     by_deadline: BTreeSet<(Uptime, ProcessId)>,
     by_connection: BTreeSet<(ConnectionId, ProcessId)>,
@@ -80,27 +75,25 @@ pub(super) struct FlushAdmission {
     /// When each flush of the last `ROOM_REPORT_DELAY` was admitted, oldest first.
     recent_admissions: VecDeque<Uptime>,
     throughput: BusyThroughput,
-    replies: VecDeque<(Origin, Result<(), BusyCause>)>,
+    replies: VecDeque<(Origin, Result<(), Refusal>)>,
 }
 
 impl FlushAdmission {
     /// Queues a flush, or renews one that has started. A repeated request keeps its position.
     pub fn handle_request(&mut self, origin: Origin, request: FlushRequest, now: Uptime) {
-        let FlushRequest { process, length, stored_bytes, growth_bytes, deadline, .. } = request;
+        let FlushRequest { process, length, stored_bytes, deadline, .. } = request;
         let mut due_at = now + deadline.min(MAX_FLUSH_DEADLINE);
         if let Some(replaced) = self.remove_waiting(process) {
             due_at = due_at.min(replaced.due_at);
             if replaced.origin != origin {
-                self.replies.push_back((replaced.origin, Err(BusyCause::Overloaded)));
+                self.replies
+                    .push_back((replaced.origin, Err(Refusal::Busy(BusyCause::Overloaded))));
             }
         }
         if stored_bytes.is_some() || self.admitted.contains_key(&process) {
             self.admit_flush(process, origin, length, stored_bytes.unwrap_or(0), now);
         } else {
-            self.waiting.insert(
-                process,
-                WaitingFlush { origin, length, growth_bytes: growth_bytes.min(length), due_at },
-            );
+            self.waiting.insert(process, WaitingFlush { origin, request, due_at });
             self.by_deadline.insert((due_at, process));
             self.by_connection.insert((origin.connection, process));
         }
@@ -129,7 +122,7 @@ impl FlushAdmission {
     }
 
     pub fn set_capacity(&mut self, capacity: Capacity) {
-        self.capacity = capacity;
+        self.budget.set_capacity(capacity);
     }
 
     pub fn handle_tick(&mut self, now: Uptime) {
@@ -137,6 +130,7 @@ impl FlushAdmission {
         {
         }
         self.end_flushes(|admission| now - admission.renewed_at >= ADMISSION_TIMEOUT);
+        self.budget.handle_tick(self.reserved_bytes, now);
     }
 
     pub fn is_flushing(&self, process: ProcessId) -> bool {
@@ -147,41 +141,31 @@ impl FlushAdmission {
         self.throughput.last_stored_at()
     }
 
-    /// Returns the next admission, or the cause for which a request must be repeated.
-    pub fn poll_reply(&mut self, now: Uptime) -> Option<(Origin, Result<(), BusyCause>)> {
+    /// Reserves the room of the rest of a put, or renews that permit.
+    pub fn permit_put(&mut self, request: PermitRequest, now: Uptime) -> Result<(), Refusal> {
+        self.budget.permit_put(request, self.reserved_bytes, now)
+    }
+
+    /// Returns the next admission or refusal.
+    pub fn poll_reply(&mut self, now: Uptime) -> Option<(Origin, Result<(), Refusal>)> {
         if self.replies.is_empty()
             && let Some(&(due_at, process)) = self.by_deadline.first()
             && self.in_flight_bytes < self.get_window_bytes(due_at <= now)
-            && let Some(WaitingFlush { origin, length, growth_bytes, .. }) =
-                self.remove_waiting(process)
+            && let Some(WaitingFlush { origin, request, .. }) = self.remove_waiting(process)
         {
-            if !self.has_room(length, growth_bytes) {
-                return Some((origin, Err(BusyCause::Full)));
+            let recent_bytes = self.recent_admissions.len() as u64 * MIN_FLUSH_CHARGE_BYTES;
+            let result = self.budget.permit_flush(&request, self.reserved_bytes, recent_bytes, now);
+            if result.is_err() {
+                return Some((origin, result));
             }
             self.recent_admissions.push_back(now);
-            self.admit_flush(process, origin, length, 0, now);
+            self.admit_flush(process, origin, request.length, 0, now);
         }
         self.replies.pop_front()
     }
 
     fn get_window_bytes(&self, is_due: bool) -> u64 {
-        WINDOW_BYTES * self.capacity.server_count.max(1) * (1 + u64::from(is_due))
-    }
-
-    /// A flush that left less room than its length would be the last of its process: nothing that the
-    /// process takes afterwards could ever be freed.
-    fn has_room(&self, length: u64, growth_bytes: u64) -> bool {
-        let room_bytes = self.capacity.room_bytes;
-        if length <= SMALL_CHECKPOINT_BYTES {
-            // No chunk shard refuses these, so those that free less than they store wait here.
-            return self.recent_admissions.len() as u64 * MIN_FLUSH_CHARGE_BYTES + length
-                <= room_bytes;
-        }
-        // Several checkpoints can have their chunks on the same servers.
-        let usable_bytes = if self.reserved_bytes == 0 { room_bytes } else { room_bytes / 3 * 2 };
-        length <= CHUNK_BYTES as u64
-            || (self.reserved_bytes + length <= usable_bytes
-                && self.reserved_bytes + length + growth_bytes <= room_bytes)
+        WINDOW_BYTES * self.budget.get_server_count() * (1 + u64::from(is_due))
     }
 
     fn admit_flush(

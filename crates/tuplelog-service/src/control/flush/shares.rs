@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use tuplelog_protocol::cluster::DiskRoom;
 use tuplelog_protocol::ids::{ShardKind, StoreId};
 use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_state::control::Cluster;
+
+use super::budget::ClusterRoom;
 
 #[derive(Default)]
 pub(in crate::control) struct ChunkShares {
@@ -23,8 +26,38 @@ impl ChunkShares {
         shares
     }
 
+    /// Returns the room at which the first of `rooms` reaches each level.
+    pub fn combine_rooms(
+        &self,
+        rooms: impl Iterator<Item = (StoreId, DiskRoom)>,
+        max_checkpoint_bytes: u64,
+    ) -> ClusterRoom {
+        let scale_room = |(store, room): (StoreId, DiskRoom)| {
+            let scale = |byte_count| self.scale_to_cluster(store, byte_count);
+            let share_bytes = self.compute_max_share_bytes(store, max_checkpoint_bytes);
+            Some(ClusterRoom {
+                backlog_bytes: scale(room.backlog_bytes)?,
+                demand_bytes: scale(room.demand_bytes)?,
+                put_bytes: scale(room.put_bytes)?,
+                checkpoint_bytes: scale(room.checkpoint_bytes)?,
+                protected_bytes: scale(room.checkpoint_bytes.saturating_sub(room.put_bytes))?,
+                durable_bytes: scale(room.checkpoint_bytes.saturating_sub(room.garbage_bytes))?,
+                has_checkpoint_reserve: room.checkpoint_reserve_bytes >= share_bytes,
+            })
+        };
+        rooms.filter_map(scale_room).reduce(ClusterRoom::intersect).unwrap_or_default()
+    }
+
+    /// Returns more than an empty cluster could store, if every store has reported a quota. It takes
+    /// the largest, because the shards can continue without a small store.
+    pub fn combine_quotas(&self, get_room: impl Fn(StoreId) -> Option<DiskRoom>) -> Option<u64> {
+        let quotas = (self.replica_counts.keys())
+            .map(|&store| self.scale_to_cluster(store, get_room(store)?.quota_bytes?));
+        quotas.collect::<Option<Vec<_>>>()?.into_iter().max()
+    }
+
     /// Returns the bytes of checkpoints of which `store` gets `byte_count`, unless it gets none.
-    pub fn scale_to_cluster(&self, store: StoreId, byte_count: u64) -> Option<u64> {
+    fn scale_to_cluster(&self, store: StoreId, byte_count: u64) -> Option<u64> {
         Some(byte_count.saturating_mul(self.shard_count) / self.replica_counts.get(&store)?)
     }
 

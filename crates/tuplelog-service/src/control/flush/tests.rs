@@ -1,9 +1,23 @@
-use tuplelog_protocol::ids::Incarnation;
+use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::ids::{Incarnation, Sequence};
 use tuplelog_protocol::message::RequestId;
 
+use super::budget::ClusterRoom;
 use super::*;
 
 const MIB: u64 = 1 << 20;
+
+/// Returns servers at `Exhausted` that have `room_bytes` before `Depleted`.
+fn create_capacity(server_count: u64, room_bytes: u64) -> Capacity {
+    let room = ClusterRoom {
+        checkpoint_bytes: room_bytes,
+        protected_bytes: room_bytes,
+        durable_bytes: room_bytes,
+        has_checkpoint_reserve: true,
+        ..ClusterRoom::default()
+    };
+    Capacity { server_count, room, quota_bytes: None, max_checkpoint_bytes: 0 }
+}
 
 struct Fixture {
     admission: FlushAdmission,
@@ -14,7 +28,7 @@ struct Fixture {
 impl Fixture {
     fn new(server_count: u64, room_bytes: u64) -> Self {
         let mut admission = FlushAdmission::default();
-        admission.set_capacity(Capacity { server_count, room_bytes });
+        admission.set_capacity(create_capacity(server_count, room_bytes));
         Self { admission, now: Uptime::ZERO, growth_bytes: 0 }
     }
 
@@ -28,6 +42,8 @@ impl Fixture {
             length,
             stored_bytes,
             growth_bytes: self.growth_bytes,
+            is_awaited: false,
+            blocked_bytes: None,
             deadline,
         };
         let origin = Origin { connection: ConnectionId(number), request: RequestId::default() };
@@ -47,6 +63,19 @@ impl Fixture {
     fn start_flush(&mut self, number: u64, length: u64) -> bool {
         self.send_request(number, length, None, 0);
         self.take_replies().0 == [number]
+    }
+
+    fn permit_put(&mut self, number: u64, length: u64, pressure_limit: Pressure) -> bool {
+        let (process, sequence) = (ProcessId(number), Sequence(self.now.as_secs()));
+        let request = PermitRequest { process, sequence, length, pressure_limit };
+        self.admission.permit_put(request, self.now).is_ok()
+    }
+
+    /// Reports servers at `Exhausted`, whose cleaners may keep 5 MiB.
+    fn set_room(&mut self, room_bytes: u64, max_checkpoint_bytes: u64) {
+        let mut capacity = Capacity { max_checkpoint_bytes, ..create_capacity(3, room_bytes) };
+        capacity.room.durable_bytes -= 5 * MIB;
+        self.admission.set_capacity(capacity);
     }
 
     fn advance_seconds(&mut self, seconds: u64) {
@@ -121,7 +150,7 @@ fn flush_starts_only_if_it_leaves_room_for_the_next_one() {
 fn small_flushes_count_against_the_room_until_a_report_includes_them() {
     let mut fixture = Fixture::new(3, MIB);
     let count_started = |fixture: &mut Fixture, first: u64| {
-        fixture.admission.set_capacity(Capacity { server_count: 3, room_bytes: MIB });
+        fixture.admission.set_capacity(create_capacity(3, MIB));
         (first..first + 10).filter(|&number| fixture.start_flush(number, 64 << 10)).count()
     };
     assert_eq!([count_started(&mut fixture, 0), count_started(&mut fixture, 10)], [4, 0]);
@@ -137,4 +166,75 @@ fn reservation_of_a_silent_process_expires() {
     assert!(!fixture.start_flush(1, 100 * MIB));
     fixture.advance_seconds(1);
     assert!(fixture.start_flush(1, 100 * MIB));
+}
+
+#[test]
+fn overdue_puts_leave_the_room_of_the_largest_checkpoint_and_of_garbage() {
+    let (mut fixture, mut room_bytes) = (Fixture::new(3, 0), 48 * MIB);
+    for _ in 0..30 {
+        fixture.set_room(room_bytes, 24 * MIB);
+        let permits =
+            (0..100).filter(|&number| fixture.permit_put(number, MIB, Pressure::Depleted));
+        room_bytes -= permits.count() as u64 * MIB;
+        if room_bytes == 29 * MIB {
+            break;
+        }
+        fixture.advance_seconds(3);
+    }
+    fixture.advance_seconds(3);
+    fixture.set_room(room_bytes, 24 * MIB);
+    assert_eq!(room_bytes, 29 * MIB);
+    assert!(!fixture.permit_put(0, MIB, Pressure::Depleted));
+    assert!(fixture.start_flush(100, 24 * MIB));
+}
+
+#[test]
+fn overdue_put_enters_the_floor_only_after_no_flush_has_used_it() {
+    let mut fixture = Fixture::new(3, 0);
+    fixture.set_room(29 * MIB, 24 * MIB);
+    assert!(fixture.start_flush(100, 24 * MIB));
+    for second in 0..30 {
+        match second {
+            ..20 => fixture.send_request(100, 24 * MIB, Some(0), 0),
+            _ => fixture.admission.handle_commit(ProcessId(100), fixture.now),
+        }
+        assert!(!fixture.permit_put(0, MIB, Pressure::Depleted), "after {second} s");
+        fixture.advance_seconds(1);
+    }
+    let permits = (0..100).filter(|&number| fixture.permit_put(number, MIB, Pressure::Depleted));
+    assert_eq!(permits.count(), 2);
+}
+
+#[test]
+fn put_of_several_chunks_is_permitted_whole_and_below_its_level() {
+    let (mut fixture, mut capacity) = (Fixture::new(3, 0), create_capacity(3, 100 * MIB));
+    (capacity.room.backlog_bytes, capacity.room.demand_bytes) = (50 * MIB, 62 * MIB);
+    fixture.admission.set_capacity(capacity);
+    assert!(fixture.permit_put(0, 30 * MIB, Pressure::Full));
+    assert!(!fixture.permit_put(1, 30 * MIB, Pressure::Full));
+    assert!(fixture.permit_put(1, 30 * MIB, Pressure::Critical));
+    fixture.advance_seconds(3);
+    assert!(fixture.permit_put(2, 30 * MIB, Pressure::Full));
+}
+
+#[test]
+fn first_flush_leaves_room_for_garbage_and_for_a_larger_checkpoint() {
+    let mut fixture = Fixture::new(3, 0);
+    fixture.set_room(49 * MIB, 24 * MIB);
+    fixture.growth_bytes = 23 * MIB;
+    assert!(!fixture.start_flush(0, 24 * MIB));
+    fixture.growth_bytes = 4 * MIB;
+    assert_eq!((0..10).filter(|&number| fixture.start_flush(number, 4 * MIB)).count(), 5);
+}
+
+#[test]
+fn first_flush_waits_for_its_reserve_while_puts_can_take_its_room() {
+    let (mut fixture, mut capacity) = (Fixture::new(3, 0), create_capacity(3, 49 * MIB));
+    capacity.max_checkpoint_bytes = 40 * MIB;
+    (capacity.room.protected_bytes, capacity.room.has_checkpoint_reserve) = (24 * MIB, false);
+    fixture.admission.set_capacity(capacity);
+    assert!(!fixture.start_flush(0, 40 * MIB));
+    capacity.room.has_checkpoint_reserve = true;
+    fixture.admission.set_capacity(capacity);
+    assert!(fixture.start_flush(0, 40 * MIB));
 }

@@ -21,6 +21,8 @@ fn request_admission(harness: &mut Harness) -> (FlushRequest, Origin) {
         length: LENGTH,
         stored_bytes: None,
         growth_bytes: 0,
+        is_awaited: false,
+        blocked_bytes: None,
         deadline,
     };
     (request, harness.send(ControlRequest::AdmitFlush(request)))
@@ -82,6 +84,8 @@ fn run_flush(harness: &mut Harness, rank: usize, chunk_count: u64) {
         length: chunk_count * LENGTH,
         stored_bytes: None,
         growth_bytes: 0,
+        is_awaited: false,
+        blocked_bytes: None,
         deadline: Duration::ZERO,
     };
     for index in 1..=chunk_count {

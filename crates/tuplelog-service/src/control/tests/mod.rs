@@ -273,7 +273,7 @@ impl Harness {
             copied_bytes: 0,
             disk_used_bytes: 0,
             disk_capacity_bytes: 1 << 40,
-            checkpoint_room_bytes: 1 << 39,
+            disk_room: tuplelog_protocol::cluster::DiskRoom::UNLIMITED,
             pressure: Pressure::Normal,
         }
     }

@@ -54,6 +54,7 @@ fn put_of_a_producer_into_a_short_queue_waits_only_from_critical_pressure() {
         let producer = start_new_process(&mut cluster, "producer", put);
         assert!(!completes_within(&mut cluster, producer, 10));
         cluster.change_all_leaders();
+        cluster.send_heartbeat();
         cluster.set_pressure(Pressure::Full);
         assert!(completes_within(&mut cluster, producer, 2));
     }

@@ -59,9 +59,8 @@ fn invalid_calls_are_refused_before_they_are_logged() {
 #[test]
 fn invalid_chunks_are_refused() {
     let mut cluster = Cluster::default();
-    let (shard, Request::StoreChunk(valid)) = hold_requests(&mut cluster, is_chunk_store) else {
-        unreachable!()
-    };
+    let (shard, request) = hold_requests(&mut cluster, is_chunk_store);
+    let valid = request.get_chunk().unwrap().clone();
     let mut invalid = [(); 3].map(|()| valid.clone());
     invalid[0].payload = make_payload(0);
     invalid[1].chunk.part = 17;

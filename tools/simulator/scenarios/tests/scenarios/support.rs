@@ -115,7 +115,7 @@ pub fn is_fence(message: &Message) -> bool {
 }
 
 pub fn is_chunk_store(message: &Message) -> bool {
-    matches!(message.as_request(), Some(Request::StoreChunk(_) | Request::FlushChunk(..)))
+    message.as_request().is_some_and(|request| request.get_chunk().is_some())
 }
 
 pub fn is_checkpoint_commit(message: &Message) -> bool {
