@@ -35,3 +35,10 @@ corruption through `parking_lot`, which can strike at any later time, remains th
 - The first regression test dropped thousands of `bytes` fields in `put_many`, and passed on 77f61fe. With checkpoints it fails
   there in 3 of 3 runs, within 22 of its 200 forks. Presumably the thread must reach the pool before any other allocation: `fork` holds
   the locks of `malloc`, and stops it at its first one.
+
+## The stall is still unexplained
+
+A model that tested 9b88d96 reported 2 failures in 1,868 runs of that scenario, without a cause. After the fixes of the
+[inherited connections](bugs/forked-child-kept-connections.md), the [nested deferral](bugs/fork-during-open.md) and the
+[imports](bugs/python-imports-in-calls.md), `probe_paused_takers` passed 1,133 of 1,133 runs: 8 clusters at a time for 15 minutes, in the
+development profile, on a busy machine. At the earlier rate, such a series passes by chance about three times in ten, so this proves no fix.
