@@ -2,15 +2,19 @@
 
 use std::fs;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
 use tuplelog_protocol::job::{AssignmentId, Launch};
-use tuplelog_transport::{DirectoryLock, create_trusted_directory};
+use tuplelog_transport::DirectoryLock;
 
 use crate::error::AgentError;
+use crate::held_directory::HeldDirectory;
 use crate::process::ProcessRecord;
 use crate::procfs::{read_boot_id, read_if_present};
 
@@ -18,10 +22,15 @@ const WORKERS_DIRECTORY: &str = "workers";
 const FIFOS_DIRECTORY: &str = "fifos";
 const ISOLATION_DIRECTORY: &str = "isolated-workers";
 const ID_FILE: &str = "id";
+/// Names the directory and the agent that last used the id, so that a copy can be recognized.
+const ORIGIN_FILE: &str = "origin";
+const SOCKET_FILE: &str = "checkpoints";
 /// Names the boot of the last holder of the lock.
 const BOOT_FILE: &str = "boot";
 /// The child of a killed agent holds the lock until it has called `exec`.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// Far below the age at which any cleaner of temporary files deletes one.
+const TOUCH_INTERVAL: Duration = Duration::from_mins(1);
 
 /// What an agent records about a worker, so that its successor can adopt it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +39,12 @@ pub struct WorkerMetadata {
     pub process: ProcessId,
     /// The assignment under which the worker was started.
     pub epoch: AssignmentEpoch,
+    /// The `placement_token` of that assignment.
+    #[serde(default)]
+    pub placement_token: u64,
+    /// Whether the process had been opened before.
+    #[serde(default)]
+    pub is_recovery: bool,
     /// The name of the space.
     pub space: String,
     /// The name of the process.
@@ -53,8 +68,25 @@ impl WorkerMetadata {
 /// The locked data directory of an agent. While it exists, nobody else starts a worker there.
 #[derive(Debug)]
 pub struct DataDirectory {
-    path: PathBuf,
-    lock: DirectoryLock,
+    root: HeldDirectory,
+    /// The records.
+    pub(crate) workers: HeldDirectory,
+    /// The FIFOs, the standby files and the socket.
+    pub(crate) fifos: HeldDirectory,
+    /// A worker that reaches no server creates a file here, named by its assignment.
+    pub(crate) isolation: HeldDirectory,
+    /// Notified while the socket is missing.
+    pub(crate) socket_removal: Notify,
+    state: Mutex<RootState>,
+}
+
+#[derive(Debug)]
+struct RootState {
+    /// `None` while another agent has the directory.
+    lock: Option<DirectoryLock>,
+    /// The names and contents of the files that identify the agent.
+    files: Vec<(&'static str, String)>,
+    touched_at: Option<Instant>,
 }
 
 impl DataDirectory {
@@ -62,52 +94,107 @@ impl DataDirectory {
     /// another machine or boot whose agent is silent.
     pub fn lock(path: &Path) -> Result<Self, AgentError> {
         let path = std::path::absolute(path).map_err(AgentError::for_path(path))?;
-        for name in [WORKERS_DIRECTORY, FIFOS_DIRECTORY, ISOLATION_DIRECTORY] {
-            create_trusted_directory(&path.join(name), 0o700)
-                .map_err(AgentError::for_path(&path))?;
-        }
-        let lock = acquire_lock(&path).map_err(AgentError::for_path(&path))?;
-        Ok(Self { lock: lock.ok_or_else(|| AgentError::Locked(path.clone()))?, path })
+        let open = |own| HeldDirectory::open(own).map_err(AgentError::for_path(&path));
+        let root = open(path.clone())?;
+        let lock = acquire_lock(root.descriptor_path()).map_err(AgentError::for_path(&path))?;
+        let lock = Some(lock.ok_or_else(|| AgentError::Locked(path.clone()))?);
+        Ok(Self {
+            root,
+            workers: open(path.join(WORKERS_DIRECTORY))?,
+            fifos: open(path.join(FIFOS_DIRECTORY))?,
+            isolation: open(path.join(ISOLATION_DIRECTORY))?,
+            socket_removal: Notify::new(),
+            state: Mutex::new(RootState { lock, files: Vec::new(), touched_at: None }),
+        })
     }
 
     pub(crate) fn answer_lock_probe(&self) {
-        self.lock.answer_probe();
+        self.state.lock().lock.iter().for_each(DirectoryLock::answer_probe);
     }
 
-    /// Returns the id of the agent, which is chosen on first use. A lost id costs one lease.
-    pub(crate) fn load_agent_id(&self) -> Result<AgentId, AgentError> {
-        let path = self.path.join(ID_FILE);
-        if let Some(id) = fs::read_to_string(&path).ok().and_then(|text| text.parse().ok()) {
-            return Ok(AgentId(id));
+    /// Creates again what a cleaner of temporary files has deleted, and keeps the rest from aging. The
+    /// files of running workers are not created again: the agent has them open. This blocks.
+    pub(crate) fn restore_files(&self) -> io::Result<()> {
+        let (mut state, root) = (self.state.lock(), self.root.descriptor_path());
+        if self.root.restore_directory()?
+            || state.lock.as_ref().is_none_or(DirectoryLock::is_deleted)
+        {
+            state.lock = None;
+            let lock = DirectoryLock::acquire(root, None)?;
+            state.lock = Some(lock.ok_or_else(|| io::Error::other("another agent uses it"))?);
         }
-        let id = AgentId(fastrand::u64(1..));
-        fs::write(&path, id.to_string()).map_err(AgentError::for_path(&path))?;
-        Ok(id)
+        let subdirectories = [&self.workers, &self.fifos, &self.isolation];
+        subdirectories.iter().try_for_each(|own| own.restore_directory().map(drop))?;
+        for (name, text) in state.files.iter().filter(|(name, _)| !root.join(name).exists()) {
+            fs::write(root.join(name), text)?;
+        }
+        if !self.fifos.descriptor_path().join(SOCKET_FILE).exists() {
+            self.socket_removal.notify_one();
+        }
+        if state.touched_at.is_none_or(|time| time.elapsed() >= TOUCH_INTERVAL) {
+            state.touched_at = Some(Instant::now());
+            subdirectories.into_iter().chain([&self.root]).for_each(HeldDirectory::touch_files);
+        }
+        Ok(())
     }
 
-    /// Returns the path of the record of the worker of `process`.
+    /// Returns the id of the agent `name`, which is chosen on first use. A lost id costs one lease.
+    ///
+    /// The directory may be a copy, as in a machine image, and the agent of the original may run. So the
+    /// id and the records pass to another name only in the very same directory.
+    pub(crate) fn load_agent_id(&self, name: &str) -> Result<AgentId, AgentError> {
+        let root = self.root.descriptor_path();
+        let load_id = || {
+            let (boot_id, identity) = (read_boot_id()?, identify_directory(root)?);
+            let origin = read_if_present(&root.join(ORIGIN_FILE))?.unwrap_or_default();
+            let is_copy =
+                origin.split_once('\n').is_some_and(|old| old.0 != identity && old.1 != name);
+            if is_copy {
+                tracing::warn!(path = ?self.path(), "another agent has used the directory; taking a new id");
+                for entry in fs::read_dir(self.workers.descriptor_path())? {
+                    fs::remove_file(entry?.path())?;
+                }
+            }
+            let id = read_if_present(&root.join(ID_FILE))?.and_then(|text| text.parse().ok());
+            let id = AgentId(id.filter(|_| !is_copy).unwrap_or_else(|| fastrand::u64(1..)));
+            let origin = format!("{identity}\n{name}");
+            let files =
+                vec![(ID_FILE, id.to_string()), (ORIGIN_FILE, origin), (BOOT_FILE, boot_id)];
+            for (name, text) in &files {
+                if read_if_present(&root.join(name))?.as_ref() != Some(text) {
+                    fs::write(root.join(name), text)?;
+                }
+            }
+            self.state.lock().files = files;
+            Ok(id)
+        };
+        load_id().map_err(AgentError::for_path(self.path()))
+    }
+
+    /// Returns the path, for this process, of the record of the worker of `process`.
     pub(crate) fn get_record_path(&self, process: ProcessId) -> PathBuf {
-        self.path.join(WORKERS_DIRECTORY).join(process.to_string())
+        self.workers.descriptor_path().join(process.to_string())
     }
 
-    /// Returns the path of the FIFO that the shim of that worker reads.
+    /// Returns the path, for this process, of the FIFO that the shim of that worker reads.
     pub(crate) fn get_fifo_path(&self, process: ProcessId) -> PathBuf {
-        self.path.join(FIFOS_DIRECTORY).join(process.to_string())
+        self.fifos.descriptor_path().join(process.to_string())
     }
 
-    /// Returns the directory in which a worker that reaches no server writes a file, named by its assignment.
-    pub(crate) fn get_isolation_path(&self) -> PathBuf {
-        self.path.join(ISOLATION_DIRECTORY)
-    }
-
-    /// Returns the path of the socket on which workers save and restore peer checkpoints.
-    pub(crate) fn get_socket_path(&self) -> PathBuf {
-        self.path.join(FIFOS_DIRECTORY).join("checkpoints")
-    }
-
-    /// Returns the [`WorkerMetadata::standby_path`] of that worker.
+    /// Returns the path, for this process, of the [`WorkerMetadata::standby_path`] of that worker.
     pub(crate) fn get_standby_path(&self, process: ProcessId) -> PathBuf {
         self.get_fifo_path(process).with_extension("standby")
+    }
+
+    /// Returns the path, for this process, of the socket on which workers save and restore peer
+    /// checkpoints.
+    pub(crate) fn get_socket_path(&self) -> PathBuf {
+        self.fifos.descriptor_path().join(SOCKET_FILE)
+    }
+
+    /// Converts the path of a file in `fifos` to the one for other processes.
+    pub(crate) fn export_path(&self, own_path: &Path) -> PathBuf {
+        self.fifos.path().join(own_path.file_name().unwrap_or_default())
     }
 
     pub(crate) fn remove_record(&self, process: ProcessId) {
@@ -117,13 +204,28 @@ impl DataDirectory {
     }
 
     pub(crate) fn path(&self) -> &Path {
-        &self.path
+        self.root.path()
     }
 
     /// Returns where the output of `space` goes if its job names no directory.
     pub(crate) fn get_output_directory(&self, space: &str) -> PathBuf {
-        self.path.join("output").join(crate::output::escape_file_name(space))
+        self.path().join("output").join(crate::output::escape_file_name(space))
     }
+}
+
+/// Returns a text that no copy of `directory` has. A machine image keeps the inode numbers of a local file
+/// system. On a shared one, as under Slurm, the directory passes between machines under its lock.
+fn identify_directory(directory: &Path) -> io::Result<String> {
+    let local_types = [
+        libc::BTRFS_SUPER_MAGIC,
+        libc::EXT4_SUPER_MAGIC,
+        libc::OVERLAYFS_SUPER_MAGIC,
+        libc::TMPFS_MAGIC,
+        libc::XFS_SUPER_MAGIC,
+    ];
+    let is_local = local_types.contains(&(rustix::fs::statfs(directory)?.f_type as _));
+    let boot_id = if is_local { read_boot_id()? } else { String::new() };
+    Ok(format!("{} {boot_id}", directory.metadata()?.ino()))
 }
 
 /// A holder in this boot is alive, because the kernel would have released its lock. One in another boot
@@ -183,12 +285,59 @@ mod tests {
     fn silent_holder_loses_the_lock_and_keeps_its_id_only_in_another_boot() {
         let path = tempfile::tempdir().unwrap();
         let holder = DataDirectory::lock(path.path()).unwrap();
-        let old_id = holder.load_agent_id().unwrap();
+        let old_id = holder.load_agent_id("a").unwrap();
         assert!(matches!(DataDirectory::lock(path.path()), Err(AgentError::Locked(_))));
 
         fs::write(path.path().join(BOOT_FILE), "the boot of a dead machine").unwrap();
 
-        assert_ne!(DataDirectory::lock(path.path()).unwrap().load_agent_id().unwrap(), old_id);
+        assert_ne!(DataDirectory::lock(path.path()).unwrap().load_agent_id("a").unwrap(), old_id);
+    }
+
+    #[test]
+    fn copy_for_another_name_gets_a_new_id_and_no_records() {
+        let [original, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let load_id = |path: &Path, name| DataDirectory::lock(path).unwrap().load_agent_id(name);
+        let id = load_id(original.path(), "old").unwrap();
+        assert_eq!(load_id(original.path(), "renamed").unwrap(), id);
+        for name in [ID_FILE, ORIGIN_FILE] {
+            fs::copy(original.path().join(name), copy.path().join(name)).unwrap();
+        }
+        let record_path = copy.path().join("workers/1");
+        fs::create_dir(copy.path().join(WORKERS_DIRECTORY)).unwrap();
+        fs::write(&record_path, "").unwrap();
+
+        assert_ne!(load_id(copy.path(), "other").unwrap(), id);
+        assert!(!record_path.exists());
+    }
+
+    #[test]
+    fn deleted_directory_is_restored_and_locked_against_cleaners() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("agent");
+        let directory = DataDirectory::lock(&path).unwrap();
+        let id = directory.load_agent_id("a").unwrap();
+        fs::remove_dir_all(&path).unwrap();
+
+        directory.restore_files().unwrap();
+
+        assert!(DirectoryLock::acquire(&path, None).unwrap().is_none());
+        for name in ["", WORKERS_DIRECTORY, FIFOS_DIRECTORY] {
+            assert!(fs::File::open(path.join(name)).unwrap().try_lock().is_err(), "{name}");
+        }
+        assert_eq!(fs::read_to_string(path.join(ID_FILE)).unwrap(), id.to_string());
+    }
+
+    #[test]
+    fn directory_that_replaces_a_deleted_one_is_not_used_if_others_can_write_to_it() {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("agent");
+        let directory = DataDirectory::lock(&path).unwrap();
+        fs::remove_dir_all(&path).unwrap();
+        fs::create_dir_all(path.join(WORKERS_DIRECTORY)).unwrap();
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o777)).unwrap();
+
+        assert!(directory.restore_files().is_err());
+        assert!(fs::write(directory.get_record_path(ProcessId(1)), "").is_err());
     }
 
     #[test]

@@ -12,6 +12,7 @@ pub mod core;
 mod directory;
 mod error;
 mod free_memory;
+mod held_directory;
 pub mod output;
 pub mod process;
 mod procfs;

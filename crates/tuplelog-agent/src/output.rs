@@ -1,11 +1,13 @@
 //! The files that receive the output of workers: `NAME.EPOCH.log`, one per start of a process.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, Read, Seek, SeekFrom};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str};
 use tuplelog_protocol::ids::{AssignmentEpoch, Digest};
+use tuplelog_transport::create_trusted_directory;
 
 const ESCAPED_BYTES: &AsciiSet = &CONTROLS.add(b'/').add(b'%');
 /// Leaves room for the epoch and the extension within the 255 bytes of a file name.
@@ -43,6 +45,38 @@ pub fn parse_file_name(file_name: &str) -> Option<(String, AssignmentEpoch)> {
     let (name, epoch) = file_name.strip_suffix(".log")?.rsplit_once('.')?;
     let name = percent_decode_str(name).decode_utf8_lossy().into_owned();
     Some((name, AssignmentEpoch(epoch.parse().ok()?)))
+}
+
+/// Opens the output file at `path` for appending, and creates it and its directory if needed. The
+/// directory may be writable for other users, such as the one who submits jobs.
+pub(crate) fn open_output_file(path: &Path) -> io::Result<File> {
+    if let Some(directory) = path.parent() {
+        create_trusted_directory(directory, if directory.exists() { 0o777 } else { 0o755 })?;
+    }
+    let mut options = File::options();
+    options.append(true).mode(0o644).custom_flags(libc::O_NOFOLLOW);
+    match options.clone().create_new(true).open(path) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+        result => return result,
+    }
+    // Opening a FIFO would block, and the file may be replaced after the first check.
+    check_existing_file(&path.symlink_metadata()?)?;
+    let file = options.open(path)?;
+    check_existing_file(&file.metadata()?).map(|()| file)
+}
+
+fn check_existing_file(metadata: &Metadata) -> io::Result<()> {
+    let is_own = metadata.uid() == rustix::process::geteuid().as_raw();
+    if is_own && !metadata.is_symlink() && metadata.nlink() == 1 {
+        return Ok(());
+    }
+    let message = "it is a link, or belongs to another user";
+    Err(io::Error::new(io::ErrorKind::PermissionDenied, message))
+}
+
+/// Returns whether `error` says that another user may control an output file or its directory.
+pub fn is_untrusted_path(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::PermissionDenied && error.raw_os_error().is_none()
 }
 
 /// Returns the last 4 KiB of the file at `path`, at most.

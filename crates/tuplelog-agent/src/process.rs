@@ -7,6 +7,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -19,7 +20,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tuplelog_protocol::job::ExitCause;
 
-use crate::procfs::{Identity, ProcessStat, list_process_trees, read_boot_id, read_if_present};
+use crate::procfs::{
+    Identity, ProcessStat, has_variables, list_process_trees, list_processes, read_boot_id,
+    read_if_present,
+};
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -72,17 +76,26 @@ impl ProcessHandle {
         }
     }
 
-    /// Kills the session that the process leads or led, and the descendants of its members.
-    pub(crate) fn kill_session(&self) {
-        // The kernel does not recycle the pid while the session has a member. So if another process
-        // has the pid, the session is empty, and its id may name another one.
+    /// Kills what is left of the process and its descendants, which have no common ancestor any more.
+    ///
+    /// They are the processes with `variables`, which only they have, the members of its session, and
+    /// the descendants of both. The id of an empty session is reused. So the session counts only if
+    /// a member is known to belong to the process, or if the process `was_running` just now.
+    pub(crate) fn kill_orphans(&self, variables: &[(&str, &str)], was_running: bool) {
         let session = self.0.pid.as_raw_pid();
-        if ProcessStat::read(session)
-            .is_ok_and(|stat| stat.is_none_or(|stat| stat.identity == self.0))
-        {
-            for identity in list_process_trees(|process| process.session == session) {
-                Self(identity).send_signal(Signal::KILL);
-            }
+        let is_known = |process: &ProcessStat| {
+            process.identity == self.0
+                || (process.identity.start_ticks >= self.0.start_ticks
+                    && has_variables(process.identity.pid, variables))
+        };
+        let is_pid_free = matches!(ProcessStat::read(session), Ok(None));
+        let is_own_session = (was_running && is_pid_free)
+            || list_processes().iter().any(|other| other.session == session && is_known(other));
+        let is_root = |process: &ProcessStat| {
+            (is_own_session && process.session == session) || is_known(process)
+        };
+        for identity in list_process_trees(is_root) {
+            Self(identity).send_signal(Signal::KILL);
         }
     }
 
@@ -155,8 +168,9 @@ impl<T: DeserializeOwned> ProcessRecord<T> {
 
 /// Writes the first two lines of a record, and returns the file, positioned at its end.
 pub(crate) fn create_record(path: &Path, metadata: &impl Serialize) -> io::Result<File> {
+    let mut options = File::options();
     let mut record =
-        File::options().read(true).write(true).create(true).truncate(true).open(path)?;
+        options.read(true).write(true).create(true).truncate(true).mode(0o600).open(path)?;
     let header = format!("{}\n{}\n", read_boot_id()?, serde_json::to_string(metadata)?);
     record.write_all(header.as_bytes())?;
     Ok(record)
@@ -198,19 +212,42 @@ mod tests {
         assert!(ProcessRecord::<String>::read(&path).unwrap().unwrap().handle.is_none());
     }
 
-    #[test]
-    fn killing_a_session_reaches_the_children_of_a_reaped_process() {
+    /// Runs `script` to its end with `variables`, kills its orphans, and returns what they then print.
+    /// An orphan must print `started`, and then wait for the end of descriptor 3.
+    fn read_orphan_output(script: &str, variables: &[(&str, &str)], was_running: bool) -> String {
         let directory = tempfile::tempdir().unwrap();
-        let (reader, writer) = io::pipe().unwrap();
+        let ((mut output, writer), (input, input_writer)) =
+            (io::pipe().unwrap(), io::pipe().unwrap());
         let mut command = Command::new("sh");
-        command.args(["-c", "(sleep 20; echo survived) &"]).stdout(writer);
+        let orphan = "sh -c 'echo started; read line <&3; echo survived'";
+        command.arg("-c").arg(format!("exec 3<&0; {}", script.replace("ORPHAN", orphan)));
+        command.envs(variables.iter().copied()).stdin(input).stdout(writer);
         let parent = ProcessHandle::spawn(command, &directory.path().join("record"), &"").unwrap();
         assert!(parent.wait_for_exit(Duration::MAX));
         assert_eq!(parent.reap(), ExitCause::Code(0));
+        for _ in script.matches("ORPHAN") {
+            io::Read::read_exact(&mut output, &mut [0; "started\n".len()]).unwrap();
+        }
 
-        parent.kill_session();
+        parent.kill_orphans(variables, was_running);
 
-        assert_eq!(io::read_to_string(reader).unwrap(), "");
+        drop(input_writer);
+        io::read_to_string(output).unwrap()
+    }
+
+    #[test]
+    fn orphans_are_killed_in_any_session_but_a_reused_session_id_is_not_trusted() {
+        let marker = format!("{:x}-{}", fastrand::u64(..), std::process::id());
+        let variables = [("ORPHAN_MARKER", marker.as_str())];
+        for (script, was_running, expected) in [
+            ("env -i ORPHAN &", true, ""),
+            ("setsid ORPHAN &", false, ""),
+            ("ORPHAN & env -i ORPHAN &", false, ""),
+            // Nothing tells this from a daemon whose first child had the same pid.
+            ("env -i ORPHAN &", false, "survived\n"),
+        ] {
+            assert_eq!(read_orphan_output(script, &variables, was_running), expected, "{script}");
+        }
     }
 
     #[test]

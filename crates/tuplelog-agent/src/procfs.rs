@@ -46,11 +46,15 @@ impl ProcessStat {
     }
 }
 
-/// Lists the running processes that satisfy `is_root`, and their descendants.
-pub fn list_process_trees(is_root: impl Fn(&ProcessStat) -> bool) -> Vec<Identity> {
+pub fn list_processes() -> Vec<ProcessStat> {
     let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
     let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-    let mut others: Vec<_> = pids.filter_map(|pid| ProcessStat::read(pid).ok()?).collect();
+    pids.filter_map(|pid| ProcessStat::read(pid).ok()?).collect()
+}
+
+/// Lists the running processes that satisfy `is_root`, and their descendants.
+pub fn list_process_trees(is_root: impl Fn(&ProcessStat) -> bool) -> Vec<Identity> {
+    let mut others = list_processes();
     let mut generation: Vec<_> = others.extract_if(.., |process| is_root(process)).collect();
     let mut members = Vec::new();
     while !generation.is_empty() {
@@ -60,6 +64,15 @@ pub fn list_process_trees(is_root: impl Fn(&ProcessStat) -> bool) -> Vec<Identit
         generation.extend(others.extract_if(.., |process| parents.contains(&process.parent)));
     }
     members.iter().filter(|process| !process.has_exited).map(|process| process.identity).collect()
+}
+
+/// Returns whether the process `pid` was started with all of `variables`.
+pub fn has_variables(pid: Pid, variables: &[(&str, &str)]) -> bool {
+    let environment = fs::read(format!("/proc/{}/environ", pid.as_raw_pid())).unwrap_or_default();
+    variables.iter().all(|(name, value)| {
+        let expected = format!("{name}={value}");
+        environment.split(|&byte| byte == 0).any(|entry| entry == expected.as_bytes())
+    })
 }
 
 /// Returns whether the standard input of the process `pid` is a pipe.

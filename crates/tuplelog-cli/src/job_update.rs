@@ -2,16 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::ensure;
 use tuplelog_admin::Admin;
 use tuplelog_protocol::inspect::JobSummary;
-use tuplelog_protocol::job::{JobSpec, Launch};
+use tuplelog_protocol::job::{JobSpec, JobState, Launch};
 use tuplelog_transport::config_value::parse_duration;
 
 use crate::job_file::{SEARCH_PATH_VARIABLES, convert_path, list_search_paths, resolve_variables};
+use crate::output_directory::{choose_directory, find_moved_default_directory};
+use crate::report::print_notice;
 
 #[derive(Debug, Default, PartialEq, clap::Args)]
 pub struct JobUpdate {
@@ -32,6 +34,9 @@ pub struct JobUpdate {
     /// The working directory of the workers
     #[arg(long, value_name = "DIR")]
     working_dir: Option<PathBuf>,
+    /// Where agents write the output of the workers from now on
+    #[arg(long, value_name = "DIR")]
+    output_dir: Option<PathBuf>,
     /// Fail the job when a process fails this often without progress
     #[arg(long, value_name = "COUNT")]
     max_failures: Option<NonZeroU32>,
@@ -57,6 +62,12 @@ impl JobUpdate {
         );
         let mut spec = admin.get_job_spec(job.id).await?;
         self.change_spec(&mut spec)?;
+        if let Some(requested) = &self.output_dir
+            && spec.output_directory != Some(convert_path(requested)?)
+        {
+            let directory = choose_directory(requested, &spec.space, &admin.list_jobs().await?)?;
+            spec.output_directory = Some(convert_path(&directory)?);
+        }
         store_spec(admin, job, spec).await
     }
 
@@ -120,6 +131,25 @@ pub fn adopt_search_paths(mut stored: JobSpec, requested: &JobSpec) -> JobSpec {
         }
     }
     stored
+}
+
+/// Makes a stopped job write to its default output directory in this copy of the cluster directory. The
+/// original may be gone, or belong to a cluster that still runs. Returns the job as it is then.
+pub async fn relocate_output(
+    admin: &Admin,
+    cluster_path: &Path,
+    job: JobSummary,
+) -> anyhow::Result<JobSummary> {
+    let is_stopped = matches!(job.state, JobState::Suspended | JobState::Failed);
+    let Some(directory) = find_moved_default_directory(cluster_path, &job).filter(|_| is_stopped)
+    else {
+        return Ok(job);
+    };
+    let output_directory = Some(convert_path(&directory)?);
+    let spec = JobSpec { output_directory, ..admin.get_job_spec(job.id).await? };
+    store_spec(admin, &admin.get_job(job.id).await?, spec).await?;
+    print_notice!("tuplelog: the cluster directory has moved; the output goes to {directory:?}");
+    Ok(admin.get_job(job.id).await?)
 }
 
 pub async fn store_spec(admin: &Admin, job: &JobSummary, spec: JobSpec) -> anyhow::Result<()> {

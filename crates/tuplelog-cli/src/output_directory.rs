@@ -5,8 +5,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use tuplelog_agent::output::{escape_file_name, parse_file_name};
+use anyhow::ensure;
+use tuplelog_agent::output::{escape_file_name, is_untrusted_path, parse_file_name};
 use tuplelog_protocol::inspect::JobSummary;
+use tuplelog_transport::create_trusted_directory;
+
+use crate::report::print_notice;
 
 /// Marks a directory as used before it has output, so that only one of two concurrent jobs gets it.
 const MARKER_FILE: &str = ".tuplelog-output";
@@ -40,11 +44,40 @@ pub fn find_newest_default_directory(cluster_path: &Path, space: &str) -> Option
     entries.max().map(|(_, path)| path)
 }
 
+/// Returns the default directory of `job` beside `cluster_path`, if that exists and the job writes to
+/// the one beside another cluster file.
+pub fn find_moved_default_directory(cluster_path: &Path, job: &JobSummary) -> Option<PathBuf> {
+    let stored = Path::new(job.output_directory.as_ref()?);
+    let suffix =
+        Path::new(DEFAULT_PARENT).join(escape_file_name(&job.space)).join(stored.file_name()?);
+    let moved = cluster_path.parent()?.join(&suffix);
+    let is_other = stored.canonicalize().ok() != Some(moved.canonicalize().ok()?);
+    (stored.ends_with(suffix) && is_other).then_some(moved)
+}
+
+/// Returns `requested` if it can be reserved for a job in `space`, and else a new subdirectory of it.
+pub fn choose_directory(
+    requested: &Path,
+    space: &str,
+    jobs: &[JobSummary],
+) -> anyhow::Result<PathBuf> {
+    if reserve_directory(requested, jobs)? {
+        return Ok(requested.to_owned());
+    }
+    let directory = generate_subdirectory(requested, space);
+    print_notice!("tuplelog: another job may use {requested:?}; the output goes to {directory:?}");
+    Ok(directory)
+}
+
 /// Reserves `directory` for a new job, and returns whether it succeeded. It fails if the directory
 /// belongs to one of `jobs` or to a job of another cluster, or if this machine cannot check that.
-pub fn reserve_directory(directory: &Path, jobs: &[JobSummary]) -> bool {
+/// It is an error if another user may have created it.
+fn reserve_directory(directory: &Path, jobs: &[JobSummary]) -> anyhow::Result<bool> {
+    if let Err(error) = create_trusted_directory(directory, 0o777) {
+        ensure!(!is_untrusted_path(&error), "cannot use output directory {directory:?}: {error}");
+        return Ok(false);
+    }
     let create_marker = || -> io::Result<bool> {
-        fs::create_dir_all(directory)?;
         for entry in fs::read_dir(directory)? {
             if entry?.file_name().to_str().and_then(parse_file_name).is_some() {
                 return Ok(false);
@@ -53,10 +86,11 @@ pub fn reserve_directory(directory: &Path, jobs: &[JobSummary]) -> bool {
         File::create_new(directory.join(MARKER_FILE)).map(|_| true)
     };
     let mut used_directories = jobs.iter().filter_map(|job| job.output_directory.as_ref());
-    used_directories.all(|used| Path::new(used) != directory) && create_marker().unwrap_or(false)
+    Ok(used_directories.all(|used| Path::new(used) != directory)
+        && create_marker().unwrap_or(false))
 }
 
-/// Reverses [`reserve_directory`], for a job that was not submitted.
+/// Reverses [`choose_directory`], for a job that was not submitted.
 pub fn release_directory(directory: &Path) {
     let _ = fs::remove_file(directory.join(MARKER_FILE));
 }

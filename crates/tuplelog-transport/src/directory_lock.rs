@@ -7,7 +7,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
@@ -19,7 +19,7 @@ const PROBE_FILE_NAME: &str = "lock-probe";
 /// The lock of a data directory, which is released when this is dropped.
 #[derive(Debug)]
 pub struct DirectoryLock {
-    _file: File,
+    file: File,
     probe_path: PathBuf,
     /// Dropping it ends the thread that answers probes.
     stop_sender: Option<mpsc::Sender<()>>,
@@ -47,7 +47,12 @@ impl DirectoryLock {
         let Some(file) = file else { return Ok(None) };
         // A machine may cache for a minute that a file does not exist.
         File::create(&probe_path)?;
-        Ok(Some(Self { _file: file, probe_path, stop_sender: None }))
+        Ok(Some(Self { file, probe_path, stop_sender: None }))
+    }
+
+    /// Returns whether the lock file was deleted, so that the lock excludes nobody.
+    pub fn is_deleted(&self) -> bool {
+        !self.file.metadata().is_ok_and(|metadata| metadata.nlink() > 0)
     }
 
     /// Answers a pending probe. It blocks, and is due in each [`Self::POLL_INTERVAL`].

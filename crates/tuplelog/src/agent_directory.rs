@@ -66,3 +66,14 @@ pub(crate) fn report_promotion() {
     }
     IS_PROMOTED.store(true, Ordering::Relaxed);
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn socket_of_another_user_is_refused() {
+        let user_id = rustix::process::geteuid().as_raw();
+        assert!(check_agent_user(user_id).is_ok() && check_agent_user(user_id + 12345).is_err());
+    }
+}

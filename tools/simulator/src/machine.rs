@@ -15,6 +15,7 @@ use crate::{Violation, ensure};
 /// What the data directory says about the last worker of a process.
 struct Record {
     worker: AssignmentId,
+    placement_token: u64,
     /// `None` if the worker could not start.
     execution: Option<usize>,
     exit: Option<ExitCause>,
@@ -177,7 +178,7 @@ impl Machine {
             spare_slot_count: scenario.spare_slot_count,
         };
         self.records.values_mut().for_each(|record| record.is_exit_delivered = false);
-        let workers = self.records.values().map(|record| record.worker);
+        let workers = self.records.values().map(|record| (record.worker, record.placement_token));
         let (config, seed) = (scenario.agent.clone(), environment.random.u64(..));
         self.agent = Some(Agent::new(environment.now, config, descriptor, workers, seed));
         self.boot_count += 1;
@@ -246,7 +247,13 @@ impl Machine {
         environment.worker_machines.extend(execution.map(|execution| (execution, self.index)));
         job.supervision.record_start(assignment, self.index, execution)?;
         let exit = is_broken.then(|| ExitCause::MachineFault("stale file handle".into()));
-        let record = Record { worker, execution, exit, is_exit_delivered: false };
+        let record = Record {
+            worker,
+            placement_token: assignment.placement_token,
+            execution,
+            exit,
+            is_exit_delivered: false,
+        };
         self.records.insert(worker.process, record);
         Ok(())
     }

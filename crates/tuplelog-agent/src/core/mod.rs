@@ -53,22 +53,24 @@ pub struct Agent {
 }
 
 impl Agent {
-    /// Creates an agent. `recorded_workers` are the records that its predecessor left; each needs a
-    /// call of [`Self::handle_worker_exit`], at once if its worker has already ended.
+    /// Creates an agent. `recorded_workers` are the records that its predecessor left, each with its
+    /// `placement_token`. Each needs a call of [`Self::handle_worker_exit`], at once if its worker has already ended.
     pub fn new(
         now: Instant,
         config: AgentConfig,
         descriptor: AgentDescriptor,
-        recorded_workers: impl IntoIterator<Item = AssignmentId>,
+        recorded_workers: impl IntoIterator<Item = (AssignmentId, u64)>,
         seed: u64,
     ) -> Self {
         let recorded_workers = Vec::from_iter(recorded_workers);
-        let adopt = |worker: AssignmentId| (worker.process, Supervisor::adopt_worker(now, worker));
+        let adopt = |(worker, token): (AssignmentId, u64)| {
+            (worker.process, Supervisor::adopt_worker(now, worker, token))
+        };
         Self {
             context: Context::new(now, config, seed),
             registration: Registration::new(now, descriptor),
             supervisors: recorded_workers.iter().copied().map(adopt).collect(),
-            recorded_workers,
+            recorded_workers: recorded_workers.into_iter().map(|(worker, _)| worker).collect(),
             store_requests: BTreeMap::new(),
             phase: Phase::Running,
         }
@@ -232,7 +234,10 @@ impl Agent {
                 self.context.actions.push_back(Action::ReleaseOutput(promoted.process));
             }
         }
-        self.supervisors.values_mut().for_each(|supervisor| supervisor.target = Target::Unassigned);
+        for supervisor in self.supervisors.values_mut() {
+            let is_finishing = list.finishing_workers.contains(&supervisor.get_worker());
+            supervisor.target = if is_finishing { Target::Finishing } else { Target::Unassigned };
+        }
         for assignment in list.assignments {
             let process = assignment.process;
             if let Some(supervisor) = self.supervisors.get_mut(&process) {

@@ -19,6 +19,8 @@ pub(super) enum Target {
     Unknown,
     /// The latest list has this assignment.
     Assigned(Assignment),
+    /// The process has finished, and the latest list says only that its worker may still run.
+    Finishing,
     /// The latest list does not have the process.
     Unassigned,
     /// The servers were restored from a backup, and may use the same ids for other assignments.
@@ -52,22 +54,29 @@ pub(super) struct Supervisor {
     pub target: Target,
     /// The assignment of the last worker that was started.
     worker: AssignmentId,
+    placement_token: u64,
     state: WorkerState,
     quick_failure_count: u32,
 }
 
 impl Supervisor {
     /// Supervises a worker that an earlier agent started.
-    pub fn adopt_worker(now: Instant, worker: AssignmentId) -> Self {
+    pub fn adopt_worker(now: Instant, worker: AssignmentId, placement_token: u64) -> Self {
         let state = WorkerState::Running { started_at: now, sent_signal: None };
-        Self { target: Target::Unknown, worker, state, quick_failure_count: 0 }
+        Self { target: Target::Unknown, worker, placement_token, state, quick_failure_count: 0 }
     }
 
     /// Starts the first worker of a newly assigned process.
     pub fn start_worker(context: &mut Context, assignment: Assignment) -> Self {
-        let supervisor = Self::adopt_worker(context.now, assignment.get_id());
+        let supervisor =
+            Self::adopt_worker(context.now, assignment.get_id(), assignment.placement_token);
         context.actions.push_back(Action::Spawn(assignment.clone()));
         Self { target: Target::Assigned(assignment), ..supervisor }
+    }
+
+    /// Returns the assignment of the last worker, and its `placement_token`.
+    pub fn get_worker(&self) -> (AssignmentId, u64) {
+        (self.worker, self.placement_token)
     }
 
     pub fn is_running(&self) -> bool {
@@ -87,7 +96,7 @@ impl Supervisor {
             (WorkerState::Running { sent_signal, .. }, Target::Shutdown { kill_at }) => {
                 (*sent_signal < Some(StopSignal::Kill)).then_some(*kill_at)
             }
-            (_, Target::Shutdown { .. }) => None,
+            (_, Target::Shutdown { .. } | Target::Unknown) => None,
             (WorkerState::Exited { send_at, .. }, _) => *send_at,
             (WorkerState::Restarting { start_at, .. }, _) => Some(*start_at),
             (WorkerState::Reported(deadline), Target::Assigned(_)) => Some(*deadline),
@@ -136,8 +145,13 @@ impl Supervisor {
         match (&mut self.state, &self.target) {
             (WorkerState::Running { sent_signal, .. }, target) => {
                 let signal = match target {
-                    Target::Unknown => return,
-                    Target::Assigned(listed) if listed.epoch <= self.worker.epoch => return,
+                    Target::Unknown | Target::Finishing => return,
+                    Target::Assigned(listed)
+                        if listed.epoch <= self.worker.epoch
+                            && listed.placement_token == self.placement_token =>
+                    {
+                        return;
+                    }
                     Target::Shutdown { kill_at } if now < *kill_at => StopSignal::Terminate,
                     _ => StopSignal::Kill,
                 };
@@ -148,22 +162,26 @@ impl Supervisor {
             }
             // The record stays, so that the next agent reports the exit.
             (_, Target::Shutdown { .. }) => {}
+            // A record may be of another cluster or precede a restore, and its ids may now name another
+            // worker. So an exit is reported only while a list has its assignment.
+            (_, Target::Unknown) => {}
             (
                 WorkerState::Exited { send_at: Some(_), .. } | WorkerState::Restarting { .. },
-                Target::Obsolete,
-            ) => {
+                Target::Obsolete | Target::Unassigned,
+            )
+            | (WorkerState::Restarting { .. }, Target::Finishing) => {
                 self.state =
                     WorkerState::Reported(context.now + context.config.stale_assignment_timeout)
+            }
+            (WorkerState::Exited { send_at: None, .. }, _) => {}
+            (_, Target::Assigned(listed)) if listed.placement_token != self.placement_token => {
+                self.restart_worker(context, listed.clone());
             }
             (WorkerState::Exited { report, send_at }, _) => {
                 if send_at.take_if(|time| *time <= now).is_some() {
                     let request = ControlRequest::ReportExit(report.clone());
                     context.send_control(request, Purpose::ExitReport(report.process));
                 }
-            }
-            (WorkerState::Restarting { .. }, Target::Unassigned) => {
-                self.state =
-                    WorkerState::Reported(context.now + context.config.stale_assignment_timeout);
             }
             (WorkerState::Restarting { assignment, .. }, Target::Assigned(listed))
                 if listed.epoch > assignment.epoch =>
@@ -196,8 +214,12 @@ impl Supervisor {
     }
 
     fn restart_worker(&mut self, context: &mut Context, assignment: Assignment) {
-        assert!(assignment.epoch > self.worker.epoch, "an epoch starts at most once");
-        self.worker = assignment.get_id();
+        assert!(
+            assignment.epoch > self.worker.epoch
+                || assignment.placement_token != self.placement_token,
+            "an epoch starts at most once"
+        );
+        (self.worker, self.placement_token) = (assignment.get_id(), assignment.placement_token);
         self.state = WorkerState::Running { started_at: context.now, sent_signal: None };
         context.actions.push_back(Action::Spawn(assignment));
     }

@@ -24,6 +24,25 @@ fn build_assignment(epoch: u64) -> Assignment {
     }
 }
 
+fn create_agent(records: impl IntoIterator<Item = (AssignmentId, u64)>) -> Agent {
+    let descriptor = AgentDescriptor {
+        id: 1.into(),
+        name: "agent-0".into(),
+        rack: "rack-0".into(),
+        slot_count: 1,
+        spare_slot_count: 0,
+    };
+    Agent::new(Instant::now(), AgentConfig::default(), descriptor, records, 0)
+}
+
+fn apply_list(agent: &mut Agent, list: AssignmentList) -> Vec<Action> {
+    let result = Ok(Some(ControlResponse::Assignments(list)));
+    let update = agent.registration.handle_poll_response(&mut agent.context, result);
+    agent.handle_list_update(update.unwrap());
+    agent.handle_timeout(agent.context.now);
+    Vec::from_iter(std::iter::from_fn(|| agent.poll_action()))
+}
+
 struct Fixture {
     context: Context,
     supervisor: Supervisor,
@@ -33,7 +52,8 @@ impl Fixture {
     /// Adopts a running worker of epoch 1.
     fn new() -> Self {
         let context = Context::new(Instant::now(), AgentConfig::default(), 0);
-        let supervisor = Supervisor::adopt_worker(context.now, build_assignment(1).get_id());
+        let mut supervisor = Supervisor::adopt_worker(context.now, build_assignment(1).get_id(), 1);
+        supervisor.target = Target::Assigned(build_assignment(1));
         Self { context, supervisor }
     }
 
@@ -113,30 +133,48 @@ fn list_of_restored_servers_kills_the_workers_even_if_its_version_has_caught_up(
     let reused_id = Assignment { name: "other-0".into(), ..build_assignment(2) };
     for (version, restored) in [(5, build_assignment(1)), (6, build_assignment(1)), (5, reused_id)]
     {
-        let descriptor = AgentDescriptor {
-            id: 1.into(),
-            name: "agent-0".into(),
-            rack: "rack-0".into(),
-            slot_count: 1,
-            spare_slot_count: 0,
-        };
-        let mut agent = Agent::new(Instant::now(), AgentConfig::default(), descriptor, [], 0);
+        let mut agent = create_agent([]);
         let mut deliver_list = |version, assignment| {
-            let list = AssignmentList {
-                version,
-                assignments: vec![assignment],
-                finishing_workers: Vec::new(),
-            };
-            let result = Ok(Some(ControlResponse::Assignments(list)));
-            let update = agent.registration.handle_poll_response(&mut agent.context, result);
-            agent.handle_list_update(update.unwrap());
-            agent.handle_timeout(agent.context.now);
-            Vec::from_iter(std::iter::from_fn(|| agent.poll_action()))
+            let assignments = vec![assignment];
+            apply_list(
+                &mut agent,
+                AssignmentList { version, assignments, finishing_workers: vec![] },
+            )
         };
         assert_eq!(deliver_list(5, build_assignment(2)), [Action::Spawn(build_assignment(2))]);
         assert_eq!(deliver_list(5, build_assignment(2)), []);
 
         let kill = Action::Signal(build_assignment(2).get_id(), StopSignal::Kill);
         assert_eq!(deliver_list(version, restored), [kill]);
+    }
+}
+
+/// A supervisor with a report in flight would neither start a worker nor end.
+#[test]
+fn exit_in_a_record_of_another_history_is_not_reported() {
+    let (assignment, worker) = (build_assignment(1), build_assignment(1).get_id());
+    for (assignments, expected) in [
+        (vec![], Action::RemoveRecord(worker.process)),
+        (vec![assignment.clone()], Action::Spawn(assignment)),
+    ] {
+        let mut agent = create_agent([(worker, 7)]);
+        agent.handle_worker_exit(agent.context.now, worker, ExitCause::Code(0).into());
+
+        let list = AssignmentList { version: 1, assignments, finishing_workers: vec![] };
+
+        assert_eq!(apply_list(&mut agent, list), [expected]);
+    }
+}
+
+#[test]
+fn adopted_worker_is_kept_only_if_a_list_has_its_placement_token() {
+    let worker = build_assignment(1).get_id();
+    for (assignments, finishing_workers) in
+        [(vec![build_assignment(1)], vec![]), (vec![], vec![(worker, 1)])]
+    {
+        let list = AssignmentList { version: 1, assignments, finishing_workers };
+        let kill = Action::Signal(worker, StopSignal::Kill);
+        assert_eq!(apply_list(&mut create_agent([(worker, 1)]), list.clone()), []);
+        assert_eq!(apply_list(&mut create_agent([(worker, 7)]), list), [kill]);
     }
 }

@@ -29,11 +29,14 @@ impl Launcher {
         let mut environment = self.build_environment(&assignment);
         let standby_path =
             assignment.is_standby.then(|| self.directory.get_standby_path(assignment.process));
+        let standby_path = standby_path.map(|path| self.directory.export_path(&path));
         // A job that a promoted standby submitted may have copied the variable.
         environment.retain(|(name, _)| name != environment::STANDBY_FILE);
         if let Some(path) = &standby_path {
             environment.push((environment::STANDBY_FILE.into(), path.to_string_lossy().into()));
         }
+        let (placement_token, is_recovery) =
+            (assignment.placement_token, assignment.incarnation.0 > 0);
         let Assignment { process, epoch, space, name, launch, output_directory, .. } = assignment;
         let output_directory = match output_directory {
             Some(directory) => PathBuf::from(directory),
@@ -41,14 +44,24 @@ impl Launcher {
         };
         let output_path = output_directory.join(format_file_name(&name, epoch));
         let launch = Launch { environment, ..launch };
-        WorkerMetadata { process, epoch, space, name, output_path, launch, standby_path }
+        WorkerMetadata {
+            process,
+            epoch,
+            placement_token,
+            is_recovery,
+            space,
+            name,
+            output_path,
+            launch,
+            standby_path,
+        }
     }
 
     /// A later variable overrides an earlier one.
     fn build_environment(&self, assignment: &Assignment) -> Vec<(String, String)> {
         let defaults = UNBUFFERED_OUTPUT_VARIABLES.map(|(name, value)| (name.into(), value.into()));
-        let isolation_path =
-            self.directory.get_isolation_path().join(assignment.get_id().to_string());
+        let isolation_path = self.directory.isolation.path().join(assignment.get_id().to_string());
+        let socket_path = self.directory.export_path(&self.directory.get_socket_path());
         let identity = [
             (environment::CLUSTER, self.client_file.to_string_lossy().into_owned()),
             (environment::AGENT_CLUSTER, self.client_file.to_string_lossy().into_owned()),
@@ -57,7 +70,7 @@ impl Launcher {
             (environment::RANK, assignment.rank.to_string()),
             (environment::SIZE, assignment.size.to_string()),
             (environment::ISOLATION_FILE, isolation_path.to_string_lossy().into_owned()),
-            (environment::AGENT_SOCKET, self.directory.get_socket_path().to_string_lossy().into()),
+            (environment::AGENT_SOCKET, socket_path.to_string_lossy().into_owned()),
             (environment::PEER_CHECKPOINTS, self.has_peer_checkpoints.to_string()),
             (environment::ASSIGNMENT, assignment.get_id().to_string()),
         ];

@@ -29,7 +29,7 @@ use self::store::StoreRuntime;
 use crate::core::{Action, Agent, AgentConfig, StopSignal, WorkerExit};
 use crate::directory::{DataDirectory, WorkerMetadata, list_workers};
 use crate::error::AgentError;
-use crate::shim::{collect_exit, spawn_shim, wait_for_shim};
+use crate::shim::{ShimHandle, spawn_shim};
 
 /// A test cluster has hundreds of agents on one machine, and each thread counts against `pid_max`.
 const MAX_BLOCKING_THREAD_COUNT: usize = 4;
@@ -42,14 +42,12 @@ const BLOCKING_THREAD_KEEP_ALIVE: Duration = REPORT_INTERVAL.saturating_mul(2);
 pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), AgentError> {
     let cluster_file = ClusterFile::load_for_role(cluster_file, Role::Agent)?;
     let directory = Arc::new(DataDirectory::lock(&options.data_dir)?);
-    let descriptor = options.build_descriptor(directory.load_agent_id()?)?;
+    let descriptor = options.build_descriptor(&directory)?;
     let records = list_workers(&options.data_dir)?;
     let client_file = cluster_file.get_client_file_path();
     let dialer = Dialer::new(cluster_file, options.source_ip);
     let store_options = options.build_store_options(&descriptor);
-    let socket_path = directory.get_socket_path();
-    let mut store =
-        StoreRuntime::start(dialer.clone(), descriptor.id, &socket_path, store_options)?;
+    let mut store = StoreRuntime::start(dialer.clone(), descriptor.id, &directory, store_options)?;
     let launcher = Launcher {
         directory,
         client_file,
@@ -64,8 +62,9 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
     executor.map_err(AgentError::Runtime)?.block_on(async {
         info!(?descriptor, "the agent has started");
         tokio::spawn(warn_until_discovery(dialer.clone()));
-        tokio::spawn(answer_lock_probes(Arc::clone(&launcher.directory)));
-        let workers = records.iter().map(|record| record.metadata.get_assignment_id());
+        tokio::spawn(maintain_directory(Arc::clone(&launcher.directory)));
+        let workers = (records.iter().map(|record| &record.metadata))
+            .map(|worker| (worker.get_assignment_id(), worker.placement_token));
         let (config, seed) = (AgentConfig::default(), fastrand::u64(..));
         let agent = Agent::new(Instant::now(), config, descriptor, workers, seed);
         let mut runtime = Runtime {
@@ -76,17 +75,33 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
             workers: JoinSet::new(),
         };
         for record in records {
-            runtime.watch_worker(record.metadata, std::future::ready(Ok(())));
+            let (directory, process) =
+                (runtime.launcher.directory.clone(), record.metadata.process);
+            let adopt_shim = async move { Ok(ShimHandle::adopt_shim(&directory, process).await) };
+            runtime.watch_worker(record.metadata, adopt_shim);
         }
         runtime.run_event_loop().await
     })
 }
 
-async fn answer_lock_probes(directory: Arc<DataDirectory>) {
+/// Answers the probes of the lock, and restores what has been deleted.
+async fn maintain_directory(directory: Arc<DataDirectory>) {
+    let mut was_intact = true;
     loop {
         tokio::time::sleep(tuplelog_transport::DirectoryLock::POLL_INTERVAL).await;
-        let directory = Arc::clone(&directory);
-        let _ = tokio::task::spawn_blocking(move || directory.answer_lock_probe()).await;
+        let own = Arc::clone(&directory);
+        let task = spawn_blocking(move || {
+            own.answer_lock_probe();
+            // Without the parent, a whole local cluster may have been deleted. The next start restores it.
+            if own.path().parent().is_some_and(Path::exists) { own.restore_files() } else { Ok(()) }
+        });
+        let Ok(result) = task.await else { return };
+        if let Err(error) = &result
+            && was_intact
+        {
+            warn!(path = ?directory.path(), %error, "cannot use the data directory; no worker can start");
+        }
+        was_intact = result.is_ok();
     }
 }
 
@@ -123,7 +138,10 @@ impl Runtime<'_> {
         let mut terminate = signal(SignalKind::terminate()).map_err(AgentError::Runtime)?;
         let mut interrupt = signal(SignalKind::interrupt()).map_err(AgentError::Runtime)?;
         let (sample_sender, mut samples) = mpsc::channel(1);
-        tokio::spawn(watch_machine(self.launcher.directory.get_isolation_path(), sample_sender));
+        tokio::spawn(watch_machine(
+            self.launcher.directory.isolation.descriptor_path().to_owned(),
+            sample_sender,
+        ));
         loop {
             tokio::select! {
                 biased;
@@ -194,20 +212,18 @@ impl Runtime<'_> {
     fn watch_worker(
         &mut self,
         metadata: WorkerMetadata,
-        start: impl Future<Output = Result<(), String>> + Send + 'static,
+        start: impl Future<Output = Result<ShimHandle, String>> + Send + 'static,
     ) {
         let worker = metadata.get_assignment_id();
         let WorkerMetadata { process, epoch, space, name, .. } = metadata;
         let (sender, signals) = mpsc::unbounded_channel();
         self.signal_senders.insert(process, sender);
-        let directory = self.launcher.directory.clone();
         self.workers.spawn(async move {
             let exit = match start.await {
-                Ok(()) => {
+                Ok(shim) => {
                     info!(space, name, epoch = epoch.0, "supervising a worker");
-                    wait_for_shim(&directory.get_fifo_path(process), signals).await;
-                    let task =
-                        spawn_blocking(move || collect_exit(&directory.get_record_path(process)));
+                    shim.wait_for_shim(signals).await;
+                    let task = spawn_blocking(move || shim.collect_exit());
                     task.await.expect("`collect_exit` does not panic")
                 }
                 Err(message) => ExitCause::MachineFault(message).into(),

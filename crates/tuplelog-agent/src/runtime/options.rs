@@ -5,12 +5,12 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
-use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::job::AgentDescriptor;
 use tuplelog_protocol::tuple::validate_name;
 
 use super::store::StoreOptions;
 use crate::checkpoint_store::StoreConfig;
+use crate::directory::DataDirectory;
 use crate::error::AgentError;
 
 const MIN_CHECKPOINT_RATE: ByteSize = ByteSize::mb(1);
@@ -75,11 +75,15 @@ impl AgentOptions {
         }
     }
 
-    pub(super) fn build_descriptor(&self, id: AgentId) -> Result<AgentDescriptor, AgentError> {
+    pub(super) fn build_descriptor(
+        &self,
+        directory: &DataDirectory,
+    ) -> Result<AgentDescriptor, AgentError> {
         let get_host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
         let name = self.name.clone().unwrap_or_else(get_host_name);
         let rack = self.rack.clone().unwrap_or_else(|| name.clone());
         validate_name(&name).and(validate_name(&rack))?;
+        let id = directory.load_agent_id(&name)?;
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         let slot_count = self.slots.unwrap_or(core_count as u32);
         Ok(AgentDescriptor { id, name, rack, slot_count, spare_slot_count: self.spare_slots })

@@ -1,7 +1,7 @@
 //! The agent's side of a shim. It works the same for a shim that an earlier agent started.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::process::Stdio;
@@ -15,35 +15,48 @@ use tokio::io::Interest;
 use tokio::net::unix::pipe;
 use tokio::process::Command;
 use tokio::sync::mpsc::UnboundedReceiver;
+use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::job::{ExitCause, environment};
 
 use super::{CAUSE_KEY, EAGER_COMMIT_VARIABLE, SHIM_SUBCOMMAND, TAIL_KEY};
 use crate::core::{StopSignal, WorkerExit};
 use crate::directory::{DataDirectory, WorkerMetadata, list_workers};
 use crate::error::AgentError;
-use crate::process::{ProcessHandle, create_record};
+use crate::process::{ProcessHandle, ProcessRecord, create_record};
 
 /// The delay after a FIFO could not be opened, as for lack of descriptors.
 const OPEN_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// The files of one shim. They stay open, so deleting their paths hides neither the shim nor its exit.
+pub struct ShimHandle {
+    record: Option<File>,
+    /// `None` if the shim had exited when this was opened.
+    fifo: Option<OwnedFd>,
+}
+
 /// Records the worker of `metadata`, and starts its shim, which tokio reaps. This blocks.
-pub fn spawn_shim(directory: &DataDirectory, metadata: &WorkerMetadata) -> Result<(), String> {
-    let record_path = directory.get_record_path(metadata.process);
-    let fifo_path = directory.get_fifo_path(metadata.process);
-    let record = create_record(&record_path, metadata)
-        .map_err(|error| format!("cannot write {record_path:?}: {error}"))?;
-    let fifo =
-        create_fifo(&fifo_path).map_err(|error| format!("cannot create {fifo_path:?}: {error}"))?;
-    if let Some(path) = &metadata.standby_path {
-        File::create(path).map_err(|error| format!("cannot create {path:?}: {error}"))?;
-    }
+pub fn spawn_shim(
+    directory: &DataDirectory,
+    metadata: &WorkerMetadata,
+) -> Result<ShimHandle, String> {
+    let create_files = || {
+        directory.restore_files()?;
+        let record = create_record(&directory.get_record_path(metadata.process), metadata)?;
+        let fifo = create_fifo(&directory.get_fifo_path(metadata.process))?;
+        if metadata.standby_path.is_some() {
+            File::create(directory.get_standby_path(metadata.process))?;
+        }
+        io::Result::Ok((record, fifo, ShimHandle::open(directory, metadata.process)?))
+    };
+    let (record, fifo, handle) = create_files()
+        .map_err(|error| format!("cannot record the worker in {:?}: {error}", directory.path()))?;
     // This path works even after an upgrade has replaced the executable.
     let mut command = Command::new("/proc/self/exe");
     command.env(EAGER_COMMIT_VARIABLE, "0");
     command.arg0("tuplelog").arg(SHIM_SUBCOMMAND);
     command.env_remove(environment::READ_ONLY_REPLAY).env_remove(environment::STANDBY_FILE);
     command.stdin(fifo).stdout(record).stderr(Stdio::null()).process_group(0);
-    command.spawn().map(drop).map_err(|error| format!("cannot start a process: {error}"))
+    command.spawn().map(|_| handle).map_err(|error| format!("cannot start a process: {error}"))
 }
 
 /// Opens a new FIFO for reading and writing, so that its reader never sees the end of the file.
@@ -62,39 +75,67 @@ fn open_fifo(path: &Path) -> io::Result<Option<OwnedFd>> {
     }
 }
 
-/// Passes `signals` to the shim that reads `fifo_path`, until it has exited.
-pub async fn wait_for_shim(fifo_path: &Path, mut signals: UnboundedReceiver<StopSignal>) {
-    let fifo = loop {
-        match open_fifo(fifo_path)
-            .and_then(|fifo| fifo.map(pipe::Sender::from_owned_fd).transpose())
-        {
-            Ok(Some(fifo)) => break fifo,
-            Ok(None) => return,
-            Err(error) => tracing::warn!(?fifo_path, %error, "cannot watch a worker"),
-        }
-        tokio::time::sleep(OPEN_RETRY_DELAY).await;
-    };
-    loop {
-        tokio::select! {
-            _ = fifo.ready(Interest::ERROR) => return,
-            Some(signal) = signals.recv() => {
-                let _ = rustix::io::write(&fifo, &[signal as u8]);
+impl ShimHandle {
+    fn open(directory: &DataDirectory, process: ProcessId) -> io::Result<Self> {
+        let record = match File::open(directory.get_record_path(process)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            result => Some(result?),
+        };
+        Ok(Self { record, fifo: open_fifo(&directory.get_fifo_path(process))? })
+    }
+
+    /// Opens the files of a shim that an earlier agent started.
+    pub async fn adopt_shim(directory: &DataDirectory, process: ProcessId) -> Self {
+        retry_until_open(|| Self::open(directory, process)).await
+    }
+
+    /// Passes `signals` to the shim, until it has exited.
+    pub async fn wait_for_shim(&self, mut signals: UnboundedReceiver<StopSignal>) {
+        let Some(fifo) = &self.fifo else { return };
+        let fifo = retry_until_open(|| pipe::Sender::from_owned_fd(fifo.try_clone()?)).await;
+        loop {
+            tokio::select! {
+                _ = fifo.ready(Interest::ERROR) => return,
+                Some(signal) = signals.recv() => {
+                    let _ = rustix::io::write(&fifo, &[signal as u8]);
+                }
             }
         }
     }
+
+    /// Returns what the shim, which has exited, appended to its record. This blocks.
+    pub fn collect_exit(self) -> WorkerExit {
+        let mut bytes = Vec::new();
+        let _ = self.record.map(|mut record| record.read_to_end(&mut bytes));
+        let record = String::from_utf8_lossy(&bytes);
+        let Some(cause) = read_field(&record, CAUSE_KEY) else {
+            // The shim was killed, and the worker with it, but not the descendants.
+            kill_orphans(&record, self.fifo.is_some());
+            return ExitCause::Unknown.into();
+        };
+        WorkerExit { cause, output_tail: read_field(&record, TAIL_KEY).unwrap_or_default() }
+    }
 }
 
-/// Returns what a shim that has exited appended to `record_path`. This blocks.
-pub fn collect_exit(record_path: &Path) -> WorkerExit {
-    let record = fs::read_to_string(record_path).unwrap_or_default();
-    let Some(cause) = read_field(&record, CAUSE_KEY) else {
-        // The shim was killed, and the worker with it, but not the descendants.
-        if let Ok(Some(worker)) = ProcessHandle::parse_record(&record) {
-            worker.kill_session();
+async fn retry_until_open<T>(open: impl Fn() -> io::Result<T>) -> T {
+    loop {
+        match open() {
+            Ok(opened) => return opened,
+            Err(error) => tracing::warn!(%error, "cannot watch a worker"),
         }
-        return ExitCause::Unknown.into();
-    };
-    WorkerExit { cause, output_tail: read_field(&record, TAIL_KEY).unwrap_or_default() }
+        tokio::time::sleep(OPEN_RETRY_DELAY).await;
+    }
+}
+
+fn kill_orphans(record: &str, was_running: bool) -> Option<()> {
+    let worker = ProcessHandle::parse_record(record).ok()??;
+    let launch = ProcessRecord::<WorkerMetadata>::parse(record).ok()??.metadata.launch;
+    // A later variable overrides an earlier one.
+    let find_variable = |name| launch.environment.iter().rfind(|(other, _)| other == name);
+    let marker =
+        [find_variable(environment::AGENT_SOCKET)?, find_variable(environment::ASSIGNMENT)?];
+    worker.kill_orphans(&marker.map(|(name, value)| (name.as_str(), value.as_str())), was_running);
+    Some(())
 }
 
 fn read_field<T: DeserializeOwned>(record: &str, key: &str) -> Option<T> {
@@ -106,7 +147,7 @@ pub fn kill_workers(directory: &DataDirectory) -> Result<(), AgentError> {
     let mut fifos = Vec::new();
     for record in list_workers(directory.path())? {
         let path = directory.get_fifo_path(record.metadata.process);
-        fifos.extend(open_fifo(&path).map_err(AgentError::for_path(&path))?);
+        fifos.extend(open_fifo(&path).map_err(AgentError::for_path(directory.path()))?);
     }
     for fifo in &fifos {
         let _ = rustix::io::write(fifo, &[StopSignal::Kill as u8]);

@@ -29,7 +29,7 @@ use tuplelog_protocol::job::ExitCause;
 
 use self::events::{Event, EventSource, wait_until_readable};
 pub use self::handle::kill_workers;
-pub(crate) use self::handle::{collect_exit, spawn_shim, wait_for_shim};
+pub(crate) use self::handle::{ShimHandle, spawn_shim};
 use self::relay::OutputTail;
 use crate::core::StopSignal;
 use crate::directory::WorkerMetadata;

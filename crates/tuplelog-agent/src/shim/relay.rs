@@ -1,9 +1,9 @@
 //! Copies the output of a worker from a pipe to its file, and drops what cannot be written.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::AsFd;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,7 +12,8 @@ use rustix::fs::Advice;
 
 use super::events::wait_until_readable;
 use super::withheld::WithheldOutput;
-use crate::output::{TAIL_BYTES, decode_tail};
+use crate::directory::WorkerMetadata;
+use crate::output::{TAIL_BYTES, decode_tail, is_untrusted_path, open_output_file};
 
 /// The default capacity of a pipe.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -56,15 +57,17 @@ pub(super) struct Relay {
 }
 
 impl Relay {
-    /// Opens the file at `path`, and creates the pipe that leads to it. A full disk is no error:
-    /// every machine may share it, and the job must continue. A standby has no file while
-    /// `standby_path` exists.
-    pub fn open(path: &Path, standby_path: Option<PathBuf>, tail: OutputTail) -> io::Result<Self> {
-        let withheld = standby_path.map(WithheldOutput::new);
-        let mut output = OutputFile { path: path.to_owned(), file: None, loss: None, withheld };
+    /// Opens the output file, and creates the pipe that leads to it. A full disk is no error: every
+    /// machine may share it, and the job must continue. Nor may another user stop a recovery by
+    /// taking the path. A standby has no file while its `standby_path` exists.
+    pub fn open(worker: &WorkerMetadata, tail: OutputTail) -> io::Result<Self> {
+        let withheld = worker.standby_path.clone().map(WithheldOutput::new);
+        let path = worker.output_path.clone();
+        let mut output = OutputFile { path, file: None, loss: None, withheld };
         if output.withheld.is_none()
             && let Err(error) = output.open_file()
             && !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+            && !(worker.is_recovery && is_untrusted_path(&error))
         {
             return Err(error);
         }
@@ -126,10 +129,7 @@ impl OutputFile {
     fn open_file(&mut self) -> io::Result<&File> {
         let file = match self.file.take() {
             Some(file) => file,
-            None => {
-                self.path.parent().map(fs::create_dir_all).transpose()?;
-                File::options().create(true).append(true).open(&self.path)?
-            }
+            None => open_output_file(&self.path)?,
         };
         Ok(self.file.insert(file))
     }

@@ -25,9 +25,12 @@ pub(super) fn start_worker(
     record: &File,
     tail: OutputTail,
 ) -> Result<(ProcessHandle, EventSource), ExitCause> {
+    // Creating the output directory could create the working directory too, below the mount point of
+    // a file system that is away.
+    check_working_directory(&metadata.launch).map_err(ExitCause::MachineFault)?;
     let path = &metadata.output_path;
     let open_output = || {
-        let relay = Relay::open(path, metadata.standby_path.clone(), tail)?;
+        let relay = Relay::open(metadata, tail)?;
         io::Result::Ok((relay.writer.try_clone()?, EventSource::new(relay)?))
     };
     let (output, mut events) = open_output().map_err(|error| {
@@ -63,6 +66,12 @@ fn spawn_worker(launch: &Launch, record: &File, output: &PipeWriter) -> io::Resu
     ProcessHandle::spawn_with_record(command, record.try_clone()?)
 }
 
+fn check_working_directory(launch: &Launch) -> Result<(), String> {
+    let directory = launch.working_directory.as_deref().unwrap_or(".");
+    let result = Path::new(directory).join(".").metadata().map(drop);
+    result.map_err(|error| format!("cannot enter the working directory {directory:?}: {error}"))
+}
+
 /// Writes why the worker did not start to its output, and attributes it to the command or the machine.
 fn report_error(launch: &Launch, error: &io::Error, events: &EventSource) -> ExitCause {
     const MACHINE_ERRORS: [Errno; 10] = [
@@ -79,9 +88,9 @@ fn report_error(launch: &Launch, error: &io::Error, events: &EventSource) -> Exi
     ];
     let program = launch.command.first().map_or("", String::as_str);
     let directory = launch.working_directory.as_deref().unwrap_or(".");
-    let (message, is_machine_fault) = match Path::new(directory).join(".").metadata() {
-        Err(error) => (format!("cannot enter the working directory {directory:?}: {error}"), true),
-        Ok(_) => (
+    let (message, is_machine_fault) = match check_working_directory(launch) {
+        Err(message) => (message, true),
+        Ok(()) => (
             format!("cannot start {program:?} in {directory:?}: {error}"),
             Errno::from_io_error(error).is_some_and(|errno| MACHINE_ERRORS.contains(&errno)),
         ),

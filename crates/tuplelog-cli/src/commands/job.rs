@@ -17,7 +17,7 @@ use crate::job_branch::branch_job;
 use crate::job_events::build_rows;
 use crate::job_monitor::{JobMonitor, JobRow, wait_until_stopped};
 use crate::job_reference::JobReference;
-use crate::job_update::JobUpdate;
+use crate::job_update::{JobUpdate, relocate_output};
 use crate::output_directory::find_newest_default_directory;
 use crate::report::{print_notice, report_pending_shards};
 use crate::worker_output::{OutputReader, Progress, Sink};
@@ -123,12 +123,14 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             } else {
                 JobChange::Resume
             };
-            global.print_record(&JobRow::from(&reference.change_job(&admin, change).await?))?;
+            let job = reference.find_job_to_change(&admin).await?;
+            let job = relocate_output(&admin, &global.get_cluster_path()?, job).await?;
+            global.print_record(&JobRow::from(&admin.change_job(&job, change).await?))?;
         }
         Arguments::Update { reference, update } => {
             let job = reference.find_job_to_change(&admin).await?;
             update.apply_to_job(&admin, &job).await?;
-            global.print_record(&JobRow::from(&job))?;
+            global.print_record(&JobRow::from(&admin.get_job(job.id).await?))?;
         }
         Arguments::Branch { reference, new_space } => {
             let job = reference.find_job_to_change(&admin).await?;

@@ -20,10 +20,9 @@ use crate::GlobalOptions;
 use crate::job_comparison::{check_space, find_conflict, list_kept_job_settings};
 use crate::job_file::{Group, JobFile, convert_path, resolve_variables};
 use crate::job_monitor::{JobMonitor, JobRow, warn_if_slow};
-use crate::job_update::{adopt_search_paths, store_spec};
+use crate::job_update::{adopt_search_paths, relocate_output, store_spec};
 use crate::output_directory::{
-    format_current_time, generate_default_directory, generate_subdirectory, release_directory,
-    reserve_directory,
+    choose_directory, format_current_time, generate_default_directory, release_directory,
 };
 use crate::report::print_notice;
 use crate::signals::{StopSignals, get_exit_code};
@@ -259,12 +258,13 @@ async fn start_job(
     spec: JobSpec,
     previous: Option<JobSummary>,
 ) -> anyhow::Result<(JobSummary, JobMonitor)> {
-    let Some(mut job) = previous else {
+    let Some(job) = previous else {
         let job = submit_job(admin, cluster_path, spec, &admin.list_jobs().await?).await?;
         print_notice!("tuplelog: submitted job {} in space {:?}", job.id, job.space);
         let monitor = JobMonitor::new(global, admin, &job, BTreeSet::new());
         return Ok((job, monitor));
     };
+    let mut job = relocate_output(admin, cluster_path, job).await?;
     let mut monitor = JobMonitor::new(global, admin, &job, BTreeSet::new());
     monitor.output.skip_existing_output();
     if !matches!(job.state, JobState::Finished | JobState::Cancelled) {
@@ -281,22 +281,10 @@ async fn submit_job(
     mut spec: JobSpec,
     jobs: &[JobSummary],
 ) -> anyhow::Result<JobSummary> {
-    let directory = match spec.output_directory.clone().map(PathBuf::from) {
-        Some(requested) if reserve_directory(&requested, jobs) => {
-            return Ok(admin
-                .submit_job(spec)
-                .await
-                .inspect_err(|_| release_directory(&requested))?);
-        }
-        Some(requested) => {
-            let directory = generate_subdirectory(&requested, &spec.space);
-            print_notice!(
-                "tuplelog: another job may use {requested:?}; the output goes to {directory:?}"
-            );
-            directory
-        }
+    let directory = match &spec.output_directory {
+        Some(requested) => choose_directory(requested.as_ref(), &spec.space, jobs)?,
         None => generate_default_directory(cluster_path, &spec.space),
     };
     spec.output_directory = Some(convert_path(&directory)?);
-    Ok(admin.submit_job(spec).await?)
+    Ok(admin.submit_job(spec).await.inspect_err(|_| release_directory(&directory))?)
 }

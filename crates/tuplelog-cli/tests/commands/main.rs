@@ -1,6 +1,7 @@
 //! Tests of the `tuplelog` command on real processes, sockets and disks.
 
 mod activity;
+mod agent_directory;
 mod agent_runtime;
 mod arguments;
 mod backlog;

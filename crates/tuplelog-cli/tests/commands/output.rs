@@ -1,6 +1,7 @@
 //! The output of a job is its own, and a failure to write it stops nothing.
 
 use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
@@ -107,4 +108,36 @@ fn lines_after_a_truncation_of_the_output_file_are_shown() {
     fs::write(directory.path().join("stop"), "").unwrap();
 
     assert_eq!(job.expect_exit(0).0, "[worker-0] after\n");
+}
+
+#[test]
+fn link_in_the_output_directory_is_not_followed_and_stops_no_recovery() {
+    let cluster = TestCluster::start(1);
+    let [directory, target] = ["shared", "private"].map(|name| cluster.0.directory().join(name));
+    let job = cluster.spawn_job(&format!("--output-dir {}", directory.display()));
+    assert_eq!(cluster.add_term(0, -5), -5);
+    std::os::unix::fs::symlink(&target, directory.join("worker-0.2.log")).unwrap();
+
+    cluster.find_worker("worker-0").handle.send_signal(tuplelog_local::Signal::KILL);
+
+    assert_eq!(cluster.add_term(0, 2), -3);
+    cluster.finish_workers(1);
+    job.expect_exit(0);
+    assert!(!target.exists() && !directory.join("worker-0.3.log").exists());
+}
+
+#[test]
+fn output_directory_that_another_user_created_first_is_refused() {
+    if !rustix::process::geteuid().is_root() {
+        return println!("skipped: only root can change the owner of a directory");
+    }
+    let parent = tempfile::tempdir().unwrap();
+    fs::set_permissions(&parent, PermissionsExt::from_mode(0o1777)).unwrap();
+    let directory = parent.path().join("output");
+    fs::create_dir(&directory).unwrap();
+    std::os::unix::fs::chown(&directory, Some(12345), None).unwrap();
+
+    let (_, stderr) = spawn_echo(build_command("run"), &directory, "text").expect_exit(1);
+
+    assert!(stderr.contains("belongs to user id 12345"), "{stderr}");
 }

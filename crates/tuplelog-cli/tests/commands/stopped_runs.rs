@@ -52,6 +52,40 @@ fn backup_of_a_suspended_run_resumes_after_the_original_has_finished_and_is_dele
 }
 
 #[test]
+fn restored_job_writes_its_output_to_the_restored_directory_or_to_that_of_an_update() {
+    let parent = tempfile::tempdir().unwrap();
+    let (archive, directory) = (parent.path().join("backup.tar"), parent.path().join("restored"));
+    let original = TestCluster::start(1);
+    original.spawn_job("--detach").expect_exit(0);
+    assert_eq!(original.add_term(0, -5), -5);
+    original.get_json("job suspend test");
+    original.0.stop().unwrap();
+    run_tar("-cf", &archive, original.0.directory(), &["."]);
+    let original_directory = original.0.directory().to_owned();
+    drop(original);
+    std::fs::create_dir(&directory).unwrap();
+    run_tar("-xf", &archive, &directory, &[]);
+    let start = build_command("local start --dir").arg(&directory).output().unwrap();
+    let restored = LocalCluster::open(Path::new(EXECUTABLE), &directory).unwrap();
+    let MovedCluster(restored) = &MovedCluster(TestCluster(restored));
+    expect_exit(start, 0);
+
+    restored.get_json("job resume test");
+
+    assert_eq!(restored.add_term(0, 1), -4);
+    assert!(!original_directory.exists());
+    restored.get_json("job suspend test");
+    assert!(restored.expect_exit("job logs test", 0).0.contains("restored 0\n"));
+
+    let requested = parent.path().join("requested");
+    restored.get_json(&format!("job update test --output-dir {}", requested.display()));
+    restored.get_json("job resume test");
+    assert_eq!(restored.add_term(0, 1), -3);
+    let mut entries = std::fs::read_dir(requested).unwrap().flatten();
+    assert!(entries.any(|entry| entry.path().extension().is_some_and(|it| it == "log")));
+}
+
+#[test]
 fn job_logs_prints_the_newest_output_of_a_space_while_the_cluster_is_stopped() {
     let cluster = TestCluster::start(1);
     cluster.expect_exit("run --space test --name first -- echo old", 0);

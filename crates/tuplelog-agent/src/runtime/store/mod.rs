@@ -9,7 +9,6 @@ mod link;
 mod workers;
 
 use std::net::SocketAddr;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -22,14 +21,15 @@ use tracing::{debug, info, warn};
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::peer::Holder;
-use tuplelog_transport::{Dialer, Listener, LocalListener, SharedBytes, measure_cpu_time};
+use tuplelog_transport::{Dialer, Listener, SharedBytes, measure_cpu_time};
 
 use self::cache::BufferCache;
 use self::holder_client::HolderClient;
 use self::link::Link;
-use self::workers::Workers;
+use self::workers::{WorkerListener, Workers};
 use crate::checkpoint_store::{CheckpointStore, PushCost, StoreAction, StoreConfig, StorePurpose};
 use crate::core::ControlResult;
+use crate::directory::DataDirectory;
 use crate::error::AgentError;
 
 /// The data of one `Write` or `Read`.
@@ -58,11 +58,11 @@ pub struct StoreRuntime {
 }
 
 impl StoreRuntime {
-    /// Listens for workers at `socket_path` at once, and serves them once a server has been found.
+    /// Listens for workers in `directory` at once, and serves them once a server has been found.
     pub fn start(
         dialer: Dialer,
         agent: AgentId,
-        socket_path: &Path,
+        directory: &Arc<DataDirectory>,
         options: StoreOptions,
     ) -> Result<Self, AgentError> {
         let executor = tokio::runtime::Builder::new_multi_thread()
@@ -71,8 +71,8 @@ impl StoreRuntime {
             .enable_all()
             .build()
             .map_err(AgentError::Runtime)?;
-        let worker_listener = executor.block_on(async { LocalListener::bind(socket_path) });
-        let worker_listener = worker_listener.map_err(AgentError::for_path(socket_path))?;
+        let worker_listener = executor.block_on(async { WorkerListener::bind(directory.clone()) });
+        let worker_listener = worker_listener.map_err(AgentError::for_path(directory.path()))?;
         let (request_sender, requests) = unbounded_channel();
         let (results, result_receiver) = unbounded_channel();
         executor.spawn(async move {
@@ -119,7 +119,7 @@ impl StoreTasks {
     async fn start(
         dialer: Dialer,
         agent: AgentId,
-        worker_listener: LocalListener,
+        worker_listener: WorkerListener,
         StoreOptions { config, max_bytes_per_second, port }: StoreOptions,
     ) -> Self {
         let address = SocketAddr::new(dialer.find_local_ip().await, port);

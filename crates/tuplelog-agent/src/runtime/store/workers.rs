@@ -13,11 +13,38 @@ use tuplelog_transport::{LocalListener, LocalSocket, SharedBytes};
 
 use super::SharedStore;
 use crate::checkpoint_store::WorkerId;
+use crate::directory::DataDirectory;
 
 /// The pause after a failed accept, which mostly means that no descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 type Reply = (AgentMessage, Option<SharedBytes>);
+
+/// The socket in the data directory, which is bound again when it has been deleted.
+pub(super) struct WorkerListener {
+    socket: LocalListener,
+    directory: Arc<DataDirectory>,
+}
+
+impl WorkerListener {
+    pub fn bind(directory: Arc<DataDirectory>) -> io::Result<Self> {
+        Ok(Self { socket: LocalListener::bind(&directory.get_socket_path())?, directory })
+    }
+
+    async fn accept(&mut self) -> io::Result<LocalSocket> {
+        loop {
+            tokio::select! {
+                biased;
+                socket = self.socket.accept() => return socket,
+                () = self.directory.socket_removal.notified() => {}
+            }
+            let path = self.directory.get_socket_path();
+            if !path.exists() {
+                self.socket = LocalListener::bind(&path)?;
+            }
+        }
+    }
+}
 
 #[derive(Clone, Default)]
 pub(super) struct Workers(Arc<Mutex<BTreeMap<WorkerId, UnboundedSender<Reply>>>>);
@@ -29,7 +56,7 @@ impl Workers {
         }
     }
 
-    pub async fn accept_workers(self, listener: LocalListener, store: SharedStore) {
+    pub async fn accept_workers(self, mut listener: WorkerListener, store: SharedStore) {
         for worker in (1..).map(WorkerId) {
             let socket = match listener.accept().await {
                 Ok(socket) => socket,

@@ -1,0 +1,24 @@
+# Two agents with copies of one directory ran each process twice
+
+**Found by** a model that tested the guards, and did not write them.
+
+**How it showed.** Two agents started from one machine image registered under one id. Both started each process, and
+the two workers fenced each other until the job failed.
+
+**Cause.** The id was only a file.
+
+**Fix.** The directory also records its inode, its boot and the name of its agent. An agent with another name keeps the
+id only in the very same directory. Otherwise it draws a new one and deletes the records, which name the workers of the
+original.
+
+**Wrong guess.** The first version required the same boot everywhere. The Slurm script hands a directory on a shared
+file system to another host in each allocation, and would have waited for a lease each time. The boot now counts only on
+a local file system.
+
+**Rejected.** Letting the newest start of an agent supersede the others: a delayed poll of a dead predecessor would stop
+the workers of the live agent.
+
+**Cost.** A machine that returns from a reboot under another name is a new agent. Two copies that also have the same
+name are not recognized.
+
+**Test.** `copy_for_another_name_gets_a_new_id_and_no_records`, in `tuplelog-agent`.
