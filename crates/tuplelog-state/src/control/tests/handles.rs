@@ -115,6 +115,7 @@ fn exit_after_the_suspend_of_a_further_handle_is_no_failure() {
     state.change_first_job(SUSPEND).unwrap();
     let manifest = build_manifest(1, 1, 1);
     state.run_command(ControlCommand::CommitFinalCheckpoint { process, manifest }).unwrap();
+    assert_eq!(state.get_job().state, JobState::Suspending);
 
     assert_eq!(state.exit_worker(&workers[0], ExitCause::Code(0)), None);
 
