@@ -6,7 +6,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use tuplelog_protocol::control::GroupOrigin;
 use tuplelog_protocol::datagram::PathSample;
-use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId, Sequence, StoreId};
+use tuplelog_protocol::ids::{CheckpointId, Incarnation, JobId, ProcessId, Sequence, StoreId};
 use tuplelog_protocol::limits::MAX_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::{Channel, Refusal, ServerMessage};
 use tuplelog_protocol::tuple::{ArgumentError, validate_name};
@@ -224,6 +224,11 @@ impl Session {
     pub fn get_group_origin(&self) -> Option<GroupOrigin> {
         let groups = &self.process.as_ref()?.executor.groups;
         groups.memberships.is_none().then_some(groups.origin)
+    }
+
+    /// Returns the job that created the process or its original, itself or through a worker.
+    pub fn get_group_job(&self) -> Option<JobId> {
+        self.process.as_ref()?.executor.groups.origin.job
     }
 
     /// Returns whether the log continues with an attempt that [`Call::BeginAttempt`] would skip.

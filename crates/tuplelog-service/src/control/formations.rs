@@ -55,6 +55,15 @@ impl Formations {
         now: Uptime,
     ) {
         let Some(scope) = answer_unless_candidate(leader, origin, &join) else { return };
+        // Any number of processes may each be alone in a group of one name.
+        if join.group.size == 1 {
+            let members = vec![(join.process, join.incarnation)];
+            leader.propose(
+                ControlCommand::FormGroup(Formation { name: join.group.name.clone(), members }),
+                None,
+            );
+            return self.proposed.push_back(Requests::from([((0, join.process), (origin, join))]));
+        }
         let (key, size) = ((scope, join.group.name.clone()), join.group.size);
         let candidates = self.candidates.entry(key.clone()).or_insert_with(|| Candidates {
             requests: Requests::new(),
@@ -185,6 +194,15 @@ fn answer_unless_candidate(
     join: &Join,
 ) -> Option<GroupScope> {
     let result = match leader.state().find_group(join.process, join.incarnation, &join.group.name) {
+        Ok(GroupLookup::Candidate(_))
+            if join.group.size > 1
+                && leader.state().has_missed_group(join.process, &join.group.name) =>
+        {
+            build_response(JoinResult::Conflict(format!(
+                "this process gives rank {}, but other processes of its job have formed the group",
+                join.group.rank
+            )))
+        }
         Ok(GroupLookup::Candidate(scope)) => return Some(scope),
         Ok(GroupLookup::Member(membership)) => build_response(JoinResult::Joined(membership)),
         Err(refusal) => Err(refusal),

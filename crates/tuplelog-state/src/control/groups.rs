@@ -75,12 +75,27 @@ impl ControlState {
         })
     }
 
+    /// Returns whether a group called `name` has formed in the job of process `id` after that was created.
+    /// If it is no member, it has the rank of one, and only chance has decided between the two.
+    pub fn has_missed_group(&self, id: ProcessId, name: &str) -> bool {
+        let job = self.get_member(id).map(|(_, job)| &self.tables.jobs.records[&job]);
+        job.and_then(|job| job.formed_groups.get(name)).is_some_and(|&newest| id <= newest)
+    }
+
     pub(super) fn form_group(&mut self, Formation { name, members }: Formation) {
         let is_candidate = |&(id, incarnation): &(ProcessId, Incarnation)| {
             matches!(self.find_group(id, incarnation, &name), Ok(GroupLookup::Candidate(_)))
+                && (members.len() == 1 || !self.has_missed_group(id, &name))
         };
         if !members.iter().all(is_candidate) {
             return;
+        }
+        if let [(id, _), _, ..] = members[..]
+            && !name.starts_with(SPACE_PREFIX)
+            && let Some(job) =
+                self.get_member(id).and_then(|(_, job)| self.tables.jobs.get_mut(job))
+        {
+            job.formed_groups.insert(name.clone(), self.tables.last_process);
         }
         self.tables.last_group = self.tables.last_group.next();
         let (group, size) = (self.tables.last_group, members.len() as u32);

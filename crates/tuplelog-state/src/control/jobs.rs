@@ -60,6 +60,9 @@ pub(super) struct Job {
     pub format_3_hold: BTreeSet<ProcessId>,
     #[serde(with = "AddedIn::<4>")]
     pub verification: Verification,
+    /// For each name of a group that has formed in the job, the newest process at that time.
+    #[serde(with = "AddedIn::<4>")]
+    pub formed_groups: BTreeMap<String, ProcessId>,
     #[serde(with = "AddedIn::<3>")]
     pub events: EventLog,
     /// The groups of which a worker has opened its process or succeeded since the last update. `None`
@@ -126,6 +129,7 @@ impl Job {
             resume_count: 0,
             format_3_hold: BTreeSet::new(),
             verification: Verification::default(),
+            formed_groups: BTreeMap::new(),
             events: EventLog::default(),
             started_groups: BTreeSet::new(),
         }

@@ -27,7 +27,8 @@ impl<S: TupleSpace> Member<'_, S> {
             false => codec::measure_encoded_length(&vec![&value]),
         };
         check_total_length(limited_length).map_err(ArgumentError::Other)?;
-        let mut collective = self.start_collective("allgather()", &[]).await?;
+        let mut collective =
+            self.start_encoded_collective("allgather()", &[], Some(&value)).await?;
         if is_current {
             return collective.concatenate_values(value, length <= max_inline_length).await;
         }

@@ -30,7 +30,8 @@ impl<S: TupleSpace> Member<'_, S> {
         let operand = encode_value(&(&value, ranks)).map_err(ArgumentError::Other)?;
         let checked_values = if is_current { std::slice::from_ref(&operand) } else { &[] };
         let call = format!("{reduction}loc()");
-        let mut collective = self.start_collective(&call, checked_values).await?;
+        let mut collective =
+            self.start_encoded_collective(&call, checked_values, Some(&value)).await?;
         collective.require_layout();
         collective.get_layout = |result| {
             let pair: Option<(Value, Value)> = decode_value(result).ok();

@@ -4,10 +4,13 @@
 //! A template binds only the first four fields. A member thus receives the message of a different
 //! collective or version, and can report it.
 
-use tuplelog_protocol::ids::GroupId;
+use tuplelog_protocol::codec;
+use tuplelog_protocol::ids::{Digest, GroupId};
 use tuplelog_session::Call;
 
-use super::{Group, MAX_LEADER_COUNT, MEMBERS_PER_LEADER, NO_VALUE, Outcome, Version};
+use super::{
+    Group, MAX_LEADER_COUNT, MEMBERS_PER_LEADER, NO_VALUE, Outcome, ResultLayout, Version,
+};
 use crate::{ANY, ArgumentError, FieldType, Pattern, Template, Tuple, Value, template, tuple};
 
 const TAG: &str = "tuplelog.collective";
@@ -80,12 +83,14 @@ pub(super) fn find_failure<'a>(bodies: impl IntoIterator<Item = &'a Body>) -> Op
 pub(super) struct Envelope {
     pub group: Group,
     pub version: Version,
-    /// `None` before version 3, and for a single member.
+    /// `None` before version 3.
     pub group_id: Option<GroupId>,
     /// Describes everything on which the members must agree.
     signature: String,
     /// What this member, or one that it has heard from, needs of the result.
     pub result_layout: Option<String>,
+    /// Fills the first field after the value.
+    operand_digest: Value,
 }
 
 impl Envelope {
@@ -96,7 +101,27 @@ impl Envelope {
             Version::V3 => 3,
         };
         let signature = format!("{call} of {} ranks, version {number}", group.size());
-        Self { group, version, group_id: None, signature, result_layout: None }
+        Self {
+            group,
+            version,
+            group_id: None,
+            signature,
+            result_layout: None,
+            operand_digest: PADDING,
+        }
+    }
+
+    /// Shows in each message what an accepted divergence must not change in an `operand` that travels
+    /// as bytes, whose contents it may change (R25).
+    pub fn describe_operand(&mut self, operand: &Value) {
+        let structure = match operand {
+            Value::Int(_) | Value::Bool(_) | Value::Str(_) => codec::encode(operand),
+            _ => ResultLayout::from(operand).to_string().into(),
+        };
+        if self.version == Version::V3 {
+            let digest = u128::from_le_bytes(Digest::compute(&structure).0);
+            self.operand_digest = Value::Int(digest as i64);
+        }
     }
 
     pub fn create_message(&self, recipient: u32, body: Body) -> Tuple {
@@ -116,6 +141,7 @@ impl Envelope {
             None => self.signature.clone(),
         };
         let mut message = tuple![TAG, key, recipient, sender, signature, kind, value];
+        message.0.push(self.operand_digest.clone());
         message.0.resize(FIELD_COUNT, PADDING);
         message
     }

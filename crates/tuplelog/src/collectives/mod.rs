@@ -200,7 +200,18 @@ impl<'a, S: TupleSpace> Member<'a, S> {
 
     /// Refuses `values` that a message cannot hold, before any call has an effect.
     async fn start_collective(self, call: &str, values: &[Value]) -> Result<Collective<'a, S>> {
-        let envelope = Envelope::new(self.group, self.version, call);
+        self.start_encoded_collective(call, values, None).await
+    }
+
+    /// The same, for a collective that may send its `operand` as bytes.
+    async fn start_encoded_collective(
+        self,
+        call: &str,
+        values: &[Value],
+        operand: Option<&Value>,
+    ) -> Result<Collective<'a, S>> {
+        let mut envelope = Envelope::new(self.group, self.version, call);
+        operand.into_iter().for_each(|operand| envelope.describe_operand(operand));
         for value in values {
             envelope.create_message(0, Body::Value(value.clone())).validate()?;
         }

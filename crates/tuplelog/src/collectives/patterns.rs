@@ -27,7 +27,7 @@ pub(super) struct Collective<'a, S> {
 impl<'a, S: TupleSpace> Collective<'a, S> {
     /// Waits until the group of `envelope` has formed.
     pub async fn join(space: &'a mut S, mut envelope: Envelope) -> Result<Self> {
-        if envelope.version == Version::V3 && envelope.group.size() > 1 {
+        if envelope.version == Version::V3 {
             envelope.group_id = Some(space.join_group(&envelope.group).await?);
         }
         Ok(Self { space, envelope, get_layout: |value| value.into() })

@@ -1,9 +1,11 @@
 //! Runs collectives on a handle, and decides when one that has failed is attempted again.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::group::{GroupSpec, SPACE_PREFIX};
-use tuplelog_protocol::ids::GroupId;
-use tuplelog_session::{Call, CallOutput, Session};
+use tuplelog_protocol::ids::{GroupId, JobId};
+use tuplelog_session::{Call, CallOutput, OpenMode, Session};
 
 use super::message::{Envelope, Failure};
 use super::patterns::Collective;
@@ -20,6 +22,9 @@ struct AbortRecord<G = GroupSpec> {
     group: G,
     cause: String,
 }
+
+/// The highest `resume_count` of the members in each job. Those of different jobs are not comparable.
+type ResumeCounts = BTreeMap<Option<JobId>, Option<u64>>;
 
 impl AsyncProcess {
     /// Prepares a collective over `group`, or else over the group of the process in its job.
@@ -47,7 +52,8 @@ impl AsyncProcess {
         Ok(AbortRecord { resume_count, group: record.group.name, cause: record.cause })
     }
 
-    /// Waits until every member has logged its abort, and returns the highest `resume_count` of those.
+    /// Waits until every member has logged its abort, and returns the highest `resume_count` of those
+    /// in the job of this one.
     ///
     /// Until then no member reports the error, so the job keeps running the program that a slow or
     /// restarted member needs in order to reach its abort. These calls follow from `record` alone, so
@@ -55,18 +61,23 @@ impl AsyncProcess {
     async fn confirm_abort(&mut self, record: &AbortRecord) -> Result<Option<u64>> {
         let GroupSpec { name, rank, size } = &record.group;
         let envelope = Envelope::new(Group::new(name, *rank, *size)?, Version::V3, "abort()");
-        let encode_count = |count: Option<u64>| encode_value(&count);
         let select_max = |values: Vec<(u32, Value)>| {
-            let counts = values.iter().map(|(_, value)| decode_value::<Option<u64>>(value));
-            encode_count(counts.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().max())
+            let counts = values.iter().map(|(_, value)| decode_value::<ResumeCounts>(value));
+            let counts =
+                BTreeSet::from_iter(counts.collect::<Result<Vec<_>, _>>()?.into_iter().flatten());
+            encode_value(&ResumeCounts::from_iter(counts))
         };
-        let count = encode_count(record.resume_count).expect("a count is short");
+        let job = self.inspect_session(Session::get_group_job);
+        let count = encode_value(&ResumeCounts::from([(job, record.resume_count)]))
+            .expect("a count is short");
         let mut collective = Collective::join(self, envelope).await?;
         let outcome = collective.compute_outcome(count, 0, select_max).await?;
-        let count = outcome.and_then(|value| decode_value(&value).map_err(Failure::Misaligned));
-        count.map_err(|(Failure::Aborted(cause) | Failure::Misaligned(cause))| {
-            self.report_failure(Error::Collective { group: name.clone(), cause })
-        })
+        let counts = outcome.and_then(|value| decode_value(&value).map_err(Failure::Misaligned));
+        counts.map(|mut counts: ResumeCounts| counts.remove(&job).flatten()).map_err(
+            |(Failure::Aborted(cause) | Failure::Misaligned(cause))| {
+                self.report_failure(Error::Collective { group: name.clone(), cause })
+            },
+        )
     }
 
     fn report_failure(&mut self, error: Error) -> Error {
@@ -99,7 +110,10 @@ impl TupleSpace for AsyncProcess {
         while let CallOutput::Value(value) = self.run_session_call(Call::BeginAttempt, Some).await?
         {
             let AbortRecord { resume_count, group, cause } = self.complete_abort(&value).await?;
-            if resume_count.is_some() && resume_count == self.inspect_session(Session::resume_count)
+            // A read-only replay tests the program that the next resume will run.
+            if resume_count.is_some()
+                && resume_count == self.inspect_session(Session::resume_count)
+                && self.inspect_session(|session| session.options().mode) == OpenMode::Recover
             {
                 return Err(self.report_failure(Error::Collective { group, cause }));
             }

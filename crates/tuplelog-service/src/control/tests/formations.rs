@@ -58,6 +58,22 @@ fn later_processes_form_another_group_with_the_same_name() {
 }
 
 #[test]
+fn processes_of_a_job_with_the_ranks_of_a_formed_group_get_a_conflict() {
+    let mut harness = Harness::start(3);
+    harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(4) });
+    let joins =
+        [0, 1, 2, 3].map(|rank| harness.open_member(&format!("worker-{rank}"), rank % 2, 2));
+    assert_eq!(harness.run_joins(&[&joins[0], &joins[3]], 0.0), [RETRY, RETRY]);
+    let results = harness.run_joins(&[&joins[0], &joins[3]], 0.0);
+    assert_eq!(results, [expect_member(1, 0), expect_member(1, 1)]);
+
+    harness.change_leader();
+
+    let results = harness.run_joins(&[&joins[1], &joins[2]], 1.0);
+    assert!(results.iter().all(|it| matches!(it, Some(JoinResult::Conflict(_)))), "{results:?}");
+}
+
+#[test]
 fn different_sizes_or_equal_ranks_are_reported_to_every_waiting_process() {
     for (rank, size) in [(2, 4), (1, 3), (1, 2)] {
         let mut harness = Harness::start(3);
