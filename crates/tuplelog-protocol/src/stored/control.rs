@@ -117,6 +117,8 @@ pub enum RecoveryProgress {
     /// The program has a call or a checkpoint that waits for the hold of its job (R26). In control
     /// format 3, it has accepted its checkpoint and its log.
     Waiting,
+    /// The program has asked `is_suspend_requested`, so a suspension waits for its `suspend`.
+    Cooperative,
 }
 
 /// What an operator does to a job.

@@ -111,6 +111,8 @@ pub enum ExitCause {
     MachineFault(String),
     /// It made no call within this `progress_timeout`, so the control leader ended its assignment.
     ProgressTimeout(Duration),
+    /// Its further handle of this name waited for the hold of its job, ahead of its replay (R26).
+    BlockedReplay(String),
 }
 
 impl ExitCause {
@@ -124,6 +126,7 @@ impl ExitCause {
             Self::Signal(signal) => EXTERNAL_SIGNALS.contains(&signal),
             Self::Code(code) => EXTERNAL_SIGNALS.contains(&code.wrapping_sub(SHELL_SIGNAL_BASE)),
             Self::LaunchFailed(_) | Self::MachineFault(_) | Self::ProgressTimeout(_) => false,
+            Self::BlockedReplay(_) => false,
             Self::Unknown => true,
         }
     }
@@ -139,6 +142,11 @@ impl fmt::Display for ExitCause {
             Self::ProgressTimeout(timeout) => {
                 write!(formatter, "no call within the progress_timeout of {timeout:?}")
             }
+            Self::BlockedReplay(name) => write!(
+                formatter,
+                "Divergence: its handle {name:?} has a new call before the worker has repeated its \
+                 logs; resume the old program, or allow that call with --accept-divergence"
+            ),
             Self::Unknown => formatter.write_str("its agent did not see the exit status"),
         }
     }

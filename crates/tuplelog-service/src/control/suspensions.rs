@@ -25,6 +25,12 @@ struct Progress {
     started_at: Uptime,
     last_progress_at: Uptime,
     awaited_count: usize,
+    timeout: Duration,
+    /// When that timeout passes. A lower one counts from when this leader first saw it.
+    timeout_at: Uptime,
+    /// The awaited members without a slot, and when their number last changed.
+    pending_count: usize,
+    pending_changed_at: Uptime,
 }
 
 /// The suspensions in progress, by job and revision.
@@ -45,22 +51,43 @@ impl Suspensions {
         let lease = get_lease(state).unwrap_or_default();
         for (job, revision, timeout) in state.suspensions() {
             let awaited = state.get_awaited_processes(job).expect("the job is suspending");
-            let new = Progress { started_at: now, last_progress_at: now, awaited_count: 0 };
+            let new = Progress {
+                started_at: now,
+                last_progress_at: now,
+                awaited_count: 0,
+                timeout,
+                timeout_at: now.saturating_add(timeout),
+                pending_count: 0,
+                pending_changed_at: now,
+            };
             let mut progress = known.get(&(job, revision)).copied().unwrap_or(new);
+            if std::mem::replace(&mut progress.timeout, timeout) > timeout {
+                progress.timeout_at = progress.timeout_at.min(new.timeout_at);
+            }
+            let is_pending = |id: &ProcessId| {
+                state.get_process(*id).is_some_and(|it| !it.is_open() && it.agent().is_none())
+            };
+            let pending_count = awaited.iter().filter(|id| is_pending(id)).count();
+            if std::mem::replace(&mut progress.pending_count, pending_count) != pending_count {
+                progress.pending_changed_at = now;
+            }
             if std::mem::replace(&mut progress.awaited_count, awaited.len()) > awaited.len() {
                 progress.last_progress_at = now;
             } else if awaited.iter().any(|&process| flushes.is_flushing(process)) {
                 // A flush that waits behind those of other jobs advances with each of their chunks.
                 progress.last_progress_at = progress.last_progress_at.max(flushes.last_stored_at());
             }
-            let has_timed_out = now - progress.started_at >= timeout
+            let has_timed_out = now >= progress.timeout_at
                 && now - progress.last_progress_at >= timeout.min(PROGRESS_TIMEOUT);
             let is_idle = |&id: &ProcessId| {
                 let Some(process) = state.get_process(id) else { return true };
                 // A program may drop a further handle without finishing it.
                 let is_dropped = process.job() != Some(job)
                     && workers.is_silent_after(id, progress.started_at, lease, now);
+                // The scheduler would have used a free slot by now.
+                let lacks_slot = is_pending(&id) && now - progress.pending_changed_at >= IDLE_TIME;
                 is_dropped
+                    || lacks_slot
                     || (!process.is_cooperative()
                         && workers.is_idle_after(state, id, progress.last_progress_at, IDLE_TIME))
             };

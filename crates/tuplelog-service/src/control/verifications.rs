@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId};
+use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::message::Response;
-use tuplelog_state::control::{ControlCommand, ControlState, Process};
+use tuplelog_state::control::{ControlCommand, ControlState, Process, SilenceCause};
 
 use super::ControlService;
 use super::clock::Uptime;
@@ -20,6 +21,11 @@ const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const STALL_LEASE_COUNT: u32 = 3;
 /// A job has no worker left after this time without an open or a renewal, which each sends every 2 s.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The hold after a crash ends this long after the last renewal, so that no process misses the 60 s
+/// of its recovery because of the others (P6).
+const CRASH_HOLD_TIMEOUT: Duration = Duration::from_secs(55);
+/// A job that a leader has never heard may have crashed with its predecessor, this long before its term.
+const MAX_FAILOVER_TIME: Duration = Duration::from_secs(10);
 /// An agent that has missed its heartbeats for this long vouches for none of its workers.
 const AGENT_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -34,12 +40,12 @@ struct Hold {
 #[derive(Default)]
 pub(super) struct Verifications {
     holds: BTreeMap<JobId, Hold>,
-    /// When a worker of each job was last heard, within `SILENCE_TIMEOUT`.
+    /// When a worker of each active job was last heard.
     heard_at: BTreeMap<JobId, Uptime>,
     /// When any agent last started.
-    agent_started_at: Uptime,
-    /// For each job, a worker that has outlived the start of its hold, until the next tick.
-    survivors: BTreeMap<JobId, (ProcessId, Incarnation)>,
+    agent_started_at: Option<Uptime>,
+    /// The workers that have outlived the start of a hold, until the next tick.
+    survivors: BTreeMap<ProcessId, Incarnation>,
 }
 
 impl Verifications {
@@ -54,11 +60,13 @@ impl Verifications {
     ) {
         let state = leader.state();
         let Some((_, job)) = state.get_member(member) else { return };
-        let is_silent = self.heard_at.insert(job, now).is_none();
+        let silence = self.heard_at.insert(job, now).map(|heard_at| now - heard_at);
+        let is_silent = silence.is_none_or(|silence| silence >= SILENCE_TIMEOUT);
         let Some(opener) = state.get_process(member) else { return };
         let standby_agent = opener.get_standby().map(|(agent, _)| agent);
         // An agent reports each exit at once. One that died with the last that started says nothing.
-        let max_silence = AGENT_SILENCE_TIMEOUT.min(now - self.agent_started_at);
+        let max_silence =
+            AGENT_SILENCE_TIMEOUT.min(now - self.agent_started_at.unwrap_or_default());
         let is_running = |process: &Process| {
             process.is_open()
                 && process.agent().is_some_and(|agent| {
@@ -72,15 +80,21 @@ impl Verifications {
         };
         let is_restart =
             standby_agent.is_some() || (!opener.is_open() && opener.incarnation() > Incarnation(0));
-        if state.get_held_revision(job).is_none()
-            && (is_silent || (is_restart && !state.iter_members(job).any(is_running)))
-        {
-            leader.propose(ControlCommand::HoldSilentJob(job), None);
+        if is_silent || (is_restart && !state.iter_members(job).any(is_running)) {
+            let elapsed = silence.unwrap_or(now + MAX_FAILOVER_TIME);
+            let cause = match CRASH_HOLD_TIMEOUT.checked_sub(elapsed) {
+                _ if silence.is_none() && self.agent_started_at.is_some() => {
+                    SilenceCause::ClusterRestart
+                }
+                Some(timeout) => SilenceCause::Crash { deadline: leader.get_unix_time() + timeout },
+                None => SilenceCause::Outage,
+            };
+            leader.propose(ControlCommand::HoldSilentJob(job, cause), None);
         }
     }
 
     pub fn record_agent_start(&mut self, now: Uptime) {
-        self.agent_started_at = now;
+        self.agent_started_at = Some(now);
     }
 
     pub fn record_renewal(
@@ -93,7 +107,7 @@ impl Verifications {
         let Some((_, job)) = state.get_member(id) else { return };
         self.heard_at.insert(job, now);
         if state.is_survivor(id, incarnation) {
-            self.survivors.insert(job, (id, incarnation));
+            self.survivors.insert(id, incarnation);
         }
     }
 
@@ -126,8 +140,11 @@ impl Verifications {
     }
 
     pub fn handle_tick(&mut self, leader: &mut impl Leader<ControlService>, now: Uptime) {
-        self.heard_at.retain(|_, heard_at| now - *heard_at < SILENCE_TIMEOUT);
-        for (id, incarnation) in std::mem::take(&mut self.survivors).into_values() {
+        self.heard_at.retain(|&job, _| {
+            let state = leader.state().get_job_state(job);
+            matches!(state, Some(JobState::Running | JobState::Suspending))
+        });
+        for (id, incarnation) in std::mem::take(&mut self.survivors) {
             leader.propose(ControlCommand::ReportSurvivor(id, incarnation), None);
         }
         self.holds.iter_mut().for_each(|(&job, hold)| hold.check_stall(leader, job, now));
@@ -136,9 +153,12 @@ impl Verifications {
 
 impl Hold {
     /// A member makes no progress while its thread waits in a child. Those children are released
-    /// first, and the others stay held.
+    /// first, or fail their job, and the others stay held.
     fn check_stall(&mut self, leader: &mut impl Leader<ControlService>, job: JobId, now: Uptime) {
         let state = leader.state();
+        if state.get_hold_deadline(job).is_some_and(|deadline| deadline <= leader.get_unix_time()) {
+            return leader.propose(ControlCommand::EndHoldAtDeadline(job), None);
+        }
         let timeout =
             MIN_STALL_TIMEOUT.max(STALL_LEASE_COUNT * get_lease(state).unwrap_or_default());
         let get_parent = |id| Some(state.get_member(id)?.0).filter(|&member| member != id);
@@ -149,9 +169,16 @@ impl Hold {
             self.stalled_since = None;
         } else if now - *self.stalled_since.get_or_insert(now) >= timeout {
             self.stalled_since = None;
+            let mut waiters = self.waiters.values().map(|&(id, _)| id);
+            if let Some(child) =
+                waiters.find(|&id| state.may_block_replay(id) && !state.may_bypass_hold(id))
+            {
+                return leader.propose(ControlCommand::FailBlockedReplay(child), None);
+            }
             let blocked = BTreeSet::from_iter(state.iter_replaying_members(job));
             let blocks_parent = |_: &Origin, &mut (id, _): &mut (ProcessId, Incarnation)| {
                 get_parent(id).is_some_and(|parent| blocked.contains(&parent))
+                    && state.may_bypass_hold(id)
             };
             for (origin, _) in Vec::from_iter(self.waiters.extract_if(.., blocks_parent)) {
                 leader.reply(origin, Ok(Response::Done));

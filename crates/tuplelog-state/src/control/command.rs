@@ -135,11 +135,29 @@ pub enum ControlCommand {
     },
     FormGroup(Formation),
     /// Holds a running job whose workers may all be gone (R26).
-    HoldSilentJob(JobId),
+    HoldSilentJob(JobId, SilenceCause),
     /// Ends that hold, because this incarnation is still running.
     ReportSurvivor(ProcessId, Incarnation),
     /// Acts on a hold that has stalled.
     ExpireVerification(JobId),
+    /// Ends a hold that still has a deadline.
+    EndHoldAtDeadline(JobId),
+    /// Fails the job of a held child that has kept its worker from repeating its logs.
+    FailBlockedReplay(ProcessId),
+}
+
+/// Why the leader has not heard the workers of a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SilenceCause {
+    /// They have crashed so recently that they can still meet the deadline of a recovery (P6).
+    Crash {
+        /// The Unix time at which the hold must end for that.
+        deadline: Duration,
+    },
+    /// They have been gone for longer.
+    Outage,
+    /// The servers and the agents have started again.
+    ClusterRestart,
 }
 
 /// What the leader decided for a process that has failed.

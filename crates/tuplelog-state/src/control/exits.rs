@@ -149,7 +149,6 @@ impl ControlState {
             return self.build_assignment(id).filter(|_| is_repeated);
         }
         if self.has_suspended(id) {
-            self.tables.processes.get_mut(&id)?.state = ProcessState::Suspended;
             if !self.stop_suspended_process(id) {
                 self.restart_process(id, epoch);
             }
@@ -170,6 +169,9 @@ impl ControlState {
             return None;
         };
         self.record_interruption(id, InterruptionCause::Exit(cause.clone()));
+        if !cause.is_external() {
+            self.record_failure_in_hold(id);
+        }
         let process = self.tables.processes.get_mut(&id)?;
         // The replay may have diverged, whether or not it has noticed (R8).
         if self.old_format.is_none()

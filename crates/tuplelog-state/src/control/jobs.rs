@@ -69,6 +69,9 @@ pub(super) struct Job {
     /// stands for the children of a process without a group.
     #[serde(with = "AddedIn::<4>")]
     pub started_groups: BTreeSet<Option<usize>>,
+    /// After an update, the commands of the groups that wrote the logs.
+    #[serde(with = "AddedIn::<4>")]
+    pub logged_commands: Option<Vec<Vec<String>>>,
 }
 
 /// The progress of a job in the state `Suspending`.
@@ -132,7 +135,12 @@ impl Job {
             formed_groups: BTreeMap::new(),
             events: EventLog::default(),
             started_groups: BTreeSet::new(),
+            logged_commands: None,
         }
+    }
+
+    pub fn list_commands(&self) -> Vec<Vec<String>> {
+        self.groups.iter().map(|group| group.launch.command.clone()).collect()
     }
 
     /// Returns whether its processes are started and restarted.
@@ -252,6 +260,14 @@ impl ControlState {
     ) -> Result<(), Refusal> {
         use JobState::{Cancelled, Failed, Finished, Running, Suspended, Suspending};
         let record = self.tables.jobs.get(job)?;
+        // The sender may not have seen the start of this suspension.
+        if let (JobChange::Suspend { timeout }, Suspending, None) =
+            (change, record.state, self.old_format)
+            && record.revision <= revision.saturating_add(1)
+        {
+            self.lower_suspension_timeout(job, timeout);
+            return Ok(());
+        }
         if record.revision != revision {
             return Ok(());
         }
@@ -276,6 +292,7 @@ impl ControlState {
                     (JobChange::UnverifiedResume, _) => {}
                     (_, Some(_)) => self.begin_format_3_hold(job),
                     (_, None) => {
+                        self.revert_unfinished_hold(job);
                         self.void_peer_checkpoints(job);
                         self.begin_verification(job);
                     }
@@ -320,6 +337,8 @@ impl ControlState {
                 if self.old_format.is_none() {
                     job.output_directory = spec.output_directory;
                     job.started_groups.clear();
+                    let commands = job.list_commands();
+                    job.logged_commands.get_or_insert(commands);
                 }
                 job.groups = spec.groups.into();
                 job.max_failure_count = spec.max_failure_count;
@@ -347,6 +366,9 @@ impl ControlState {
     /// finished process may be writing its results, and would never be started again, so it stays.
     pub(super) fn stop_job(&mut self, job: JobId, state: JobState) {
         self.set_job_state(job, state);
+        if let Some(record) = self.tables.jobs.get_mut(job) {
+            record.logged_commands.take_if(|_| record.verification.is_complete());
+        }
         for id in self.tables.jobs.list_remaining(job) {
             if let Some(process) = self.tables.processes.get_mut(&id) {
                 process.stopped_incarnation = process.incarnation;

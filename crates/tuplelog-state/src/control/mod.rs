@@ -17,6 +17,8 @@ mod finished;
 mod formats;
 mod groups;
 mod handles;
+mod hold_bypass;
+mod hold_slots;
 mod invariants;
 mod jobs;
 mod late_exits;
@@ -49,7 +51,7 @@ pub use self::agents::{Agent, SlotKind};
 pub use self::cluster::{Cluster, PlacementRecord, Server};
 pub use self::command::{
     ClusterCommand, ControlCommand, ControlEvent, ControlOutput, FailureAction, LeaseExpiry,
-    PlacementChange, ProcessPlacement, Relocation,
+    PlacementChange, ProcessPlacement, Relocation, SilenceCause,
 };
 pub use self::exits::FailureHistory;
 pub use self::failures::FailureCount;
@@ -181,8 +183,16 @@ impl ControlState {
                 self.end_format_3_hold(job, resume_count);
                 return Ok(Response::Done);
             }
-            Command::HoldSilentJob(job) => {
-                self.hold_silent_job(job);
+            Command::EndHoldAtDeadline(job) => {
+                self.end_hold_at_deadline(job);
+                return Ok(Response::Done);
+            }
+            Command::FailBlockedReplay(child) => {
+                self.fail_blocked_replay(child);
+                return Ok(Response::Done);
+            }
+            Command::HoldSilentJob(job, cause) => {
+                self.hold_silent_job(job, cause);
                 return Ok(Response::Done);
             }
             Command::ReportSurvivor(process, incarnation) => {

@@ -81,6 +81,12 @@ pub struct Process {
     pub(super) is_interrupted: bool,
     #[serde(with = "AddedIn::<4>")]
     pub(super) is_cooperative: bool,
+    /// The last incarnation that has asked `is_suspend_requested`.
+    #[serde(with = "AddedIn::<4>")]
+    pub(super) asking_incarnation: Incarnation,
+    /// Whether it is known that no worker of it has used a further handle, unless that was held.
+    #[serde(with = "AddedIn::<4>")]
+    pub(super) has_only_own_handle: bool,
     #[serde(with = "AddedIn::<2>")]
     pub(super) standby_agent: Option<AgentId>,
     /// The epoch of the newest standby, which may have ended.
@@ -120,9 +126,14 @@ impl Process {
         self.state == ProcessState::Finished
     }
 
-    /// Returns whether it has ever called `suspend`, and so may do that again.
+    /// Returns whether it has ever called `suspend`, or expects to, and so may do that.
     pub fn is_cooperative(&self) -> bool {
-        self.is_cooperative
+        self.is_cooperative || self.has_asked_for_suspension()
+    }
+
+    /// Returns whether the program that runs now has asked `is_suspend_requested`, in any incarnation.
+    pub(super) fn has_asked_for_suspension(&self) -> bool {
+        self.asking_incarnation > self.stopped_incarnation
     }
 
     /// Returns the last incarnations.
@@ -207,6 +218,8 @@ impl ControlState {
             is_displaced: false,
             is_interrupted: false,
             is_cooperative: false,
+            asking_incarnation: Incarnation(0),
+            has_only_own_handle: true,
             standby_agent: None,
             standby_epoch: AssignmentEpoch(0),
             failures: FailureCounter::default(),

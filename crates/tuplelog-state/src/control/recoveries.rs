@@ -34,7 +34,11 @@ impl ControlState {
         };
         for id in handles {
             let process = self.tables.processes.get_mut(&id).expect("a listed process exists");
-            process.accepted_incarnation = Some(process.incarnation);
+            let replaced = process.accepted_incarnation.replace(process.incarnation);
+            let verification = self.get_verification_mut(job);
+            if !verification.is_complete() {
+                verification.replaced_acceptances.entry(id).or_insert(replaced);
+            }
         }
     }
 
@@ -51,6 +55,7 @@ impl ControlState {
                 self.record_recovery(id);
             }
             RecoveryProgress::Waiting => {}
+            RecoveryProgress::Cooperative => process.asking_incarnation = incarnation,
             RecoveryProgress::Replaying { frontier, restore_point, restored, .. } => {
                 process.lineage.record_frontier(frontier, restore_point);
                 process.last_format_2_call.get_or_insert(frontier);
@@ -75,7 +80,9 @@ impl ControlState {
         id: ProcessId,
         manifest: CheckpointManifest,
     ) -> Result<(), Refusal> {
-        if self.replace_checkpoint(id, manifest)? {
+        if self.replace_checkpoint(id, manifest)?
+            && !self.tables.processes[&id].has_asked_for_suspension()
+        {
             self.stop_awaiting_checkpoint(self.get_supervising_job(id), id);
         }
         Ok(())

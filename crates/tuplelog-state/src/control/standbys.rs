@@ -114,6 +114,9 @@ impl ControlState {
     ) -> Result<ControlResponse, Refusal> {
         self.check_standby(standby)?;
         let Some(Takeover { process: id, incarnation, token, position }) = takeover else {
+            if self.get_standby_agent(standby).is_some() {
+                self.stop_awaiting_standby_logs(standby.process, None);
+            }
             self.transfer_assignment(standby);
             return Ok(ControlResponse::Promoted);
         };
@@ -123,6 +126,9 @@ impl ControlState {
                 process.checkpoint.is_some_and(|manifest| manifest.mark.sequence > position);
             if process.incarnation.next() != incarnation || is_trimmed {
                 return Err(Refusal::Fenced { current: process.incarnation });
+            }
+            if self.get_standby_agent(standby).is_some() {
+                self.stop_awaiting_standby_logs(standby.process, Some(id));
             }
             self.transfer_assignment(standby);
             if id != standby.process {

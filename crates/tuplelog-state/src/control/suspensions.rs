@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tuplelog_protocol::ids::{JobId, ProcessId};
+use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId};
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::JobState;
 
@@ -15,16 +15,38 @@ impl ControlState {
         let mut awaited = self.tables.jobs.list_remaining(job);
         let handles = self.unfinished_processes().map(|(id, _)| id);
         awaited.extend(handles.filter(|&id| self.get_supervising_job(id) == Some(job)));
-        awaited.retain(|&id| self.get_process(id).is_some_and(|process| process.is_open()));
+        // A job that fails needs only the flushes of its survivors.
+        let awaits_restarts = self.old_format.is_none()
+            && self.list_processes_in(job, &[ProcessState::Failed]).is_empty();
+        awaited.retain(|id| {
+            let process = &self.tables.processes[id];
+            let is_restarting = process.incarnation > Incarnation(0) && self.will_run(job, *id);
+            process.is_open() || (awaits_restarts && is_restarting)
+        });
         // Until the verification has ended, no process has saved a checkpoint or extended its log.
         let Job { verification, format_3_hold, .. } = &self.tables.jobs.records[&job];
-        if awaited.is_empty() || !verification.is_complete() || !format_3_hold.is_empty() {
+        let is_unchanged =
+            !verification.is_complete() && (verification.is_after_resume || !awaits_restarts);
+        if awaited.is_empty() || is_unchanged || !format_3_hold.is_empty() {
             return self.complete_suspension(job);
         }
         self.set_job_state(job, JobState::Suspending);
         let suspension = Suspension { timeout, awaited: awaited.into_iter().collect() };
         self.tables.jobs.suspensions.insert(job, suspension);
         self.tables.cluster.advance_map_version();
+    }
+
+    /// Shortens the suspension of `job`, if that has a longer timeout.
+    pub(super) fn lower_suspension_timeout(&mut self, job: JobId, timeout: Duration) {
+        let suspension = self.tables.jobs.suspensions.entry(job);
+        suspension.and_modify(|it| it.timeout = it.timeout.min(timeout));
+    }
+
+    /// Makes a suspension wait for process `id`, which a worker has opened since it began.
+    pub(super) fn await_checkpoint(&mut self, id: ProcessId) {
+        if let Some(job) = self.get_supervising_job(id) {
+            self.tables.jobs.suspensions.entry(job).and_modify(|it| _ = it.awaited.insert(id));
+        }
     }
 
     pub(super) fn stop_awaiting_checkpoint(&mut self, job: Option<JobId>, process: ProcessId) {
@@ -36,13 +58,21 @@ impl ControlState {
         }
     }
 
+    /// Returns whether the worker of process `id` has called `suspend`, and its job is suspending.
+    pub(super) fn is_stopping(&self, id: ProcessId) -> bool {
+        let job = self.tables.processes[&id].job;
+        job.is_some_and(|job| self.tables.jobs.suspensions.contains_key(&job))
+            && self.has_suspended(id)
+    }
+
     /// Ends the assignment of a process for the rest of a suspension, if it has called `suspend`.
     /// Returns whether it did.
     pub(super) fn stop_suspended_process(&mut self, id: ProcessId) -> bool {
-        let process = &self.tables.processes[&id];
-        let job = process.job.filter(|job| self.tables.jobs.suspensions.contains_key(job));
-        let is_stopped = job.is_some() && process.state == ProcessState::Suspended;
+        let is_stopped = self.is_stopping(id);
         if is_stopped {
+            let process = self.tables.processes.get_mut(&id).expect("a stopping process exists");
+            process.state = ProcessState::Suspended;
+            let job = process.job;
             self.unassign_process(id);
             self.stop_awaiting_verification(id);
             self.stop_awaiting_checkpoint(job, id);

@@ -8,7 +8,8 @@
 //! checkpoint before it, so in that case the worker must also reach a call or a checkpoint, with any of
 //! its handles.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::RecoveryProgress;
@@ -16,11 +17,25 @@ use tuplelog_protocol::ids::{AssignmentEpoch, Incarnation, JobId, ProcessId};
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::message::{BusyCause, Refusal};
 
-use super::{ControlState, Process};
+use super::hold_slots::SlotLoans;
+use super::{ControlState, Process, SilenceCause};
 
-/// What the hold of a job waits for, by member. It is empty if the job is not held.
+/// The last hold of a job.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Verification(BTreeMap<ProcessId, AwaitedWorker>);
+pub(super) struct Verification {
+    /// What it waits for, by member. It is empty if the job is not held.
+    workers: BTreeMap<ProcessId, AwaitedWorker>,
+    /// The processes that had checked their logs when the job fell silent. A renewal confirms each.
+    unconfirmed: BTreeSet<ProcessId>,
+    pub is_after_resume: bool,
+    /// See [`SilenceCause::Crash`].
+    pub deadline: Option<Duration>,
+    /// The previous `accepted_incarnation` of each process, if an operator has accepted a divergence.
+    pub replaced_acceptances: BTreeMap<ProcessId, Option<Incarnation>>,
+    /// The held children that did not belong to the job before.
+    pub new_children: BTreeSet<ProcessId>,
+    pub loans: SlotLoans,
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct AwaitedWorker {
@@ -37,20 +52,20 @@ struct AwaitedWorker {
 
 impl Verification {
     pub fn is_complete(&self) -> bool {
-        self.0.is_empty()
+        self.workers.is_empty()
     }
 
     pub fn iter_awaited(&self) -> impl Iterator<Item = ProcessId> + Clone {
-        self.0.iter().flat_map(|(&member, worker)| {
+        self.workers.iter().flat_map(|(&member, worker)| {
             worker.logs.keys().copied().chain(worker.logs.is_empty().then_some(member))
         })
     }
 
     fn update_worker(&mut self, member: ProcessId, update: impl FnOnce(&mut AwaitedWorker)) {
-        let worker = self.0.entry(member).or_default();
+        let worker = self.workers.entry(member).or_default();
         update(worker);
         if worker.logs.is_empty() && !worker.needs_call {
-            self.0.remove(&member);
+            self.workers.remove(&member);
         }
     }
 }
@@ -80,7 +95,7 @@ impl ControlState {
         Some(&self.tables.jobs.records.get(&job)?.verification).filter(|it| !it.is_complete())
     }
 
-    fn get_verification_mut(&mut self, job: JobId) -> &mut Verification {
+    pub(super) fn get_verification_mut(&mut self, job: JobId) -> &mut Verification {
         &mut self.tables.jobs.get_mut(job).expect("the job of a process exists").verification
     }
 
@@ -89,33 +104,120 @@ impl ControlState {
         self.get_verification(job).map(|_| self.tables.jobs.records[&job].revision)
     }
 
-    /// Awaits each process of `job` that may have a log, if an agent will start its worker.
-    pub(super) fn begin_verification(&mut self, job: JobId) {
-        let mut verification = Verification::default();
-        for id in self.list_handles(job) {
-            let (member, _) = self.get_member(id).expect("a handle has a member");
-            let [process, parent] = [id, member].map(|id| &self.tables.processes[&id]);
-            let will_start = !parent.is_finished()
-                && (parent.agent.is_some() || self.tables.agents.is_waiting(job, member));
-            if will_start && process.incarnation > Incarnation(0) {
-                verification
-                    .update_worker(member, |it| _ = it.logs.insert(id, process.incarnation));
-            }
-        }
-        *self.get_verification_mut(job) = verification;
+    /// Returns the Unix time at which the hold of `job` ends, whatever it still awaits.
+    pub fn get_hold_deadline(&self, job: JobId) -> Option<Duration> {
+        self.get_verification(job)?.deadline
     }
 
-    /// Holds a running job whose workers may all be gone, as after a restart of its cluster.
-    pub(super) fn hold_silent_job(&mut self, job: JobId) {
-        let job_record = self.tables.jobs.get(job);
-        if job_record.is_ok_and(|it| it.is_active() && it.verification.is_complete()) {
-            self.begin_verification(job);
+    /// Returns whether `member` of `job` has a worker, or will get one.
+    pub(super) fn will_run(&self, job: JobId, member: ProcessId) -> bool {
+        let process = &self.tables.processes[&member];
+        !process.is_finished()
+            && (process.agent.is_some() || self.tables.agents.is_waiting(job, member))
+    }
+
+    /// Awaits each process of `job` that may have a log, if an agent will start its worker and the
+    /// hold has not stopped that itself. Returns those that were not awaited.
+    fn await_logs(&mut self, job: JobId) -> Vec<ProcessId> {
+        let mut added = self.list_handles(job);
+        added.retain(|&id| {
+            let (member, _) = self.get_member(id).expect("a handle has a member");
+            let incarnation = self.tables.processes[&id].incarnation;
+            let is_added = incarnation > Incarnation(0)
+                && self.will_run(job, member)
+                && self.get_awaited_log(id).is_none()
+                && !self.get_verification_mut(job).loans.evicted.contains(&member);
+            if is_added {
+                self.update_worker_of(id, |worker| _ = worker.logs.insert(id, incarnation));
+            }
+            is_added
+        });
+        added
+    }
+
+    /// Begins the hold of a resumed job.
+    pub(super) fn begin_verification(&mut self, job: JobId) {
+        *self.get_verification_mut(job) =
+            Verification { is_after_resume: true, ..Verification::default() };
+        self.await_logs(job);
+    }
+
+    /// Undoes what the last hold of `job` has recorded, if the job stopped before it ended. Nothing was
+    /// logged then, so no log needs its acceptances, and its new children belong to no program.
+    pub(super) fn revert_unfinished_hold(&mut self, job: JobId) {
+        let Some(verification) = self.get_verification(job).cloned() else { return };
+        for (id, accepted) in verification.replaced_acceptances {
+            self.tables.processes.entry(id).and_modify(|it| it.accepted_incarnation = accepted);
         }
+        for id in verification.new_children {
+            if self.get_member(id).is_some_and(|(_, it)| it == job) {
+                self.tables.processes.entry(id).and_modify(|process| process.worker = None);
+            }
+        }
+    }
+
+    /// Holds a running job whose workers may all be gone, as after a restart of its cluster. If it is
+    /// held already, its verified workers must show that they still run the program that was verified.
+    pub(super) fn hold_silent_job(&mut self, job: JobId, cause: SilenceCause) {
+        let Some(record) = self.tables.jobs.get_mut(job).filter(|it| it.is_active()) else {
+            return;
+        };
+        let deadline = match cause {
+            SilenceCause::Crash { deadline } => Some(deadline),
+            SilenceCause::Outage | SilenceCause::ClusterRestart => None,
+        };
+        if record.verification.is_complete() {
+            record.logged_commands = None;
+            record.verification = Verification { deadline, ..Verification::default() };
+            self.await_logs(job);
+            return;
+        }
+        record.verification.deadline.take_if(|_| deadline.is_none());
+        if cause == SilenceCause::ClusterRestart {
+            record.verification.loans.evicted.clear();
+        }
+        let added = self.await_logs(job);
+        self.get_verification_mut(job).unconfirmed.extend(added);
+    }
+
+    pub(super) fn end_hold_at_deadline(&mut self, job: JobId) {
+        if self.get_hold_deadline(job).is_some() {
+            self.end_verification(job);
+        }
+    }
+
+    fn end_verification(&mut self, job: JobId) {
+        self.get_verification_mut(job).workers.clear();
+        self.return_lent_slots(job);
+    }
+
+    /// A worker that fails before its frontier may have diverged, so the hold no longer has a deadline.
+    pub(super) fn record_failure_in_hold(&mut self, member: ProcessId) {
+        let process = &self.tables.processes[&member];
+        if let Some(job) = process.job.filter(|_| !process.is_live()) {
+            self.get_verification_mut(job).deadline = None;
+        }
+    }
+
+    /// The promotion of the standby of `member` follows its replay. Only the handle `promoted` reports
+    /// that, since the others stay read-only until their next change.
+    pub(super) fn stop_awaiting_standby_logs(
+        &mut self,
+        member: ProcessId,
+        promoted: Option<ProcessId>,
+    ) {
+        if self.get_member(member).is_some_and(|(_, job)| self.get_hold_deadline(job).is_some()) {
+            self.update_worker_of(member, |it| it.logs.retain(|&id, _| Some(id) == promoted));
+        }
+    }
+
+    pub(super) fn has_awaited_logs(&self, id: ProcessId) -> bool {
+        self.get_awaited_worker(id).is_some_and(|worker| !worker.logs.is_empty())
     }
 
     fn get_awaited_worker(&self, id: ProcessId) -> Option<&AwaitedWorker> {
         let (member, job) = self.get_member(id)?;
-        self.get_verification(job)?.0.get(&member)
+        self.get_verification(job)?.workers.get(&member)
     }
 
     /// Returns the last incarnation of process `id` before the hold, if its log is awaited.
@@ -138,38 +240,58 @@ impl ControlState {
                     && process.incarnation == incarnation
                     && process.stopped_incarnation < incarnation
             })
+            && self.check_opener(id).is_ok()
     }
 
-    /// Ends a hold that a running worker has outlived, because that worker never checks its log.
+    /// Ends a hold that a running worker has outlived, because that worker never checks its log. If it
+    /// has checked its log in this hold, only that log is awaited no longer.
     pub(super) fn report_survivor(&mut self, id: ProcessId, incarnation: Incarnation) {
-        if let Some((_, job)) = self.get_member(id).filter(|_| self.is_survivor(id, incarnation)) {
-            *self.get_verification_mut(job) = Verification::default();
+        let Some((_, job)) = self.get_member(id).filter(|_| self.is_survivor(id, incarnation))
+        else {
+            return;
+        };
+        if !self.get_verification_mut(job).unconfirmed.remove(&id) {
+            return self.end_verification(job);
         }
+        self.update_worker_of(id, |worker| _ = worker.logs.remove(&id));
+        self.return_lent_slots(job);
     }
 
-    /// Records that `worker` has opened process `id`, which is then awaited from that worker.
+    /// Records that `worker` has opened process `id`, which is then awaited from that worker. That holds
+    /// even if an earlier worker has checked the log, because this one may run another program.
     pub(super) fn set_worker(
         &mut self,
         id: ProcessId,
         worker: Option<ProcessId>,
         epoch: Option<AssignmentEpoch>,
     ) {
-        let (awaited_log, job) = (self.get_awaited_log(id), self.get_member(id).map(|it| it.1));
+        let held_job = self.get_member(id).map(|it| it.1);
+        let held_job = held_job.filter(|&job| self.get_verification(job).is_some());
         self.update_worker_of(id, |it| _ = it.logs.remove(&id));
         let process = self.tables.processes.get_mut(&id).expect("an open process exists");
         (process.worker, process.worker_epoch) = (worker, epoch);
+        let previous = Incarnation(process.incarnation.0 - 1);
+        self.await_checkpoint(id);
+        let Some((member, job)) = self.get_member(id) else { return };
         let has_unique_name = self.has_unique_name(id);
-        let awaited_log = awaited_log.filter(|_| self.get_member(id).map(|it| it.1) == job);
         self.update_worker_of(id, |it| {
-            it.logs.extend(awaited_log.map(|incarnation| (id, incarnation)));
+            if held_job == Some(job) && previous > Incarnation(0) {
+                it.logs.insert(id, previous);
+            }
             it.has_unique_names |= has_unique_name;
         });
+        if member != id && !self.is_held(id) {
+            self.tables.processes.entry(member).and_modify(|it| it.has_only_own_handle = false);
+        } else if member != id && held_job.is_none() {
+            self.get_verification_mut(job).new_children.insert(id);
+        }
     }
 
     fn has_unique_name(&self, id: ProcessId) -> bool {
         let process = &self.tables.processes[&id];
         (process.job, process.incarnation) == (None, Incarnation(1))
-            && self.get_awaited_worker(id).is_some_and(|worker| !worker.logs.is_empty())
+            && self.has_awaited_logs(id)
+            && self.may_bypass_hold(id)
     }
 
     /// Returns whether the current incarnation of process `id` must not go beyond its log. No version
@@ -181,11 +303,16 @@ impl ControlState {
     }
 
     pub(super) fn advance_verification(&mut self, id: ProcessId, progress: RecoveryProgress) {
+        let Some((_, job)) = self.get_member(id) else { return };
         // A delayed report from before the hold says nothing about the program that runs now.
-        if self.get_awaited_log(id) == Some(self.tables.processes[&id].incarnation) {
+        if self.get_awaited_log(id) == Some(self.tables.processes[&id].incarnation)
+            && !(progress == RecoveryProgress::Waiting
+                && self.get_verification_mut(job).unconfirmed.contains(&id))
+        {
             return;
         }
         match progress {
+            RecoveryProgress::Cooperative => {}
             RecoveryProgress::Replaying { frontier, restore_point, .. }
                 if frontier > restore_point => {}
             RecoveryProgress::Replaying { restored, .. } => self.update_worker_of(id, |worker| {
@@ -199,6 +326,7 @@ impl ControlState {
                 self.update_worker_of(id, |it| (it.needs_call, it.has_waited) = (false, true));
             }
         }
+        self.return_lent_slots(job);
     }
 
     pub(super) fn stop_awaiting_verification(&mut self, id: ProcessId) {
@@ -225,21 +353,23 @@ impl ControlState {
     /// waits for these without a timeout: each reaches the end of its log, or fails.
     pub fn iter_replaying_members(&self, job: JobId) -> impl Iterator<Item = ProcessId> {
         let members = self.tables.jobs.records.get(&job).into_iter().flat_map(|job| &job.remaining);
-        members.copied().filter(|id| {
-            let process = &self.tables.processes[id];
-            // A standby that a child has promoted may never use the handle of its member again.
-            let is_starting =
-                process.state == ProcessState::Starting && process.epoch != process.standby_epoch;
-            (is_starting || process.state == ProcessState::Recovering)
-                && process.agent.is_some()
-                && process.incarnation > Incarnation(0)
-        })
+        members.copied().filter(|&id| self.is_replaying_member(id))
+    }
+
+    pub(super) fn is_replaying_member(&self, id: ProcessId) -> bool {
+        let process = &self.tables.processes[&id];
+        // A standby that a child has promoted may never use the handle of its member again.
+        let is_starting =
+            process.state == ProcessState::Starting && process.epoch != process.standby_epoch;
+        (is_starting || process.state == ProcessState::Recovering)
+            && process.agent.is_some()
+            && process.incarnation > Incarnation(0)
     }
 
     /// Returns whether a worker of `job` has opened a child and may be computing within its log. The
     /// hold waits for that without a timeout too.
     pub fn has_replaying_child(&self, job: JobId) -> bool {
-        let workers = self.get_verification(job).into_iter().flat_map(|it| &it.0);
+        let workers = self.get_verification(job).into_iter().flat_map(|it| &it.workers);
         workers.filter(|(_, worker)| !worker.has_waited).any(|(member, worker)| {
             let is_reopened = |(&id, &incarnation): (&ProcessId, &Incarnation)| {
                 id != *member && self.get_process(id).is_some_and(|it| it.incarnation > incarnation)
@@ -259,8 +389,15 @@ impl ControlState {
         {
             return;
         }
+        // A paused worker sends no renewal, and must not lose its slot.
+        let mut logs = verification.workers.values().flat_map(|worker| &worker.logs);
+        if logs.any(|(id, &incarnation)| {
+            !verification.unconfirmed.contains(id) && self.is_survivor(*id, incarnation)
+        }) {
+            return self.end_verification(job);
+        }
         let mut waiting_members = Vec::new();
-        for member in verification.0.into_keys() {
+        for member in verification.workers.into_keys() {
             if self.tables.agents.is_waiting(job, member) {
                 waiting_members.push(member);
             } else if self.tables.processes[&member].agent.is_some() {
@@ -268,17 +405,11 @@ impl ControlState {
                 self.stop_awaiting_verification(member);
             }
         }
-        let mut slots = self.tables.jobs.list_remaining(job);
-        slots.retain(|id| {
-            let process = &self.tables.processes[id];
-            process.is_open() && process.agent.is_some_and(|id| self.agents()[&id].is_usable())
-        });
-        for (waiting, verified) in waiting_members.into_iter().zip(slots) {
-            let agent = self.tables.processes[&verified].agent.expect("it has a slot");
-            let assignment_bytes = self.agents()[&agent].processes[&verified];
-            self.requeue_process(verified);
-            self.assign_process(waiting, agent, assignment_bytes);
+        // A lender would have to recover a second time.
+        if verification.deadline.is_none() {
+            self.lend_slots(job, waiting_members);
         }
+        self.return_lent_slots(job);
     }
 
     /// Returns the job whose hold `incarnation` of process `id` still waits for. A deposed leader gives

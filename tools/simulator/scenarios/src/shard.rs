@@ -1,7 +1,7 @@
 //! A shard with one replica, on which every proposal commits at once.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_protocol::cluster::Pressure;
@@ -31,6 +31,7 @@ pub(crate) trait AnyShard {
 }
 
 struct Replica<S: Service> {
+    created_at: Instant,
     now: Instant,
     state: S::Machine,
     applied_index: LogIndex,
@@ -47,6 +48,10 @@ struct Replica<S: Service> {
 impl<S: Service> Leader<S> for Replica<S> {
     fn now(&self) -> Instant {
         self.now
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        self.now - self.created_at
     }
 
     fn store_id(&self) -> StoreId {
@@ -108,6 +113,7 @@ pub(crate) struct Shard<S: Service> {
 impl<S: Service> Shard<S> {
     pub fn create(now: Instant) -> Box<dyn AnyShard> {
         let replica = Replica {
+            created_at: now,
             now,
             state: S::Machine::default(),
             applied_index: LogIndex(1),

@@ -25,7 +25,11 @@ fn draw_job_command(state: &ControlState, random: &mut fastrand::Rng) -> Control
         15 => JobChange::Cancel,
         16..19 => return Command::EndSuspension { job, revision },
         19..22 => return Command::ExpireVerification(job),
-        22 => return Command::HoldSilentJob(job),
+        22 => {
+            let crash = SilenceCause::Crash { deadline: Duration::ZERO };
+            let causes = [crash, SilenceCause::Outage, SilenceCause::ClusterRestart];
+            return Command::HoldSilentJob(job, random.choice(causes).unwrap());
+        }
         23 => return Command::UpdateJob { job, revision, spec: state.get_job_spec(job).unwrap() },
         24 => {
             let (name, version) = (format!("copy-{token}"), state.tables.spaces.get_version());

@@ -12,7 +12,7 @@ use crate::jobs::*;
 use crate::support::*;
 
 /// Starts a job in which `worker-0` has a checkpoint and an empty log, and `worker-1` has put item 1.
-fn start_job() -> (Cluster, [Client; 2]) {
+pub fn start_job() -> (Cluster, [Client; 2]) {
     let mut cluster = Cluster::with_peer_checkpoints();
     submit_job(&mut cluster, build_job_spec(2));
     let workers = start_workers::<2>(&mut cluster);
@@ -23,20 +23,20 @@ fn start_job() -> (Cluster, [Client; 2]) {
     (cluster, workers)
 }
 
-fn resume_job() -> Cluster {
+pub fn resume_job() -> Cluster {
     let (mut cluster, workers) = start_job();
     stop_job(&mut cluster, &workers);
     change_job(&mut cluster, JobChange::Resume);
     cluster
 }
 
-fn start_held_put(cluster: &mut Cluster, worker: Client) {
+pub fn start_held_put(cluster: &mut Cluster, worker: Client) {
     cluster.start_call(worker, make_put(make_item(2)));
     assert_eq!(cluster.poll_output(worker), None);
 }
 
 /// Lets time pass while the agent, which has `slot_count` slots, renews its lease.
-fn wait_for_seconds(cluster: &mut Cluster, seconds: u32, slot_count: u32) {
+pub fn wait_for_seconds(cluster: &mut Cluster, seconds: u32, slot_count: u32) {
     for _ in 0..seconds {
         poll_agent(cluster, AGENT, slot_count);
         cluster.advance_time(Duration::from_secs(1));
@@ -95,7 +95,7 @@ fn r26_incarnation_that_starts_during_the_wait_is_held_too() {
 }
 
 #[test]
-fn r26_process_without_a_slot_gets_that_of_a_verified_one() {
+fn r26_process_without_a_slot_borrows_that_of_a_verified_one() {
     let (mut cluster, workers) = start_job();
     stop_job(&mut cluster, &workers);
     poll_agent(&mut cluster, AGENT, 1);
@@ -109,8 +109,9 @@ fn r26_process_without_a_slot_gets_that_of_a_verified_one() {
     cluster.crash_client(first);
     let [second] = start_workers(&mut cluster);
     cluster.put_tuple(second, &make_item(1));
-    assert_eq!(cluster.run_call(second, Call::Finish), Ok(CallOutput::Done));
-    assert_eq!(count_tuples(&mut cluster), 1);
+    assert_eq!((get_job(&mut cluster).unverified_count, count_tuples(&mut cluster)), (0, 1));
+    let assignments = poll_agent(&mut cluster, AGENT, 1);
+    assert_eq!(Vec::from_iter(assignments.iter().map(|it| &it.name)), ["worker-0"]);
 }
 
 #[test]
@@ -254,7 +255,7 @@ fn r26_nothing_is_committed_before_a_program_fails_on_its_checkpoint() {
 }
 
 /// Opens `name` as a further handle of the worker of `worker-0`.
-fn open_child(cluster: &mut Cluster, name: &str) -> Client {
+pub fn open_child(cluster: &mut Cluster, name: &str) -> Client {
     let worker = Some(poll_agent(cluster, AGENT, 2)[0].get_id());
     let child = cluster.start_open_with(name, |options| options.worker = worker);
     assert!(matches!(cluster.poll_event(child), Some(Event::Opened { .. })));
@@ -262,7 +263,7 @@ fn open_child(cluster: &mut Cluster, name: &str) -> Client {
 }
 
 /// Resumes a job in which one thread has put item 1 as `child`, and then item 2 as `worker-0`.
-fn resume_job_with_child() -> (Cluster, [Client; 2]) {
+pub fn resume_job_with_child() -> (Cluster, [Client; 2]) {
     let mut cluster = Cluster::default();
     submit_job(&mut cluster, build_job_spec(2));
     let [first, second] = start_workers(&mut cluster);
@@ -431,7 +432,7 @@ fn checkpoint_with_new_contents_is_progress_even_without_a_call() {
     }
 }
 
-fn suspend_worker(cluster: &mut Cluster, worker: Client, data: &str) {
+pub fn suspend_worker(cluster: &mut Cluster, worker: Client, data: &str) {
     let id = cluster.start_checkpoint_with(worker, data, Durability::Final).unwrap();
     assert_eq!(cluster.poll_event(worker), Some(Event::CheckpointCommitted(id)));
     assert!(matches!(cluster.poll_event(worker), Some(Event::Failed(Error::Suspended { .. }))));

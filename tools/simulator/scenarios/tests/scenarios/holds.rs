@@ -1,0 +1,189 @@
+//! What ends the hold of a job (R26), and what must not.
+
+use tuplelog_protocol::control::{ControlRequest, JobChange};
+use tuplelog_protocol::job::{Assignment, JobSpec, JobState};
+use tuplelog_scenarios::{Client, Cluster};
+use tuplelog_session::{CallOutput, Error};
+
+use crate::jobs::*;
+use crate::resumes::*;
+use crate::support::*;
+
+fn update_command(cluster: &mut Cluster, program: &str) {
+    let (job, mut spec) = (get_job(cluster), build_job_spec(2));
+    spec.groups[0].launch.command = vec![program.into()];
+    let (job, revision) = (job.id, job.revision);
+    cluster.send_control_request(ControlRequest::UpdateJob { job, revision, spec });
+}
+
+/// Starts a put with the new handle `name`, which blocks the only thread of `worker-0`.
+fn start_put_before_replay(cluster: &mut Cluster, name: &str) -> Client {
+    let [_, second] = start_workers(cluster);
+    cluster.put_tuple(second, &make_item(1));
+    let child = open_child(cluster, name);
+    cluster.start_call(child, make_put(make_item(3)));
+    child
+}
+
+/// Stops a job in which both workers have put item 1, and `worker-0` has perhaps opened a handle.
+fn stop_job_with_logs(child_name: Option<&str>) -> Cluster {
+    let mut cluster = Cluster::default();
+    submit_job(&mut cluster, build_job_spec(2));
+    let mut clients = start_workers::<2>(&mut cluster).to_vec();
+    clients.iter().for_each(|&worker| cluster.put_tuple(worker, &make_item(1)));
+    clients.extend(child_name.map(|name| open_child(&mut cluster, name)));
+    stop_job(&mut cluster, &clients);
+    cluster
+}
+
+#[test]
+fn r26_new_handle_of_a_changed_program_fails_the_job_and_changes_nothing() {
+    for child_name in [None, Some("logger")] {
+        let mut cluster = stop_job_with_logs(child_name);
+        // A program that had no further handle has changed even if its command has not.
+        if child_name.is_some() {
+            update_command(&mut cluster, "changed");
+        }
+        for _ in 0..2 {
+            change_job(&mut cluster, JobChange::Resume);
+            let child = start_put_before_replay(&mut cluster, "prefetch");
+
+            wait_for_seconds(&mut cluster, 32, 2);
+
+            let state = get_job(&mut cluster).state;
+            assert_eq!((state, count_tuples(&mut cluster)), (JobState::Failed, 2));
+            cluster.crash_client(child);
+        }
+
+        update_command(&mut cluster, "model");
+        change_job(&mut cluster, JobChange::Resume);
+        let workers = start_workers::<2>(&mut cluster);
+        let child = child_name.map(|_| open_child(&mut cluster, "next-logger"));
+        child.into_iter().chain(workers).for_each(|it| cluster.put_tuple(it, &make_item(1)));
+        cluster.put_tuple(workers[0], &make_item(2));
+    }
+}
+
+#[test]
+fn r26_operator_may_accept_a_new_handle_that_precedes_the_replay() {
+    let mut cluster = stop_job_with_logs(None);
+    change_job(&mut cluster, JobChange::ResumeAcceptingDivergence);
+
+    let child = start_put_before_replay(&mut cluster, "prefetch");
+
+    assert_eq!(cluster.poll_output(child), Some(Ok(CallOutput::Done)));
+}
+
+#[test]
+fn r25_acceptance_ends_with_a_resume_that_never_left_the_hold() {
+    let mut cluster = Cluster::default();
+    submit_job(&mut cluster, build_job_spec(1));
+    let make_result = |value: f64| make_put(tuplelog_protocol::tuple!["result", value]);
+    let [worker] = start_workers(&mut cluster);
+    cluster.run_call(worker, make_result(1.0)).unwrap();
+    stop_job(&mut cluster, &[worker]);
+    change_job(&mut cluster, JobChange::ResumeAcceptingDivergence);
+    let workers = start_workers::<1>(&mut cluster);
+    stop_job(&mut cluster, &workers);
+
+    change_job(&mut cluster, JobChange::Resume);
+    let [worker] = start_workers(&mut cluster);
+    let result = cluster.run_call(worker, make_result(2.0));
+
+    assert!(matches!(result, Err(Error::Divergence { .. })), "{result:?}");
+}
+
+/// Resumes a job, and verifies `worker-0` while the worker of `worker-1` is starting.
+fn verify_first_worker() -> (Cluster, Client, Vec<Assignment>) {
+    let mut cluster = stop_job_with_logs(None);
+    change_job(&mut cluster, JobChange::Resume);
+    let assignments = poll_agent(&mut cluster, AGENT, 2);
+    let first = open_worker(&mut cluster, &assignments[0]);
+    cluster.put_tuple(first, &make_item(1));
+    assert_eq!(get_job(&mut cluster).unverified_names, ["worker-1"]);
+    (cluster, first, assignments)
+}
+
+#[test]
+fn r26_restart_of_the_cluster_during_a_hold_voids_what_was_verified() {
+    let (mut cluster, first, assignments) = verify_first_worker();
+    cluster.crash_client(first);
+    cluster.change_all_leaders();
+
+    let second = open_worker(&mut cluster, &assignments[1]);
+    cluster.put_tuple(second, &make_item(1));
+
+    start_held_put(&mut cluster, second);
+    assert_eq!(get_job(&mut cluster).unverified_names, ["worker-0"]);
+}
+
+#[test]
+fn r26_verified_worker_that_outlives_a_leader_confirms_only_its_own_log() {
+    let (mut cluster, first, assignments) = verify_first_worker();
+    start_held_put(&mut cluster, first);
+    cluster.change_all_leaders();
+
+    let second = open_worker(&mut cluster, &assignments[1]);
+    wait_for_seconds(&mut cluster, 5, 2);
+
+    assert_eq!(get_job(&mut cluster).unverified_names, ["worker-1"]);
+    cluster.put_tuple(second, &make_item(1));
+    assert_eq!(cluster.poll_output(first), Some(Ok(CallOutput::Done)));
+}
+
+#[test]
+fn r26_successor_of_a_verified_worker_is_verified_again() {
+    let (mut cluster, first, assignments) = verify_first_worker();
+    let second = open_worker(&mut cluster, &assignments[1]);
+    cluster.crash_client(first);
+    report_kill(&mut cluster, &assignments[0]);
+    let assignment = poll_agent(&mut cluster, AGENT, 2).remove(0);
+
+    open_worker(&mut cluster, &assignment);
+    cluster.put_tuple(second, &make_item(1));
+
+    start_held_put(&mut cluster, second);
+}
+
+/// Kills both workers of a job, and starts a held put in the successor of `worker-0` after
+/// `outage_seconds`. That of `worker-1` is open, and has a log to replay.
+fn recover_crashed_job(outage_seconds: u32) -> (Cluster, Client) {
+    let mut cluster = Cluster::default();
+    submit_job(&mut cluster, JobSpec { max_failure_count: 5, ..build_job_spec(2) });
+    let workers = start_workers::<2>(&mut cluster);
+    cluster.put_tuple(workers[1], &make_item(1));
+    workers.into_iter().for_each(|worker| cluster.crash_client(worker));
+    for assignment in poll_agent(&mut cluster, AGENT, 2) {
+        report_kill(&mut cluster, &assignment);
+    }
+    wait_for_seconds(&mut cluster, outage_seconds, 2);
+    let [first, _] = start_workers(&mut cluster);
+    start_held_put(&mut cluster, first);
+    (cluster, first)
+}
+
+#[test]
+fn r26_long_replay_of_another_process_does_not_delay_a_recovery_beyond_its_deadline() {
+    let (mut cluster, first) = recover_crashed_job(10);
+
+    wait_for_seconds(&mut cluster, 40, 2);
+    assert_eq!(cluster.poll_output(first), None);
+    wait_for_seconds(&mut cluster, 6, 2);
+
+    assert_eq!(cluster.poll_output(first), Some(Ok(CallOutput::Done)));
+}
+
+#[test]
+fn r26_hold_has_no_deadline_after_a_long_outage_or_a_failed_replay() {
+    for (outage_seconds, has_failed) in [(60, false), (10, true)] {
+        let (mut cluster, first) = recover_crashed_job(outage_seconds);
+        if has_failed {
+            let assignment = poll_agent(&mut cluster, AGENT, 2).remove(1);
+            report_exit(&mut cluster, &assignment, 1);
+        }
+
+        wait_for_seconds(&mut cluster, 100, 2);
+
+        assert_eq!(cluster.poll_output(first), None, "has_failed: {has_failed}");
+    }
+}
