@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use serde::Serialize;
 use tuplelog_protocol::ids::ReplicaId;
-use tuplelog_storage::ReadId;
+use tuplelog_storage::{OwnershipTicket, ReadId};
 
 use crate::config::count_ticks;
 use crate::entry::EntryBuilder;
@@ -71,6 +71,7 @@ impl<T> Leadership<T> {
                 round: 0,
                 is_paused: false,
                 in_flight: Vec::new(),
+                ownership_ticket: OwnershipTicket::default(),
                 confirmed: VecDeque::new(),
             },
             followers: BTreeMap::new(),
@@ -186,8 +187,10 @@ pub(crate) struct Confirmations<T> {
     /// counts for a later round.
     round: u64,
     in_flight: Vec<T>,
-    /// The requests that wait until an index is applied.
-    confirmed: VecDeque<(u64, Vec<T>)>,
+    /// The check of the fence that was requested when the latest round began.
+    ownership_ticket: OwnershipTicket,
+    /// The requests that wait until an index is applied and a check has passed.
+    confirmed: VecDeque<(u64, OwnershipTicket, Vec<T>)>,
 }
 
 impl<T> Confirmations<T> {
@@ -200,7 +203,8 @@ impl<T> Confirmations<T> {
     }
 
     /// Returns the context of the round.
-    pub fn start_round(&mut self) -> Vec<u8> {
+    pub fn start_round(&mut self, ownership_ticket: OwnershipTicket) -> Vec<u8> {
+        self.ownership_ticket = ownership_ticket;
         self.round += 1;
         self.in_flight = std::mem::take(&mut self.waiting);
         self.round.to_le_bytes().to_vec()
@@ -208,13 +212,20 @@ impl<T> Confirmations<T> {
 
     pub fn finish_round(&mut self, context: &[u8], commit_index: u64) {
         if context == self.round.to_le_bytes() {
-            self.confirmed.push_back((commit_index, std::mem::take(&mut self.in_flight)));
+            let tokens = std::mem::take(&mut self.in_flight);
+            self.confirmed.push_back((commit_index, self.ownership_ticket, tokens));
         }
     }
 
-    /// Returns the requests of the oldest round that `applied_index` satisfies.
-    pub fn pop_confirmed(&mut self, applied_index: u64) -> Option<Vec<T>> {
-        let (_, tokens) = self.confirmed.pop_front_if(|(index, _)| *index <= applied_index)?;
+    /// Returns the requests of the oldest round that `applied_index` and `passed_ticket` satisfy.
+    pub fn pop_confirmed(
+        &mut self,
+        applied_index: u64,
+        passed_ticket: OwnershipTicket,
+    ) -> Option<Vec<T>> {
+        let (.., tokens) = (self.confirmed).pop_front_if(|(index, ticket, _)| {
+            *index <= applied_index && *ticket <= passed_ticket
+        })?;
         Some(tokens)
     }
 }

@@ -67,6 +67,22 @@ impl PeerMarks {
         self.marks.get(&requester.store).copied().filter(|_| is_relevant)
     }
 
+    /// Returns whether another boot of `sender` is known that does not precede the one of `mark`.
+    /// Then `sender` has a successor, or a copy of its directory has started before it.
+    pub fn is_superseded(&self, sender: Member, mark: LogMark) -> bool {
+        self.get_highest_mark(sender).is_some_and(|highest| {
+            highest.boot_id != mark.boot_id && highest.boot_epoch >= mark.boot_epoch
+        })
+    }
+
+    /// Lists each mark whose sender is known.
+    pub fn list_marks(&self) -> Vec<(Member, LogMark)> {
+        let add_sender = |(&store, &mark): (&StoreId, &LogMark)| {
+            Some((Member { replica: *self.senders.get(&store)?, store }, mark))
+        };
+        self.marks.iter().filter_map(add_sender).collect()
+    }
+
     pub fn retain_stores(&mut self, is_retained: impl Fn(StoreId) -> bool) {
         self.marks.retain(|store, _| is_retained(*store));
         self.senders.retain(|store, _| is_retained(*store));

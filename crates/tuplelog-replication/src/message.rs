@@ -1,7 +1,7 @@
 //! The messages between the replicas of a shard.
 
 use serde::{Deserialize, Serialize};
-use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::cluster::{Member, Pressure};
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{PayloadId, ReplicaId, ShardId};
@@ -43,7 +43,8 @@ impl PeerMessage {
 pub(crate) enum Body {
     Raft(RaftMessage),
     /// Asks what the receiver knows of the disk of the sender. Nothing else precedes its response.
-    CheckRequest(CheckStage),
+    /// The mark is the last `evidence` of the receiver, which the log of the sender contains.
+    CheckRequest(CheckStage, Option<LogMark>),
     CheckResponse(CheckResponse),
     /// The terms and data of the entries after `previous`, from a replica that cannot lead.
     LogTail {
@@ -77,11 +78,11 @@ pub(crate) enum Body {
 /// What the sender of a check request needs besides the response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum CheckStage {
-    /// Nothing: it has a rollback marker, or is admitted.
+    /// Nothing: it has a rollback marker and a state, or is admitted.
     Trusted,
     /// A leader commits a barrier entry for it.
     Verifying,
-    /// Its disk is verified. The receiver stores the mark of its new boot.
+    /// Its disk is verified, or it is new. The receiver stores the mark of its boot.
     Announcing,
     /// Its log ends here, below its vote floor. A receiver that cannot lead sends its later entries.
     CatchingUp(LogPosition),
@@ -114,6 +115,8 @@ pub(crate) struct CheckResponse {
     pub barrier: Option<LogPosition>,
     /// Whether the responder could vote, and has no durable mark of `boot_id` yet.
     pub needs_announcement: bool,
+    /// The marks that the responder has of all its peers, for a new replica.
+    pub peer_marks: Vec<(Member, LogMark)>,
 }
 
 /// What the store that responds to a check has of the replica that was asked.

@@ -15,6 +15,8 @@ pub enum JobQueue {
     Read,
     /// Snapshots, imports, cleaning, scrubbing, and the creation and removal of files.
     Background,
+    /// Checks of the fence, for which confirmed reads wait. A log has at most one in flight.
+    OwnershipCheck,
 }
 
 type Work = Box<dyn FnOnce(&dyn FileSystem) -> DiskCompletion + Send>;
@@ -51,7 +53,9 @@ impl DiskJob {
             match queue {
                 // It has checked before raising the rollback marker.
                 JobQueue::Writer => Ok(completion),
-                JobQueue::Read | JobQueue::Background => ownership.check().map(|()| completion),
+                JobQueue::Read | JobQueue::Background | JobQueue::OwnershipCheck => {
+                    ownership.check().map(|()| completion)
+                }
             }
         };
         Self::new(queue, work, |store, result| match result {

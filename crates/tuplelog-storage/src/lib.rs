@@ -37,5 +37,5 @@ pub use job::{DiskCompletion, DiskJob, JobQueue};
 pub use options::{CorruptionPolicy, Options};
 pub use ownership_epoch::OwnershipEpoch;
 pub use parallel::map_in_parallel;
-pub use store::LogStore;
+pub use store::{LogStore, OwnershipTicket};
 pub use types::*;

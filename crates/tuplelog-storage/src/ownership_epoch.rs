@@ -147,6 +147,14 @@ mod tests {
     }
 
     #[test]
+    fn owner_whose_fence_is_removed_fails_the_check() {
+        let directory = tempfile::tempdir().unwrap();
+        let epoch = OwnershipEpoch::acquire(&directory.path()).unwrap();
+        fs::remove_file(directory.path().join(format_fence_name(epoch.number))).unwrap();
+        assert!(epoch.check().unwrap_err().to_string().contains("removed the fence file"));
+    }
+
+    #[test]
     fn only_the_last_owner_passes_the_check_and_old_fences_are_removed() {
         let directory = tempfile::tempdir().unwrap();
         let mut epochs: Vec<_> =

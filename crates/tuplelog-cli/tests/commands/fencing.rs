@@ -84,3 +84,28 @@ fn servers_take_over_directories_whose_locks_a_dead_machine_keeps() {
     cluster.0.start_stopped_nodes().unwrap();
     take_items(&cluster, 100, |_| PAYLOAD_BYTES);
 }
+
+/// The successor must reach the peers that dialed its predecessor, whichever has the lower store id.
+#[test]
+fn successor_of_one_frozen_server_forms_a_majority_with_a_peer() {
+    let cluster = start_cluster("");
+    let mut producer = open_process(&cluster, "producer");
+    put_items(&mut producer, 0..100);
+    let mut servers = wait_for_status(&cluster, "it is healthy", |status| status.healthy).servers;
+    servers.sort_by_key(|server| server.store.clone());
+    cluster.0.pause_node(&servers[2].name).unwrap();
+    let _successor = spawn_successor(&cluster, &servers[2].name);
+    cluster.0.kill_node(&servers[1].name).unwrap();
+    put_items(&mut producer, 100..200);
+    producer.finish().unwrap();
+    take_items(&cluster, 200, |_| PAYLOAD_BYTES);
+}
+
+#[test]
+fn idle_server_exits_when_the_fence_of_its_data_directory_is_removed() {
+    let cluster = start_cluster("");
+    fs::remove_file(cluster.0.get_node(SERVERS[0]).unwrap().data_dir.join("1.fence")).unwrap();
+    wait_until("it exits", || (!cluster.0.is_node_running(SERVERS[0]).unwrap()).then_some(()));
+    let log = fs::read_to_string(cluster.0.get_log_path(SERVERS[0])).unwrap();
+    assert!(log.contains("removed the fence file"), "{log}");
+}

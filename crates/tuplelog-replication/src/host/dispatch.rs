@@ -178,7 +178,14 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
     pub(super) fn dispatch_completion(&mut self, completion: Completion) {
         match completion {
             Completion::Store(completion) => {
-                self.context.resources.store.handle_completion(completion);
+                let store = &mut self.context.resources.store;
+                let earlier_ticket = store.get_passed_ownership_ticket();
+                store.handle_completion(completion);
+                if store.get_passed_ownership_ticket() > earlier_ticket {
+                    let waiting = (self.replicas.iter())
+                        .filter(|(_, replica)| replica.get_ownership_ticket() > earlier_ticket);
+                    self.active_shards.extend(waiting.map(|(shard, _)| *shard));
+                }
                 // At once, so that the events of an import cannot reach one that supersedes it.
                 self.dispatch_store_events();
             }

@@ -174,7 +174,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         if from.replica == message.to || from.replica == INVALID_REPLICA {
             return;
         }
-        if let Body::CheckRequest(stage) = message.body {
+        if let Body::CheckRequest(stage, _) = message.body {
             self.answer_check_request(from, &message, stage);
         }
         self.update_replica(message.shard, |replica, context| {

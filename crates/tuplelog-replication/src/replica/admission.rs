@@ -25,6 +25,12 @@ impl<M: StateMachine, T> Replica<M, T> {
         self.admission == VerificationState::Admitted
     }
 
+    /// Returns whether the replica has neither a state nor a part in Raft yet. Each copy of its store
+    /// creates it, and only one of them may join.
+    pub(super) fn is_new(&self) -> bool {
+        self.applied_index == 0 && self.admission == VerificationState::Checking
+    }
+
     fn iter_peer_views(&self) -> impl Iterator<Item = &ReplicaView> {
         self.peers.iter().filter_map(|peer| Some(&peer.check.as_ref()?.view))
     }
@@ -136,7 +142,10 @@ impl<M: StateMachine, T> Replica<M, T> {
 
     pub(super) fn get_check_stage(&self, context: &Context<M, T>) -> CheckStage {
         match self.admission {
-            _ if context.resources.trust == Trust::Trusted => CheckStage::Trusted,
+            _ if context.resources.trust == Trust::Trusted => match self.is_new() {
+                true => CheckStage::Announcing,
+                false => CheckStage::Trusted,
+            },
             VerificationState::Admitted => CheckStage::Trusted,
             VerificationState::Checking if self.is_verified(context) => CheckStage::Announcing,
             VerificationState::Checking => CheckStage::Verifying,
@@ -152,6 +161,13 @@ impl<M: StateMachine, T> Replica<M, T> {
         let has_timed_out = *tick >= self.check_deadline_tick;
         let is_verified = self.is_verified(context);
         match trust {
+            Trust::Trusted if self.is_new() => {
+                if !self.list_required_peers().is_empty()
+                    && self.list_uninformed_peers(context).is_empty()
+                {
+                    self.admission = VerificationState::Admitted
+                }
+            }
             Trust::Trusted if is_verified || has_timed_out => {
                 self.admission = VerificationState::Admitted
             }

@@ -71,11 +71,9 @@ impl<M: StateMachine, T> Replica<M, T> {
             // The responses can improve: a peer may apply more, or lose the end of its log.
             if is_due && (peer.check.is_none() || is_unverified) {
                 peer.check_request_tick = Some(tick);
-                context.resources.send_message(
-                    self.address,
-                    peer.member,
-                    Body::CheckRequest(stage),
-                );
+                let evidence = peer.check.as_ref().and_then(|check| check.evidence);
+                let request = Body::CheckRequest(stage, evidence);
+                context.resources.send_message(self.address, peer.member, request);
             }
         }
         self.finish_checking(context);
@@ -88,13 +86,20 @@ impl<M: StateMachine, T> Replica<M, T> {
     }
 
     /// Does what `from`, whose log is at `mark`, needs in `stage`. Later responses have the result.
+    ///
+    /// An announcement replaces only `contained_evidence`. So of two copies of a store that announce
+    /// at the same time, one gets the mark of the other and retires.
     pub(super) fn handle_check_request(
         &mut self,
         resources: &mut Resources,
         from: Member,
         mark: LogMark,
         stage: CheckStage,
+        contained_evidence: Option<LogMark>,
     ) {
+        let evidence = self.peers.marks.get_highest_mark(from);
+        let may_announce = evidence == contained_evidence
+            || evidence.is_some_and(|evidence| evidence.boot_id == mark.boot_id);
         let mut boot = self.get_unverified_boot(from, mark.boot_id);
         let term = self.node.get_term();
         match stage {
@@ -104,7 +109,9 @@ impl<M: StateMachine, T> Replica<M, T> {
                 let index = self.node.append_entries([Bytes::new()]);
                 boot.barrier = Some(LogPosition { term, index });
             }
-            CheckStage::Announcing | CheckStage::CatchingUp(_) if boot.mark_ticket.is_none() => {
+            CheckStage::Announcing | CheckStage::CatchingUp(_)
+                if may_announce && boot.mark_ticket.is_none() =>
+            {
                 self.peers.marks.record_mark(from, mark);
                 self.save_marks(resources);
                 boot.mark_ticket = Some(resources.store.flush_lazy_record(self.address.shard));
@@ -150,6 +157,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             barrier: boot.barrier.filter(is_committed),
             needs_announcement: !self.is_stopped
                 && boot.mark_ticket.is_none_or(|ticket| ticket > store.get_durable_ticket()),
+            peer_marks: self.peers.marks.list_marks(),
         }
     }
 
@@ -158,7 +166,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         context: &mut Context<M, T>,
         from: Member,
         mark: LogMark,
-        response: CheckResponse,
+        mut response: CheckResponse,
     ) -> Result<(), ReplicaFault> {
         let Resources { store, tick, .. } = &context.resources;
         if response.evidence.is_some_and(|mark| !store.contains_mark(mark)) {
@@ -169,10 +177,24 @@ impl<M: StateMachine, T> Replica<M, T> {
             && let Some(peer) = self.peers.register_peer(from, *tick)
         {
             self.leader_barrier = self.leader_barrier.or(response.barrier);
+            let peer_marks = std::mem::take(&mut response.peer_marks);
             record_response(peer, mark.boot_id, response);
+            self.inherit_marks(context, peer_marks);
             self.finish_checking(context);
         }
         Ok(())
+    }
+
+    /// A new replica takes the place of one that could prove the source of a moved directory old.
+    fn inherit_marks(&mut self, context: &mut Context<M, T>, marks: Vec<(Member, LogMark)>) {
+        if self.is_new() {
+            for (sender, mark) in marks {
+                if sender.store != context.store_id {
+                    self.peers.marks.record_mark(sender, mark);
+                }
+            }
+            self.save_marks(&mut context.resources);
+        }
     }
 
     /// Lets the marks of the peers reach the disk with the next write.

@@ -21,9 +21,10 @@ impl<M: StateMachine, T> Replica<M, T> {
         message: PeerMessage,
     ) -> Result<(), ReplicaFault> {
         let tick = context.resources.tick;
-        if let Body::CheckRequest(stage) = message.body {
-            self.handle_check_request(&mut context.resources, from, message.mark, stage);
+        if let Body::CheckRequest(stage, evidence) = message.body {
+            self.handle_check_request(&mut context.resources, from, message.mark, stage, evidence);
         }
+        let is_superseded = self.peers.marks.is_superseded(from, message.mark);
         let Some(peer) = self.peers.register_peer(from, tick) else { return Ok(()) };
         if let Body::CheckResponse(response) = message.body {
             return self.handle_check_response(context, from, message.mark, response);
@@ -32,7 +33,14 @@ impl<M: StateMachine, T> Replica<M, T> {
             self.check_peers(context);
             return Ok(());
         }
-        if matches!(message.body, Body::CheckRequest(_)) {
+        if matches!(message.body, Body::CheckRequest(..)) {
+            return Ok(());
+        }
+        if is_superseded {
+            // The evidence in the response stops the sender.
+            let resources = &mut context.resources;
+            let response = self.build_check_response(&resources.store, from, message.mark.boot_id);
+            resources.send_message(self.address, from, Body::CheckResponse(response));
             return Ok(());
         }
         (peer.heard_tick, peer.pressure) = (Some(tick), message.pressure);
@@ -45,7 +53,7 @@ impl<M: StateMachine, T> Replica<M, T> {
         let resources = &mut context.resources;
         match message.body {
             Body::Raft(message) => self.handle_raft_message(context, from, message)?,
-            Body::CheckRequest(_) | Body::CheckResponse(_) => {}
+            Body::CheckRequest(..) | Body::CheckResponse(_) => {}
             Body::LogTail { previous, entries, commit_index } => {
                 self.append_log_tail(previous, entries, commit_index)
             }

@@ -61,19 +61,20 @@ impl<M: StateMachine, T> Replica<M, T> {
 
     /// Hands the queued requests to the Raft node. Commands wait while the pipeline is full, unless
     /// they fill an entry, and during a transfer of the leadership, which may still be abandoned.
-    pub(super) fn submit_requests(&mut self, context: &Context<M, T>) {
+    pub(super) fn submit_requests(&mut self, context: &mut Context<M, T>) {
         if context.resources.config.waits_for_followers {
             self.update_lag_limits(&context.resources);
         }
         let Some(leadership) = &mut self.leadership else { return };
-        let (resources, last_index) = (&context.resources, self.node.get_last_index());
+        let (resources, last_index) = (&mut context.resources, self.node.get_last_index());
         // A blocked call tests its shard with a confirmed read, which must not succeed while a hung
         // disk keeps that call from committing. A full log still answers, for `tuplelog status`.
         leadership.confirmations.is_paused = self.address.shard.kind == ShardKind::Tuple
             && leadership.detect_apply_stall(resources.tick, self.applied_index, last_index)
             && resources.get_pressure() < Pressure::Exhausted;
         if leadership.confirmations.can_start_round() {
-            self.node.request_read_index(leadership.confirmations.start_round());
+            let ticket = self.writes.request_ownership_check(resources);
+            self.node.request_read_index(leadership.confirmations.start_round(ticket));
         }
         if self.node.is_transferring_leadership() {
             return;
@@ -117,7 +118,10 @@ impl<M: StateMachine, T> Replica<M, T> {
     /// Reports the finished confirmations. Returns whether another round can start.
     pub(super) fn finish_confirmations(&mut self, context: &mut Context<M, T>) -> bool {
         let Some(leadership) = &mut self.leadership else { return false };
-        while let Some(tokens) = leadership.confirmations.pop_confirmed(self.applied_index) {
+        let passed_ticket = context.resources.store.get_passed_ownership_ticket();
+        while let Some(tokens) =
+            leadership.confirmations.pop_confirmed(self.applied_index, passed_ticket)
+        {
             for token in tokens {
                 context.push_event(Event::Confirmed { shard: self.address.shard, token });
             }

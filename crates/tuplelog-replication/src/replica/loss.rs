@@ -4,6 +4,7 @@ use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_protocol::verification::{LossDeclaration, UnverifiedReplica};
 use tuplelog_state::StateMachine;
+use tuplelog_storage::Trust;
 
 use super::Replica;
 use crate::config::count_ticks;
@@ -18,6 +19,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     pub fn describe_verification(&self, context: &Context<M, T>) -> Option<UnverifiedReplica> {
         let awaited = match self.get_check_stage(context) {
             CheckStage::Trusted => return None,
+            _ if context.resources.trust == Trust::Trusted => return None,
             CheckStage::Verifying => self.list_awaited_peers(context),
             CheckStage::Announcing => self.list_uninformed_peers(context),
             CheckStage::CatchingUp(position) => (self.iter_binding_responses(context))

@@ -24,7 +24,7 @@ use tuplelog_protocol::cluster::{
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, PlacementVersion, ReplicaId, StoreId, Term};
 use tuplelog_state::StateMachine;
-use tuplelog_storage::{Entry, ReadId, Trust, WriteTicket};
+use tuplelog_storage::{Entry, OwnershipTicket, ReadId, Trust, WriteTicket};
 
 use self::admission::VerificationState;
 use self::elect::ElectionBackoff;
@@ -158,6 +158,11 @@ impl<M: StateMachine, T> Replica<M, T> {
     /// Returns the ticket of the last write that the replica waits for.
     pub fn get_write_ticket(&self) -> WriteTicket {
         self.writes.entry_ticket
+    }
+
+    /// Returns the ticket of the last check of the fence that the replica waits for.
+    pub fn get_ownership_ticket(&self) -> OwnershipTicket {
+        self.writes.ownership_ticket
     }
 
     /// Returns the state, unless the replica has none yet or must not answer from it.

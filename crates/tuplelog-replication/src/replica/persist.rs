@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{LogIndex, ReplicaId, Term};
 use tuplelog_state::StateMachine;
-use tuplelog_storage::{Entry, SnapshotKind, SnapshotSource, WriteTicket};
+use tuplelog_storage::{Entry, OwnershipTicket, SnapshotKind, SnapshotSource, WriteTicket};
 
 use super::Replica;
 use crate::consensus::{RaftKind, RaftMessage};
@@ -21,7 +21,9 @@ pub(super) struct Writes {
     pub vote_ticket: WriteTicket,
     /// The numbers of the `Ready` values that are not yet reported as persisted.
     readies: VecDeque<(WriteTicket, u64)>,
-    held_messages: Vec<(WriteTicket, ReplicaId, RaftMessage)>,
+    /// The last check of the fence that a message or a confirmation waits for.
+    pub ownership_ticket: OwnershipTicket,
+    held_messages: Vec<(WriteTicket, OwnershipTicket, ReplicaId, RaftMessage)>,
 }
 
 impl Writes {
@@ -31,8 +33,30 @@ impl Writes {
             entry_ticket: ticket,
             vote_ticket: ticket,
             readies: VecDeque::new(),
+            ownership_ticket: OwnershipTicket::default(),
             held_messages: Vec::new(),
         }
+    }
+
+    /// A process whose log has a successor must not count toward the quorum of a read: the
+    /// successor may have helped to elect another leader.
+    pub fn request_ownership_check(&mut self, resources: &mut Resources) -> OwnershipTicket {
+        self.ownership_ticket = resources.store.request_ownership_check();
+        self.ownership_ticket
+    }
+
+    fn hold_message(&mut self, resources: &mut Resources, to: ReplicaId, message: RaftMessage) {
+        let write_ticket = self.get_required_ticket(&message);
+        let mut ownership_ticket = OwnershipTicket::default();
+        if message.kind == RaftKind::HeartbeatResponse && !message.context.0.is_empty() {
+            if self.ownership_ticket > resources.store.get_passed_ownership_ticket() {
+                // Slow checks must not cost the leader its quorum. This copy confirms no read.
+                let copy = RaftMessage { context: Default::default(), ..message.clone() };
+                self.held_messages.push((write_ticket, ownership_ticket, to, copy));
+            }
+            ownership_ticket = self.request_ownership_check(resources);
+        }
+        self.held_messages.push((write_ticket, ownership_ticket, to, message));
     }
 
     /// Heartbeats and their responses say nothing about the log of their sender, and a leader writes
@@ -64,11 +88,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             }
         }
         for (to, message) in ready.messages {
-            self.writes.held_messages.push((
-                self.writes.get_required_ticket(&message),
-                to,
-                message,
-            ));
+            self.writes.hold_message(resources, to, message);
         }
         self.writes.readies.push_back((self.writes.entry_ticket, ready.number));
         self.finish_durable_writes(resources);
@@ -112,10 +132,11 @@ impl<M: StateMachine, T> Replica<M, T> {
         {
             self.node.confirm_persisted(number);
         }
-        let held_messages = &mut self.writes.held_messages;
-        for (_, to, message) in
-            held_messages.extract_if(.., |(ticket, ..)| *ticket <= durable_ticket)
-        {
+        let passed_ticket = resources.store.get_passed_ownership_ticket();
+        let is_due = |(write_ticket, ownership_ticket, ..): &mut (_, _, _, _)| {
+            *write_ticket <= durable_ticket && *ownership_ticket <= passed_ticket
+        };
+        for (_, _, to, message) in self.writes.held_messages.extract_if(.., is_due) {
             if let Some(peer) = self.peers.get_peer(to)
                 && peer.check.is_some()
             {

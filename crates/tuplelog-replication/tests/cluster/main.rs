@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod controller;
+mod copies;
 mod damage;
 mod machine;
 mod network;

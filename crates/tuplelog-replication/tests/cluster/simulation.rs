@@ -70,8 +70,8 @@ pub struct Simulation {
     pub confirmation_count: u64,
     read_payload_count: usize,
     leaders: BTreeMap<(ShardId, Term), usize>,
-    /// The receiver, the sender and the encoding of the messages that arrive at each time.
-    messages: BTreeMap<u64, Vec<(StoreId, StoreId, Bytes)>>,
+    /// The receiving node, its store, the sender and the encoding of the messages that arrive at each time.
+    messages: BTreeMap<u64, Vec<(usize, StoreId, StoreId, Bytes)>>,
     last_command_id: u64,
     start_time: Instant,
 }
@@ -150,6 +150,20 @@ impl Simulation {
                 Err(failure) => node.failure = Some(failure),
             }
         }
+    }
+
+    /// Starts a node on `disk` with the store id of node `original`, and returns its index. Each
+    /// message to that store goes to both.
+    pub fn add_twin(&mut self, original: usize, disk: MemoryFileSystem) -> usize {
+        let twin = Node { store: self.nodes[original].store, disk, ..self.format_node() };
+        self.nodes.push(twin);
+        self.start_node(self.nodes.len() - 1);
+        self.nodes.len() - 1
+    }
+
+    pub fn request_confirmation(&mut self, index: usize, shard: ShardId) {
+        let history_length = self.histories[shard.number as usize].len();
+        self.get_host(index).confirm_leadership(shard, Token::Confirm { history_length });
     }
 
     /// Ends the process. Its unsynced writes survive.
@@ -270,8 +284,9 @@ impl Simulation {
 
     fn run_step(&mut self) {
         self.time_ms += 1;
-        for (to, from, message) in self.messages.remove(&self.time_ms).unwrap_or_default() {
-            if let Some(node) = self.nodes.iter_mut().find(|node| node.store == to)
+        for (receiver, to, from, message) in self.messages.remove(&self.time_ms).unwrap_or_default()
+        {
+            if let Some(node) = self.nodes.get_mut(receiver).filter(|node| node.store == to)
                 && let Some(host) = &mut node.host
             {
                 host.handle_peer_message(from, codec::decode(&message).unwrap());
@@ -337,16 +352,18 @@ impl Simulation {
             (0..self.histories.len() as u32).for_each(|shard| self.check_agreement(index, shard));
         }
         while let Some((to, message)) = self.get_host(index).poll_transmit() {
-            let Some(receiver) = self.nodes.iter().position(|node| node.store == to) else {
-                continue;
-            };
-            if message.is_bulk() {
-                self.nodes[index].sent_bulk_bytes += codec::encode(&message).len() as u64;
-            }
-            for delay_ms in self.network.draw_delays_ms(&mut self.rng, index, receiver) {
-                let message = codec::encode(&message);
-                let arrivals = self.messages.entry(self.time_ms + delay_ms.max(1)).or_default();
-                arrivals.push((to, self.nodes[index].store, message));
+            for receiver in 0..self.nodes.len() {
+                if self.nodes[receiver].store != to {
+                    continue;
+                }
+                if message.is_bulk() {
+                    self.nodes[index].sent_bulk_bytes += codec::encode(&message).len() as u64;
+                }
+                for delay_ms in self.network.draw_delays_ms(&mut self.rng, index, receiver) {
+                    let message = codec::encode(&message);
+                    let arrivals = self.messages.entry(self.time_ms + delay_ms.max(1)).or_default();
+                    arrivals.push((receiver, to, self.nodes[index].store, message));
+                }
             }
         }
         while let Some(job) = self.get_host(index).poll_disk_job() {
@@ -361,7 +378,7 @@ impl Simulation {
                     node.write_delay_ms
                         + written_bytes.saturating_sub(earlier_bytes) / node.write_bytes_per_ms
                 }
-                JobQueue::Background => 0,
+                JobQueue::Background | JobQueue::OwnershipCheck => 0,
             };
             node.jobs.push((time_ms + delay_ms, job));
         }

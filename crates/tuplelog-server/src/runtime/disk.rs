@@ -45,6 +45,7 @@ pub(super) struct DiskPools {
 pub(super) struct DiskQueues {
     pools: DiskPools,
     writer: Sender<Task>,
+    ownership_checker: Sender<Task>,
     file_system: Arc<RealFileSystem>,
     engine_index: usize,
 }
@@ -59,7 +60,7 @@ impl DiskPools {
         }
     }
 
-    /// Starts the writer of the log of `engine`.
+    /// Starts the threads that write the log of `engine` and check its fence.
     pub fn attach_log<'scope>(
         &self,
         scope: &'scope Scope<'scope, '_>,
@@ -71,6 +72,7 @@ impl DiskPools {
         DiskQueues {
             pools: self.clone(),
             writer: start_pool(scope, mailboxes, &format!("write-{engine}"), 1),
+            ownership_checker: start_pool(scope, mailboxes, "fence", 1),
             file_system,
             engine_index,
         }
@@ -87,6 +89,7 @@ impl DiskQueues {
             JobQueue::Writer => &self.writer,
             JobQueue::Read => &self.pools.reads,
             JobQueue::Background => &self.pools.background,
+            JobQueue::OwnershipCheck => &self.ownership_checker,
         };
         let file_system = Arc::clone(&self.file_system);
         let _ = pool.send(Task { job, file_system, engine_index: self.engine_index });

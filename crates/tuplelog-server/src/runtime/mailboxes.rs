@@ -14,6 +14,7 @@ use tuplelog_service::{ConnectionId, Origin};
 use tuplelog_transport::{Connection, Incoming};
 
 use super::error::ServerError;
+use super::stall_gate::StallGate;
 use super::thread_layout::ThreadLayout;
 use crate::engine::{EngineInput, EngineLayout, EngineReport};
 
@@ -104,6 +105,7 @@ pub(super) struct Mailboxes {
     pub upload_budget: Arc<Semaphore>,
     pub forwarder: UnboundedSender<(ForwardedCall, ForwardOrigin)>,
     pub forward_budget: Arc<Semaphore>,
+    pub stall_gate: StallGate,
     is_stopped: watch::Sender<bool>,
     result: Mutex<Option<Result<(), ServerError>>>,
 }
@@ -139,6 +141,7 @@ impl Mailboxes {
             upload_budget: Arc::new(Semaphore::new(UPLOAD_BUDGET_BYTES)),
             forwarder,
             forward_budget: Arc::new(Semaphore::new(FORWARD_BUDGET_BYTES)),
+            stall_gate: StallGate::default(),
             is_stopped: watch::Sender::new(false),
             result: Mutex::new(None),
         };

@@ -26,6 +26,7 @@ mod metrics;
 mod options;
 mod pacing;
 mod peers;
+mod stall_gate;
 mod stop_record;
 mod thread_layout;
 mod threads;
@@ -134,6 +135,11 @@ fn run_store(
         spawn_async_thread(scope, &mailboxes, "markers".into(), move || {
             keep_rollback_markers(directory, logs)
         });
+        let stall_gate = &mailboxes.stall_gate;
+        spawn_async_thread(scope, &mailboxes, "ownership".into(), || {
+            stall_gate.run_checks(|| directory.check_ownership())
+        });
+        spawn_async_thread(scope, &mailboxes, "stalls".into(), || stall_gate.detect_stalls());
         let mut tuple_engines = Vec::new();
         for ((id, engine, file_system), inbox) in engines.into_iter().zip(inboxes.engines) {
             let disk = disk_pools.attach_log(scope, &mailboxes, id, inbox.index, file_system);

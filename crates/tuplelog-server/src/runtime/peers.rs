@@ -2,7 +2,8 @@
 //!
 //! Two engines with the same number share one connection for both directions, so that a response
 //! carries the TCP acknowledgement of its request. Either opens it. If both do, that of the lower
-//! store id stays.
+//! store id stays. A store that dials later has a new process, whose predecessor may be paused with
+//! the old connection open.
 
 use std::collections::BTreeMap;
 use std::task::{Context, Poll};
@@ -23,6 +24,8 @@ const MAX_QUEUED_BYTES: usize = 128 << 20;
 const MAX_WAITING_MESSAGE_COUNT: usize = 1024;
 /// Well below the election timeout, so that a restarted peer hears from its leaders in time.
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+/// A connection that is accepted later than this after an own dial did not race with it.
+const MAX_DIAL_RACE_DURATION: Duration = Duration::from_secs(2);
 /// The bytes that one connection may deliver before the engine processes them.
 const RECEIVE_BATCH_BYTES: usize = 1 << 20;
 
@@ -49,6 +52,7 @@ enum Link {
         connection: Connection,
         /// The store that opened the connection.
         dialer: StoreId,
+        opened_at: Instant,
     },
     /// Reading has failed. The next flush reports that.
     Closed,
@@ -63,7 +67,7 @@ impl Link {
         if let Self::Connecting { waiting_messages, .. } = self {
             waiting_messages.iter().for_each(|message| queue_message(&mut connection, message));
         }
-        *self = Self::Connected { connection, dialer };
+        *self = Self::Connected { connection, dialer, opened_at: Instant::now() };
     }
 
     fn flush(&mut self, context: &mut Context<'_>, own_store: StoreId) -> Result<(), ConnectError> {
@@ -113,7 +117,9 @@ impl Peers {
         let is_bulk = lane & 1 == 1;
         let has_dialed = match self.links.get(&(from, is_bulk)) {
             Some(Link::Connecting { .. }) => true,
-            Some(Link::Connected { dialer, .. }) => *dialer == self.store,
+            Some(Link::Connected { dialer, opened_at, .. }) => {
+                *dialer == self.store && opened_at.elapsed() < MAX_DIAL_RACE_DURATION
+            }
             _ => false,
         };
         if lane != encode_lane(self.engine, is_bulk) || (has_dialed && self.store < from) {

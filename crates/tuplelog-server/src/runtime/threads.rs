@@ -25,7 +25,8 @@ pub(super) fn spawn_thread<'scope>(
     }
 }
 
-/// Starts a thread that runs one future, and its local tasks, until the server stops.
+/// Starts a thread that runs one future, and its local tasks, until the server stops. The thread is
+/// blocked while the data directory is stalled.
 pub(super) fn spawn_async_thread<'scope, F: Future<Output = Result<(), ServerError>>>(
     scope: &'scope Scope<'scope, '_>,
     mailboxes: &Arc<Mailboxes>,
@@ -42,6 +43,7 @@ pub(super) fn spawn_async_thread<'scope, F: Future<Output = Result<(), ServerErr
             tokio::select! {
                 biased;
                 () = thread_mailboxes.wait_until_stopped() => Ok(()),
+                () = thread_mailboxes.stall_gate.block_while_stalled() => Ok(()),
                 result = create_future() => result,
             }
         })

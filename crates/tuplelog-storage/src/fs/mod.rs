@@ -77,7 +77,8 @@ pub trait FenceDirectory {
 
 /// An open fence file.
 pub trait FenceFile: Send + Sync {
-    /// Returns whether a process on any machine has revoked it. No cache may answer this.
+    /// Returns whether a process on any machine has revoked it. No cache may answer this. Fails if
+    /// the fence can no longer be revoked.
     fn is_revoked(&self) -> io::Result<bool>;
 }
 

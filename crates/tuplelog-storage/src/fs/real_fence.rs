@@ -1,6 +1,6 @@
 //! Fence files on the file system of the operating system.
 
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::{fs, io};
 
@@ -46,6 +46,11 @@ impl FenceFile for fs::File {
     fn is_revoked(&self) -> io::Result<bool> {
         match self.read_at(&mut AlignedBlock([0; BLOCK_BYTES]).0, 0) {
             Err(error) if error.kind() == io::ErrorKind::StaleNetworkFileHandle => Ok(true),
+            // A successor revokes by name, so it would miss a fence that has none.
+            Ok(0) if self.metadata()?.nlink() == 0 => Err(io::Error::other(
+                "another program removed the fence file, so this server would not notice a \
+                 takeover; exclude the data directory from cleanups, and restart the server",
+            )),
             result => Ok(result? > 0),
         }
     }

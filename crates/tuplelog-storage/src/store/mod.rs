@@ -6,6 +6,7 @@ mod entries;
 mod file_index;
 mod import;
 mod open;
+mod ownership_checks;
 mod payloads;
 mod reclaim;
 mod recovery_scrub;
@@ -27,6 +28,8 @@ use tuplelog_protocol::ids::{ReplicaId, ShardId};
 use self::cleaner::Cleaner;
 use self::commit::Commit;
 use self::file_index::FileIndex;
+use self::ownership_checks::OwnershipChecks;
+pub use self::ownership_checks::OwnershipTicket;
 use self::reclaim::Reclaim;
 use self::recovery_scrub::RecoveryScrub;
 use self::removals::Removals;
@@ -53,6 +56,7 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 pub struct LogStore {
     options: Options,
     ownership: Arc<Ownership>,
+    ownership_checks: OwnershipChecks,
     replicas: BTreeMap<ShardId, Replica>,
     tombstones: BTreeMap<ShardId, ReplicaId>,
     retirement: Retirement,
@@ -85,6 +89,7 @@ impl LogStore {
         if self.has_failed {
             return None;
         }
+        self.start_ownership_check();
         let job = self.poll_write_job().or_else(|| {
             self.reclaim_if_due();
             self.jobs.pop_front()

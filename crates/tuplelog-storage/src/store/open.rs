@@ -76,6 +76,7 @@ impl LogStore {
             removals: Removals::default(),
             options,
             ownership,
+            ownership_checks: Default::default(),
             replicas,
             tombstones,
             retirement: Retirement { salvaged_tails, ..Retirement::default() },

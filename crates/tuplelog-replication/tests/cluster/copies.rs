@@ -1,0 +1,116 @@
+//! Two processes with one store id: a superseded server, or the source of a copied directory.
+
+use tuplelog_protocol::ids::ShardId;
+
+use crate::simulation::Simulation;
+
+/// Starts an idle shard whose leader is node 0.
+fn start_idle_shard(node_count: usize, voters: &[usize]) -> Simulation {
+    let mut simulation = Simulation::new(1, node_count, &[voters]);
+    simulation.run_for(3_000);
+    simulation.load_percent = 0;
+    simulation.run_for(3_000);
+    assert_eq!(simulation.find_leader(0), Some(0));
+    simulation
+}
+
+fn cut_links(simulation: &mut Simulation, links: &[(usize, usize)]) {
+    simulation.network.blocked_links = links.iter().flat_map(|&(a, b)| [(a, b), (b, a)]).collect();
+}
+
+fn has_state(simulation: &Simulation, node: usize) -> bool {
+    simulation.get_state(node, 0).is_some()
+}
+
+/// The disk of `superseded` hangs, so it cannot see that its successor has elected another leader.
+fn verify_read_is_not_confirmed(voters: &[usize], superseded: usize) {
+    let mut simulation = start_idle_shard(3, voters);
+    simulation.nodes[superseded].is_disk_stalled = true;
+    let successor = simulation.add_twin(superseded, simulation.nodes[superseded].disk.clone());
+    cut_links(&mut simulation, &[(0, 2), (1, 2), (0, successor), (1, successor)]);
+    let is_elected = |this: &Simulation| {
+        [2, successor].iter().any(|node| !this.nodes[*node].led_shards.is_empty())
+    };
+    simulation.run_until(10_000, is_elected);
+    let confirmation_count = simulation.confirmation_count;
+
+    simulation.request_confirmation(0, ShardId::tuple(0));
+
+    simulation.run_for(2_000);
+    assert_eq!(simulation.confirmation_count, confirmation_count);
+}
+
+#[test]
+fn superseded_leader_confirms_no_read() {
+    verify_read_is_not_confirmed(&[0, 1, 2], 0);
+}
+
+#[test]
+fn superseded_follower_confirms_no_read() {
+    verify_read_is_not_confirmed(&[0, 1, 2], 1);
+}
+
+#[test]
+fn superseded_sole_voter_confirms_no_read() {
+    verify_read_is_not_confirmed(&[0], 0);
+}
+
+#[test]
+fn superseded_process_stops_once_a_peer_knows_its_successor() {
+    let mut simulation = start_idle_shard(3, &[0, 1, 2]);
+    simulation.nodes[1].is_disk_stalled = true;
+    simulation.add_twin(1, simulation.nodes[1].disk.clone());
+    simulation.run_until(5_000, |this| this.nodes[1].failure.is_some());
+    simulation.verify_convergence();
+}
+
+#[test]
+fn only_one_copy_of_a_store_admits_a_new_replica() {
+    for seed in 0..20 {
+        let mut simulation = Simulation::new(seed, 4, &[&[0, 1, 2]]);
+        simulation.network.loss_percent = 10;
+        simulation.run_for(2_000);
+        let twin = simulation.add_twin(3, simulation.nodes[3].disk.deep_copy());
+        // Both copies get the placement before either reaches a peer.
+        (3..=twin).for_each(|node| simulation.network.isolate_node(node, twin));
+        simulation.move_shard(0, &[0, 1, 2, 3]);
+        simulation.run_for(2_000);
+        simulation.delivers_maps = false;
+        simulation.network.blocked_links.clear();
+        let mut has_joined = [false; 2];
+        for _ in 0..300 {
+            simulation.run_for(10);
+            for (has_joined, node) in has_joined.iter_mut().zip([3, twin]) {
+                let host = simulation.nodes[node].host.as_ref();
+                let route = host.and_then(|host| host.get_route(ShardId::tuple(0)));
+                // Only a replica that takes part in Raft learns a term.
+                *has_joined |= route.is_some_and(|route| route.term.0 > 0);
+            }
+        }
+        assert_ne!(has_joined, [true, true], "seed {seed}");
+    }
+}
+
+#[test]
+fn replica_created_after_a_move_forms_no_majority_with_the_source() {
+    let mut simulation = start_idle_shard(4, &[0, 1, 2]);
+    simulation.kill_node(1);
+    let source = simulation.nodes[1].disk.deep_copy();
+    simulation.nodes[1].disk.remove_rollback_marker();
+    simulation.start_node(1);
+    simulation.run_until(2_000, |this| has_state(this, 1));
+    cut_links(&mut simulation, &[(1, 3)]);
+    simulation.move_shard(0, &[0, 1, 3]);
+    simulation.verify_convergence();
+    simulation.kill_node(3);
+    simulation.load_percent = 10;
+    simulation.run_for(2_000);
+    (0..2).for_each(|node| simulation.kill_node(node));
+    cut_links(&mut simulation, &[]);
+
+    simulation.nodes[1].disk = source;
+    [1, 3].into_iter().for_each(|node| simulation.start_node(node));
+
+    simulation.run_until(5_000, |this| this.nodes[1].failure.is_some());
+    assert_eq!(simulation.find_leader(0), None);
+}
