@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::control::{ControlRequest, ServerChange};
 use tuplelog_protocol::ids::{ShardId, StoreId};
-use tuplelog_protocol::inspect::{ClusterStatus, ServerState};
+use tuplelog_protocol::inspect::{ClusterStatus, ShardSummary};
 use tuplelog_protocol::message::{Response, ServerRequest};
 use tuplelog_protocol::verification::{LossDeclaration, LossScope, VerificationReport};
 use tuplelog_transport::RequestError;
@@ -42,10 +42,16 @@ pub enum LossError {
     #[error(
         "store {store} may have the only current copy of shard {shard}; start every server whose \
          data still exists, or pass --accept-data-loss to continue without the writes that only \
-         this store has. There are none if a majority of the replicas remains and none of their \
-         data directories has been restored from a copy"
+         this store has. There are none unless the data directory of another server has been \
+         restored from a copy, which only a clean stop or a rollback marker rules out"
     )]
     OnlyCurrentCopy { store: StoreId, shard: ShardId },
+    #[error(
+        "shard {shard} has no majority without store {store}, which may have its only current copy; \
+         keep that disk, and start every server whose data still exists. A shard cannot continue \
+         without a majority of its replicas, even with --accept-data-loss"
+    )]
+    NoMajority { store: StoreId, shard: ShardId },
     #[error("shard {shard} still waits for store {store}; see the server logs")]
     StillAwaited { store: StoreId, shard: ShardId },
 }
@@ -54,7 +60,7 @@ type Reports = BTreeMap<StoreId, VerificationReport>;
 
 impl Admin {
     /// Declares `scope` of the server with the name or store id `reference` lost. Unless
-    /// `accepts_data_loss`, it fails if the remaining replicas are known not to substitute for it.
+    /// `accepts_data_loss`, it fails unless the remaining replicas are known to substitute for it.
     pub async fn declare_loss(
         &self,
         reference: &str,
@@ -66,7 +72,11 @@ impl Admin {
             let result = admin.try_declare_loss(reference, scope, accepts_data_loss).await;
             let timeout = match result {
                 Ok(()) | Err(LossError::Admin(AdminError::Request(_))) => return result,
-                Err(LossError::Admin(_) | LossError::StillAwaited { .. }) => self.timeout,
+                Err(
+                    LossError::Admin(_)
+                    | LossError::StillAwaited { .. }
+                    | LossError::NoMajority { .. },
+                ) => self.timeout,
                 Err(_) => REFUSAL_TIMEOUT,
             };
             if started_at.elapsed() >= timeout {
@@ -103,8 +113,8 @@ impl Admin {
         if scope == LossScope::Store {
             let cluster = self.get_cluster_status().await?;
             let shard = find_shard_without_majority(&cluster, store);
-            if let Some(shard) = shard.filter(|_| !is_running && !accepts_data_loss) {
-                return Err(LossError::OnlyCurrentCopy { store, shard });
+            if let Some(shard) = shard.filter(|_| !is_running) {
+                return Err(LossError::NoMajority { store, shard });
             }
             let change = ServerChange::DeclareLost;
             self.request_control(ControlRequest::ChangeServer { store, change }).await?;
@@ -172,16 +182,18 @@ fn find_store(reports: &Reports, reference: &str) -> Result<StoreId, LossError> 
     }
 }
 
-/// Returns a shard that would have no majority to be rebuilt from if `store` were lost.
+/// Returns a shard of the stopped `store` that does not serve without it. A member that is down, was
+/// replaced or is still joining is no part of a majority, and only a leader proves that there is one.
 fn find_shard_without_majority(cluster: &ClusterStatus, store: StoreId) -> Option<ShardId> {
-    let lost_servers =
-        cluster.servers.iter().filter(|own| own.state == ServerState::Lost && !own.is_up);
-    let lost_stores: Vec<_> = lost_servers.map(|own| own.descriptor.store).chain([store]).collect();
-    let mut placements = cluster.shards.iter().map(|shard| &shard.placement);
-    let placement = placements.find(|placement| {
-        let is_remaining = |member: &&Member| !lost_stores.contains(&member.store);
-        placement.members.iter().any(|member| member.store == store)
-            && placement.members.iter().filter(is_remaining).count() <= placement.members.len() / 2
-    });
-    placement.map(|placement| placement.shard)
+    let is_remaining = |member: &&Member| {
+        member.store != store
+            && cluster.servers.iter().any(|own| own.is_up && own.descriptor.store == member.store)
+    };
+    let lacks_majority = |ShardSummary { placement, leader, .. }: &&ShardSummary| {
+        let replicas = placement.members.iter().chain(&placement.retiring);
+        replicas.clone().any(|member| member.store == store)
+            && (leader.is_none_or(|leader| leader == store)
+                || replicas.filter(is_remaining).count() <= placement.members.len() / 2)
+    };
+    cluster.shards.iter().find(lacks_majority).map(|shard| shard.placement.shard)
 }

@@ -6,7 +6,7 @@ use std::panic::{self, AssertUnwindSafe};
 use bytes::Bytes;
 use tuplelog_protocol::codec::DecodeError;
 use tuplelog_protocol::ids::{Digest, ReplicaId, ShardId, StoreId};
-use tuplelog_storage::{FileSystem, JobQueue};
+use tuplelog_storage::{FileSystem, JobQueue, ReadError};
 
 /// Why one replica stops while its host continues.
 #[derive(Debug, thiserror::Error)]
@@ -23,6 +23,8 @@ pub(crate) enum ReplicaFault {
     Stale { peer: StoreId },
     #[error("an entry or the snapshot that it needs is corrupt")]
     Corrupt,
+    #[error("cannot read a committed entry: {0}")]
+    Unreadable(ReadError),
 }
 
 /// Runs `function`, which must touch nothing that is used again after a fault of its replica.

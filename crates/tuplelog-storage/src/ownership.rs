@@ -169,6 +169,10 @@ impl FileSystem for EpochView<'_> {
         self.file_system.measure_free_bytes(usage)
     }
 
+    fn is_log_initialized(&self) -> bool {
+        self.file_system.is_log_initialized()
+    }
+
     fn as_fence_directory(&self) -> &dyn FenceDirectory {
         self.file_system.as_fence_directory()
     }

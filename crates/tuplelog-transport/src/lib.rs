@@ -55,6 +55,6 @@ pub use fork::{defer_fork, get_fork_count, register_fork_handlers};
 pub use handshake::{NodeId, Purpose};
 pub use listener::{Accepted, Incoming, Listener};
 pub use local_socket::{LocalListener, LocalSocket};
-pub use publication::Publication;
+pub use publication::{MAX_ANNOUNCEMENT_INTERVAL, Publication};
 pub use shared_memory::{BufferPool, SharedBuffer, SharedBytes};
 pub use trusted_directory::{create_trusted_directory, touch_file};

@@ -150,6 +150,10 @@ fn cluster_is_found_through_seeds_alone_even_when_one_is_down() {
     let _third = start_server("third", &format!("{network}.4"));
 
     assert_eq!(get_json("tuple take --timeout 120 found int"), json!(["found", 1]));
+
+    // A copy of the seed must not reach the original cluster through the seeds.
+    let (_, error) = start_server("first", &format!("{network}.5")).expect_exit(1);
+    assert!(error.contains("change `seeds`"), "{error}");
 }
 
 #[test]
@@ -166,5 +170,30 @@ fn new_store_with_a_restored_bootstrap_token_joins_the_existing_cluster() {
     cluster.0.start_stopped_nodes().unwrap();
 
     assert_eq!(cluster.get_json("tuple read answer int")[1], 42);
+    assert!(token_path.exists());
+}
+
+#[test]
+fn two_new_stores_with_a_restored_bootstrap_token_wait_for_the_other_initial_servers() {
+    let mut cluster =
+        TestCluster::start_with(LocalOptions { server_count: 5, ..Default::default() });
+    cluster.0.stop().unwrap();
+    let token_path = cluster.0.directory().join("bootstrap-token");
+    fs::write(&token_path, "").unwrap();
+
+    let log_paths = ["server-0", "server-1"].map(|name| {
+        fs::remove_dir_all(&cluster.0.get_node(name).unwrap().data_dir).unwrap();
+        fs::write(cluster.0.get_log_path(name), "").unwrap();
+        cluster.0.spawn_node(name).unwrap();
+        cluster.0.get_log_path(name)
+    });
+
+    wait_until("each has the answer of the other", || {
+        assert!(token_path.exists());
+        let has_answers =
+            |path| fs::read_to_string(path).unwrap().contains("2 servers have answered");
+        log_paths.iter().all(has_answers).then_some(())
+    });
+    assert_eq!(cluster.get_json("status --timeout 2")["serving"], false);
     assert!(token_path.exists());
 }

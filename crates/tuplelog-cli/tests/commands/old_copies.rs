@@ -98,8 +98,11 @@ fn moved_cluster_serves_once_its_missing_server_is_declared_lost() {
     wait_for_status(&cluster, "every shard has a leader", |status| status.serving);
     cut_power(&cluster);
     spawn_servers(&mut cluster, &["server-0", "server-2"]);
+    // After a power loss, nothing shows that neither directory is an old copy.
+    let (_, error) = cluster.expect_exit("node declare-lost server-1", 1);
+    assert!(error.contains("may have the only current copy"), "{error}");
 
-    cluster.expect_exit("node declare-lost server-1", 0);
+    cluster.expect_exit("node declare-lost server-1 --accept-data-loss", 0);
 
     take_items(&cluster, 2 * ITEM_COUNT, get_item_length);
 }
@@ -209,44 +212,129 @@ fn cluster_restored_in_place_keeps_its_identities_and_serves_once_the_markers_ar
 }
 
 #[test]
-fn moved_server_repairs_the_rendezvous_entry_that_its_old_copy_removed() {
+fn copy_of_a_running_server_is_refused() {
     let mut cluster = start_with_items("");
-    // Unlike a kill, this leaves no entry that could pass for that of the next start.
-    cluster.0.stop_node("server-0").unwrap();
     back_up_server(&cluster, "server-0");
     cluster.0.start_stopped_nodes().unwrap();
-    // The copy is old only once the peers have heard from the original again.
-    put_items(&cluster, ITEM_COUNT..2 * ITEM_COUNT);
-    wait_until_healthy(&cluster);
-    let directory = cluster.0.directory();
-    let read_entries = || {
-        let files = list_files(&directory.join("rendezvous")).into_iter();
-        // Temporary files and stop records have a dot in their names.
-        let files =
-            files.filter(|(path, _)| !path.file_name().unwrap().as_encoded_bytes().contains(&b'.'));
-        let mut entries: Vec<_> = files.flat_map(|(path, _)| fs::read_to_string(path)).collect();
-        entries.sort_unstable();
-        entries
-    };
-    let entries = wait_until("every server has an entry", || {
-        Some(read_entries()).filter(|entries| entries.len() == SERVERS.len())
-    });
     let markers = tempfile::tempdir_in("/dev/shm").unwrap();
     let mut command = build_command(
         "server --cluster server.toml --data-dir server-0 --name server-0 --rack rack-0 \
          --listen 127.0.0.1 --threads 1 --rollback-marker-dir",
     );
-    let old_copy = Background::spawn(command.arg(markers.path()).current_dir(directory));
-    wait_until("the old copy has published its address", || {
-        read_entries().iter().any(|entry| entry.contains("127.0.0.1:")).then_some(())
-    });
-    old_copy.send_signal(rustix::process::Signal::TERM);
-    old_copy.expect_exit(0);
 
-    wait_until("the entry is repaired", || (read_entries() == entries).then_some(()));
-    fs::remove_dir_all(directory.join("rendezvous")).unwrap();
-    wait_until("the directory is repaired", || (read_entries() == entries).then_some(()));
-    take_items(&cluster, 2 * ITEM_COUNT, get_item_length);
+    let copy = Background::spawn(command.arg(markers.path()).current_dir(cluster.0.directory()));
+
+    let (_, error) = copy.expect_exit(1);
+    assert!(error.contains("from another copy of the directory"), "{error}");
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+    assert_servers_intact(&cluster);
+}
+
+#[test]
+fn server_repairs_its_rendezvous_entry_and_the_directory() {
+    let cluster = start_with_items("");
+    let directory = cluster.0.directory().join("rendezvous");
+    let status = wait_for_status(&cluster, "the cluster is healthy", |status| status.healthy);
+    let path = directory.join(&status.servers[0].store);
+    let entry = fs::read_to_string(&path).unwrap();
+    let wait_for_repair = || {
+        wait_until("the entry is repaired", || {
+            (fs::read_to_string(&path).ok()? == entry).then_some(())
+        })
+    };
+
+    fs::write(&path, format!("{} 127.0.0.1:1\n", entry.split_once(' ').unwrap().0)).unwrap();
+    wait_for_repair();
+    fs::remove_file(&path).unwrap();
+    wait_for_repair();
+    fs::rename(&directory, directory.with_extension("removed")).unwrap();
+    wait_for_repair();
+
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+}
+
+#[test]
+fn restore_of_two_servers_of_five_can_be_undone() {
+    let mut cluster =
+        TestCluster::start_with(LocalOptions { server_count: 5, ..Default::default() });
+    put_items(&cluster, 0..ITEM_COUNT);
+    let status = wait_for_status(&cluster, "the cluster is healthy", |status| status.healthy);
+    // They are a majority of this shard, but not of the control shard.
+    let names = &status.shards[1].servers[..2];
+    assert_eq!(status.shards[0].servers.len(), 5);
+    cluster.0.kill_all().unwrap();
+    names.iter().for_each(|name| back_up_server(&cluster, name));
+    cluster.0.start_stopped_nodes().unwrap();
+    cluster.0.kill_all().unwrap();
+    let get_current_path =
+        |cluster: &TestCluster, name| get_data_directory(cluster, name).with_extension("current");
+    for name in names {
+        copy_directory(&get_data_directory(&cluster, name), &get_current_path(&cluster, name));
+        restore_server(&cluster, name);
+    }
+    status.servers.iter().for_each(|server| cluster.0.spawn_node(&server.name).unwrap());
+    names.iter().for_each(|name| wait_for_log(&cluster, name, "keeping this store while shard"));
+
+    for name in names {
+        cluster.0.stop_node(name).unwrap();
+        restore_directory(&get_current_path(&cluster, name), &get_data_directory(&cluster, name));
+    }
+    cluster.0.start_stopped_nodes().unwrap();
+
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+}
+
+#[test]
+fn server_is_not_declared_lost_while_a_shard_has_no_majority_without_it() {
+    let cluster = TestCluster::start_with(LocalOptions { server_count: 5, ..Default::default() });
+    let status = wait_for_status(&cluster, "the cluster is healthy", |status| status.healthy);
+    let names = &status.shards[1].servers[..2];
+    names.iter().for_each(|name| cluster.0.kill_node(name).unwrap());
+    wait_for_status(&cluster, "both servers are down", |status| {
+        status.servers.iter().filter(|server| !server.up).count() == 2
+    });
+
+    let command = format!("node declare-lost {} --accept-data-loss", names[0]);
+
+    let (_, error) = cluster.expect_exit(&command, 1);
+    assert!(error.contains("has no majority without store"), "{error}");
+}
+
+#[test]
+fn unreplicated_server_refuses_a_copy_with_empty_segments() {
+    let mut cluster =
+        TestCluster::start_with(LocalOptions { server_count: 1, ..Default::default() });
+    cluster.0.stop().unwrap();
+    cluster.0.remove_rollback_markers("server-0").unwrap();
+    for (path, _) in list_files(&get_data_directory(&cluster, "server-0")) {
+        if path.extension().is_some_and(|extension| extension == "log") {
+            fs::write(path, "").unwrap();
+        }
+    }
+
+    let error = cluster.0.start_stopped_nodes().unwrap_err().to_string();
+
+    assert!(error.contains("is corrupt"), "{error}");
+}
+
+#[test]
+fn restored_bootstrap_claim_is_dropped_once_the_control_shard_has_other_voters() {
+    let mut cluster = start_with_items("");
+    let status = wait_for_status(&cluster, "the cluster is healthy", |status| status.healthy);
+    let server = &status.servers[0];
+    cluster.0.kill_node(&server.name).unwrap();
+    fs::write(cluster.0.directory().join(format!("bootstrap-token.{}", server.store)), "").unwrap();
+    let count_bootstraps = |cluster: &TestCluster| {
+        let log = fs::read_to_string(cluster.0.get_log_path(&server.name)).unwrap();
+        log.matches("bootstrapping the cluster").count()
+    };
+    let bootstrap_count = count_bootstraps(&cluster);
+
+    spawn_servers(&mut cluster, &[&server.name]);
+
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+    wait_until_healthy(&cluster);
+    assert_eq!(count_bootstraps(&cluster), bootstrap_count);
 }
 
 #[test]

@@ -16,10 +16,12 @@ pub struct UnverifiedReplica {
     pub awaited_stores: Vec<StoreId>,
     /// The `awaited_stores` whose replica of the shard is retired.
     pub damaged_stores: Vec<StoreId>,
-    /// The `awaited_stores` for which the responses of the other peers cannot substitute.
+    /// The `awaited_stores` that vote, or have a longer log than the others. The remaining replicas
+    /// substitute for one of them only if none is an old copy.
     pub indispensable_stores: Vec<StoreId>,
     /// The stores of the voters whose logs the replica knows, itself included, if they are a majority.
-    /// One of them has acknowledged each committed write.
+    /// One of them has acknowledged each committed write. Admitted voters count, but are omitted,
+    /// because they are known to be no old copies.
     pub known_majority: Option<Vec<StoreId>>,
 }
 

@@ -126,6 +126,8 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             Err(ReadError::Corrupt) => return self.handle_fault(shard, ReplicaFault::Corrupt),
             Err(error) => {
                 tracing::warn!(%shard, %error, "cannot read the snapshot of a stopped replica; retrying");
+                // It counts as a failed reopening, so that the replica is replaced.
+                history.fault_count = history.fault_count.max(2);
                 history.reload_tick = Some(self.context.resources.tick + RELOAD_RETRY_TICKS);
                 return;
             }

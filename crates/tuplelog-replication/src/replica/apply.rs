@@ -14,6 +14,9 @@ use crate::job::{ReplicaFault, catch_panic};
 /// The most that one replica applies before the others get their turn.
 const APPLY_BATCH_BYTES: u64 = 1 << 20;
 const READ_RETRY_TICKS: u64 = count_ticks(500);
+/// A replica that has peers stops after this many failed reads in a row, so that one of them leads.
+/// It is not retired, because a shared file system can fail for all replicas and then recover.
+const MAX_FAILED_READ_COUNT: u32 = 3;
 
 impl<M: StateMachine, T> Replica<M, T> {
     /// Only durable entries are applied, so a snapshot is never ahead of the log.
@@ -63,9 +66,15 @@ impl<M: StateMachine, T> Replica<M, T> {
         }
         let (shard, index) = (self.address.shard, LogIndex(self.applied_index + 1));
         match result {
-            Ok(entries) => self.read_entries = entries,
+            Ok(entries) => (self.read_entries, self.failed_read_count) = (entries, 0),
             Err(ReadError::Corrupt) => return Err(ReplicaFault::Corrupt),
             Err(error) => {
+                self.failed_read_count = self.failed_read_count.saturating_add(1);
+                if self.failed_read_count >= MAX_FAILED_READ_COUNT
+                    && context.resources.config.replica_count > 1
+                {
+                    return Err(ReplicaFault::Unreadable(error));
+                }
                 tracing::warn!(%shard, %index, %error, "cannot read a committed entry; retrying");
                 self.next_apply_read_tick = context.resources.tick + READ_RETRY_TICKS;
             }

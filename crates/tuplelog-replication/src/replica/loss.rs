@@ -45,30 +45,31 @@ impl<M: StateMachine, T> Replica<M, T> {
                     .any(|(member, _)| member == **voter && !self.is_retired(voter))
         };
         let voters = &self.find_newest_membership().voters;
-        let stores = Vec::from_iter(voters.iter().filter(is_known).map(|voter| voter.store));
-        (stores.len() > voters.len() / 2).then_some(stores)
+        let known_voters = voters.iter().filter(is_known);
+        let unproven_voters = known_voters.clone().filter(|voter| !self.is_admitted_voter(voter));
+        (known_voters.count() > voters.len() / 2)
+            .then(|| unproven_voters.map(|voter| voter.store).collect())
+    }
+
+    fn is_admitted_voter(&self, peer: &Member) -> bool {
+        self.get_response(peer).is_some_and(|check| {
+            matches!(check.view, ReplicaView::Applied { is_voter_without_later_change: true, .. })
+        })
     }
 
     fn is_retired(&self, peer: &Member) -> bool {
         self.get_response(peer).is_some_and(|check| matches!(check.view, ReplicaView::Retired))
     }
 
-    /// Returns whether `peer` has reported a longer log than any other running replica, or fewer
-    /// than a majority of the voters remain that took part in the last known term.
+    /// Returns whether `peer` votes, or has reported a longer log than any other running replica. The
+    /// logs of the others say nothing about a voter: a restored disk looks like one that has lagged.
     fn is_indispensable(&self, context: &Context<M, T>, peer: &Member) -> bool {
-        let remaining: Vec<_> = (self.iter_binding_responses(context))
+        let longest = (self.iter_binding_responses(context))
             .filter(|(member, _)| member != peer && !self.is_retired(member))
-            .map(|(member, check)| (member.replica, check.position))
-            .chain([(self.address.replica, self.node.get_last_position())])
-            .collect();
-        let longest = remaining.iter().map(|(_, position)| *position).max().unwrap_or_default();
-        let has_last_term = |voter: &&Member| {
-            remaining.iter().any(|(id, end)| *id == voter.replica && end.term == longest.term)
-        };
-        let voters = &self.find_newest_membership().voters;
-        self.get_response(peer).is_some_and(|check| check.position > longest)
-            || (voters.contains(peer)
-                && voters.iter().filter(has_last_term).count() <= voters.len() / 2)
+            .map(|(_, check)| check.position)
+            .fold(self.node.get_last_position(), Ord::max);
+        self.find_newest_membership().voters.contains(peer)
+            || self.get_response(peer).is_some_and(|check| check.position > longest)
     }
 
     pub fn declare_loss(&mut self, context: &Context<M, T>, declaration: &LossDeclaration) {

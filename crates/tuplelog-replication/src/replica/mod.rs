@@ -65,6 +65,8 @@ pub(crate) struct Replica<M, T> {
     read_entries: Vec<Entry>,
     /// After a failed read, no other starts before this tick.
     next_apply_read_tick: u64,
+    /// The reads that have failed since the last successful one.
+    failed_read_count: u32,
 
     /// The newest placement seen in this boot.
     placement: Option<ShardPlacement>,

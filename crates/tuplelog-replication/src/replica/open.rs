@@ -132,6 +132,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             apply_read: None,
             read_entries: Vec::new(),
             next_apply_read_tick: 0,
+            failed_read_count: 0,
             placement: None,
             creation_version: creation.version,
             peers: Peers::default(),

@@ -295,3 +295,18 @@ fn moved_disk_is_verified_once_a_trusted_majority_has_removed_the_retired_replic
     assert!(simulation.nodes[1].failed_shards.is_empty());
     assert_eq!(simulation.controller.list_stores(0).len(), 5);
 }
+
+#[test]
+fn replica_that_cannot_read_its_committed_entries_is_replaced() {
+    let mut simulation = Simulation::new(1, 3, &[&[0, 1, 2]]);
+    simulation.nodes.iter_mut().for_each(|node| node.config.storage.cache_bytes = 0);
+    simulation.run_for(3_000);
+    (0..3).for_each(|node| simulation.kill_node(node));
+    (0..3).for_each(|node| simulation.start_node(node));
+    let disk = &simulation.nodes[0].disk;
+    list_files(disk, ".log").iter().for_each(|name| disk.make_unreadable(name));
+
+    simulation.run_until(30_000, |this| this.nodes[0].failed_shards.contains(&0));
+
+    simulation.run_until(5_000, |this| this.find_leader(0).is_some_and(|leader| leader != 0));
+}

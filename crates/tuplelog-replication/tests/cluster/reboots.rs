@@ -11,12 +11,12 @@ fn start_shard(node_count: usize, voters: &[usize]) -> Simulation {
     simulation
 }
 
-fn declare_lost(simulation: &mut Simulation, node: usize) {
+fn declare_lost(simulation: &mut Simulation, node: usize, accepts_data_loss: bool) {
     let store = simulation.nodes[node].store;
     let declaration = LossDeclaration {
         store,
         scope: LossScope::Store,
-        accepts_data_loss: false,
+        accepts_data_loss,
         latest_copies: Vec::new(),
     };
     let hosts = simulation.nodes.iter_mut().flat_map(|node| &mut node.host);
@@ -39,7 +39,7 @@ fn rebooted_majority_waits_until_the_missing_peer_is_declared_lost_in_this_boot(
         (0..3).for_each(|node| simulation.cut_power(node));
         (1..3).for_each(|node| simulation.start_node(node));
         verify_shard_blocks(&mut simulation);
-        declare_lost(&mut simulation, 0);
+        declare_lost(&mut simulation, 0, true);
         simulation.verify_convergence();
     }
 }
@@ -55,10 +55,24 @@ fn old_disk_and_lagging_peer_wait_for_the_only_current_copy() {
     simulation.nodes[1].disk.restore_files(&copy);
     (0..2).for_each(|node| simulation.start_node(node));
     verify_shard_blocks(&mut simulation);
-    declare_lost(&mut simulation, 2);
+    declare_lost(&mut simulation, 2, false);
     verify_shard_blocks(&mut simulation);
     simulation.start_node(2);
     simulation.verify_convergence();
+}
+
+#[test]
+fn declaration_is_refused_if_a_restored_disk_and_a_lagging_peer_have_the_last_term() {
+    let mut simulation = start_shard(3, &[0, 1, 2]);
+    simulation.kill_node(2);
+    let copy = simulation.nodes[1].disk.deep_copy();
+    simulation.run_for(2_000);
+    (0..3).for_each(|node| simulation.cut_power(node));
+    simulation.nodes[1].disk.restore_files(&copy);
+    (1..3).for_each(|node| simulation.start_node(node));
+    verify_shard_blocks(&mut simulation);
+    declare_lost(&mut simulation, 0, false);
+    verify_shard_blocks(&mut simulation);
 }
 
 #[test]

@@ -1,23 +1,25 @@
 //! Decides which server creates the control shard. A second one would split the cluster.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::message::{Response, ServerRequest};
-use tuplelog_transport::{ClusterFile, Dialer};
+use tuplelog_storage::fs::ignore_not_found;
+use tuplelog_transport::{ClusterFile, Dialer, MAX_ANNOUNCEMENT_INTERVAL};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 const QUERY_INTERVAL: Duration = Duration::from_millis(50);
+const ANNOUNCEMENT_TIMEOUT: Duration = MAX_ANNOUNCEMENT_INTERVAL.saturating_mul(2);
 
 /// Returns whether `store` holds the claim to the bootstrap token. Renaming is atomic, so exactly one
 /// store gets it, and keeps it across its own crashes.
 ///
-/// A backup of the cluster directory can bring the token back. So it counts only for a new store that
-/// has met another new one, and none that has joined the cluster.
+/// A backup or an installation can bring back the token or the claim, so the other servers are asked.
 pub(super) async fn claim_bootstrap_token(
     dialer: &Dialer,
     store: StoreId,
@@ -26,14 +28,16 @@ pub(super) async fn claim_bootstrap_token(
     let cluster = dialer.cluster();
     let (token_path, claim_path) =
         (cluster.get_bootstrap_token_path(), get_claim_path(cluster, store));
-    if token_path.try_exists()?
+    if claim_path.try_exists()? {
+        if is_founded_by_others(dialer, store, true).await {
+            tracing::info!("the control shard has other voters; dropping the bootstrap claim");
+            ignore_not_found(fs::remove_file(&claim_path))?;
+        }
+    } else if token_path.try_exists()?
         && is_first_seed(cluster, address).await?
-        && is_cluster_new(dialer, store).await
+        && !is_founded_by_others(dialer, store, false).await
     {
-        fs::rename(&token_path, &claim_path).or_else(|cause| match cause.kind() {
-            io::ErrorKind::NotFound => Ok(()),
-            _ => Err(cause),
-        })?;
+        ignore_not_found(fs::rename(&token_path, &claim_path))?;
     }
     let has_claim = claim_path.try_exists()?;
     if let Some(directory) = claim_path.parent().filter(|_| has_claim) {
@@ -58,18 +62,65 @@ async fn is_first_seed(cluster: &ClusterFile, address: SocketAddr) -> io::Result
     Ok(is_first_seed)
 }
 
-/// Waits until `own_store` and, unless the cluster starts with one server, another have answered.
-async fn is_cluster_new(dialer: &Dialer, own_store: StoreId) -> bool {
-    let server_count =
-        dialer.cluster().settings().map_or(1, |settings| settings.initial_server_count);
-    tracing::info!("asking the other servers whether the cluster exists");
+/// Returns whether a server knows of a control shard other than that of `own_store` alone. It
+/// returns false only when all initial servers have answered: any fewer may all have new disks.
+///
+/// A seed learns of the other servers only when they announce themselves. So it also waits for two
+/// rounds of announcements, and for the answer of each server that has made one.
+async fn is_founded_by_others(dialer: &Dialer, own_store: StoreId, has_claim: bool) -> bool {
+    let cluster = dialer.cluster();
+    let server_count = cluster.settings().map_or(1, |settings| settings.initial_server_count);
+    let (started_at, mut reported_count) = (Instant::now(), None);
     loop {
-        let responses = dialer.request_each_server(ServerRequest::HasJoined, QUERY_TIMEOUT).await;
-        let responses = responses.unwrap_or_default();
-        let has_own_response = responses.iter().any(|(store, _)| *store == own_store);
-        if has_own_response && responses.len() >= server_count.min(2) as usize {
-            return responses.iter().all(|(_, response)| *response == Response::HasJoined(false));
+        let has_awaited_announcements = started_at.elapsed() >= ANNOUNCEMENT_TIMEOUT;
+        let answers = query_servers(dialer, own_store, has_claim).await;
+        if answers.values().any(|is_founded| *is_founded) {
+            return true;
+        }
+        let known_count = dialer.count_known_stores();
+        if answers.contains_key(&own_store)
+            && answers.len() >= server_count as usize
+            && (cluster.seeds().is_empty()
+                || (has_awaited_announcements && answers.len() >= known_count))
+        {
+            return false;
+        }
+        if reported_count.replace(answers.len()) != Some(answers.len()) {
+            tracing::info!(
+                "asking whether the cluster exists; {} servers have answered, of {known_count} \
+                 known and {server_count} initial servers",
+                answers.len()
+            );
         }
         tokio::time::sleep(QUERY_INTERVAL).await;
     }
+}
+
+/// Returns the answer of each server that has opened its logs. If `own_store` has the claim, the
+/// servers may have joined its own control shard, so only another voter counts.
+async fn query_servers(
+    dialer: &Dialer,
+    own_store: StoreId,
+    has_claim: bool,
+) -> BTreeMap<StoreId, bool> {
+    let send = async |request| {
+        let responses = dialer.request_each_server(request, QUERY_TIMEOUT).await;
+        BTreeMap::from_iter(responses.unwrap_or_default())
+    };
+    let joins = send(ServerRequest::HasJoined).await;
+    if !has_claim {
+        return joins
+            .into_iter()
+            .map(|(store, it)| (store, it != Response::HasJoined(false)))
+            .collect();
+    }
+    let knows_other_voter = |response| match response {
+        Response::Routes(routes) => {
+            routes.iter().flat_map(|route| &route.replicas).any(|voter| *voter != own_store)
+        }
+        _ => true,
+    };
+    let routes = send(ServerRequest::GetRoutes(vec![ShardId::CONTROL])).await.into_iter();
+    let routes = routes.filter(|(store, _)| joins.contains_key(store));
+    routes.map(|(store, response)| (store, knows_other_voter(response))).collect()
 }

@@ -4,6 +4,8 @@
 //! lock, lock-probe       held while a server runs, so that a second one does not supersede it
 //! EPOCH.fence            empty while the server that created it owns the directory
 //! store.json             the identity of the current store
+//! store-ID/cluster-id    the cluster of the store, in case `store.json` is damaged
+//! store-ID/uncommitted   exists until `store.json` names the store
 //! store-ID/stopped       the token of the last clean stop
 //! store-ID/ENGINE/       one log; other ids are retired stores that the cluster still lists
 //! ```
@@ -15,10 +17,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use serde::{Deserialize, Serialize};
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::ids::StoreId;
-use tuplelog_storage::fs::{FenceDirectory, RealFileSystem};
+use tuplelog_storage::fs::{FenceDirectory, RealFileSystem, ignore_not_found};
 use tuplelog_storage::marker_directory::{
     MEMORY_PARENT, PERSISTENT_PARENT, is_on_memory_file_system, link_marker_directory,
     open_marker_directory,
@@ -27,22 +28,12 @@ use tuplelog_storage::{OwnershipEpoch, is_log_file_name};
 use tuplelog_transport::{ClusterFile, DirectoryLock, create_trusted_directory};
 
 use super::error::ServerError;
+use super::identity::{
+    CLUSTER_ID_FILE_NAME, FORMAT_VERSION, IDENTITY_FILE_NAME, Identity, UNCOMMITTED_FILE_NAME,
+    get_store_path, parse_store_id, read_compatible_identity,
+};
 use super::options::ServerConfig;
 use crate::engine::{EngineId, EngineLayout};
-
-/// Version 2 has epochs in the names of log files, which a reader of version 1 would overlook.
-/// Version 3 has increments of snapshots, which a reader of version 2 would take for damage.
-const FORMAT_VERSION: u32 = 4;
-const IDENTITY_FILE_NAME: &str = "store.json";
-const STORE_DIRECTORY_PREFIX: &str = "store-";
-
-#[derive(Debug, Serialize, Deserialize)]
-struct Identity {
-    format_version: u32,
-    cluster_id: String,
-    store: StoreId,
-    layout: EngineLayout,
-}
 
 /// A data directory that this server has taken over.
 #[derive(Debug)]
@@ -62,7 +53,9 @@ impl DataDirectory {
         let path = create_private_directory(&config.data_directory)?;
         let cluster_id = cluster.cluster_id().to_owned();
         // A server with the wrong cluster file must not supersede the owner.
-        let identity = read_compatible_identity(&path, &cluster_id)?;
+        let read_identity =
+            || read_compatible_identity(&path, &cluster_id, config.settings.replica_count);
+        let identity = read_identity()?;
         // A server of format 1 has no epoch, and would not notice a takeover.
         let is_fenced = identity.is_none_or(|identity| identity.format_version > 1);
         let mut lock =
@@ -80,13 +73,14 @@ impl DataDirectory {
         epoch
             .cancel_replacements(&path.join(IDENTITY_FILE_NAME))
             .map_err(describe_io("take over", &path))?;
-        let stored_identity = read_compatible_identity(&path, &cluster_id)?;
+        let stored_identity = read_identity()?;
         let is_committed = stored_identity.is_some().into();
         let identity = stored_identity.unwrap_or(Identity {
             format_version: FORMAT_VERSION,
             cluster_id,
             store: generate_store_id(),
             layout: config.initial_layout,
+            seed: None,
         });
         let mut directory =
             Self { path, rollback_marker_directory, identity, is_committed, epoch, _lock: lock };
@@ -95,7 +89,31 @@ impl DataDirectory {
         {
             directory.write_identity().map_err(describe_io("write to", &directory.path))?;
         }
+        if *directory.is_committed.get_mut() {
+            directory
+                .remove_uncommitted_file()
+                .map_err(describe_io("write to", &directory.path))?;
+        }
         Ok(directory)
+    }
+
+    /// Returns whether `store.json` names the store.
+    pub fn is_committed(&self) -> bool {
+        self.is_committed.load(Ordering::Relaxed)
+    }
+
+    /// Returns the seed at whose address the store last served, if it did.
+    pub fn get_seed(&self) -> Option<&str> {
+        self.identity.seed.as_deref()
+    }
+
+    pub fn set_seed(&mut self, seed: Option<String>) -> Result<(), ServerError> {
+        if std::mem::replace(&mut self.identity.seed, seed) != self.identity.seed
+            && self.is_committed()
+        {
+            self.write_identity().map_err(describe_io("write to", &self.path))?;
+        }
+        Ok(())
     }
 
     /// Fails if another server has taken over the directory.
@@ -114,7 +132,11 @@ impl DataDirectory {
     /// Opens the directory of one log, and creates it if the store is new.
     pub fn open_log(&self, engine: EngineId) -> Result<RealFileSystem, ServerError> {
         let log_path = self.get_store_path().join(engine.to_string());
-        if !self.is_committed.load(Ordering::Relaxed) {
+        if !self.is_committed() {
+            let store_path = create_private_directory(&self.get_store_path())?;
+            File::create(store_path.join(UNCOMMITTED_FILE_NAME))
+                .and_then(|_| File::open(&store_path)?.sync_all())
+                .map_err(describe_io("write to", &store_path))?;
             create_private_directory(&log_path)?;
         } else if log_path.as_path().list_names().map_or_else(
             |cause| cause.kind() == io::ErrorKind::NotFound,
@@ -125,6 +147,7 @@ impl DataDirectory {
         let mut file_system =
             RealFileSystem::open(&log_path, &self.prepare_rollback_marker_path(engine)?)
                 .map_err(describe_io("open", &log_path))?;
+        file_system.set_log_initialized(self.is_committed());
         file_system.set_parent_epoch(Arc::clone(&self.epoch));
         Ok(file_system)
     }
@@ -143,10 +166,11 @@ impl DataDirectory {
 
     /// Makes the identity of a new store durable. The store must not get a replica before.
     pub fn commit_store(&self) -> Result<(), ServerError> {
-        if !self.is_committed.load(Ordering::Relaxed) {
+        if !self.is_committed() {
             File::open(self.get_store_path())
                 .and_then(|store_directory| store_directory.sync_all())
                 .and_then(|()| self.write_identity())
+                .and_then(|()| self.remove_uncommitted_file())
                 .map_err(describe_io("write to", &self.path))?;
             self.is_committed.store(true, Ordering::Relaxed);
         }
@@ -204,7 +228,7 @@ impl DataDirectory {
     }
 
     pub fn get_store_path(&self) -> PathBuf {
-        self.path.join(format!("{STORE_DIRECTORY_PREFIX}{}", self.store()))
+        get_store_path(&self.path, self.store())
     }
 
     /// A cleanup of temporary files may have removed the marker directory since the start, and other
@@ -216,9 +240,21 @@ impl DataDirectory {
         Ok(directory.join(format!("{}-{engine}", self.store())))
     }
 
+    fn remove_uncommitted_file(&self) -> io::Result<()> {
+        let store_path = self.get_store_path();
+        let removal = fs::remove_file(store_path.join(UNCOMMITTED_FILE_NAME));
+        ignore_not_found(removal.and_then(|()| File::open(store_path)?.sync_all()))
+    }
+
     fn write_identity(&self) -> io::Result<()> {
-        let content = serde_json::to_vec_pretty(&self.identity)?;
-        self.epoch.replace_file(&self.path.join(IDENTITY_FILE_NAME), &content)?;
+        // If the store directory is missing, the open of its logs reports that.
+        let cluster_id_path = self.get_store_path().join(CLUSTER_ID_FILE_NAME);
+        ignore_not_found(
+            self.epoch
+                .replace_file(&cluster_id_path, self.identity.cluster_id.as_bytes())
+                .map(drop),
+        )?;
+        self.epoch.replace_file(&self.path.join(IDENTITY_FILE_NAME), &self.identity.encode())?;
         self.path.ancestors().take(2).try_for_each(|directory| File::open(directory)?.sync_all())
     }
 }
@@ -242,40 +278,6 @@ fn open_rollback_markers(config: &ServerConfig, data_path: &Path) -> Result<Path
     }
     open_marker_directory(&parent, data_path)
         .map_err(describe_io("keep rollback markers in", &parent))
-}
-
-/// Like [`read_identity`], but refuses the directory of another cluster or of a later release.
-fn read_compatible_identity(
-    path: &Path,
-    cluster_id: &str,
-) -> Result<Option<Identity>, ServerError> {
-    let refuse = |problem| ServerError::DataDirectory { path: path.to_owned(), problem };
-    match read_identity(path)? {
-        Some(Identity { format_version, .. }) if format_version > FORMAT_VERSION => {
-            Err(refuse(format!(
-                "has format version {format_version}; this release reads up to version {FORMAT_VERSION}"
-            )))
-        }
-        Some(identity) if identity.cluster_id != cluster_id => Err(refuse(format!(
-            "belongs to another cluster; use its cluster file or another directory, or, if \
-                     its PEM files were replaced, run `tuplelog credentials renew --cluster-id {}`",
-            identity.cluster_id
-        ))),
-        identity => Ok(identity),
-    }
-}
-
-/// Returns `None` if the file is missing or damaged. Either way the server becomes a new store.
-fn read_identity(directory: &Path) -> Result<Option<Identity>, ServerError> {
-    let path = directory.join(IDENTITY_FILE_NAME);
-    match fs::read(&path) {
-        Ok(text) => Ok(serde_json::from_slice(&text).unwrap_or_else(|cause| {
-            tracing::error!(?path, %cause, "the identity is damaged; retiring this store");
-            None
-        })),
-        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(cause) => Err(describe_io("read", &path)(cause)),
-    }
 }
 
 /// Deletes the stores in `data_path` other than `kept_stores`, with their rollback markers.
@@ -310,12 +312,6 @@ fn remove_rollback_markers(rollback_marker_directory: &Path, store: StoreId) -> 
     Ok(())
 }
 
-fn parse_store_id(store_path: &Path) -> Option<StoreId> {
-    let digits = store_path.file_name()?.to_str()?.strip_prefix(STORE_DIRECTORY_PREFIX)?;
-    let store = StoreId(u64::from_str_radix(digits, 16).ok()?);
-    (store.to_string() == digits).then_some(store)
-}
-
 fn generate_store_id() -> StoreId {
     StoreId(getrandom::u64().expect("the operating system provides random numbers"))
 }
@@ -343,7 +339,10 @@ mod tests {
         let directory = DataDirectory {
             path: data.path().to_owned(),
             rollback_marker_directory: marker_directory.clone(),
-            identity: read_identity(&identity_directory).unwrap().unwrap(),
+            identity: Identity::decode(
+                &fs::read(identity_directory.join(IDENTITY_FILE_NAME)).unwrap(),
+            )
+            .unwrap(),
             is_committed: false.into(),
             epoch: Arc::new(OwnershipEpoch::acquire(&data.path()).unwrap()),
             _lock: DirectoryLock::acquire(data.path(), None).unwrap().unwrap(),
@@ -383,13 +382,5 @@ mod tests {
             stores.map(|store| get_rollback_marker_path(store).exists()),
             [true, false, true]
         );
-    }
-
-    #[test]
-    fn identity_of_format_1_is_readable() {
-        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("testdata/format-1");
-        let identity = read_identity(&directory).unwrap().expect("the identity is valid");
-        assert_eq!((identity.format_version, identity.store), (1, StoreId(1)));
-        assert_eq!(identity.layout.engines().count(), 3);
     }
 }

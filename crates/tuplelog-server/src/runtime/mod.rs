@@ -13,6 +13,7 @@ mod busy_poll;
 mod call_rate;
 mod clients;
 mod coordination;
+mod copies;
 mod data_directory;
 mod disk;
 mod engine_driver;
@@ -20,6 +21,7 @@ mod error;
 mod event_loop;
 mod forwarding;
 mod handshakes;
+mod identity;
 mod intake;
 mod mailboxes;
 mod metrics;
@@ -70,13 +72,14 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// Runs a server until it receives SIGTERM or SIGINT.
 ///
 /// If its data directory is incomplete or older than its rollback marker, the server offers the
-/// cluster a new and empty store. It keeps its identity until a control shard with a majority has
-/// answered, and its old files until the cluster has rebuilt their replicas.
+/// cluster a new and empty store. It keeps its identity until each of its shards serves without it,
+/// and its old files until the cluster has rebuilt their replicas.
 pub fn run_server(cluster_file: &Path, options: ServerOptions) -> Result<(), ServerError> {
     let cluster = ClusterFile::load_for_role(cluster_file, Role::Server)?;
     let config = ServerConfig::resolve(&cluster, options)?;
     let mut directory = DataDirectory::open(&cluster, &config)?;
     loop {
+        copies::refuse_copy(&cluster, &config, &mut directory)?;
         let Err(error) = run_store(&cluster, &config, &directory) else { return Ok(()) };
         // A superseded server must not take the changes of its successor for damage.
         directory.check_ownership()?;
@@ -99,7 +102,10 @@ pub fn run_server(cluster_file: &Path, options: ServerOptions) -> Result<(), Ser
                 directory.discard_rollback_markers()?;
             }
             RecoveryAction::RetireStore => {
-                tracing::error!(%store, "{error}; retiring this store once a majority of the cluster serves");
+                tracing::error!(%store, "{error}; retiring this store once its shards serve without it");
+                if !copies::wait_until_replaceable(&cluster, &config, store)? {
+                    return Ok(());
+                }
                 directory.retire_store();
             }
         }

@@ -49,7 +49,7 @@ enum Link {
         waiting_messages: Vec<PeerMessage>,
     },
     Connected {
-        connection: Connection,
+        connection: Box<Connection>,
         /// The store that opened the connection.
         dialer: StoreId,
         opened_at: Instant,
@@ -67,7 +67,8 @@ impl Link {
         if let Self::Connecting { waiting_messages, .. } = self {
             waiting_messages.iter().for_each(|message| queue_message(&mut connection, message));
         }
-        *self = Self::Connected { connection, dialer, opened_at: Instant::now() };
+        *self =
+            Self::Connected { connection: Box::new(connection), dialer, opened_at: Instant::now() };
     }
 
     fn flush(&mut self, context: &mut Context<'_>, own_store: StoreId) -> Result<(), ConnectError> {

@@ -88,13 +88,16 @@ mod tests {
     fn event_loop_is_blocked_until_a_stalled_check_ends() {
         let one = 1.try_into().unwrap();
         let layout = EngineLayout { tuple_engine_count: one, chunk_engine_count: one };
-        let (mailboxes, _inboxes) = Mailboxes::new(layout, ThreadLayout::new(1, layout));
+        let (mailboxes, _inboxes) = Mailboxes::new(layout, ThreadLayout::new(one, layout));
         let gate = &mailboxes.stall_gate;
         let (release_sender, release) = mpsc::channel::<()>();
         let (tick_sender, ticks) = mpsc::channel();
         let is_blocked = thread::scope(|scope| {
             spawn_async_thread(scope, &mailboxes, "checks".into(), move || {
-                gate.run_checks(move || Ok(release.recv().unwrap_or_default()))
+                gate.run_checks(move || {
+                    let _ = release.recv();
+                    Ok(())
+                })
             });
             spawn_async_thread(scope, &mailboxes, "stalls".into(), || gate.detect_stalls());
             spawn_async_thread(scope, &mailboxes, "loop".into(), || async move {

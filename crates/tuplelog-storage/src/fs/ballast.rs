@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use parking_lot::Mutex;
-use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
+use super::real::allocate_range;
 use super::{LogUsage, is_not_found};
 
 const FILE_NAME: &str = "ballast";
@@ -146,7 +146,7 @@ impl State {
 /// Extends `file` from `length` by `growth_bytes`. Returns false, with the length unchanged, if the
 /// file system cannot reserve blocks without a write.
 fn allocate(file: &fs::File, length: u64, growth_bytes: u64) -> io::Result<bool> {
-    match rustix::fs::fallocate(file, FallocateFlags::empty(), length, growth_bytes) {
+    match allocate_range(file, length, growth_bytes) {
         Err(Errno::OPNOTSUPP) => return Ok(false),
         result => result?,
     }

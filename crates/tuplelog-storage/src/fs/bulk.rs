@@ -171,6 +171,10 @@ impl<F: File> File for QueuedFile<F> {
         self.file.allocate(length)
     }
 
+    fn drop_cached_pages(&self) -> io::Result<()> {
+        self.file.drop_cached_pages()
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.file.sync()
     }
@@ -196,6 +200,10 @@ impl<F: File> File for TimedFile<F> {
 
     fn allocate(&self, length: u64) -> io::Result<()> {
         self.file.allocate(length)
+    }
+
+    fn drop_cached_pages(&self) -> io::Result<()> {
+        self.file.drop_cached_pages()
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -24,6 +24,8 @@ pub enum Fault {
     NoSpace,
     /// The next sync of a file fails, and its unsynced writes are lost.
     SyncError,
+    /// The same, but its writes stay readable until a crash or [`File::drop_cached_pages`].
+    BufferedSyncError,
     /// The operation and all later ones fail, until [`MemoryFileSystem::crash`] or
     /// [`MemoryFileSystem::clear_fault`].
     Halt,
@@ -67,9 +69,18 @@ struct Inode {
     is_revoked_fence: bool,
     /// The synced content of each sector that was written since, by offset.
     synced_sectors: BTreeMap<usize, [u8; SECTOR_BYTES]>,
+    /// The same for the sectors whose sync has failed, which no later sync writes.
+    failed_sectors: BTreeMap<usize, [u8; SECTOR_BYTES]>,
+    is_unreadable: bool,
 }
 
 impl Inode {
+    fn lose_failed_writes(&mut self) {
+        for (offset, sector) in std::mem::take(&mut self.failed_sectors) {
+            self.content[offset..offset + SECTOR_BYTES].copy_from_slice(&sector);
+        }
+    }
+
     /// Undoes each unsynced change for which `is_lost` returns true.
     fn lose_writes(&mut self, mut is_lost: impl FnMut() -> bool) {
         for (offset, sector) in std::mem::take(&mut self.synced_sectors) {
@@ -168,6 +179,7 @@ impl MemoryFileSystem {
         let machine = &mut *self.0.lock();
         let rng = &mut machine.rng;
         for inode in machine.disk.inodes.values_mut() {
+            inode.lose_failed_writes();
             let loss_probability = [0.0, 0.05, 0.5, 1.0][rng.usize(..4)];
             inode.lose_writes(|| rng.f64() < loss_probability);
         }
@@ -225,6 +237,12 @@ impl MemoryFileSystem {
     pub fn edit_file<T>(&self, name: &str, edit: impl FnOnce(&mut [u8]) -> T) -> T {
         let disk = &mut self.0.lock().disk;
         edit(&mut disk.inodes.get_mut(&disk.names[name]).expect("names are valid").content)
+    }
+
+    /// Makes each read of the existing file `name` fail with `EIO`, as a bad sector does.
+    pub fn make_unreadable(&self, name: &str) {
+        let disk = &mut self.0.lock().disk;
+        disk.inodes.get_mut(&disk.names[name]).expect("names are valid").is_unreadable = true;
     }
 
     /// Returns an independent copy of the files and the rollback marker.
@@ -388,7 +406,10 @@ impl File for MemoryFile {
         assert_aligned(offset, buffer);
         let mut machine = self.file_system.begin_operation()?;
         machine.transferred_bytes += buffer.len() as u64;
-        let content = &machine.disk.get_inode(self.number)?.content;
+        let Inode { content, is_unreadable, .. } = machine.disk.get_inode(self.number)?;
+        if *is_unreadable {
+            return Err(rustix::io::Errno::IO.into());
+        }
         let source = content.get(offset as usize..offset as usize + buffer.len());
         buffer.copy_from_slice(source.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
@@ -415,7 +436,21 @@ impl File for MemoryFile {
     fn sync(&self) -> io::Result<()> {
         let mut machine = self.file_system.begin_operation()?;
         let is_failing = machine.take_due_fault(Fault::SyncError);
-        machine.disk.get_inode(self.number)?.lose_writes(|| is_failing);
-        if is_failing { Err(io::Error::other("injected sync error")) } else { Ok(()) }
+        let is_buffered = machine.take_due_fault(Fault::BufferedSyncError);
+        let inode = machine.disk.get_inode(self.number)?;
+        if is_buffered {
+            inode.failed_sectors.append(&mut inode.synced_sectors);
+        }
+        inode.lose_writes(|| is_failing);
+        if is_failing || is_buffered {
+            Err(io::Error::other("injected sync error"))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn drop_cached_pages(&self) -> io::Result<()> {
+        self.file_system.begin_operation()?.disk.get_inode(self.number)?.lose_failed_writes();
+        Ok(())
     }
 }

@@ -50,6 +50,11 @@ pub trait FileSystem: Send + Sync {
     fn sync_directory(&self) -> io::Result<()>;
     /// Returns by how much a log that has `usage` may grow.
     fn measure_free_bytes(&self, usage: LogUsage) -> io::Result<u64>;
+    /// Returns whether the first frame of the log is known to have been synced, so that a log without
+    /// one is damaged and not new.
+    fn is_log_initialized(&self) -> bool {
+        false
+    }
     /// Returns the operations on the fence files of the directory.
     fn as_fence_directory(&self) -> &dyn FenceDirectory;
     /// Replaces the rollback marker by a copy that no owner before `epoch` can write.
@@ -82,7 +87,8 @@ pub trait FenceFile: Send + Sync {
     fn is_revoked(&self) -> io::Result<bool>;
 }
 
-pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
+/// Turns the error for a missing file into success.
+pub fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if is_not_found(&error) { Ok(()) } else { Err(error) })
 }
 
@@ -101,4 +107,7 @@ pub trait File: Send {
     fn allocate(&self, length: u64) -> io::Result<()>;
     /// Makes the content and the length durable.
     fn sync(&self) -> io::Result<()>;
+    /// Makes later reads return what the device has. Linux keeps a page whose writeback has failed
+    /// in its cache as clean, and no later sync writes it.
+    fn drop_cached_pages(&self) -> io::Result<()>;
 }

@@ -10,8 +10,8 @@ use std::time::Instant;
 
 use memmap2::{MmapMut, MmapOptions};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, FallocateFlags, Mode, OFlags, StatxFlags};
-use rustix::io::Errno;
+use rustix::fs::{Advice, AtFlags, FallocateFlags, Mode, OFlags, StatxFlags};
+use rustix::io::{Errno, retry_on_intr};
 use tuplelog_bulk::Share;
 
 use super::bulk::{BulkQueue, QueuedFile, TimedFile};
@@ -37,6 +37,7 @@ pub struct RealFileSystem {
     bulk_queue: Option<(Arc<BulkQueue>, LogTraffic)>,
     parent_epoch: Option<Arc<OwnershipEpoch>>,
     ballast: Option<Arc<Ballast>>,
+    is_log_initialized: bool,
 }
 
 /// What the frames of a log are to a [`BulkQueue`].
@@ -66,6 +67,7 @@ impl RealFileSystem {
             bulk_queue: None,
             parent_epoch: None,
             ballast: None,
+            is_log_initialized: false,
         })
     }
 
@@ -83,6 +85,11 @@ impl RealFileSystem {
     /// Makes `ballast`, which other logs may share, reserve space for this log.
     pub fn set_ballast(&mut self, ballast: Arc<Ballast>) {
         self.ballast = Some(ballast);
+    }
+
+    /// Sets the result of [`FileSystem::is_log_initialized`].
+    pub fn set_log_initialized(&mut self, is_log_initialized: bool) {
+        self.is_log_initialized = is_log_initialized;
     }
 
     /// Lets the log be opened only while the process holds `epoch`, that of its data directory.
@@ -253,6 +260,10 @@ impl FileSystem for RealFileSystem {
         }
     }
 
+    fn is_log_initialized(&self) -> bool {
+        self.is_log_initialized
+    }
+
     fn as_fence_directory(&self) -> &dyn FenceDirectory {
         self
     }
@@ -294,6 +305,11 @@ fn read_marker_file(path: &Path, epoch: &OwnershipEpoch) -> io::Result<Vec<u8>> 
     Ok(content)
 }
 
+/// Calls `fallocate`, which a signal can interrupt.
+pub(super) fn allocate_range(file: &fs::File, offset: u64, length: u64) -> Result<(), Errno> {
+    retry_on_intr(|| rustix::fs::fallocate(file, FallocateFlags::empty(), offset, length))
+}
+
 impl File for fs::File {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.read_exact_at(buffer, offset)
@@ -304,7 +320,7 @@ impl File for fs::File {
     }
 
     fn allocate(&self, length: u64) -> io::Result<()> {
-        match rustix::fs::fallocate(self, FallocateFlags::empty(), 0, length) {
+        match allocate_range(self, 0, length) {
             Err(Errno::OPNOTSUPP) => self.set_len(length),
             result => Ok(result?),
         }
@@ -312,6 +328,12 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn drop_cached_pages(&self) -> io::Result<()> {
+        // The advice skips dirty pages.
+        self.sync_data()?;
+        Ok(rustix::fs::fadvise(self, 0, None, Advice::DontNeed)?)
     }
 }
 

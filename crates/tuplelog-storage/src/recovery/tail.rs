@@ -4,7 +4,7 @@ use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::LogIndex;
 
 use super::{Recovery, report_invalid_frame};
-use crate::error::{Corruption, OpenError};
+use crate::error::{Corruption, OpenError, Operation};
 use crate::format::frame::SegmentReader;
 use crate::format::record::{Change, Manifest, Record, ReplicaManifest, Run};
 use crate::format::rollback_marker::RollbackMarker;
@@ -51,6 +51,9 @@ impl Recovery<'_> {
             {
                 trust
             }
+            _ if tail.last_frame.is_none() && self.file_system.is_log_initialized() => {
+                return Err(Corruption::new("the log", "no segment has a valid frame").into());
+            }
             None if last_mark == LogMark::default() => Trust::Trusted,
             _ => Trust::RollbackMarkerMissing,
         };
@@ -92,6 +95,9 @@ impl Recovery<'_> {
         marker_mark: Option<LogMark>,
     ) -> Result<LogTail, OpenError> {
         let length = self.require_length(segment, 0)?;
+        (self.file_system.open_file(&segment.to_string()))
+            .and_then(|file| file.drop_cached_pages())
+            .map_err(Operation::Sync.on(segment))?;
         let sealed_end = self.sealed_end.filter(|end| end.file == segment);
         let length = sealed_end.map_or(length, |end| length.min(end.offset.into()));
         let mut reader = self.open_segment(segment, length - length % BLOCK_BYTES as u64)?;

@@ -205,3 +205,26 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn unreadable_snapshot_retires_only_its_replica() {
+    let mut driver = create_log();
+    write_entry(&mut driver, SHARD, 1, 1, 1);
+    driver.save_snapshot(SHARD);
+    driver.run_jobs();
+    driver.file_system.make_unreadable(&list_files(&driver.file_system, ".snapshot")[0]);
+    assert_eq!(list_retired_shards(&reopen_log(&driver)), [SHARD]);
+}
+
+#[test]
+fn frame_whose_sync_failed_is_not_recovered_from_the_page_cache() {
+    let mut driver = create_log();
+    driver.file_system.inject_fault(fs::Fault::BufferedSyncError, 0);
+    write_entry(&mut driver, SHARD, 1, 1, 1);
+    assert!(driver.events.iter().any(|event| matches!(event, Event::Failed(_))));
+
+    let driver = reopen_log(&driver);
+    let last_index = driver.store.get_last_index(SHARD);
+
+    assert_eq!(driver.restart().unwrap().store.get_last_index(SHARD), last_index);
+}
