@@ -37,6 +37,14 @@ fn back_up_server(cluster: &TestCluster, name: &str) {
     copy_directory(&get_data_directory(cluster, name), &cluster.0.directory().join(name));
 }
 
+/// The status can show a killed server as up for seconds, so this waits for its log.
+fn back_up_and_restart_server(cluster: &mut TestCluster, name: &str) {
+    back_up_server(cluster, name);
+    fs::write(cluster.0.get_log_path(name), "").unwrap();
+    cluster.0.start_stopped_nodes().unwrap();
+    wait_for_log(cluster, name, " serving name=");
+}
+
 fn restore_directory(backup: &Path, directory: &Path) {
     fs::remove_dir_all(directory).unwrap();
     copy_directory(backup, directory);
@@ -214,8 +222,7 @@ fn cluster_restored_in_place_keeps_its_identities_and_serves_once_the_markers_ar
 #[test]
 fn copy_of_a_running_server_is_refused() {
     let mut cluster = start_with_items("");
-    back_up_server(&cluster, "server-0");
-    cluster.0.start_stopped_nodes().unwrap();
+    back_up_and_restart_server(&mut cluster, "server-0");
     let markers = tempfile::tempdir_in("/dev/shm").unwrap();
     let mut command = build_command(
         "server --cluster server.toml --data-dir server-0 --name server-0 --rack rack-0 \
@@ -357,8 +364,7 @@ fn unreplicated_server_refuses_an_old_copy_by_a_marker_that_survives_a_reboot() 
 #[test]
 fn running_server_recreates_removed_rollback_markers_which_then_detect_an_old_copy() {
     let mut cluster = start_with_items("");
-    back_up_server(&cluster, "server-0");
-    cluster.0.start_stopped_nodes().unwrap();
+    back_up_and_restart_server(&mut cluster, "server-0");
     let directory = get_data_directory(&cluster, "server-0");
     let count_markers = || Some(fs::read_dir(find_markers(&directory)?).ok()?.count());
     let marker_count = count_markers();

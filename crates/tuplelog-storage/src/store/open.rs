@@ -54,6 +54,8 @@ impl LogStore {
         rollback_marker.boot_id = rng.u64(1..);
         rollback_marker.write(file_system);
         sync_rollback_marker(file_system)?;
+        // A successor that has copied the marker without this boot must find no frame of it.
+        ownership.check()?;
 
         let LogTail { manifest: Manifest { boots, tombstones, .. }, last_frame, .. } = tail;
         let (salt, end) = last_frame.unwrap_or_else(|| (rng.u64(..), Default::default()));
