@@ -1,0 +1,19 @@
+# A restore of some servers could not be undone
+
+**Found by** a model that tested the documented remedies, and did not write them.
+
+**How it showed.** Two servers of five were restored in place. Putting their current directories back revived the blocked
+shards, and left 5 to 7 others down.
+
+**Cause.** The control shard had a majority, so both servers became new stores and got replicas of healthy shards. The
+current directories then replaced those stores.
+
+**Fix.** A server with an old or damaged store stays out of the cluster until every shard of that store has a leader
+without it. It costs the capacity of that server while one of its shards is down.
+
+**Still open.** Deleting the markers of *some* restored servers does not revive a shard that has two old replicas and a
+current one. The current one retires the others, and has no majority. Continuing needs a forced membership, which
+[declare-lost-guards.md](declare-lost-guards.md) rejects, or old replicas that vote although they may have voted before. The
+manual no longer offers it: either all servers go back to one backup, or none.
+
+**Test.** `restore_of_two_servers_of_five_can_be_undone`.

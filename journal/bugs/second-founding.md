@@ -1,0 +1,27 @@
+# A reinstalled or restored server founded a second cluster
+
+**Found by** a model that tested replication, and did not write it. The restored claim was a known limit in
+[rollback-markers.md](../rollback-markers.md).
+
+**How it showed.** The rack with the only seed was installed again from the files of `init`. New clients then saw 0 or
+200 of 200 tuples in turn, and intact servers deleted replicas. A founder that was restored with its claim did the same.
+
+**Cause.** The token counted once *one* other empty server had answered, and old servers announce themselves to a seed
+only every 5 s. A server that answered `Busy` counted as absent. The holder of a claim asked nobody.
+
+**Fix.** A founder needs the answers of as many servers as `initial_server_count`. With seeds it also waits for two
+announcement intervals, and for every server that has announced itself. The holder of a claim asks in the same way, and
+drops the claim if any server knows another voter of the control shard.
+
+**Rejected.** A random id of the founding: client files are written before it, so clients would still use both clusters.
+A majority of the initial servers: one rack can have most servers and a minority of each shard.
+
+**What remains.** A cluster that has grown, loses the disks of at least `initial_server_count` servers including the first
+seed, gets its token back, and has no old server in reach for 10 s. The empty servers then have the files and the messages
+of a first start, which has to found a cluster. The manual says to delete the copies of the token.
+
+**Cost.** The first start with seeds takes 10 s longer. Until all initial servers run there is no control shard, so the
+count of missing servers is in the server logs and not in `status`.
+
+**Tests.** `two_new_stores_with_a_restored_bootstrap_token_wait_for_the_other_initial_servers` and
+`restored_bootstrap_claim_is_dropped_once_the_control_shard_has_other_voters`.

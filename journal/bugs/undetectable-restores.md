@@ -1,0 +1,38 @@
+# Restores that leave no trace
+
+These were known limits, and a model that tested replication reproduced the first. Each argument gives two runs that the
+running servers cannot tell apart, and that need opposite answers.
+
+## A rebooted majority with a dead third waits for an operator
+
+A shard is on A, B and C, and C is down from time 1.
+
+| Run | After time 1 | At the end |
+|---|---|---|
+| 1 | All lose power. | B and C start. |
+| 2 | B is copied. A and B acknowledge a put. All lose power, and B is restored. | B and C start. |
+
+B and C have the same disks and no markers in both runs, and A is silent. Serving is right in run 1, and loses an
+acknowledged put in run 2, in which only one disk has failed and A may return. So both must block. The operator knows which
+run it is, and says so with `--accept-data-loss`.
+
+The argument assumes that nothing outside the three disks survives. The stop records in the rendezvous directory do, after
+a clean stop, and then the option is not needed. They do not end the wait by themselves: a backup that has B and that
+directory restores both. A counter that no restore reaches, such as that of a TPM, would break the argument, and tuplelog
+has none.
+
+## A resumed snapshot of a running machine, and a sole replica without its marker
+
+In run 2 above, let B be resumed with its memory instead. It then has its marker, and equals a B that was merely paused
+from time 1, with A dead. That run has a live majority and one failure, so it has to serve. Clocks do not separate the two,
+since a paused machine sees the same jump. A hypervisor's generation id would; it is not read. Once any peer that heard the
+later B answers, its evidence retires the resumed one.
+
+A sole replica that is restored on another machine equals one that was moved there at the time of the copy, which has to
+serve. A stop record could accuse it, if the rendezvous directory is newer than the copy. That is not built.
+
+## A founder that was restored to its first replica
+
+It blocked the control shard, because it answered checks for its later replica from the earlier one, which never synced their
+announcements. It now reports that it needs none. The test is
+`old_disk_with_an_earlier_replica_does_not_block_the_other_voters`.
