@@ -18,7 +18,7 @@ use crate::event::Event;
 use crate::execution::backpressure::Backpressure;
 use crate::fetch::Fetch;
 use crate::options::{OpenMode, SessionOptions};
-use crate::recovery::rollback::RollbackDetector;
+use crate::recovery::rollback::{RollbackDetector, find_logged_sequence};
 
 /// Why a request was sent, and so which part of the session gets its response.
 pub(crate) enum Purpose {
@@ -51,8 +51,8 @@ pub(crate) enum Purpose {
     Revoke,
     /// Tests a shard on which a request is blocked.
     HealthCheck,
-    /// Asks whether a shard still has this acknowledged call.
-    RollbackCheck(Sequence),
+    /// Asks whether a shard still has the last call that it acknowledged.
+    RollbackCheck,
 }
 
 /// A request of the step that is executing.
@@ -115,7 +115,7 @@ struct PendingRequest {
     purpose: Purpose,
     /// `None` if a healthy shard may hold the request, until it has a tuple or time for a flush.
     unanswered_since: Option<Instant>,
-    /// Present if the request is a call to a tuple shard.
+    /// Present if the request leaves a call in the row of its shard.
     sequence: Option<Sequence>,
 }
 
@@ -203,8 +203,7 @@ impl Context {
             ),
         };
         let unanswered_since = (!may_block).then_some(self.now);
-        let sequence =
-            if let Request::Call(call) = &request { Some(call.header.sequence) } else { None };
+        let sequence = find_logged_sequence(&request, &purpose);
         let id = match &purpose {
             Purpose::Fetch(fetch) if fetch.prefers_leader() => {
                 self.router.send_to_leader_first(self.now, shard, request)
@@ -241,8 +240,12 @@ impl Context {
     /// writes wait for it.
     pub fn cancel(&mut self, is_selected: impl Fn(&Purpose) -> bool) {
         self.cancel_requests(|request| {
-            !matches!(request.purpose, Purpose::RollbackCheck(_)) && is_selected(&request.purpose)
+            !matches!(request.purpose, Purpose::RollbackCheck) && is_selected(&request.purpose)
         });
+    }
+
+    pub fn cancel_rollback_check(&mut self) {
+        self.cancel_requests(|request| matches!(request.purpose, Purpose::RollbackCheck));
     }
 
     /// Forgets every request of a failed session, except its revocations.
@@ -308,8 +311,8 @@ impl Context {
         let Some(completion) = self.router.poll_completion() else { return Ok(None) };
         let PendingRequest { shard, purpose, sequence, .. } =
             self.pending.remove(&completion.id).expect("a cancelled request does not complete");
-        if let Some(sequence) = sequence.filter(|_| completion.result.is_ok()) {
-            self.rollback_detector.record_acknowledged_call(shard, sequence);
+        if let (Some(sequence), Ok(response)) = (sequence, &completion.result) {
+            self.record_acknowledged_call(shard, sequence, response);
         }
         if matches!(
             purpose,
@@ -325,7 +328,7 @@ impl Context {
                 Err(self.convert_refusal(Refusal::Finished))
             }
             // A `finish` that has lost its reply must still be acknowledged.
-            (Err(Refusal::Finished), purpose @ Purpose::RollbackCheck(_)) => {
+            (Err(Refusal::Finished), purpose @ Purpose::RollbackCheck) => {
                 Ok(Some(Reply { shard, purpose, response: Response::Done }))
             }
             (Err(refusal), _) => Err(self.convert_refusal(refusal)),

@@ -23,7 +23,7 @@ use crate::recovery::promotion::{PendingPromotion, PromotionCause};
 use crate::recovery::restore::{Restore, Source};
 use crate::supervision::Supervision;
 
-/// An unanswered `finish` also goes through the agent at this interval. It may have committed just
+/// At this interval the agent is asked whether an unanswered `finish` has committed. It may have, just
 /// before the worker was cut off, and a finished process is never moved to another machine.
 const FINISH_RELAY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -285,9 +285,7 @@ impl Process {
             Purpose::Fetch(fetch) => {
                 self.executor.fetcher.handle_response(context, shard, fetch, response)?;
             }
-            Purpose::RollbackCheck(sequence) => {
-                context.handle_rollback_check(shard, sequence, response)?
-            }
+            Purpose::RollbackCheck => context.handle_rollback_check(shard, response)?,
             Purpose::TrimCheck => self.check_untrimmed(context, response)?,
             Purpose::Checkpoint(request) => {
                 expect_done(shard, &response)?;
@@ -474,6 +472,7 @@ impl Process {
     }
 
     fn report_frontier(&self, context: &mut Context, log: &GatheredLog) {
+        context.record_gathered_log(log);
         let progress = RecoveryProgress::Replaying {
             frontier: log.get_frontier(),
             replay_bytes: log.measure_match_bytes(),

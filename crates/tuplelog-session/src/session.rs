@@ -352,8 +352,10 @@ impl Endpoint for Session {
     }
 
     fn handle_message(&mut self, now: Instant, from: StoreId, message: ServerMessage) {
-        self.context.rollback_detector.record_message(from);
-        self.advance(now, |context| context.router.handle_message(now, from, message));
+        self.advance(now, |context| {
+            context.record_message(from, &message);
+            context.router.handle_message(now, from, message);
+        });
     }
 
     fn handle_path_sample(&mut self, now: Instant, store: StoreId, sample: PathSample) {
@@ -361,13 +363,8 @@ impl Endpoint for Session {
     }
 
     fn handle_disconnect(&mut self, now: Instant, store: StoreId, channel: Channel) {
-        let is_active = self.is_active();
-        self.advance(now, |context| {
-            context.router.handle_disconnect(now, store, channel);
-            if is_active {
-                context.record_disconnect(store);
-            }
-        });
+        self.context.rollback_detector.record_disconnect(store, channel);
+        self.advance(now, |context| context.router.handle_disconnect(now, store, channel));
     }
 
     fn handle_connection_refusal(&mut self, now: Instant, store: StoreId, cause: String) {
@@ -380,6 +377,7 @@ impl Endpoint for Session {
         if !self.is_active() {
             return;
         }
+        self.context.handle_rollback_timeout();
         // The check comes first, because a fetch that has been sent again no longer looks stalled.
         let executor = self.process.as_ref().map(|process| &process.executor);
         if let Err(error) = self.stall_monitor.handle_timeout(&mut self.context, executor) {
@@ -395,6 +393,7 @@ impl Endpoint for Session {
         }
         let timeouts = [
             self.context.router.poll_timeout(),
+            self.context.rollback_detector.poll_timeout(),
             self.stall_monitor.poll_timeout(),
             self.process.as_ref().and_then(|process| process.poll_timeout(&self.context)),
         ];

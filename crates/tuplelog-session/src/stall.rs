@@ -186,7 +186,7 @@ fn list_awaited_requests(
             Purpose::Watch { slot } => {
                 stall.since.max(executor?.watches.get_activation_time(*slot)?)
             }
-            Purpose::RollbackCheck(_) => {
+            Purpose::RollbackCheck => {
                 let deferred_since = context.rollback_detector.deferred_since?;
                 let since = stall.since.max(deferred_since);
                 return Some((Stall { since, ..stall }, Some(deferred_since)));

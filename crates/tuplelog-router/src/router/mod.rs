@@ -113,6 +113,15 @@ impl Router {
         self.start_request(now, ClientMessageBody::Server(request), false)
     }
 
+    /// Sends `request` to `store` once. It has no completion: the caller looks for the id in the
+    /// messages that it delivers.
+    pub fn send_once(&mut self, store: StoreId, request: ServerRequest) -> RequestId {
+        self.last_number += 1;
+        let id = RequestId(self.last_number);
+        self.send_with_id(store, id, request);
+        id
+    }
+
     /// Stops sending a request, and drops its completion. The request may still take effect.
     pub fn cancel(&mut self, id: RequestId) {
         if self.pending.remove(&id.0).is_none() {
@@ -325,7 +334,10 @@ impl Router {
     }
 
     fn send_untracked(&mut self, store: StoreId, request: ServerRequest) {
-        let id = RequestId(UNTRACKED_NUMBER);
+        self.send_with_id(store, RequestId(UNTRACKED_NUMBER), request);
+    }
+
+    fn send_with_id(&mut self, store: StoreId, id: RequestId, request: ServerRequest) {
         let body = ClientMessageBody::Server(request);
         let message = Arc::new(ClientMessage { id, body });
         self.transmits.push_back(Transmit { store, channel: Channel::Interactive, message });

@@ -26,6 +26,8 @@ pub(crate) struct GatheredLog {
     pub restore_point: LastCall,
     /// The last call on each shard, the control shard included (R15).
     pub rows: BTreeMap<ShardId, LastCall>,
+    /// The number of determinants that each shard has of the call in its row.
+    pub row_determinant_counts: BTreeMap<ShardId, usize>,
     pub determinants: Vec<(ShardId, Determinant)>,
     /// As in [`Opened`].
     pub last_format_2_call: Option<Sequence>,
@@ -75,6 +77,7 @@ impl Gather {
             log: GatheredLog {
                 restore_point,
                 rows: BTreeMap::from([(ShardId::CONTROL, opened.last_call)]),
+                row_determinant_counts: BTreeMap::new(),
                 determinants: Vec::new(),
                 last_format_2_call: opened.last_format_2_call,
                 accepts_divergence: opened.accepts_divergence,
@@ -194,6 +197,9 @@ impl Gather {
         for mut determinant in page.determinants {
             self.part_counts.determinant_count +=
                 usize::from(determinant.sequence == restore_point.sequence);
+            if determinant.sequence == self.log.rows[&shard].sequence {
+                *self.log.row_determinant_counts.entry(shard).or_default() += 1;
+            }
             if !sequences.contains(&determinant.sequence) {
                 continue;
             }

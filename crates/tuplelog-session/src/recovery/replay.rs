@@ -56,6 +56,7 @@ impl ReplayLog {
             mut determinants,
             last_format_2_call,
             accepts_divergence,
+            ..
         } = log;
         let mut rows = Vec::from_iter(rows);
         rows.retain(|(_, row)| row.sequence > restore_point.sequence);

@@ -1,101 +1,269 @@
 //! Stops a session that has outlived a restore of the servers from a backup.
 //!
 //! Its program has seen results that the restored log lacks, so it would take tuples twice and leave
-//! a gap in that log. A restore breaks every connection. After that, the session therefore writes
-//! nothing until the shard that last acknowledged a call has shown that it still has the call.
+//! a gap in that log. No connection survives a restore, but the session may not notice that one has
+//! ended. So a write goes only to a verified connection, and a new one is verified in one of two ways:
+//! - a verified connection still answers, so its server has run all the time;
+//! - every shard that has acknowledged a part of the last call still has that part.
 
-use std::collections::VecDeque;
-use std::time::Instant;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::DeterminantPosition;
-use tuplelog_protocol::control::ControlRequest;
-use tuplelog_protocol::ids::{Sequence, ShardId, StoreId};
-use tuplelog_protocol::message::{ClientMessageBody, Request, Response};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::ids::{Incarnation, Sequence, ShardId, StoreId};
+use tuplelog_protocol::message::{
+    Channel, ClientMessageBody, Request, RequestId, Response, ServerMessage, ServerRequest,
+};
 use tuplelog_router::{Endpoint, Transmit};
 
-use crate::context::{Context, Purpose, reject_response};
+use crate::context::{Context, Purpose, expect_control, reject_response};
 use crate::error::Error;
+use crate::recovery::gather::GatheredLog;
+
+/// How long a check waits for one server before it asks all others, and the shards of the last call.
+const FIRST_PING_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// What the shards have acknowledged of one call.
+#[derive(Clone, Default)]
+struct AcknowledgedCall {
+    sequence: Sequence,
+    /// The lowest incarnation that the rows of those shards can have.
+    incarnation: Incarnation,
+    /// Each shard with the number of its determinants. A row has the call as soon as it blocks.
+    determinant_counts: Vec<(ShardId, usize)>,
+}
+
+#[derive(Default)]
+struct Check {
+    ping_ids: Vec<RequestId>,
+    /// When the first ping times out, until it has.
+    timeout_at: Option<Instant>,
+    /// What the shards have yet to show, once they have been asked.
+    unconfirmed: AcknowledgedCall,
+}
 
 #[derive(Default)]
 pub(crate) struct RollbackDetector {
-    last_acknowledged_call: Option<(ShardId, Sequence)>,
-    /// The servers that have sent a message since their last disconnect.
-    connected_stores: Vec<StoreId>,
-    is_checking: bool,
-    /// The latest transmission of each write since the check began.
+    last_call: AcknowledgedCall,
+    /// Whether each connection is verified that has been used since its last disconnect.
+    connections: BTreeMap<(StoreId, Channel), bool>,
+    last_sender: Option<StoreId>,
+    check: Option<Check>,
+    /// The latest transmission of each write that waits for the check.
     deferred_writes: VecDeque<Transmit>,
-    /// When the first of them was deferred. Until then the check holds up no call.
+    /// When the first of them was deferred.
     pub deferred_since: Option<Instant>,
 }
 
 impl RollbackDetector {
-    pub fn record_message(&mut self, store: StoreId) {
-        if let Err(index) = self.connected_stores.binary_search(&store) {
-            self.connected_stores.insert(index, store);
-        }
+    pub fn record_disconnect(&mut self, store: StoreId, channel: Channel) {
+        self.connections.remove(&(store, channel));
     }
 
-    pub fn record_acknowledged_call(&mut self, shard: ShardId, sequence: Sequence) {
-        self.last_acknowledged_call = Some((shard, sequence));
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.check.as_ref()?.timeout_at
+    }
+
+    fn is_verified(&self, store: StoreId) -> bool {
+        self.connections.get(&(store, Channel::Interactive)) == Some(&true)
     }
 }
 
 impl Context {
-    /// Starts the check if `store` was the last connected server.
-    pub fn record_disconnect(&mut self, store: StoreId) {
-        let detector = &mut self.rollback_detector;
-        detector.connected_stores.retain(|&other| other != store);
-        if detector.connected_stores.is_empty()
-            && !detector.is_checking
-            && let Some((shard, sequence)) = detector.last_acknowledged_call
-        {
-            detector.is_checking = true;
-            // No determinant is needed, so the page starts after the last one.
-            let start = DeterminantPosition { sequence: Sequence(u64::MAX), ..Default::default() };
-            let request = Request::Gather { process: self.process, start };
-            self.send(shard, request, Purpose::RollbackCheck(sequence));
+    pub fn record_acknowledged_call(
+        &mut self,
+        shard: ShardId,
+        sequence: Sequence,
+        response: &Response,
+    ) {
+        let call = &mut self.rollback_detector.last_call;
+        if sequence > call.sequence {
+            (call.sequence, call.incarnation) = (sequence, self.incarnation);
+            call.determinant_counts.clear();
         }
+        let count = match response {
+            Response::Determinants(determinants) => determinants.len(),
+            Response::Attempted(result) => usize::from(result.determinant.is_some()),
+            _ => 0,
+        };
+        match call.determinant_counts.iter_mut().find(|(other, _)| *other == shard) {
+            Some((_, known_count)) => *known_count = count.max(*known_count),
+            None => call.determinant_counts.push((shard, count)),
+        }
+    }
+
+    /// The program is about to see the results in `log`, as if the shards had acknowledged them.
+    pub fn record_gathered_log(&mut self, log: &GatheredLog) {
+        let sequence = log.rows.values().map(|row| row.sequence).max().unwrap_or_default();
+        let rows = log.rows.iter().filter(|(_, row)| row.sequence == sequence && sequence.0 > 0);
+        let get_count = |shard| log.row_determinant_counts.get(shard).copied().unwrap_or(0);
+        self.rollback_detector.last_call = AcknowledgedCall {
+            sequence,
+            incarnation: if self.is_read_only() { Incarnation(0) } else { self.incarnation },
+            determinant_counts: rows.map(|(shard, _)| (*shard, get_count(shard))).collect(),
+        };
+    }
+
+    /// Ends the check if `message` answers one of its pings.
+    pub fn record_message(&mut self, from: StoreId, message: &ServerMessage) {
+        let detector = &mut self.rollback_detector;
+        detector.last_sender = Some(from);
+        if let (Some(check), ServerMessage::Reply { id, .. }) = (&detector.check, message)
+            && check.ping_ids.contains(id)
+            && detector.is_verified(from)
+        {
+            self.complete_rollback_check();
+        }
+    }
+
+    pub fn handle_rollback_timeout(&mut self) {
+        if self.rollback_detector.poll_timeout().is_some_and(|timeout_at| timeout_at <= self.now) {
+            self.start_full_check();
+        }
+    }
+
+    fn start_rollback_check(&mut self) {
+        let detector = &self.rollback_detector;
+        let Some(store) = detector.last_sender.filter(|&store| detector.is_verified(store)) else {
+            return self.start_full_check();
+        };
+        self.rollback_detector.check = Some(Check {
+            ping_ids: vec![self.send_ping(store)],
+            timeout_at: Some(self.now + FIRST_PING_TIMEOUT),
+            ..Check::default()
+        });
+    }
+
+    fn start_full_check(&mut self) {
+        let detector = &mut self.rollback_detector;
+        let mut ping_ids = detector.check.take().unwrap_or_default().ping_ids;
+        let unconfirmed = detector.last_call.clone();
+        let stores: Vec<_> = (detector.connections.iter())
+            .filter(|&(&(_, channel), &is_verified)| is_verified && channel == Channel::Interactive)
+            .map(|(&(store, _), _)| store)
+            .collect();
+        ping_ids.extend(stores.into_iter().map(|store| self.send_ping(store)));
+        for &(shard, _) in &unconfirmed.determinant_counts {
+            if shard == ShardId::CONTROL {
+                self.send_describe(Purpose::RollbackCheck);
+            } else {
+                let start = DeterminantPosition { sequence: unconfirmed.sequence, index: 0 };
+                self.request_determinants(shard, start);
+            }
+        }
+        self.rollback_detector.check = Some(Check { ping_ids, timeout_at: None, unconfirmed });
+    }
+
+    fn send_ping(&mut self, store: StoreId) -> RequestId {
+        self.router.send_once(store, ServerRequest::GetRoutes(vec![ShardId::CONTROL]))
+    }
+
+    fn request_determinants(&mut self, shard: ShardId, start: DeterminantPosition) {
+        self.send(shard, Request::Gather { process: self.process, start }, Purpose::RollbackCheck);
     }
 
     pub fn handle_rollback_check(
         &mut self,
         shard: ShardId,
-        acknowledged: Sequence,
         response: Response,
     ) -> Result<(), Error> {
-        match response {
-            Response::Gathered(row) if row.last_call.sequence < acknowledged => {
-                Err(Error::Refused(format!(
-                    "shard {shard} has lost call {acknowledged} of process {:?}, so the servers \
-                     were restored from a backup; open the process again to continue from there",
-                    self.options.name
-                )))
-            }
+        let check = self.rollback_detector.check.as_mut().expect("a check outlasts its requests");
+        let AcknowledgedCall { sequence, incarnation, ref mut determinant_counts } =
+            check.unconfirmed;
+        let index = determinant_counts.iter().position(|(other, _)| *other == shard);
+        let index = index.expect("a shard has one request until it has confirmed its part");
+        let has_call = match response {
             // `Done` stands for a finished process, whose writes every shard refuses by itself.
-            Response::Gathered(_) | Response::Done => {
-                self.rollback_detector.is_checking = false;
-                self.rollback_detector.deferred_since = None;
-                Ok(())
+            Response::Done => true,
+            Response::Gathered(page) => {
+                let found_count = page.determinants.iter().filter(|it| it.sequence == sequence);
+                let missing_count = &mut determinant_counts[index].1;
+                *missing_count = missing_count.saturating_sub(found_count.count());
+                let is_complete = *missing_count == 0 || page.checkpoint.sequence >= sequence;
+                if let Some(start) = page.next_page.filter(|_| !is_complete) {
+                    self.request_determinants(shard, start);
+                    return Ok(());
+                }
+                is_complete
+                    && page.last_call.sequence >= sequence
+                    && page.incarnation >= incarnation
             }
-            _ => Err(reject_response(shard, "the row of the process")),
+            response => {
+                let ControlResponse::Opened(row) = expect_control(response)? else {
+                    return Err(reject_response(shard, "the row of the process"));
+                };
+                row.process == self.process
+                    && row.last_call.sequence >= sequence
+                    && row.incarnation >= incarnation
+            }
+        };
+        if !has_call {
+            return Err(Error::Refused(format!(
+                "shard {shard} has lost call {sequence} of process {:?} or its open, so the servers \
+                 were restored from a backup; open the process again to continue from there",
+                self.options.name
+            )));
         }
+        determinant_counts.swap_remove(index);
+        if determinant_counts.is_empty() {
+            self.complete_rollback_check();
+        }
+        Ok(())
+    }
+
+    fn complete_rollback_check(&mut self) {
+        self.cancel_rollback_check();
+        let detector = &mut self.rollback_detector;
+        (detector.check, detector.deferred_since) = (None, None);
+        detector.connections.values_mut().for_each(|is_verified| *is_verified = true);
+        let writes = detector.deferred_writes.iter();
+        detector.connections.extend(writes.map(|write| ((write.store, write.channel), true)));
     }
 
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
-        let RollbackDetector { is_checking, deferred_writes, deferred_since, .. } =
-            &mut self.rollback_detector;
-        if !*is_checking {
-            return deferred_writes.pop_front().or_else(|| self.router.poll_transmit());
-        }
         loop {
-            let transmit = self.router.poll_transmit()?;
+            let detector = &mut self.rollback_detector;
+            let released = detector.deferred_writes.pop_front_if(|_| detector.check.is_none());
+            let transmit = released.or_else(|| self.router.poll_transmit())?;
+            let has_no_history = detector.last_call.determinant_counts.is_empty();
+            let connection = (transmit.store, transmit.channel);
+            let is_verified = *detector.connections.entry(connection).or_insert(has_no_history);
             if !is_write(&transmit.message.body) {
                 return Some(transmit);
             }
-            deferred_writes.retain(|earlier| earlier.message.id != transmit.message.id);
-            deferred_writes.push_back(transmit);
-            deferred_since.get_or_insert(self.now);
+            if detector.check.is_some() {
+                // The router has redirected this write, and may have cancelled others.
+                detector.deferred_writes.retain(|earlier| {
+                    let id = earlier.message.id;
+                    id != transmit.message.id && self.router.get_stall(id).is_some()
+                });
+                detector
+                    .deferred_since
+                    .take_if(|_| is_verified && detector.deferred_writes.is_empty());
+            }
+            if is_verified {
+                return Some(transmit);
+            }
+            detector.deferred_writes.push_back(transmit);
+            detector.deferred_since.get_or_insert(self.now);
+            if detector.check.is_none() {
+                self.start_rollback_check();
+            }
         }
+    }
+}
+
+/// Returns the call that `request` leaves in the row of its shard, if any.
+pub(crate) fn find_logged_sequence(request: &Request, purpose: &Purpose) -> Option<Sequence> {
+    match (request, purpose) {
+        (Request::Call(call), _) => Some(call.header.sequence),
+        (Request::StoreChunk(store), Purpose::Step(_)) => Some(store.header.sequence),
+        (Request::Control(request), _) => match **request {
+            ControlRequest::Spawn { header, .. } => Some(header.sequence),
+            _ => None,
+        },
+        _ => None,
     }
 }
 
@@ -107,6 +275,7 @@ fn is_write(body: &ClientMessageBody) -> bool {
             ControlRequest::CommitCheckpoint { .. }
                 | ControlRequest::CommitDeferredCheckpoint { .. }
                 | ControlRequest::CommitFinalCheckpoint { .. }
+                | ControlRequest::Promote(_)
                 | ControlRequest::Spawn { .. }
                 | ControlRequest::Finish { .. }
         ),

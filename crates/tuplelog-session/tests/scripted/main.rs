@@ -6,6 +6,7 @@ mod faults;
 mod payloads;
 mod peer_checkpoints;
 mod replay;
+mod rollback;
 mod scatter;
 mod script;
 mod supervision;

@@ -1,5 +1,6 @@
 //! A session whose only server is the test.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::{
@@ -57,7 +58,7 @@ pub struct Script {
     pub is_hung: bool,
     pub lease_renewals: Vec<RequestId>,
     sent: Vec<Sent>,
-    highest_request_number: u64,
+    seen_ids: BTreeSet<u64>,
 }
 
 pub fn create_options() -> SessionOptions {
@@ -133,7 +134,7 @@ impl Script {
             is_hung: false,
             lease_renewals: Vec::new(),
             sent: Vec::new(),
-            highest_request_number: 0,
+            seen_ids: BTreeSet::from([0]),
         }
     }
 
@@ -182,7 +183,7 @@ impl Script {
                 {
                     self.deliver(id, Ok(Response::Done));
                 }
-                _ if id.0 <= self.highest_request_number => {}
+                _ if !self.seen_ids.insert(id.0) => {}
                 ClientMessageBody::Forward(_) | ClientMessageBody::Path(_) => {
                     unreachable!("one server has no relay")
                 }
@@ -191,7 +192,6 @@ impl Script {
                     self.sent.push(Sent { id, shard, request });
                 }
             }
-            self.highest_request_number = self.highest_request_number.max(id.0);
         }
     }
 

@@ -1,0 +1,137 @@
+//! A session whose servers may have been restored from a backup.
+
+use std::time::Duration;
+
+use tuplelog_protocol::call::{Determinant, Gathered, LastCall};
+use tuplelog_protocol::cluster::ShardRoute;
+use tuplelog_protocol::control::ControlResponse;
+use tuplelog_protocol::ids::{Incarnation, StoreId, Term};
+use tuplelog_protocol::message::{Channel, Request, Response, ServerMessage};
+use tuplelog_protocol::tuple::ANY;
+use tuplelog_protocol::{template, tuple};
+use tuplelog_session::{Call, Endpoint, Error};
+
+use crate::script::{Script, Sent, create_opened, create_options, create_take, inline};
+
+fn create_lock_take() -> Call {
+    create_take(template!["lock", ANY], None)
+}
+
+/// Completes a take, and returns it with the page that its shard then has.
+fn run_take(script: &mut Script) -> (Sent, Gathered) {
+    script.start_call(create_lock_take());
+    let take = script.take_request();
+    let determinant = script.reply_with_matches(&take, vec![inline(&tuple!["lock", 1])]);
+    script.take_output();
+    let Determinant { sequence, call_hash, .. } = determinant;
+    let page = Gathered {
+        incarnation: Incarnation(1),
+        last_call: LastCall { sequence, call_hash },
+        determinants: vec![determinant],
+        ..Gathered::default()
+    };
+    (take, page)
+}
+
+/// Starts a put, and answers the check that must precede it with `response`.
+#[track_caller]
+fn answer_check(script: &mut Script, response: Response) {
+    script.start_call(Call::Put(vec![tuple!["lock", 2]]));
+    script.assert_no_call();
+    script.advance_time(Duration::from_millis(100));
+    let check = script.take_request();
+    script.reply(&check, response);
+}
+
+impl Script {
+    fn break_connection(&mut self) {
+        self.session.handle_disconnect(self.now, StoreId(1), Channel::Interactive);
+    }
+
+    #[track_caller]
+    fn assert_no_call(&mut self) {
+        let calls = self.take_matching(|request| matches!(request, Request::Call(_)));
+        assert!(calls.is_empty(), "unexpected calls: {calls:?}");
+    }
+
+    #[track_caller]
+    fn assert_restore_detected(&mut self) {
+        let error = self.take_failure();
+        assert!(matches!(&error, Error::Refused(cause) if cause.contains("backup")), "{error}");
+        self.assert_no_call();
+    }
+
+    fn move_leader(&mut self, call: &Sent) {
+        let (shard, store) = (call.shard, StoreId(2));
+        let route = ShardRoute { shard, term: Term(2), leader: Some(store), replicas: vec![store] };
+        self.session.handle_message(
+            self.now,
+            StoreId(1),
+            ServerMessage::LeadersChanged(vec![route]),
+        );
+    }
+}
+
+#[test]
+fn write_continues_after_a_restart_that_lost_nothing() {
+    let mut script = Script::open();
+    let (_, page) = run_take(&mut script);
+    script.break_connection();
+    answer_check(&mut script, Response::Gathered(page));
+    script.take_request().get_call();
+}
+
+#[test]
+fn backup_from_during_a_blocked_take_is_detected() {
+    let mut script = Script::open();
+    let (_, page) = run_take(&mut script);
+    script.break_connection();
+    answer_check(&mut script, Response::Gathered(Gathered { determinants: Vec::new(), ..page }));
+    script.assert_restore_detected();
+}
+
+#[test]
+fn backup_that_lacks_a_spawn_is_detected() {
+    let mut script = Script::open();
+    script.start_call(Call::Spawn { name: "child".into(), command: vec!["true".into()] });
+    let spawn = script.take_request();
+    script.reply(&spawn, Response::Done);
+    script.break_connection();
+    answer_check(&mut script, ControlResponse::Opened(create_opened(1)).into());
+    script.assert_restore_detected();
+}
+
+#[test]
+fn backup_that_lacks_a_replayed_call_or_the_open_is_detected() {
+    let (take, page) = run_take(&mut Script::open());
+    for restored_page in [Gathered::default(), page.clone()] {
+        let mut script = Script::start(create_options(), create_opened(2));
+        script.answer_fences(
+            |shard| if shard == take.shard { page.clone() } else { Gathered::default() },
+        );
+        script.start_call(create_lock_take());
+        script.take_output();
+        script.break_connection();
+        answer_check(&mut script, Response::Gathered(restored_page));
+        script.assert_restore_detected();
+    }
+}
+
+#[test]
+fn restore_is_detected_although_no_connection_has_reported_its_end() {
+    let mut script = Script::open();
+    let (take, _) = run_take(&mut script);
+    script.move_leader(&take);
+    script.is_reachable = false;
+    answer_check(&mut script, Response::Gathered(Gathered::default()));
+    script.assert_restore_detected();
+}
+
+#[test]
+fn new_connection_needs_no_shard_while_an_old_one_answers() {
+    let mut script = Script::open();
+    let (take, _) = run_take(&mut script);
+    script.move_leader(&take);
+    script.start_call(Call::Put(vec![tuple!["lock", 2]]));
+    script.take_request().get_call();
+}
