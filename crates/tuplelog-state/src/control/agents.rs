@@ -9,6 +9,8 @@ use tuplelog_protocol::ids::{AgentId, JobId, ProcessId};
 use tuplelog_protocol::job::{AgentDescriptor, AssignmentId};
 use tuplelog_protocol::message::Refusal;
 
+use super::ControlState;
+
 /// A registered agent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Agent {
@@ -108,6 +110,20 @@ pub(super) struct Agents {
     /// Whether the current command has changed an agent or added to `queue`.
     #[serde(skip)]
     pub needs_scheduling: bool,
+}
+
+impl ControlState {
+    /// An operator drains a name. The machine may return from its maintenance with an empty data
+    /// directory, and so with a new id, which inherits the drain.
+    pub(super) fn register_agent(&mut self, descriptor: AgentDescriptor) {
+        let (id, agents) = (descriptor.id, &mut self.tables.agents);
+        let inherits_drain = self.old_format.is_none()
+            && !agents.records.contains_key(&id)
+            && (agents.records.values())
+                .any(|other| other.is_draining && other.descriptor.name == descriptor.name);
+        agents.register(descriptor);
+        agents.update_agent(id, |agent| agent.is_draining |= inherits_drain);
+    }
 }
 
 impl Agents {

@@ -224,7 +224,7 @@ impl ControlState {
                 return Ok(Response::Done);
             }
             Command::RegisterAgent(descriptor) => {
-                self.tables.agents.register(descriptor);
+                self.register_agent(descriptor);
                 return Ok(Response::Done);
             }
             Command::ChangeAgent { agent, change } => {

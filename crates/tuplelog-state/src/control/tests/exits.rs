@@ -1,4 +1,4 @@
-//! What the exit of a worker counts as.
+//! What the exit of a worker counts as, and what an agent finds when it returns.
 
 use tuplelog_protocol::job::{AssignmentList, JobState};
 
@@ -54,6 +54,20 @@ fn finished_worker_of_a_lost_agent_has_an_unknown_outcome_until_the_agent_report
         assert_eq!(build_list(&state).finishing_workers, []);
         assert!(build_list(&state).version > list.version);
     }
+}
+
+#[test]
+fn drained_agent_stays_drained_under_a_new_id() {
+    let mut state = create_state();
+    state.add_agent(1, 1, 1);
+    let change = tuplelog_protocol::control::AgentChange::Drain;
+    state.run_command(ControlCommand::ChangeAgent { agent: AgentId(1), change }).unwrap();
+
+    let rebooted = AgentDescriptor { id: AgentId(2), ..build_agent(1, 1, 1) };
+    state.run_command(ControlCommand::RegisterAgent(rebooted)).unwrap();
+    state.add_agent(3, 1, 1);
+
+    assert_eq!([2, 3].map(|id| state.agents()[&AgentId(id)].is_draining), [true, false]);
 }
 
 /// Returns whether a machine fault of the worker `name` counts toward the failure of its job.
