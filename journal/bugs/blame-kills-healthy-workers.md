@@ -25,6 +25,8 @@ continued. A slow machine only ranks last, and `status` advises a drain.
   left the others, and each report proposed one more.
 - The time in the current call is no measure, since a take may block for days. Nor is the longest stall of any request:
   an upload can be stuck while the calls complete.
+- At first a worker reported a stall only after one of its connections had failed. The fault harness then showed a call
+  that waited 61 s under a small MTU: only the reply was stuck, which fails no connection of the client.
 - Moving only stalled workers is not enough. An agent that reaches some servers and not the control leader keeps its
   lease, but reports no exit and starts no worker. A dead worker reports no stall, so its process would hang. There, a
   process that is silent for the lease moves too.

@@ -12,10 +12,9 @@ use tuplelog_protocol::message::ServerRequest;
 use crate::context::{Context, Purpose};
 use crate::options::OpenMode;
 
-const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(1750);
-const MAX_RENEWAL_JITTER: Duration = Duration::from_millis(500);
-/// A call sends a renewal that is due within this time, which spares the process a wakeup.
-const EARLY_RENEWAL_WINDOW: Duration = Duration::from_millis(500);
+/// The limit of the mean interval between renewals.
+const MAX_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+const MIN_RENEWALS_PER_LEASE: u32 = 5;
 /// A timer of a process that runs is not later than this.
 const MAX_TIMER_LATENESS: Duration = Duration::from_millis(500);
 /// The agent sends heartbeats too. Those of its workers show that only the agent has died.
@@ -27,6 +26,9 @@ pub(crate) struct Supervision {
     job: Option<JobId>,
     /// `None` for a process that no agent supervises.
     renew_at: Option<Instant>,
+    /// The mean interval. A quarter of it is the range of the jitter, the delay of a retry, and the time
+    /// by which a call sends a renewal early, which spares the process a wakeup.
+    renewal_interval: Duration,
     /// `None` unless the process gets a standby when its machine is silent.
     heartbeat_at: Option<Instant>,
     /// When the program last got control back, or `None` during the open or a call.
@@ -44,6 +46,7 @@ impl Supervision {
         let mut supervision = Self {
             job,
             renew_at: may_renew.then_some(context.now),
+            renewal_interval: MAX_RENEWAL_INTERVAL.min(opened.lease / MIN_RENEWALS_PER_LEASE),
             heartbeat_at: (opened.uses_standbys && !context.is_read_only()).then_some(context.now),
             call_ended_at: None,
             call_started_at: None,
@@ -72,11 +75,16 @@ impl Supervision {
         }
     }
 
+    /// Renews again soon, at the next server.
+    pub fn handle_unforwarded_renewal(&mut self, now: Instant) {
+        self.renew_at = self.renew_at.min(Some(now + self.renewal_interval / 4));
+    }
+
     pub fn handle_call_start(&mut self, context: &mut Context) {
         self.update_time_usage(context.now);
         (self.call_started_at, self.call_ended_at) = (Some(context.now), None);
         context.router.set_call_start(self.call_started_at);
-        self.renew_lease_due_by(context, context.now + EARLY_RENEWAL_WINDOW);
+        self.renew_lease_due_by(context, context.now + self.renewal_interval / 4);
     }
 
     pub fn handle_call_end(&mut self, context: &mut Context) {
@@ -91,8 +99,7 @@ impl Supervision {
         if let Some(due_at) = self.renew_at.filter(|due_at| now - *due_at > MAX_TIMER_LATENESS)
             && let Some(ended_at) = &mut self.call_ended_at
         {
-            *ended_at =
-                now.min(*ended_at + (now - due_at) + MIN_RENEWAL_INTERVAL + MAX_RENEWAL_JITTER);
+            *ended_at = now.min(*ended_at + (now - due_at) + self.renewal_interval * 3 / 2);
         }
     }
 
@@ -112,8 +119,8 @@ impl Supervision {
 
     fn renew_lease_due_by(&mut self, context: &mut Context, deadline: Instant) {
         let Some(due_at) = self.renew_at.filter(|due_at| *due_at <= deadline) else { return };
-        let jitter = MAX_RENEWAL_JITTER.mul_f64(context.random.f64());
-        self.renew_at = Some(due_at.max(context.now) + MIN_RENEWAL_INTERVAL + jitter);
+        let jitter = (self.renewal_interval / 4).mul_f64(context.random.f64());
+        self.renew_at = Some(due_at.max(context.now) + self.renewal_interval * 7 / 8 + jitter);
         let time_since_call = context.now - self.call_ended_at.unwrap_or(context.now);
         context.cancel(|purpose| matches!(purpose, Purpose::Lease));
         let holder = LeaseHolder::Process(context.process, context.incarnation);

@@ -13,16 +13,22 @@ impl Environment {
     }
 
     pub fn is_heartbeat_lost(&self, from: Node, message: &ClientMessage) -> bool {
-        matches!(message.body, ClientMessageBody::Server(ServerRequest::Heartbeat(_)))
-            && self.get_muted_machine().is_some_and(|muted| match from {
-                Node::Worker(execution) => self.worker_machines.get(&execution) == Some(&muted),
-                _ => from == Node::Agent(muted),
-            })
+        matches!(
+            message.body,
+            ClientMessageBody::Server(
+                ServerRequest::Heartbeat(_)
+                    | ServerRequest::RenewLease(..)
+                    | ServerRequest::ReportLinks(..)
+            )
+        ) && self.get_muted_machine().is_some_and(|muted| match from {
+            Node::Worker(execution) => self.worker_machines.get(&execution) == Some(&muted),
+            _ => from == Node::Agent(muted),
+        })
     }
 }
 
 impl World {
-    /// Drops the heartbeats of one machine for a few seconds. Half of the time, its workers also lose
+    /// Drops the heartbeats, renewals and reports of one machine for a few seconds. Half of the time, its workers also lose
     /// one server, which leaves their calls partly applied.
     pub fn mute_machine(&mut self) {
         let environment = &mut self.environment;

@@ -224,4 +224,6 @@ pub struct HeartbeatReply {
     pub routes: Vec<ShardRoute>,
     /// The stores whose heartbeats have stopped.
     pub silent_stores: Vec<StoreId>,
+    /// The silent agents and their silent processes, each with the part of its lease that has passed.
+    pub lease_usage: Vec<(LeaseHolder, Duration)>,
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::LeaseHolder;
 use crate::ids::{AgentId, StoreId};
 use crate::job::AssignmentId;
 
@@ -113,6 +114,10 @@ pub struct HealthReport {
     pub eviction: Option<EvictionCause>,
     /// The duration of the penalty in that reply.
     pub penalty_duration: Duration,
+    /// The lease usage in that reply, so that a new control leader continues the leases.
+    pub lease_usage: Vec<(LeaseHolder, Duration)>,
+    /// The time since that reply, if there was one.
+    pub reply_age: Option<Duration>,
 }
 
 /// A fault between machines that are running.

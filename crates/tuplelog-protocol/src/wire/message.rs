@@ -100,9 +100,9 @@ pub enum ServerRequest {
     /// Returns `Payloads` with this payload, to measure the link.
     Echo(Payload),
     /// Renews a lease; the server forwards this to the control leader. The response is
-    /// `LeaseRenewed`.
+    /// `LeaseRenewed` or `NotForwarded`.
     RenewLease(LeaseHolder, Option<JobId>, Option<WorkerActivity>),
-    /// Shows that the machine of the sender needs no standbys. The response is `Done`.
+    /// Shows that the machine of the sender needs no standbys. The response is `Done` or `NotForwarded`.
     Heartbeat(LeaseHolder),
     /// The response is `Verification`.
     GetVerification,
@@ -355,6 +355,8 @@ pub enum Response {
         /// may be old, so the revision tells a new suspension from one that has ended.
         suspension_revision: Option<u64>,
     },
+    /// The control leader does not answer the server, so a renewal or a heartbeat may not reach it.
+    NotForwarded,
 }
 
 impl From<ControlResponse> for Response {
@@ -399,6 +401,8 @@ pub enum BusyCause {
     Overloaded,
     #[error("the leader withdrew the call, because a connection of the caller closed")]
     Withdrawn,
+    #[error("the original of this standby may still run")]
+    OriginalAlive,
     #[error("the shard is out of disk or memory; take tuples, checkpoint, or add servers")]
     NeedsPermit,
     #[error(

@@ -17,7 +17,11 @@ use crate::links::Probe;
 /// The request number of every probe. That of a repetition is one more.
 pub(super) const PROBE_NUMBER: u64 = u64::MAX - 1;
 
-/// The reports of a client, which sends none while its links work.
+/// A call that has been stalled for this long is reported even if no connection has failed. None does
+/// while only a reply is stuck, and that of an upload fails only after a minute.
+const MIN_REPORTED_STALL: Duration = Duration::from_secs(4);
+
+/// The reports of a client, which sends none while its links work and its calls complete.
 #[derive(Debug)]
 pub(super) struct FailureReports {
     reporter: Reporter,
@@ -68,7 +72,11 @@ impl Router {
     /// Learns for how long a request that a call depends on has had no answer. The reports of a worker
     /// include that, if it is measured in each report interval.
     pub fn set_stall(&mut self, now: Instant, duration: Duration) {
-        self.failure_reports.iter_mut().for_each(|reports| reports.stall = Some((duration, now)));
+        let Some(reports) = &mut self.failure_reports else { return };
+        reports.stall = Some((duration, now));
+        if reports.get_call_stall(now) >= MIN_REPORTED_STALL {
+            reports.due_at.get_or_insert(now);
+        }
     }
 
     /// Returns the state of the links that were probed recently.
@@ -165,7 +173,7 @@ impl Router {
             return;
         }
         let links = self.links.list_links(now);
-        if !links.is_empty() {
+        if !links.is_empty() || reports.get_call_stall(now) >= MIN_REPORTED_STALL {
             // The answer to an earlier report would have ended the isolation.
             let has_reported = reports.end.replace(now + self.config.probes.window).is_some();
             reports.has_isolation_signal |= has_reported

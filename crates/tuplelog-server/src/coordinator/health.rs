@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::cluster::HeartbeatReply;
+use tuplelog_protocol::cluster::{HeartbeatReply, LeaseHolder};
 use tuplelog_protocol::health::{EvictionCause, HealthReport, LinkReport, Load, Reporter};
 use tuplelog_router::Router;
 
@@ -24,6 +24,8 @@ pub(super) struct LocalHealth {
     eviction: Option<EvictionCause>,
     eviction_expires_at: Instant,
     penalty_duration: Duration,
+    lease_usage: Vec<(LeaseHolder, Duration)>,
+    replied_at: Option<Instant>,
     start_ends_at: Instant,
     /// Whether no peer answers its probes. The control leader may then be unreachable too, or be this
     /// server, so the server evicts itself.
@@ -45,6 +47,8 @@ impl LocalHealth {
             eviction: None,
             eviction_expires_at: now,
             penalty_duration: Duration::ZERO,
+            lease_usage: Vec::new(),
+            replied_at: None,
             start_ends_at: now + START_DURATION,
             is_isolated: false,
             is_refusing: false,
@@ -60,6 +64,10 @@ impl LocalHealth {
     pub fn set_eviction(&mut self, now: Instant, reply: &HeartbeatReply) {
         (self.eviction, self.penalty_duration) = (reply.eviction, reply.penalty_duration);
         self.eviction_expires_at = now + EVICTION_LIFETIME;
+    }
+
+    pub fn set_lease_usage(&mut self, now: Instant, usage: Vec<(LeaseHolder, Duration)>) {
+        (self.lease_usage, self.replied_at) = (usage, Some(now));
     }
 
     pub fn forward_report(&mut self, reporter: Reporter, report: LinkReport) {
@@ -97,6 +105,8 @@ impl LocalHealth {
             forwarded_reports: std::mem::take(&mut self.forwarded_reports).into_iter().collect(),
             eviction: self.eviction,
             penalty_duration: self.penalty_duration,
+            lease_usage: self.lease_usage.clone(),
+            reply_age: self.replied_at.map(|time| now - time),
         }
     }
 

@@ -59,6 +59,10 @@ impl LivenessReporter {
         self.pending_report.take_if(|pending| *pending == id).is_some()
     }
 
+    pub fn has_pending_report(&self) -> bool {
+        self.pending_report.is_some()
+    }
+
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.report_at
     }

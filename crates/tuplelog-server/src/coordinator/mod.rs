@@ -41,6 +41,10 @@ const FAST_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
 const FAST_HEARTBEAT_DURATION: Duration = Duration::from_secs(1);
 /// An unanswered heartbeat is replaced by a fresh one after this long.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The heartbeat of a worker is not confirmed while the control leader has owed an answer for this long.
+const MAX_LIVENESS_DELAY: Duration = Duration::from_millis(250);
+/// The same for a renewal is the lease divided by this.
+const RENEWAL_DELAY_DIVISOR: u32 = 10;
 const RELAY_INTERVAL: Duration = Duration::from_millis(500);
 /// Further renewals are dropped until the next heartbeat; their holders renew again.
 const MAX_RENEWAL_COUNT: usize = 1 << 17;
@@ -81,6 +85,8 @@ pub struct Coordinator {
     checkpoint_reserve_bytes: u64,
     pending_heartbeat: Option<RequestId>,
     last_heartbeat_at: Option<Instant>,
+    /// The first heartbeat or liveness report since the control leader last answered one.
+    unanswered_since: Option<Instant>,
     fast_heartbeats_until: Instant,
     next_relay_at: Instant,
     feed: FeedRelay,
@@ -112,6 +118,7 @@ impl Coordinator {
             checkpoint_reserve_bytes: 0,
             pending_heartbeat: None,
             last_heartbeat_at: None,
+            unanswered_since: None,
             fast_heartbeats_until: now + FAST_HEARTBEAT_DURATION,
             next_relay_at: now,
             feed: FeedRelay::default(),
@@ -157,12 +164,18 @@ impl Coordinator {
             }
             ServerRequest::Heartbeat(sender) => {
                 self.liveness.record_heartbeat(now, sender);
+                if self.is_leader_overdue(now, MAX_LIVENESS_DELAY) {
+                    return Response::NotForwarded;
+                }
                 Response::Done
             }
             ServerRequest::RenewLease(holder, job, activity) => {
                 if self.renewals.len() < MAX_RENEWAL_COUNT {
                     let activity = activity.filter(|row| row.location.host.len() <= MAX_NAME_BYTES);
                     self.renewals.insert(holder, activity);
+                }
+                if self.is_leader_overdue(now, self.settings.lease / RENEWAL_DELAY_DIVISOR) {
+                    return Response::NotForwarded;
                 }
                 let revision = job.and_then(|job| self.map.suspending_jobs.get(&job));
                 Response::LeaseRenewed { suspension_revision: revision.copied() }
@@ -189,6 +202,10 @@ impl Coordinator {
     pub fn is_verified(&self, engine: EngineId) -> bool {
         let report = self.reports.get(&engine);
         report.is_some_and(|report| report.verification.unverified_replicas.is_empty())
+    }
+
+    fn is_leader_overdue(&self, now: Instant, timeout: Duration) -> bool {
+        self.unanswered_since.is_some_and(|time| now - time >= timeout)
     }
 
     fn handle_link_report(&mut self, reporter: Reporter, mut report: LinkReport) -> Response {
@@ -297,6 +314,8 @@ impl Coordinator {
 
     fn handle_heartbeat_reply(&mut self, now: Instant, reply: HeartbeatReply) {
         self.health.set_eviction(now, &reply);
+        self.health.set_lease_usage(now, reply.lease_usage);
+        self.unanswered_since = None;
         if let Some(map) = reply.map.filter(|map| map.version > self.map.version) {
             self.releases.handle_map(&map);
             let members = map.placements.iter().flat_map(|placement| &placement.members);
@@ -331,7 +350,7 @@ impl Coordinator {
                     self.handle_heartbeat_reply(now, reply);
                 }
             }
-            _ if self.liveness.complete_report(id) => {}
+            _ if self.liveness.complete_report(id) => self.unanswered_since = None,
             response if self.feed.is_waiting_for(id) => {
                 self.feed.handle_response(now, &mut self.router, id, response);
             }
@@ -368,6 +387,9 @@ impl Endpoint for Coordinator {
         if self.get_next_heartbeat_time() <= now {
             self.send_heartbeat(now);
         }
+        if self.pending_heartbeat.is_some() || self.liveness.has_pending_report() {
+            self.unanswered_since.get_or_insert(now);
+        }
         if self.next_relay_at <= now {
             self.next_relay_at = now + RELAY_INTERVAL;
             let backlogs = self.collect_backlogs();
@@ -386,5 +408,30 @@ impl Endpoint for Coordinator {
 
     fn poll_transmit(&mut self) -> Option<Transmit> {
         self.router.poll_transmit()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tuplelog_protocol::ids::AgentId;
+
+    use super::*;
+
+    #[test]
+    fn server_that_the_control_leader_does_not_answer_confirms_no_heartbeat_or_renewal() {
+        let (name, rack) = ("server".into(), "rack".into());
+        let (server, start) = (ServerDescriptor { store: StoreId(1), name, rack }, Instant::now());
+        let mut coordinator = Coordinator::new(start, server, ClusterSettings::new(3), 0);
+        coordinator.handle_timeout(start);
+        let holder = LeaseHolder::Agent(AgentId(1));
+        for (delay_ms, expected) in
+            [(0, [true, true]), (300, [false, true]), (1000, [false, false])]
+        {
+            let now = start + Duration::from_millis(delay_ms);
+            let requests =
+                [ServerRequest::Heartbeat(holder), ServerRequest::RenewLease(holder, None, None)];
+            let responses = requests.map(|request| coordinator.handle_request(now, request));
+            assert_eq!(responses.map(|response| response != Response::NotForwarded), expected);
+        }
     }
 }

@@ -1,13 +1,20 @@
 //! Ends the assignments of machines that have been silent for the lease.
+//!
+//! The end of an assignment kills its worker, which may only be cut off. So an expired process keeps
+//! its assignment until the scheduler has a slot for its successor, or its machine is heard again.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId, StoreId};
+use tuplelog_protocol::cluster::LeaseHolder;
+use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, JobId, ProcessId, StoreId};
+use tuplelog_protocol::inspect::{JobSummary, ProcessState, ProcessSummary};
 use tuplelog_state::control::{ControlCommand, ControlState, LeaseExpiry};
 
 use super::ControlService;
 use super::clock::Uptime;
 use super::health::{HealthTable, Machine};
+use super::lease_usage::{LeaseUsage, get_remaining_lease};
 use crate::Leader;
 
 /// After this many leases, an agent is lost even if most others are silent too: the agents of an
@@ -17,28 +24,113 @@ const MAX_LEASE_COUNT: u32 = 2;
 /// How long a lost agent without processes stays in the status.
 const LOST_AGENT_RETENTION: Duration = Duration::from_mins(15);
 
+/// The servers learn of a silence once it has lasted for this fraction of the lease.
+const MIN_USAGE_DIVISOR: u32 = 10;
+
 /// Returns the lease of the cluster, or `None` before it has settings.
 pub(super) fn get_lease(state: &ControlState) -> Option<Duration> {
     state.cluster().settings().map(|settings| settings.lease)
 }
 
+/// The expired processes that wait for a slot.
+#[derive(Default)]
+pub(super) struct ExpiredProcesses {
+    assignments: BTreeMap<ProcessId, AssignmentEpoch>,
+    /// The last tick at which each agent was lost, within half of the lease.
+    lost_at: BTreeMap<AgentId, Uptime>,
+}
+
+impl ExpiredProcesses {
+    /// Returns the assignment of process `id`, if it has expired and its agent is still lost.
+    pub fn get_expired_epoch(
+        &self,
+        state: &ControlState,
+        id: ProcessId,
+    ) -> Option<AssignmentEpoch> {
+        let epoch = *self.assignments.get(&id)?;
+        state.agents()[&state.get_assigned_agent(id, epoch)?].is_lost.then_some(epoch)
+    }
+
+    pub fn group_by_job(&self, state: &ControlState) -> BTreeMap<JobId, Vec<ProcessId>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for &id in
+            self.assignments.keys().filter(|id| self.get_expired_epoch(state, **id).is_some())
+        {
+            if let Some(job) = state.get_process(id).and_then(|process| process.job()) {
+                groups.entry(job).or_default().push(id);
+            }
+        }
+        groups
+    }
+
+    /// Counts them as pending in `jobs`.
+    pub fn add_to_jobs(&self, state: &ControlState, mut jobs: Vec<JobSummary>) -> Vec<JobSummary> {
+        let groups = self.group_by_job(state);
+        for job in &mut jobs {
+            job.pending_count += groups.get(&job.id).map_or(0, Vec::len) as u64;
+        }
+        jobs
+    }
+
+    /// Shows them as pending in `page`.
+    pub fn mark_as_pending(&self, state: &ControlState, page: &mut [ProcessSummary]) {
+        for row in page.iter_mut().filter(|row| self.get_expired_epoch(state, row.id).is_some()) {
+            (row.state, row.activity) = (ProcessState::Pending, None);
+        }
+    }
+}
+
 impl ControlService {
     pub(super) fn check_leases(&mut self, leader: &mut impl Leader<Self>) {
-        let (state, now) = (leader.state(), self.clock.now());
-        let Some(lease) = get_lease(state).filter(|_| !self.is_expiry_unapplied) else { return };
-        let leases = Leases { state, health: &self.health, lease, now };
+        let (state, now, evidence) = (leader.state(), self.clock.now(), &self.health.evidence);
+        let Some(lease) = get_lease(state) else { return };
+        self.lease_usage.forget_heard_holders(|holder| match holder {
+            LeaseHolder::Agent(id) => evidence.agents.get_silence(id, now).is_some(),
+            LeaseHolder::Process(id, _) => evidence.processes.get_silence(id, now).is_some(),
+        });
+        let leases = Leases { state, health: &self.health, usage: &self.lease_usage, lease, now };
         let mut commands = leases.list_registrations();
         let mut expiry = leases.find_expired();
+        let waiting = expiry.lost_assignments.extract_if(.., |(id, _)| needs_successor(state, *id));
+        self.expired_processes.assignments = waiting.collect();
         leases.retire_finished_processes(leader.store_id(), &mut expiry);
+        self.lease_usage.current = leases.measure_usage();
+        let lost_agents = state.agents().iter().filter(|(_, agent)| agent.is_lost);
+        self.expired_processes.lost_at.extend(lost_agents.map(|(id, _)| (*id, now)));
+        self.expired_processes.lost_at.retain(|_, time| now - *time < lease / 2);
+        if self.is_expiry_unapplied {
+            return;
+        }
         self.is_expiry_unapplied = expiry != LeaseExpiry::default();
+        for agent in BTreeSet::from_iter(&expiry.lost_agents) {
+            tracing::warn!(agent = ?state.agents()[agent].descriptor.name, "agent lease expired");
+        }
         commands.extend(self.is_expiry_unapplied.then_some(ControlCommand::ExpireLeases(expiry)));
         commands.into_iter().for_each(|command| leader.propose(command, None));
     }
+
+    /// Returns whether `agent` can take an expired process. One that is silent would start no successor.
+    /// One that has just returned from an outage must not take the processes of those that follow it.
+    pub(super) fn can_run_successor(&self, state: &ControlState, agent: AgentId) -> bool {
+        let timeout = get_lease(state).unwrap_or_default() / 2;
+        self.health.evidence.agents.is_heard_within(agent, timeout, self.clock.now())
+            && !self.expired_processes.lost_at.contains_key(&agent)
+    }
+}
+
+/// Returns whether the worker of `id` may have work that the end of its assignment would roll back.
+/// That of a held job has done nothing new, and the hold must know that it lacks a slot (R26).
+fn needs_successor(state: &ControlState, id: ProcessId) -> bool {
+    state.get_process(id).is_some_and(|process| {
+        (process.is_open() || process.is_starting())
+            && process.job().is_some_and(|job| state.get_held_revision(job).is_none())
+    })
 }
 
 struct Leases<'a> {
     state: &'a ControlState,
     health: &'a HealthTable,
+    usage: &'a LeaseUsage,
     lease: Duration,
     now: Uptime,
 }
@@ -58,14 +150,14 @@ impl Leases<'_> {
         let (agents, mut expiry) = (&self.health.evidence.agents, LeaseExpiry::default());
         for (&id, agent) in self.state.agents() {
             let silence = agents.measure_silence(id, self.now);
+            let lease = get_remaining_lease(self.lease, self.get_inherited_usage(id));
             let shares_mass_silence = !agent.is_lost
-                && silence < MAX_LEASE_COUNT * self.lease
-                && agents.measure_own_silence(id, self.now) < self.lease;
-            if silence < self.lease || shares_mass_silence {
+                && silence < MAX_LEASE_COUNT * lease
+                && agents.measure_own_silence(id, self.now) < lease;
+            if silence < lease || shares_mass_silence {
                 continue;
             }
             if !agent.is_lost {
-                tracing::warn!(agent = ?agent.descriptor.name, ?silence, "agent lease expired");
                 expiry.lost_agents.push(id);
             } else if silence >= LOST_AGENT_RETENTION
                 && agent.processes().len() == 0
@@ -80,12 +172,51 @@ impl Leases<'_> {
         expiry
     }
 
-    /// Returns the assignment of a process of a lost agent, if it must end. Every process lease starts
-    /// again while no agent is heard, so the first to return does not take the processes of the others.
-    fn check_process(&self, id: ProcessId) -> Option<(ProcessId, AssignmentEpoch)> {
-        let (process, evidence) = (self.state.get_process(id)?, &self.health.evidence);
+    /// The whole lease of an agent that an earlier leader has found lost has passed.
+    fn get_inherited_usage(&self, id: AgentId) -> Duration {
+        let is_unheard = self.health.evidence.agents.get_silence(id, self.now).is_none();
+        match is_unheard && self.state.agents()[&id].is_lost {
+            true => self.lease,
+            false => self.usage.get_inherited(LeaseHolder::Agent(id)),
+        }
+    }
+
+    /// Lists the silent agents and their silent processes, each with the part of its lease that has passed.
+    fn measure_usage(&self) -> Vec<(LeaseHolder, Duration)> {
+        let (agents, now) = (&self.health.evidence.agents, self.now);
+        let (min_usage, mut rows) = (self.lease / MIN_USAGE_DIVISOR, Vec::new());
+        for (&id, agent) in self.state.agents() {
+            let shared_silence = agents.measure_silence(id, now).min(agents.measure_contact(now));
+            let usage = self.get_inherited_usage(id)
+                + agents.measure_own_silence(id, now).max(shared_silence / MAX_LEASE_COUNT);
+            if usage < min_usage {
+                continue;
+            }
+            rows.extend((!agent.is_lost).then_some((LeaseHolder::Agent(id), usage)));
+            let measure_process = |id| {
+                let holder = LeaseHolder::Process(id, self.state.get_process(id)?.incarnation());
+                let usage = self.usage.get_inherited(holder) + self.measure_process_silence(id);
+                (usage >= min_usage).then_some((holder, usage))
+            };
+            rows.extend(agent.processes().filter_map(measure_process));
+        }
+        rows
+    }
+
+    /// Every process lease starts again while no agent is heard, so the first to return does not take
+    /// the processes of the others.
+    fn measure_process_silence(&self, id: ProcessId) -> Duration {
+        let evidence = &self.health.evidence;
         let silence = evidence.processes.measure_silence(id, self.now);
-        let is_expired = silence.min(evidence.agents.measure_contact(self.now)) >= self.lease;
+        silence.min(evidence.agents.measure_contact(self.now))
+    }
+
+    /// Returns the assignment of a process of a lost agent, if its lease has expired.
+    fn check_process(&self, id: ProcessId) -> Option<(ProcessId, AssignmentEpoch)> {
+        let process = self.state.get_process(id)?;
+        let inherited = self.usage.get_inherited(LeaseHolder::Process(id, process.incarnation()));
+        let is_expired =
+            self.measure_process_silence(id) >= get_remaining_lease(self.lease, inherited);
         (is_expired && process.get_standby().is_none() || process.is_finished())
             .then_some((id, process.epoch()))
     }

@@ -2,7 +2,7 @@
 //!
 //! It logs what clients ask for, and adds what only a clock can tell: which servers and agents are
 //! silent, and so which replicas and processes must move. None of that knowledge is logged. A new
-//! leader starts without it and gives everyone a full lease.
+//! leader starts without it, and learns from the servers which leases were running out.
 
 mod clock;
 mod flush;
@@ -10,6 +10,7 @@ mod formations;
 mod full_servers;
 mod health;
 mod holders;
+mod lease_usage;
 mod leases;
 mod long_strings;
 mod penalty;
@@ -48,6 +49,8 @@ use self::formations::Formations;
 pub use self::health::HealthConfig;
 use self::health::{HealthTable, Machine};
 use self::holders::Holders;
+use self::lease_usage::LeaseUsage;
+use self::leases::ExpiredProcesses;
 use self::long_strings::LongStringCache;
 pub use self::penalty::PenaltyConfig;
 use self::polls::Polls;
@@ -80,6 +83,8 @@ pub struct ControlService {
     next_verdict: Uptime,
     servers: ServerMonitor,
     health: HealthTable,
+    lease_usage: LeaseUsage,
+    expired_processes: ExpiredProcesses,
     progress: ProgressMonitor,
     polls: Polls,
     long_strings: LongStringCache,
@@ -111,6 +116,8 @@ impl Service for ControlService {
             next_verdict: Uptime::ZERO,
             servers: ServerMonitor::default(),
             health: HealthTable::default(),
+            lease_usage: LeaseUsage::default(),
+            expired_processes: ExpiredProcesses::default(),
             progress: ProgressMonitor::default(),
             polls: Polls::default(),
             long_strings: LongStringCache::default(),
@@ -216,9 +223,12 @@ impl Service for ControlService {
                 .map(|page| self.progress.add_activities(page, self.clock.now()))
                 .map(|mut processes| {
                     self.holders.add_held_checkpoints(&mut processes);
+                    self.expired_processes.mark_as_pending(state, &mut processes);
                     ControlResponse::Processes(processes)
                 }),
-            ControlRequest::ListJobs => Ok(ControlResponse::Jobs(state.list_jobs())),
+            ControlRequest::ListJobs => Ok(ControlResponse::Jobs(
+                self.expired_processes.add_to_jobs(state, state.list_jobs()),
+            )),
             ControlRequest::GetJobSpec { job } => {
                 state.get_job_spec(job).map(ControlResponse::JobSpec)
             }
@@ -288,6 +298,9 @@ impl ControlService {
                     self.verifications.handle_open(leader, &self.health, member, self.clock.now());
                 }
                 Command::Open(open, guard)
+            }
+            Request::Promote(promotion) if !self.may_promote(leader.state(), promotion.standby) => {
+                return leader.reply(origin, Err(Refusal::Busy(BusyCause::OriginalAlive)));
             }
             Request::Promote(promotion) => {
                 let (member, now) = (promotion.standby.process, self.clock.now());
@@ -438,6 +451,9 @@ impl ControlService {
         }
         let cluster = leader.state().cluster();
         let was_up = self.health.is_up(heartbeat.server.store, now);
+        if self.health.evidence.servers.get_silence(heartbeat.server.store, now).is_none() {
+            self.lease_usage.inherit_usage(&heartbeat.health, now);
+        }
         self.health.handle_heartbeat(heartbeat.server.store, &heartbeat.health, now);
         for command in self.servers.handle_heartbeat(cluster, leader.store_id(), &heartbeat, now) {
             self.propose_cluster_command(leader, command, None);
@@ -462,6 +478,7 @@ impl ControlService {
                 .get_duration(now),
             routes: self.servers.list_routes(state.cluster()),
             silent_stores: self.health.list_silent_stores(state.cluster(), now),
+            lease_usage: self.lease_usage.current.clone(),
         };
         leader.reply(origin, Ok(ControlResponse::Heartbeat(reply).into()));
     }

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use tuplelog_protocol::cluster::{LeaseHolder, WorkerActivity};
 use tuplelog_protocol::ids::{AssignmentEpoch, Incarnation, ProcessId};
 use tuplelog_protocol::inspect::{ProcessState, ProcessSummary};
-use tuplelog_protocol::job::{ExitCause, ExitReport};
+use tuplelog_protocol::job::{AssignmentId, ExitCause, ExitReport};
 use tuplelog_state::control::ControlState;
 
 use super::clock::Uptime;
@@ -167,15 +167,16 @@ impl ProgressMonitor {
         for (process, agent, timeout) in state.progress_timeouts() {
             let worker = get_worker(state, process).expect("an assigned process exists");
             let unobserved = Observation { worker, time: now, activity: None };
-            // While the agent is silent too, the fault is that of the machine or the network.
             let standby = state.get_process(process).and_then(|row| row.get_standby());
             let agent = standby.map_or(agent, |(host, _)| host);
-            if health.evidence.agents.measure_silence(agent, now) >= lease / 2 {
-                self.observations.entry(process).or_insert(unobserved).time = now;
-                self.further_calls.entry(process).and_modify(|call| call.reported_at = now);
-                continue;
-            }
             let observation = self.observations.entry(process).or_insert(unobserved);
+            // While the agent is silent too, or the worker says that its call is stalled, missing
+            // renewals are a fault of the machine or the network. Those that arrive still count.
+            let stall = health.evidence.get_call_stall(AssignmentId { process, epoch: worker.0 });
+            if health.evidence.agents.measure_silence(agent, now) >= lease / 2 || !stall.is_zero() {
+                observation.time = now;
+                self.further_calls.entry(process).and_modify(|call| call.reported_at = now);
+            }
             let reported =
                 observation.activity.as_ref().map_or(Duration::ZERO, |row| row.time_since_call);
             if measure_idle_time(reported, observation.time) >= timeout

@@ -10,6 +10,7 @@ use tuplelog_state::control::{ControlCommand, ControlState};
 use super::ControlService;
 use super::clock::Uptime;
 use super::health::HealthTable;
+use super::leases::get_lease;
 use super::penalty::{Penalty, PenaltyConfig};
 use crate::Leader;
 
@@ -96,6 +97,26 @@ impl Standbys {
 }
 
 impl ControlService {
+    /// Returns `false` unless the machine of the original of `standby` is known to be silent. A new
+    /// leader does not know that yet. A standby that has ended or been promoted gets its answer from the log.
+    pub(super) fn may_promote(&self, state: &ControlState, standby: AssignmentId) -> bool {
+        let original = state.get_standby_agent(standby).and(state.get_process(standby.process));
+        let Some(agent) = original.and_then(|process| process.agent()) else { return true };
+        let (evidence, now) = (&self.health.evidence, self.clock.now());
+        let timeout = self.health.config.heartbeat_timeout;
+        let is_silent = match self.health.is_machine_heard(agent, Duration::ZERO, now) {
+            Some(is_heard) => !is_heard,
+            None => {
+                state.agents()[&agent].is_lost
+                    && Some(evidence.processes.measure_silence(standby.process, now))
+                        >= get_lease(state)
+            }
+        };
+        is_silent
+            && !evidence.agents.is_heard_within(agent, timeout, now)
+            && !evidence.processes.is_heard_within(standby.process, timeout, now)
+    }
+
     pub(super) fn check_standbys(&mut self, leader: &mut impl Leader<Self>) {
         let (standbys, state, now) = (&mut self.standbys, leader.state(), self.clock.now());
         standbys.update_suspects(state, &self.health, now);

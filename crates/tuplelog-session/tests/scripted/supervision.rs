@@ -1,4 +1,4 @@
-//! What a worker reports about its calls.
+//! What a worker reports about its calls, and how often.
 
 use std::time::Duration;
 
@@ -46,9 +46,8 @@ fn collect_activities(script: &mut Script, seconds: u32) -> Vec<WorkerActivity> 
     activities.collect()
 }
 
-/// Breaks a connection, and returns the longest stall that is reported in the next 20 s.
+/// Returns the longest stall that is reported in the next 20 s.
 fn measure_reported_stall(script: &mut Script) -> Option<Duration> {
-    script.session.handle_disconnect(script.now, StoreId(77), Channel::Interactive);
     let stalls = collect_requests(script, 20).into_iter().flat_map(|request| match request {
         ServerRequest::ReportLinks(_, report) => report.stalled_workers,
         _ => Vec::new(),
@@ -60,6 +59,7 @@ fn measure_reported_stall(script: &mut Script) -> Option<Duration> {
 fn worker_reports_the_stall_of_a_call_and_not_that_of_an_upload() {
     let mut script = open_worker(Some(WORKER));
     script.session.start_checkpoint(script.now, vec![1].into(), Durability::Eventual).unwrap();
+    script.session.handle_disconnect(script.now, StoreId(77), Channel::Interactive);
     assert_eq!(measure_reported_stall(&mut script), Some(Duration::ZERO));
     assert!(!script.session.poll_isolation());
     script.start_call(Call::Put(vec![tuple!["lock", 1]]));
@@ -68,9 +68,17 @@ fn worker_reports_the_stall_of_a_call_and_not_that_of_an_upload() {
 }
 
 #[test]
+fn worker_reports_a_stall_although_no_connection_has_failed() {
+    let mut script = open_worker(Some(WORKER));
+    script.start_call(Call::Put(vec![tuple!["lock", 1]]));
+    assert_eq!(measure_reported_stall(&mut script).unwrap().as_secs(), 19);
+}
+
+#[test]
 fn handle_without_an_assignment_signals_no_isolation() {
     let mut script = open_worker(None);
     script.start_call(Call::Put(vec![tuple!["lock", 1]]));
+    script.session.handle_disconnect(script.now, StoreId(77), Channel::Interactive);
     assert_eq!(measure_reported_stall(&mut script), None);
     assert!(!script.session.poll_isolation());
 }
@@ -101,4 +109,21 @@ fn pause_of_the_process_is_no_time_since_its_last_call() {
     script.now += Duration::from_secs(7);
     let activities = collect_activities(&mut script, 1);
     assert!(activities.last().unwrap().time_since_call <= Duration::from_secs(1), "{activities:?}");
+}
+
+#[test]
+fn renewals_follow_the_lease_and_are_repeated_if_they_are_not_forwarded() {
+    let lease = Duration::from_secs(3);
+    let opened = Opened { job: Some(JobId(1)), lease, ..create_opened(1) };
+    let mut script = Script::open_with(create_options(), opened);
+    for (response, max_interval) in [
+        (Response::LeaseRenewed { suspension_revision: None }, lease / 4),
+        (Response::NotForwarded, lease / 20),
+    ] {
+        script.assert_no_request();
+        let renewal = script.lease_renewals.pop().unwrap();
+        script.deliver(renewal, Ok(response));
+        script.advance_time(max_interval);
+        assert_eq!(script.lease_renewals.len(), 1);
+    }
 }

@@ -11,6 +11,11 @@ use tuplelog_protocol::message::Refusal;
 use super::{ControlState, Process};
 
 impl Process {
+    /// Returns whether it has an assignment whose worker has yet to open it.
+    pub fn is_starting(&self) -> bool {
+        self.state == ProcessState::Starting
+    }
+
     /// Returns the assignment of the worker that has opened the current incarnation.
     pub(super) fn get_opener(&self) -> Option<AssignmentId> {
         Some(AssignmentId { process: self.worker?, epoch: self.worker_epoch? })
@@ -56,7 +61,8 @@ impl ControlState {
         let is_promoted = process.state == ProcessState::Starting
             && process.epoch == process.standby_epoch
             && process.incarnation.next() == incarnation;
-        (process.incarnation == incarnation || is_promoted)
+        // A replaced worker has the current incarnation until its successor opens.
+        (process.incarnation == incarnation && !process.is_starting() || is_promoted)
             .then(|| self.get_owner(id).unwrap_or(id))
     }
 

@@ -162,13 +162,21 @@ impl Evidence {
         let stores = state.cluster().placements().values().flat_map(PlacementRecord::stores);
         self.servers.take_census(
             BTreeSet::from_iter(stores).into_iter(),
+            |_| false,
             config.confirmation_time,
             now,
         );
         let agents = state.agents().iter().filter(|(_, agent)| !agent.is_lost).map(|(id, _)| *id);
-        self.agents.take_census(agents.clone(), lease / 2, now);
+        // The loss of one rack explains a silence, however many agents it has.
+        let get_rack = |agent: &AgentId| &state.agents()[agent].descriptor.rack;
+        let is_one_rack = |silent: &[AgentId]| {
+            let rack = get_rack(&silent[0]);
+            silent.iter().all(|agent| get_rack(agent) == rack)
+                && agents.clone().any(|agent| get_rack(&agent) != rack)
+        };
+        self.agents.take_census(agents.clone(), is_one_rack, lease / 2, now);
         if let Some(observed_at) = self.get_observation_time(config, now) {
-            self.machines.take_census(agents, config.heartbeat_timeout, observed_at);
+            self.machines.take_census(agents, |_| false, config.heartbeat_timeout, observed_at);
         }
     }
 

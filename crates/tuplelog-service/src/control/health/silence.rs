@@ -66,22 +66,21 @@ impl<K: Copy + Eq + Hash> SilenceTable<K> {
         now - self.total_silence_at
     }
 
-    /// Counts which of `members` have been silent for `timeout`.
+    /// Counts which of `members` have been silent for `timeout`. If most have, `is_explained` tells
+    /// whether one ordinary fault accounts for them.
     pub(super) fn take_census(
         &mut self,
         members: impl Iterator<Item = K>,
+        is_explained: impl Fn(&[K]) -> bool,
         timeout: Duration,
         now: Uptime,
     ) {
-        let (mut silent_count, mut total_count) = (0, 0);
-        for member in members {
-            silent_count += usize::from(!self.is_heard_within(member, timeout, now));
-            total_count += 1;
-        }
-        if is_widespread(silent_count, total_count) {
+        let (heard, silent): (Vec<_>, Vec<_>) =
+            members.partition(|&member| self.is_heard_within(member, timeout, now));
+        if is_widespread(silent.len(), silent.len() + heard.len()) && !is_explained(&silent) {
             self.mass_silence_at = Some(now);
         }
-        if silent_count == total_count {
+        if heard.is_empty() {
             self.total_silence_at = now;
         }
     }

@@ -136,8 +136,9 @@ impl ControlService {
         job: JobId,
         failing_id: ProcessId,
     ) -> Option<BTreeSet<AgentId>> {
+        let is_expired = |id| self.expired_processes.get_expired_epoch(state, id).is_some();
         let mut failing_agents = BTreeSet::new();
-        for id in state.assigned_processes(job).filter(|id| *id != failing_id) {
+        for id in state.assigned_processes(job).filter(|id| *id != failing_id && !is_expired(*id)) {
             let (agent, history) = (state.get_process(id)?.agent()?, state.get_failure_history(id));
             if history.is_some_and(|history| has_reached_limit(&history, agent)) {
                 failing_agents.insert(agent);

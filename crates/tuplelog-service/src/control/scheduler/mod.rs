@@ -7,7 +7,7 @@ mod placement;
 
 use tuplelog_protocol::job::{ExitCause, ExitReport};
 use tuplelog_state::control::{
-    ControlCommand, ControlEvent, ControlOutput, ControlState, ProcessPlacement,
+    ControlCommand, ControlEvent, ControlOutput, ControlState, LeaseExpiry, ProcessPlacement,
 };
 
 use self::config::SchedulerConfig;
@@ -70,7 +70,23 @@ impl ControlService {
         Planner::new(self, state)
     }
 
-    fn propose_plan(&mut self, leader: &mut impl Leader<Self>, placements: Vec<ProcessPlacement>) {
+    fn propose_plan(
+        &mut self,
+        leader: &mut impl Leader<Self>,
+        mut placements: Vec<ProcessPlacement>,
+    ) {
+        // An expired assignment ends just before its process gets the slot.
+        let mut expiry = LeaseExpiry::default();
+        for ProcessPlacement { process, previous_agent, .. } in &mut placements {
+            if let Some(epoch) = self.expired_processes.get_expired_epoch(leader.state(), *process)
+            {
+                expiry.lost_assignments.push((*process, epoch));
+                *previous_agent = None;
+            }
+        }
+        if !expiry.lost_assignments.is_empty() {
+            leader.propose(ControlCommand::ExpireLeases(expiry), None);
+        }
         self.scheduler.is_plan_unapplied = !placements.is_empty();
         if self.scheduler.is_plan_unapplied {
             // Restored servers repeat ids and epochs, but not the time.

@@ -1,4 +1,4 @@
-//! Chooses agents for the processes that wait for a slot, are on a draining agent, or are stalled.
+//! Chooses agents for the processes that wait for a slot, have expired, are on a draining agent, or are stalled.
 //!
 //! Blame and penalties only rank the agents, so no process waits while any has a free slot.
 
@@ -63,6 +63,7 @@ impl<'a> Planner<'a> {
             .flat_map(|agent| agent.processes())
             .chain(health.list_stalled_processes(state, self.service.clock.now()))
             .filter(|&id| state.get_process(id).is_some_and(|process| !process.is_finished()))
+            .filter(|&id| self.service.expired_processes.get_expired_epoch(state, id).is_none())
             .collect();
         if !processes.is_empty() {
             self.find_free_slots(|agent| !health.is_agent_cut_off(agent));
@@ -91,10 +92,13 @@ impl<'a> Planner<'a> {
     /// its queue has run. Then come those that cannot use a spare slot.
     fn place_waiting_jobs(&mut self) {
         let state = self.state;
-        if state.waiting_jobs().next().is_some() {
+        let mut expired_processes = self.service.expired_processes.group_by_job(state);
+        let jobs =
+            BTreeSet::from_iter(state.waiting_jobs().chain(expired_processes.keys().copied()));
+        if !jobs.is_empty() {
             self.find_free_slots(|_| true);
         }
-        for job in state.waiting_jobs() {
+        for job in jobs {
             if self.free_slots.is_empty() {
                 return;
             }
@@ -106,7 +110,18 @@ impl<'a> Planner<'a> {
             }
             self.place_new_processes(job);
             self.place_displaced_processes(displaced, |_, _| BTreeSet::new());
+            if let Some(processes) = expired_processes.remove(&job) {
+                self.place_expired_processes(processes);
+            }
         }
+    }
+
+    fn place_expired_processes(&mut self, processes: Vec<ProcessId>) {
+        let (service, state) = (self.service, self.state);
+        let is_unfit = |slot: &FreeSlot| !service.can_run_successor(state, slot.agent);
+        let unfit_slots = Vec::from_iter(self.free_slots.extract_if(.., is_unfit));
+        self.place_displaced_processes(processes, |planner, id| planner.list_suspects(id));
+        self.free_slots.extend(unfit_slots);
     }
 
     /// If one process finds no slot, neither does the next.

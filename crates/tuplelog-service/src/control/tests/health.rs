@@ -106,6 +106,8 @@ impl Harness {
             },
             eviction,
             penalty_duration,
+            lease_usage: self.lease_usage.clone(),
+            reply_age: Some(Duration::ZERO),
         }
     }
 

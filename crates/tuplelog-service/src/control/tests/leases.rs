@@ -86,7 +86,78 @@ fn one_of_two_agents_expires_after_ordinary_lease() {
     let mut harness = start_job(2);
     kill_machine(&mut harness, 0);
     harness.run_for_seconds(10.1);
-    assert_eq!((harness.list_assignments(0).len(), harness.list_assignments(1).len()), (0, 9));
+    assert_eq!((harness.list_assignments(0).len(), harness.list_assignments(1).len()), (7, 9));
+}
+
+#[test]
+fn expired_process_without_a_slot_is_pending_and_continues_when_its_machine_returns() {
+    let mut harness = start_job(5);
+    let holders = harness.live_holders.clone();
+    (0..3).for_each(|agent| kill_machine(&mut harness, agent));
+    harness.run_for_seconds(60.0);
+    let count_pending = |harness: &mut Harness| match harness.call_control(ControlRequest::ListJobs)
+    {
+        ControlResponse::Jobs(jobs) => jobs[0].pending_count,
+        other => panic!("expected `Jobs`, got {other:?}"),
+    };
+    assert_eq!((count_moved_processes(&harness), count_pending(&mut harness)), (2, 22));
+
+    // The first to return has free slots.
+    harness.start_agent(0);
+    harness.run_for_seconds(1.0);
+    harness.live_holders = holders;
+    harness.run_for_seconds(3.0);
+    assert_eq!((count_moved_processes(&harness), count_pending(&mut harness)), (2, 0));
+}
+
+#[test]
+fn changes_of_leader_do_not_postpone_a_lease_without_bound() {
+    let mut harness = start_job(10);
+    kill_machine(&mut harness, 0);
+    harness.live_holders.remove(&LeaseHolder::Agent(AgentId(1)));
+    for expected_count in [0, 0, 8, 8, 8] {
+        harness.change_leader();
+        harness.run_for_seconds(4.5);
+        assert_eq!(count_moved_processes(&harness), expected_count);
+    }
+}
+
+#[test]
+fn new_leader_listens_before_it_ends_an_inherited_lease() {
+    let mut harness = start_job(10);
+    let holders = harness.live_holders.clone();
+    kill_machine(&mut harness, 0);
+    harness.run_for_seconds(7.9);
+    harness.change_leader();
+    harness.run_for_seconds(1.0);
+    harness.start_agent(0);
+    harness.live_holders = holders;
+    harness.run_for_seconds(30.0);
+    assert_eq!(count_moved_processes(&harness), 0);
+}
+
+#[test]
+fn loss_of_one_rack_with_most_agents_does_not_double_the_lease() {
+    let mut harness = Harness::start(3);
+    let lost_agents = [0, 20, 40];
+    lost_agents.into_iter().for_each(|agent| harness.start_agent(agent));
+    harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(3) });
+    [1, 2].into_iter().for_each(|agent| harness.start_agent(agent));
+    harness.run_for_seconds(2.0);
+    lost_agents.into_iter().for_each(|agent| kill_machine(&mut harness, agent));
+    harness.run_for_seconds(10.1);
+    assert_eq!(count_moved_processes(&harness), 3);
+}
+
+#[test]
+fn process_that_is_restarted_on_a_dead_agent_moves_although_its_old_worker_renews() {
+    let mut harness = start_job(3);
+    harness.live_holders.remove(&LeaseHolder::Agent(AgentId(0)));
+    harness.run_for_seconds(15.0);
+    let Assignment { process, epoch, .. } = harness.list_assignments(0).remove(0);
+    harness.call(ControlRequest::RestartProcess { process, epoch }).unwrap();
+    harness.run_for_seconds(10.1);
+    assert_ne!(harness.leader.state.get_process(process).unwrap().agent(), Some(AgentId(0)));
 }
 
 #[test]

@@ -95,6 +95,8 @@ struct Harness {
     /// Whether the agents among them report the links of `network`, every 500 ms.
     has_network: bool,
     network: health::Network,
+    /// What the servers have from the last heartbeat reply.
+    lease_usage: Vec<(LeaseHolder, Duration)>,
 }
 
 fn build_agent(id: u64) -> AgentDescriptor {
@@ -152,6 +154,7 @@ impl Harness {
             live_holders: BTreeSet::new(),
             has_network: false,
             network: health::Network::default(),
+            lease_usage: Vec::new(),
         }
     }
 
@@ -285,6 +288,7 @@ impl Harness {
         let response = self.call_control(ControlRequest::ServerHeartbeat(heartbeat));
         if let ControlResponse::Heartbeat(reply) = response {
             self.network.evictions.insert(store, (reply.eviction, reply.penalty_duration));
+            self.lease_usage = reply.lease_usage;
         }
     }
 

@@ -122,7 +122,7 @@ fn only_displaced_processes_use_spare_slots() {
     assert_eq!((harness.count_assignments(), harness.get_job().pending_count), (vec![8, 8], 1));
     harness.live_holders.remove(&LeaseHolder::Agent(AgentId(0)));
     harness.run_for_seconds(11.0);
-    assert_eq!((harness.count_assignments(), harness.get_job().pending_count), (vec![0, 9], 8));
+    assert_eq!((harness.count_assignments(), harness.get_job().pending_count), (vec![7, 9], 1));
     harness.register_agent(AgentDescriptor { slot_count: 7, ..build_agent(2) });
     assert_eq!((harness.count_assignments(), harness.get_job().pending_count), (vec![0, 9, 8], 0));
 }
@@ -430,4 +430,31 @@ fn progress_timeout_fails_silent_worker_only_while_its_agent_is_heard() {
     harness.run_for_seconds(12.0);
     let have_failed = [hung, lost].map(|id| harness.leader.state.get_failure_history(id).is_some());
     assert_eq!((have_failed, harness.count_assignments()), ([true, false], vec![2, 0]));
+}
+
+#[test]
+fn progress_timeout_fails_a_worker_that_reports_its_hang_although_its_agent_is_dead() {
+    let mut harness = Harness::start(1);
+    (0..2).for_each(|agent| harness.start_agent(agent));
+    let spec = JobSpec { progress_timeout: Some(Duration::from_secs(5)), ..build_job(1) };
+    harness.call_control(ControlRequest::SubmitJob { token: 1, spec });
+    let Assignment { process, name, epoch, .. } = harness.list_assignments(0).remove(0);
+    let holder =
+        LeaseHolder::Process(process, harness.open_process(&name, Some(epoch)).incarnation);
+    harness.live_holders.insert(holder);
+    harness.live_holders.remove(&LeaseHolder::Agent(AgentId(0)));
+    harness.run_for_seconds(15.0);
+    let activity = WorkerActivity {
+        location: Default::default(),
+        time_since_call: Duration::from_secs(5),
+        time_in_call: Duration::ZERO,
+        is_stoppable: false,
+        time_usage: Default::default(),
+    };
+    let heartbeat = harness.build_heartbeat(harness.live_servers[&StoreId(0)].clone());
+    let renewals = vec![(holder, Some(activity))];
+    harness
+        .call_control(ControlRequest::ServerHeartbeat(ServerHeartbeat { renewals, ..heartbeat }));
+    harness.run_for_seconds(12.0);
+    assert_eq!(harness.count_assignments(), [0, 1]);
 }

@@ -1,4 +1,5 @@
 use tuplelog_protocol::cluster::LivenessReport;
+use tuplelog_protocol::control::Promotion;
 use tuplelog_protocol::job::{ExitCause, ExitReport};
 
 use super::*;
@@ -208,4 +209,24 @@ fn worker_that_opens_before_its_machine_is_reported_again_gets_no_standby() {
     assert_eq!(harness.list_standbys(), []);
     harness.run_with_reports(1.0);
     assert_eq!(harness.list_standbys().len(), 1);
+}
+
+#[test]
+fn standby_is_promoted_only_while_the_leader_knows_its_original_to_be_silent() {
+    let mut harness = start_job(3, 1);
+    harness.disconnect_machine(0);
+    harness.run_with_reports(1.5);
+    let standby = harness.list_standbys()[0].1.get_id();
+    let request = ControlRequest::Promote(Promotion { standby, takeover: None });
+    let refusal = Err(Refusal::Busy(BusyCause::OriginalAlive));
+
+    harness.change_leader();
+    assert_eq!(harness.call(request.clone()), refusal);
+    harness.run_with_reports(0.5);
+    harness.send_heartbeats(vec![LeaseHolder::Process(standby.process, Incarnation(1))]);
+    assert_eq!(harness.call(request.clone()), refusal);
+    harness.run_with_reports(1.0);
+    for _ in 0..2 {
+        assert_eq!(harness.call_control(request.clone()), ControlResponse::Promoted);
+    }
 }
