@@ -9,11 +9,13 @@
 //! there, and gets `POLLERR` when the shim has exited. Its standard output is the record.
 //!
 //! Each thread counts against `pid_max`, so it has a second one only while a shared file system could
-//! hang the first: during the start of the worker, and while it copies output.
+//! hang the first: during the start of the worker, and while it copies output. Once its agent has died,
+//! another one [renews the lease](renewals).
 
 mod events;
 mod handle;
 mod relay;
+mod renewals;
 mod withheld;
 mod worker;
 
@@ -24,7 +26,7 @@ use std::time::{Duration, Instant};
 use std::{process, thread};
 
 use nix::sys::signal::SigSet;
-use rustix::process::getpid;
+use rustix::process::{Pid, getpid, getppid};
 use tuplelog_protocol::job::ExitCause;
 
 use self::events::{Event, EventSource, wait_until_readable};
@@ -57,6 +59,7 @@ const SCAN_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Runs one worker to its end. The process must exit when this returns.
 pub fn run_shim() -> io::Result<()> {
+    let agent_pid = getppid();
     // Slurm and systemd signal every process of a job. The worker gets its own copy.
     SigSet::all().thread_set_mask()?;
     rustix::thread::set_name(c"tuplelog-shim")?;
@@ -70,7 +73,7 @@ pub fn run_shim() -> io::Result<()> {
     let start_worker = || worker::start_worker(&metadata, &record, tail.clone());
     let cause = match run_with_watchdog(&record, start_worker) {
         Ok(Ok((worker, mut events))) => {
-            let cause = wait_for_worker(&worker, &mut events);
+            let cause = wait_for_worker(&worker, &mut events, &metadata, agent_pid);
             kill_descendants(&mut events);
             cause
         }
@@ -112,10 +115,20 @@ fn run_with_watchdog<T>(record: &File, start: impl FnOnce() -> T) -> io::Result<
     })
 }
 
-fn wait_for_worker(worker: &ProcessHandle, events: &mut EventSource) -> ExitCause {
-    let mut is_terminated = false;
+fn wait_for_worker(
+    worker: &ProcessHandle,
+    events: &mut EventSource,
+    metadata: &WorkerMetadata,
+    agent_pid: Option<Pid>,
+) -> ExitCause {
+    let (mut is_terminated, mut is_renewing) = (false, false);
     loop {
-        match events.wait_for_event(Duration::MAX).expect("the timeout never passes") {
+        if !is_renewing && getppid() != agent_pid {
+            is_renewing = renewals::start_renewals(metadata).is_ok();
+        }
+        let timeout = if is_renewing { Duration::MAX } else { renewals::RENEWAL_INTERVAL };
+        let Some(event) = events.wait_for_event(timeout) else { continue };
+        match event {
             Event::Signal(StopSignal::Kill) => worker.send_signal(Signal::KILL),
             Event::Signal(StopSignal::Terminate) => {
                 is_terminated = true;

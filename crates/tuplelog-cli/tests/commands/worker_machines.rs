@@ -242,3 +242,24 @@ fn healed_machine_takes_the_processes_that_have_no_other_slot() {
         assert_eq!(job.cluster.get_json("job list")[0]["pending_count"], 0);
     });
 }
+
+#[test]
+fn worker_that_has_not_opened_its_process_outlives_its_agent() {
+    let cluster = TestCluster::start(2);
+    cluster.expect_exit("run --detach --space test -n 1 -- sleep 600", 0);
+    let (agent, worker) = wait_until("the worker starts", || {
+        let find_worker = |agent| Some((agent, cluster.0.list_workers(agent).unwrap().pop()?));
+        ["agent-0", "agent-1"].into_iter().find_map(find_worker)
+    });
+    cluster.0.kill_node(agent).unwrap();
+    let is_down =
+        |status: &StatusReport| status.agents.iter().any(|row| row.name == agent && !row.up);
+    wait_for_status(&cluster, "the lease of the agent has expired", is_down);
+    thread::sleep(LEASE / 2);
+    assert_eq!(count_processes(&wait_for_status(&cluster, "status answers", is_down), agent), 1);
+
+    worker.handle.send_signal(Signal::KILL);
+    wait_for_status(&cluster, "the process has moved", |status| {
+        is_down(status) && count_processes(status, agent) == 0
+    });
+}

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::health::{EvictionCause, HealthReport};
 use crate::ids::{
-    AgentId, Incarnation, JobId, LogIndex, MapVersion, PlacementVersion, ProcessId, ReplicaId,
-    ShardId, StoreId, Term,
+    AgentId, AssignmentEpoch, Incarnation, JobId, LogIndex, MapVersion, PlacementVersion,
+    ProcessId, ReplicaId, ShardId, StoreId, Term,
 };
 pub use crate::stored::cluster::*;
 
@@ -134,6 +134,8 @@ pub enum LeaseHolder {
     Agent(AgentId),
     /// One incarnation of a process.
     Process(ProcessId, Incarnation),
+    /// The shim of a worker whose agent is dead. It counts until the worker opens its process.
+    Shim(ProcessId, AssignmentEpoch),
 }
 
 /// Where a worker runs.

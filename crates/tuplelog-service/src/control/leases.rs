@@ -86,7 +86,9 @@ impl ControlService {
         let Some(lease) = get_lease(state) else { return };
         self.lease_usage.forget_heard_holders(|holder| match holder {
             LeaseHolder::Agent(id) => evidence.agents.get_silence(id, now).is_some(),
-            LeaseHolder::Process(id, _) => evidence.processes.get_silence(id, now).is_some(),
+            LeaseHolder::Process(id, _) | LeaseHolder::Shim(id, _) => {
+                evidence.processes.get_silence(id, now).is_some()
+            }
         });
         let leases = Leases { state, health: &self.health, usage: &self.lease_usage, lease, now };
         let mut commands = leases.list_registrations();

@@ -170,10 +170,12 @@ impl ProgressMonitor {
             let standby = state.get_process(process).and_then(|row| row.get_standby());
             let agent = standby.map_or(agent, |(host, _)| host);
             let observation = self.observations.entry(process).or_insert(unobserved);
-            // While the agent is silent too, or the worker says that its call is stalled, missing
+            // While the whole machine is silent, or the worker says that its call is stalled, missing
             // renewals are a fault of the machine or the network. Those that arrive still count.
             let stall = health.evidence.get_call_stall(AssignmentId { process, epoch: worker.0 });
-            if health.evidence.agents.measure_silence(agent, now) >= lease / 2 || !stall.is_zero() {
+            let is_machine_silent = health.evidence.agents.measure_silence(agent, now) >= lease / 2
+                && !health.evidence.processes.is_heard_within(process, lease / 2, now);
+            if is_machine_silent || !stall.is_zero() {
                 observation.time = now;
                 self.further_calls.entry(process).and_modify(|call| call.reported_at = now);
             }

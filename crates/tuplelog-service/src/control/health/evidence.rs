@@ -125,6 +125,14 @@ impl Evidence {
                     self.processes.record_message(owner, Duration::ZERO, now);
                 }
             }
+            LeaseHolder::Shim(process, epoch) => {
+                if state
+                    .get_process(process)
+                    .is_some_and(|row| row.epoch() == epoch && row.is_starting())
+                {
+                    self.processes.record_message(process, Duration::ZERO, now);
+                }
+            }
         }
     }
 
@@ -143,6 +151,7 @@ impl Evidence {
                 LeaseHolder::Process(id, incarnation) => (state.get_process(id))
                     .filter(|row| row.incarnation() == incarnation && row.is_open())
                     .and_then(|row| row.agent()),
+                LeaseHolder::Shim(..) => None,
             };
             machine.into_iter().for_each(|agent| self.machines.record_message(agent, age, now));
         }
