@@ -305,6 +305,9 @@ impl Process {
                 expect_done(shard, &response)?;
                 self.complete_finish(context);
             }
+            Purpose::Lease if response == Response::NotForwarded => {
+                self.supervision.handle_unforwarded_renewal(context.now);
+            }
             Purpose::Lease => {
                 let Response::LeaseRenewed { suspension_revision } = response else {
                     return Ok(());

@@ -22,6 +22,7 @@ use tuplelog_protocol::message::{
     ServerMessage, ServerRequest,
 };
 
+use self::heartbeats::Heartbeats;
 use self::links::{FailureReports, PROBE_NUMBER};
 use self::queries::RouteQueries;
 use crate::config::RouterConfig;
@@ -54,6 +55,7 @@ pub struct Router {
     relays: Relays,
     queries: RouteQueries,
     detector: FailureDetector,
+    heartbeats: Heartbeats,
     links: LinkMonitor,
     failure_reports: Option<FailureReports>,
     /// No later than the first timer of any request. It is exact only after `handle_timeout`, which
@@ -81,6 +83,7 @@ impl Router {
             relays: Relays::default(),
             queries: RouteQueries::new(&config),
             detector: FailureDetector::default(),
+            heartbeats: Heartbeats::default(),
             links: LinkMonitor::new(config.probes),
             failure_reports: None,
             config,
@@ -323,6 +326,7 @@ impl Router {
                     self.queries.record_latency(&self.config, now - request.created_at);
                     self.record_leader_latency(now, &request);
                     self.detector.record_leader_reply(leader);
+                    self.heartbeats.last_leader = Some(from);
                 }
                 return self.completions.push_back(Completion { id, result });
             }
@@ -364,6 +368,8 @@ impl Endpoint for Router {
             ServerMessage::Reply { id, result, .. } if id.0 == UNTRACKED_NUMBER => match result {
                 Ok(Response::Routes(routes)) => self.handle_query_reply(now, from, routes),
                 Ok(Response::RunningServers(stores)) => self.handle_running_servers(now, stores),
+                Ok(Response::Done) => self.handle_heartbeat_reply(from, true),
+                Ok(Response::NotForwarded) => self.handle_heartbeat_reply(from, false),
                 _ => {}
             },
             ServerMessage::Reply { id, pressure, result } => {
