@@ -61,6 +61,11 @@ pub trait Leader<S: Service> {
         u64::MAX
     }
 
+    /// Returns the pressure on the memory of this replica.
+    fn get_memory_pressure(&self) -> Pressure {
+        Pressure::Normal
+    }
+
     /// Returns by how many bytes the state may grow before the memory of this replica is critical.
     fn get_memory_room_bytes(&self) -> u64 {
         u64::MAX

@@ -28,11 +28,14 @@ pub enum ScenarioClass {
     /// 20 servers and 40 agents with finite disks and links, under one or two faults. The reaction
     /// must be proportionate. A seed takes about a hundred times longer than one of the others.
     Stability,
+    /// The clusters and faults of `Protocol`, with values of several chunks, a quota that a few of them
+    /// fill, and a memory limit.
+    Limits,
 }
 
 impl ScenarioClass {
     /// Every class, in the order of their seeds.
-    pub const ALL: [Self; 3] = [Self::Protocol, Self::Features, Self::Stability];
+    pub const ALL: [Self; 4] = [Self::Protocol, Self::Features, Self::Stability, Self::Limits];
     const SEED_COUNT: u64 = 1_000_000_000;
 
     /// Returns the first seed of the class.
@@ -124,7 +127,16 @@ impl Scenario {
             ScenarioClass::Protocol => Self::draw_small_cluster(seed, random),
             ScenarioClass::Features => Self::draw_small_cluster(seed, random).add_features(random),
             ScenarioClass::Stability => Self::draw_large_cluster(seed, random),
+            ScenarioClass::Limits => Self::draw_small_cluster(seed, random).add_limits(random),
         }
+    }
+
+    fn add_limits(mut self, random: &mut Rng) -> Self {
+        self.has_large_values = true;
+        self.host.transfer_piece_bytes = 1 << 20;
+        self.quota_bytes_per_log = Some(choose(random, [24 << 20, 32 << 20]));
+        self.host.state_memory_limit_bytes = choose(random, [128 << 10, 256 << 10, 1 << 20]);
+        self
     }
 
     fn add_features(mut self, random: &mut Rng) -> Self {

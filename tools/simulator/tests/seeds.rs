@@ -29,6 +29,11 @@ fn fixed_seeds_with_features_keep_every_promise() {
     check_seeds(list_seeds(ScenarioClass::Features, 100));
 }
 
+#[test]
+fn fixed_seeds_with_limits_keep_every_promise() {
+    check_seeds(list_seeds(ScenarioClass::Limits, 16));
+}
+
 /// A server reboots, and a worker machine loses three servers, which once evicted all three.
 #[test]
 fn large_cluster_reacts_in_proportion() {

@@ -57,6 +57,11 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         self.context.resources.get_pressure()
     }
 
+    /// Returns the pressure on the memory of this host at the last tick.
+    pub fn get_memory_pressure(&self) -> Pressure {
+        self.context.resources.memory_pressure
+    }
+
     /// Returns the pressure by which a leader of `shard` admits new data.
     ///
     /// No pressure reflects the proposals in flight, here or on other leaders, and their number grows

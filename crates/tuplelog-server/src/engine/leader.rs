@@ -24,7 +24,7 @@ pub(super) enum Continuation {
 pub(super) struct Replicas<S: Service> {
     pub store: StoreId,
     pub tuple_limits: TupleLimits,
-    /// When the engine was opened, also as a time since the Unix epoch.
+    /// The last reading of the wall clock: when it was made, and the time since the Unix epoch.
     pub opened_at: (Instant, Duration),
     pub host: ReplicaHost<S::Machine, Continuation>,
     pub outputs: Vec<EngineOutput>,
@@ -77,6 +77,10 @@ impl<S: Service> Leader<S> for LedShard<'_, S> {
 
     fn get_put_room_bytes(&self) -> u64 {
         self.replicas.host.get_put_room_bytes()
+    }
+
+    fn get_memory_pressure(&self) -> Pressure {
+        self.replicas.host.get_memory_pressure()
     }
 
     fn get_memory_room_bytes(&self) -> u64 {

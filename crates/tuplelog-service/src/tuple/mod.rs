@@ -1,27 +1,31 @@
 //! The leader of a tuple shard.
 
 mod admission;
+mod collection;
+mod indexes;
 mod parking;
 mod probes;
 mod responses;
 mod sampling;
+#[cfg(test)]
+mod tests;
 mod waits;
 mod watches;
 mod withdrawals;
 
-use std::mem;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::{Call, DeterminantPosition, Operation, ProbeResult, Selector};
 use tuplelog_protocol::claim::{Claim, PutPart};
-use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardKind, SpaceId};
+use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardKind};
 use tuplelog_protocol::inspect::{Inspection, Report, ShardActivity, ShardStatistics};
-use tuplelog_protocol::key::TemplateKey;
 use tuplelog_protocol::limits::{MAX_INLINE_BYTES, MAX_PAGE_LENGTH};
-use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
+use tuplelog_protocol::message::{Refusal, Request, Response};
 use tuplelog_state::session::Delivery;
 use tuplelog_state::tuple::{TupleCommand, TupleOutput, TupleState};
 
+use self::collection::GarbageCollector;
+use self::indexes::IndexManager;
 use self::parking::ParkingLeases;
 use self::probes::ProbeTrackers;
 use self::sampling::Sampler;
@@ -34,11 +38,6 @@ use crate::validation::{
 };
 use crate::{Backlog, ConnectionId, Leader, Origin, Service};
 
-/// The most requests that wait for an index.
-const MAX_DEFERRED_COUNT: usize = 1 << 14;
-/// A wait is deferred only for the indexes of its first selectors. A space has room for this many, so
-/// a batch of any shapes cannot evict its own indexes forever.
-const MAX_PREPARED_SELECTOR_COUNT: usize = 32;
 /// How often idle probe trackers, finished watches and old samples are dropped.
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -53,12 +52,10 @@ pub struct TupleService {
     sampler: Sampler,
     demand: DemandEstimator,
     reads: ReadAdmission,
-    /// Requests whose template has no complete index. A `BuildIndex` command is in flight exactly
-    /// when there are some, so they wait instead of making every replica scan.
-    deferred_requests: Vec<(Origin, Request)>,
+    indexes: IndexManager,
     /// The call whose commit latency is being measured, and when it was proposed.
     timed_call: Option<(Origin, Instant)>,
-    is_collecting_garbage: bool,
+    collector: GarbageCollector,
     next_housekeeping: Instant,
 }
 
@@ -76,15 +73,9 @@ impl TupleService {
             Request::Watch(watch) => validate_watch_slot(watch.slot)?,
             _ => {}
         }
-        if let Some(command) = find_missing_index(leader.state(), &request) {
-            match self.deferred_requests.len() {
-                0 => leader.propose(command, None),
-                MAX_DEFERRED_COUNT => return Err(Refusal::Busy(BusyCause::Overloaded)),
-                _ => {}
-            }
-            self.deferred_requests.push((origin, request));
+        let Some(request) = self.indexes.defer_if_unindexed(leader, origin, request)? else {
             return Ok(());
-        }
+        };
         match request {
             Request::Call(call) => self.handle_call(leader, origin, call, Claim::default())?,
             Request::ClaimedPut(claim, part) => match *part {
@@ -150,6 +141,9 @@ impl TupleService {
         if delivery == Delivery::First && call.operation.adds_payload() {
             self.admit_put(leader, &call, claim)?;
         }
+        let Some(call) = self.indexes.split_if_unindexed(leader, origin, call) else {
+            return Ok(());
+        };
         self.reads.admit_call(leader, origin, &call)?;
         self.sampler.sample_call(&call);
         self.sampler.record_removed_bytes(leader.state().removed_bytes());
@@ -237,13 +231,6 @@ impl TupleService {
             }
         }
     }
-
-    fn collect_garbage(&mut self, leader: &mut impl Leader<Self>) {
-        if !self.is_collecting_garbage && leader.state().has_garbage() {
-            self.is_collecting_garbage = true;
-            leader.propose(TupleCommand::CollectGarbage, None);
-        }
-    }
 }
 
 impl Service for TupleService {
@@ -260,9 +247,9 @@ impl Service for TupleService {
             sampler: Sampler::new(now, random),
             demand: DemandEstimator::default(),
             reads: ReadAdmission::default(),
-            deferred_requests: Vec::new(),
+            indexes: IndexManager::new(now),
             timed_call: None,
-            is_collecting_garbage: false,
+            collector: GarbageCollector::default(),
             next_housekeeping: now,
         }
     }
@@ -300,16 +287,26 @@ impl Service for TupleService {
                     self.watches.remove_fenced(leader, process, revoked.next());
                 }
             }
-            Ok(TupleCommand::BuildIndex(..)) => {
-                for (origin, request) in mem::take(&mut self.deferred_requests) {
+            Ok(TupleCommand::BuildIndex(..) | TupleCommand::DropIndexes(_)) => {
+                for (origin, request) in self.indexes.take_deferred_requests() {
                     self.handle_request(leader, origin, request);
                 }
+                self.indexes.end_step();
             }
             Ok(TupleCommand::Withdraw(_)) => self.withdrawals.handle_applied(),
-            Ok(TupleCommand::CollectGarbage) => self.is_collecting_garbage = false,
             _ => {}
         }
-        self.collect_garbage(leader);
+        if let Ok(command) = &result {
+            self.collector.handle_applied(leader, command);
+        }
+        self.collector.propose_if_needed(leader);
+        // Of the commands without an origin, only the prefix of a call can be refused.
+        if origin.is_none()
+            && matches!(result, Ok(TupleCommand::Call(_)) | Err(_))
+            && let Some((origin, request)) = self.indexes.take_split_call()
+        {
+            self.handle_request(leader, origin, request);
+        }
         if let Some(origin) = origin {
             self.reads.handle_applied(origin);
             self.answer_command(leader, origin, result);
@@ -345,18 +342,22 @@ impl Service for TupleService {
     fn handle_disconnect(&mut self, connection: ConnectionId) {
         self.watches.handle_disconnect(connection);
         self.withdrawals.handle_disconnect(connection);
-        self.deferred_requests.retain(|(origin, _)| origin.connection != connection);
+        self.indexes.handle_disconnect(connection);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
         let timeouts = self.watches.poll_timeout().into_iter().chain(self.parking.poll_timeout());
-        timeouts.chain(self.withdrawals.poll_timeout()).chain([self.next_housekeeping]).min()
+        timeouts
+            .chain(self.withdrawals.poll_timeout())
+            .chain([self.next_housekeeping, self.indexes.poll_timeout()])
+            .min()
     }
 
     fn handle_timeout(&mut self, leader: &mut impl Leader<Self>) {
         self.withdrawals.propose_due(leader);
         self.watches.handle_timeout(leader);
         self.parking.handle_timeout(leader);
+        self.indexes.handle_timeout(leader);
         let now = leader.now();
         if now >= self.next_housekeeping {
             self.next_housekeeping = now + HOUSEKEEPING_INTERVAL;
@@ -370,7 +371,7 @@ impl Service for TupleService {
                 leader.propose(TupleCommand::PartitionIndexes, None);
             }
             self.sampler.start_window(now);
-            self.collect_garbage(leader);
+            self.collector.propose_if_needed(leader);
         }
     }
 
@@ -393,24 +394,6 @@ impl Service for TupleService {
     fn get_backlog(state: &TupleState) -> Option<Backlog> {
         let feed_cursor = state.sessions().feed_cursor();
         Some(Backlog { feed_cursor, has_releases: state.has_releases() })
-    }
-}
-
-/// Returns the command that builds the next step of an index without which `request` would scan.
-fn find_missing_index(state: &TupleState, request: &Request) -> Option<TupleCommand> {
-    let check_index = |space: SpaceId, template: &TemplateKey| {
-        (!state.is_indexed(space, template))
-            .then(|| TupleCommand::BuildIndex(space, template.clone()))
-    };
-    if let Some(Call { header, operation }) = request.get_call() {
-        let mut selectors = operation.get_selectors().iter().take(MAX_PREPARED_SELECTOR_COUNT);
-        return selectors.find_map(|selector| check_index(header.space, &selector.template));
-    }
-    match request {
-        Request::Watch(watch) => check_index(watch.space, &watch.template),
-        Request::Probe(probe) => check_index(probe.space, &probe.template),
-        Request::DeclineHint { space, template } => check_index(*space, template),
-        _ => None,
     }
 }
 

@@ -171,6 +171,11 @@ impl CheckpointSchedule {
         self.usage.retained_bytes += length as u64 + RECORD_OVERHEAD_BYTES;
     }
 
+    /// Counts the matches that a call has pinned and does not fetch.
+    pub fn record_surplus_matches(&mut self, match_count: u64, mean_length: u64) {
+        self.usage.retained_bytes += match_count * (mean_length + RECORD_OVERHEAD_BYTES);
+    }
+
     /// Counts the log before the restored peer checkpoint of `header`, and returns that usage.
     pub fn record_restore(&mut self, header: &CopyHeader) -> Usage {
         let LogSize { determinant_count, retained_bytes } = header.label.untrimmed_log;

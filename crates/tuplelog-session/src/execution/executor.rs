@@ -13,6 +13,7 @@ use tuplelog_protocol::tuple::Tuple;
 
 use crate::call::{Call, CallOutput};
 use crate::checkpoint::Checkpointer;
+use crate::checkpoint::schedule::CheckpointSchedule;
 use crate::context::{Context, Purpose, StepRequest};
 use crate::error::{DivergenceCause, Error};
 use crate::event::RecoveryStatistics;
@@ -325,7 +326,8 @@ impl CallExecutor {
             };
             current.live = None;
             checkpointer.schedule.fetch_rate.start_timer(context.now);
-            current.unfetched_count = limit_matches(&mut determinants, current.expectation)?;
+            current.unfetched_count =
+                limit_matches(&mut determinants, current.expectation, &mut checkpointer.schedule)?;
             self.fetcher.is_taking = current.expectation.is_take;
             self.fetcher.push_determinants(determinants);
         }
@@ -333,8 +335,8 @@ impl CallExecutor {
         while current.unfetched_count > 0 {
             let Some(payload) = self.fetcher.poll_payload(context)? else { return Ok(false) };
             current.unfetched_count -= 1;
+            checkpointer.schedule.record_match(context.now, payload.len());
             if (self.tuples.len() as u64) < current.expectation.max_match_count {
-                checkpointer.schedule.record_match(context.now, payload.len());
                 if current.expectation.is_take {
                     context.backpressure.record_take(payload.len());
                 }
@@ -354,15 +356,23 @@ impl CallExecutor {
 }
 
 /// Checks the determinants of a live step, drops the matches that the call will not return, and
-/// returns how many remain.
+/// returns how many remain. The shards pin the dropped ones too, so `schedule` counts them.
 fn limit_matches(
     determinants: &mut Routed<Determinant>,
     expectation: Expectation,
+    schedule: &mut CheckpointSchedule,
 ) -> Result<u64, Error> {
     let mut match_count = 0;
     for (_, determinant) in determinants.iter_mut() {
-        determinant.match_count =
-            determinant.match_count.min(expectation.max_match_count - match_count);
+        let kept_count = determinant.match_count.min(expectation.max_match_count - match_count);
+        let surplus_count = determinant.match_count - kept_count;
+        if surplus_count > 0 {
+            // A response may list only the first matches.
+            let lengths = determinant.matches.iter().map(|entry| entry.body.get_length());
+            let mean_length = lengths.sum::<u64>() / determinant.matches.len().max(1) as u64;
+            schedule.record_surplus_matches(surplus_count, mean_length);
+        }
+        determinant.match_count = kept_count;
         match_count += determinant.match_count;
     }
     if determinants.len() != expectation.determinant_count

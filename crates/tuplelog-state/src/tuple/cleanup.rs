@@ -35,6 +35,12 @@ impl TupleState {
         !untrimmed_processes.is_empty() || !finished_logs.is_empty() || sweep_cursor.is_some()
     }
 
+    /// Returns where `CollectGarbage` continues to look for the tuples of deleted spaces. Each deletion
+    /// moves that back to the first record.
+    pub fn get_sweep_cursor(&self) -> Option<TupleId> {
+        self.garbage.sweep_cursor
+    }
+
     pub(super) fn apply_feed(&mut self, update: &FeedUpdate, effects: &mut Effects<'_>) {
         if !self.sessions.accepts_feed(update) {
             return;
@@ -66,7 +72,8 @@ impl TupleState {
 
     pub(super) fn collect_garbage(&mut self, payload_changes: &mut Vec<PayloadChange>) {
         let budget = self.trim_logs(self.limits.collection_budget, payload_changes);
-        self.sweep_deleted_spaces(budget, payload_changes);
+        self.garbage.sweep_cursor =
+            self.sweep_deleted_spaces(self.garbage.sweep_cursor, budget, payload_changes);
     }
 
     /// Does the share of the trimming that falls to a call that added `new_row_count` rows.
@@ -98,16 +105,22 @@ impl TupleState {
         budget
     }
 
-    fn sweep_deleted_spaces(&mut self, budget: usize, payload_changes: &mut Vec<PayloadChange>) {
-        let Some(cursor) = self.garbage.sweep_cursor else { return };
-        let mut records = self.store.iter_from(cursor);
+    /// Visits `budget` records from `cursor` on, and returns the next.
+    pub(super) fn sweep_deleted_spaces(
+        &mut self,
+        cursor: Option<TupleId>,
+        budget: usize,
+        payload_changes: &mut Vec<PayloadChange>,
+    ) -> Option<TupleId> {
+        let mut records = self.store.iter_from(cursor?);
         let deleted_tuples: Vec<TupleId> = (records.by_ref().take(budget))
             .filter_map(|(id, record)| self.sessions.is_deleted(record.space()).then_some(id))
             .collect();
-        self.garbage.sweep_cursor = records.next().map(|(id, _)| id);
+        let next_cursor = records.next().map(|(id, _)| id);
         drop(records);
         for id in deleted_tuples {
             self.store.remove(id, payload_changes);
         }
+        next_cursor
     }
 }

@@ -22,6 +22,30 @@ use super::store::TupleStore;
 /// the logs of formats 1 and 2 lack: every index then covers a whole space.
 pub(super) type QueueIndexes = Option<BTreeMap<Scope, Vec<Index>>>;
 
+/// The approximate memory of an index without entries.
+const INDEX_BYTES: u64 = 1400;
+
+/// The indexes that a `DropIndexes` command drops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexSelection {
+    /// An index stays if it was used once the shard had applied this many commands.
+    pub used_before: u64,
+    /// So do this many most recently used indexes of each scope that is too long to be scanned.
+    pub kept_count: usize,
+}
+
+impl IndexSelection {
+    /// Returns the last use before which one of `indexes`, of a scope of `record_count`, is dropped.
+    fn get_threshold(self, indexes: &[Index], record_count: usize, limits: &TupleLimits) -> u64 {
+        if record_count <= limits.max_scan_length || self.kept_count == 0 {
+            return self.used_before;
+        }
+        let Some(position) = indexes.len().checked_sub(self.kept_count) else { return 0 };
+        let mut last_uses: Vec<_> = indexes.iter().map(|index| index.last_use).collect();
+        self.used_before.min(*last_uses.select_nth_unstable(position).1)
+    }
+}
+
 /// Which indexes exist is a function of the log, so that a follower has the indexes of its leader,
 /// and a snapshot can name those to rebuild.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -177,6 +201,51 @@ impl IndexTable {
         }
     }
 
+    pub fn command_count(&self) -> u64 {
+        self.command_count
+    }
+
+    /// Returns whether [`Self::drop_indexes`] would drop any.
+    pub fn has_selected(
+        &self,
+        selection: IndexSelection,
+        store: &TupleStore,
+        limits: &TupleLimits,
+    ) -> bool {
+        self.iter_scopes().any(|(scope, indexes)| {
+            let threshold = selection.get_threshold(indexes, store.count_scope(scope), limits);
+            indexes.iter().any(|index| index.last_use < threshold)
+        })
+    }
+
+    pub fn drop_indexes(
+        &mut self,
+        selection: IndexSelection,
+        store: &TupleStore,
+        limits: &TupleLimits,
+    ) {
+        let thresholds: BTreeMap<_, _> = (self.iter_scopes())
+            .map(|(scope, indexes)| {
+                (scope, selection.get_threshold(indexes, store.count_scope(scope), limits))
+            })
+            .collect();
+        self.retain_indexes(|scope, index| index.last_use >= thresholds[&scope]);
+    }
+
+    /// Returns the number of records that apply would visit in order to index `template`.
+    pub fn measure_build(
+        &self,
+        space: SpaceId,
+        template: &TemplateKey,
+        store: &TupleStore,
+        limits: &TupleLimits,
+    ) -> usize {
+        match self.is_ready(space, template, store, limits) {
+            true => 0,
+            false => store.count_scope(self.get_scope(space, template)),
+        }
+    }
+
     /// Frees some entries of dropped indexes, and returns whether more remain.
     pub fn free_garbage(&mut self, limits: &TupleLimits) -> bool {
         if let Some(entries) = self.garbage.last_mut() {
@@ -187,10 +256,14 @@ impl IndexTable {
     }
 
     pub fn estimate_memory_bytes(&self) -> u64 {
-        let queue_indexes = self.queues.iter().flat_map(BTreeMap::values);
-        let indexes = self.spaces.values().chain(queue_indexes).flatten();
+        let indexes = self.iter_scopes().flat_map(|(_, indexes)| indexes);
         let garbage_bytes = self.garbage.iter().map(PackedSet::estimate_memory_bytes);
-        indexes.map(Index::estimate_memory_bytes).chain(garbage_bytes).sum()
+        indexes.map(|index| INDEX_BYTES + index.estimate_memory_bytes()).chain(garbage_bytes).sum()
+    }
+
+    fn iter_scopes(&self) -> impl Iterator<Item = (Scope, &[Index])> {
+        let spaces = self.spaces.iter().map(|(&space, indexes)| (space.into(), &indexes[..]));
+        spaces.chain(self.queues.iter().flatten().map(|(&scope, indexes)| (scope, &indexes[..])))
     }
 
     fn get_scope(&self, space: SpaceId, template: &TemplateKey) -> Scope {

@@ -27,12 +27,13 @@ use smallvec::SmallVec;
 use tuplelog_protocol::call::{Call, Fence, Revocation};
 use tuplelog_protocol::codec::DecodeError;
 use tuplelog_protocol::control::FeedUpdate;
-use tuplelog_protocol::ids::{AttemptNumber, OutboxPosition, ProcessId, SpaceId};
+use tuplelog_protocol::ids::{AttemptNumber, OutboxPosition, ProcessId, SpaceId, TupleId};
 use tuplelog_protocol::key::TemplateKey;
 use tuplelog_protocol::message::Refusal;
 
 use self::cleanup::Garbage;
 use self::determinants::{DeterminantLog, DeterminantTotals};
+pub use self::index_table::IndexSelection;
 use self::index_table::IndexTable;
 pub use self::limits::{IndexEviction, TupleLimits};
 pub use self::queues::QueueId;
@@ -73,6 +74,11 @@ pub enum TupleCommand {
     SetLimits(TupleLimits),
     /// Gives each tag indexes of its own, for the commands that follow.
     PartitionIndexes,
+    /// Drops indexes that are not in use.
+    DropIndexes(IndexSelection),
+    /// Removes the tuples of deleted spaces among a bounded number of records, from this one on. The
+    /// output has the next record, or `None` at the end.
+    SweepTuples(Option<TupleId>),
 }
 
 /// The result of a [`TupleCommand`]. It holds no determinants: the leader reads those from the
@@ -143,6 +149,13 @@ impl TupleState {
                 );
             }
             TupleCommand::PartitionIndexes => self.indexes.partition(),
+            TupleCommand::DropIndexes(selection) => {
+                self.indexes.drop_indexes(*selection, &self.store, &self.limits)
+            }
+            TupleCommand::SweepTuples(cursor) => {
+                let budget = self.limits.collection_budget;
+                *cursor = self.sweep_deleted_spaces(*cursor, budget, effects.payload_changes);
+            }
             TupleCommand::SetLimits(limits) if limits.is_valid() => self.limits = *limits,
             TupleCommand::SetLimits(limits) => {
                 return Err(Refusal::Invalid(format!("{limits:?} has a value out of range")));

@@ -40,6 +40,21 @@ impl TupleState {
             || self.sessions.is_deleted(space)
     }
 
+    /// Returns the number of records that a call with `template` would make every replica index.
+    pub fn measure_index_build(&self, space: SpaceId, template: &TemplateKey) -> usize {
+        self.indexes.measure_build(space, template, &self.store, &self.limits)
+    }
+
+    /// Returns the number of commands that the shard has applied, by which indexes age.
+    pub fn command_count(&self) -> u64 {
+        self.indexes.command_count()
+    }
+
+    /// Returns whether `DropIndexes` would drop an index.
+    pub fn has_selected_indexes(&self, selection: super::IndexSelection) -> bool {
+        self.indexes.has_selected(selection, &self.store, &self.limits)
+    }
+
     /// Returns the oldest live tuple that `template` matches.
     pub fn find_oldest_match(&self, space: SpaceId, template: &TemplateKey) -> Option<TupleId> {
         if self.sessions.is_deleted(space) {

@@ -63,6 +63,7 @@ impl TupleState {
         let (mut state, limits, queue_indexes): (Self, _, _) = match snapshot.first() {
             Some(1) => (decode_snapshot(snapshot, 1)?, TupleLimits::INITIAL, None),
             Some(2) => decode_snapshot(snapshot, 2).map(|(state, limits)| (state, limits, None))?,
+            Some(3) => decode_snapshot(snapshot, 3)?,
             _ => decode_snapshot(snapshot, TUPLE_FORMAT_VERSION)?,
         };
         (state.limits, state.indexes.queues) = (limits, queue_indexes);

@@ -65,6 +65,11 @@ impl Workload {
             85..90 => TupleCommand::BuildIndex(space, self.generate_template()),
             90..95 => TupleCommand::Unpark(vec![self.processes[rank].header.process]),
             95 | 96 => TupleCommand::PartitionIndexes,
+            97 => TupleCommand::DropIndexes(crate::tuple::IndexSelection {
+                used_before: self.random.u64(..=self.history.len() as u64),
+                kept_count: self.random.usize(..3),
+            }),
+            98 => TupleCommand::SweepTuples(Some(self.random.u64(..50).into())),
             _ => self.start_call(rank),
         };
         self.history.push(command.clone());

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use tuplelog_protocol::ids::ShardKind;
 use tuplelog_scenarios::{Client, Cluster};
 use tuplelog_session::{Call, CallOutput, Error};
 
@@ -88,4 +89,22 @@ fn calls_that_follow_a_negative_answer_of_the_schedule_may_use_the_whole_limit()
 
     let result = run_reads(&mut cluster, worker, 0..40, 40);
     assert!(matches!(result, Err(Error::RetentionLimit { .. })), "{result:?}");
+}
+
+#[test]
+fn r18_read_all_counts_the_matches_that_it_pins_and_does_not_return() {
+    let mut cluster = Cluster::default();
+    let producer = cluster.open_process("producer");
+    let shards = cluster.list_shards();
+    let shard_count = shards.iter().filter(|shard| shard.kind == ShardKind::Tuple).count() as u32;
+    let tasks = (0..shard_count).map(|number| make_task(&mut cluster, number, 0)).collect();
+    cluster.run_call(producer, Call::Put(tasks)).unwrap();
+    // Each call pins one tuple of each shard, and has one determinant on each.
+    let call_bytes = u64::from(shard_count) * 2 * 128;
+    set_retention_limit(&mut cluster, 100 * call_bytes);
+    let monitor = cluster.open_process("monitor");
+    let call = Call::ReadAll { template: task_template(), max_count: Some(1) };
+    let call_count =
+        (0..200).take_while(|_| cluster.run_call(monitor, call.clone()).is_ok()).count();
+    assert!((50..=101).contains(&call_count), "the limit allowed {call_count} calls");
 }

@@ -1,0 +1,254 @@
+//! The indexes and the sweeps of a leader, one command at a time.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tuplelog_protocol::call::{Access, CallHeader, NewTuple, TupleBody};
+use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::codec::Payload;
+use tuplelog_protocol::control::FeedUpdate;
+use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence, SpaceId, StoreId};
+use tuplelog_protocol::key::{TemplateKey, TupleKey};
+use tuplelog_protocol::message::RequestId;
+use tuplelog_protocol::tuple::{Pattern, Template, Tuple};
+use tuplelog_protocol::value::{FieldType, Value};
+use tuplelog_state::StateMachine;
+use tuplelog_state::tuple::TupleLimits;
+
+use super::*;
+
+const SPACE: SpaceId = SpaceId(1);
+const FIELD_COUNT: usize = 7;
+const LIMITS: TupleLimits =
+    TupleLimits { collection_budget: 10, index_step_length: 100, ..TupleLimits::PRODUCTION };
+
+struct Replica {
+    now: Instant,
+    state: TupleState,
+    pressure: Pressure,
+    proposals: VecDeque<(TupleCommand, Option<Origin>)>,
+    replies: Vec<Result<Response, Refusal>>,
+}
+
+impl Leader<TupleService> for Replica {
+    fn now(&self) -> Instant {
+        self.now
+    }
+
+    fn store_id(&self) -> StoreId {
+        StoreId(1)
+    }
+
+    fn state(&self) -> &TupleState {
+        &self.state
+    }
+
+    fn applied_index(&self) -> LogIndex {
+        LogIndex(self.state.command_count())
+    }
+
+    fn pressure(&self) -> Pressure {
+        self.pressure
+    }
+
+    fn get_memory_pressure(&self) -> Pressure {
+        self.pressure
+    }
+
+    fn get_tuple_limits(&self) -> TupleLimits {
+        LIMITS
+    }
+
+    fn get_cached_payload(&self, _: PayloadId) -> Option<Bytes> {
+        None
+    }
+
+    fn propose(&mut self, command: TupleCommand, origin: Option<Origin>) {
+        self.proposals.push_back((command, origin));
+    }
+
+    fn confirm(&mut self, _: Origin, request: Request) {
+        unreachable!("{request:?} needs a confirmation")
+    }
+
+    fn reply(&mut self, _: Origin, result: Result<Response, Refusal>) {
+        self.replies.push(result);
+    }
+}
+
+struct Shard {
+    service: TupleService,
+    replica: Replica,
+    sequence: Sequence,
+    /// The most records that one call has made apply index.
+    max_build_length: usize,
+}
+
+fn create_tuple(tag: &str) -> Tuple {
+    Tuple([Value::from(tag)].into_iter().chain(vec![Value::Int(0); FIELD_COUNT]).collect())
+}
+
+/// Returns a selector of `create_tuple(tag)` with a shape of its own for each `index`.
+fn create_selector(tag: &str, index: u32, access: Access) -> Selector {
+    let fields = (0..FIELD_COUNT).map(|bit| match index >> bit & 1 {
+        0 => Pattern::from(0),
+        _ => Pattern::from(FieldType::Int),
+    });
+    let template = Template([Pattern::from(tag)].into_iter().chain(fields).collect());
+    Selector { index, template: TemplateKey::from(&template), access, max_count: 1 }
+}
+
+impl Shard {
+    fn new() -> Self {
+        let now = Instant::now();
+        let replica = Replica {
+            now,
+            state: TupleState::default(),
+            pressure: Pressure::Normal,
+            proposals: VecDeque::new(),
+            replies: Vec::new(),
+        };
+        let service = TupleService::new(now, 0);
+        let mut shard = Self { service, replica, sequence: Sequence(0), max_build_length: 0 };
+        shard.advance_seconds(1);
+        shard
+    }
+
+    fn apply_proposals(&mut self, max_count: usize) {
+        for _ in 0..max_count {
+            let Some((command, origin)) = self.replica.proposals.pop_front() else { return };
+            let state = &mut self.replica.state;
+            if let TupleCommand::Call(Call { header, operation }) = &command {
+                let is_started = |index| state.has_determinant(header, index);
+                let lengths = (operation.get_selectors().iter())
+                    .filter(|selector| !is_started(selector.index))
+                    .map(|selector| state.measure_index_build(header.space, &selector.template));
+                self.max_build_length = self.max_build_length.max(lengths.sum());
+            }
+            let output = state.apply(command, &mut Vec::new());
+            while state.perform_maintenance() {}
+            let index = self.replica.applied_index();
+            self.service.handle_applied(&mut self.replica, index, origin, output);
+        }
+    }
+
+    fn advance_seconds(&mut self, second_count: u64) {
+        for _ in 0..second_count {
+            self.replica.now += Duration::from_secs(1);
+            self.service.handle_timeout(&mut self.replica);
+            self.apply_proposals(usize::MAX);
+        }
+    }
+
+    fn send_request(&mut self, request: Request) {
+        let origin = Origin { connection: ConnectionId(1), request: RequestId(self.sequence.0) };
+        self.service.handle_request(&mut self.replica, origin, request);
+    }
+
+    fn send_call(&mut self, space: SpaceId, operation: Operation) {
+        self.sequence = self.sequence.next();
+        let header = CallHeader {
+            space,
+            process: ProcessId(space.0),
+            incarnation: Incarnation(1),
+            sequence: self.sequence,
+            call_hash: Default::default(),
+        };
+        self.send_request(Request::Call(Call { header, operation }));
+    }
+
+    fn run_call(&mut self, space: SpaceId, operation: Operation) -> Response {
+        self.replica.replies.clear();
+        self.send_call(space, operation);
+        self.apply_proposals(usize::MAX);
+        assert_eq!(self.replica.replies.len(), 1);
+        self.replica.replies.remove(0).unwrap()
+    }
+
+    fn put_tuples(&mut self, space: SpaceId, tag: &str, tuple_count: usize) {
+        let tuple = create_tuple(tag);
+        let (key, body) = (TupleKey::from(&tuple), TupleBody::Inline(Payload(tuple.encode())));
+        self.run_call(space, Operation::Put(vec![NewTuple { key, body }; tuple_count].into()));
+    }
+
+    fn read_with_shape(&mut self, tag: &str, shape: u32) {
+        let selector = Selector { index: 0, ..create_selector(tag, shape, Access::Read) };
+        self.run_call(SPACE, Operation::Try(selector));
+    }
+
+    fn count_indexed_shapes(&self, tag: &str) -> usize {
+        let templates = (0..128).map(|shape| create_selector(tag, shape, Access::Read).template);
+        templates.filter(|template| self.replica.state.is_indexed(SPACE, template)).count()
+    }
+}
+
+#[test]
+fn indexes_of_drained_tags_are_counted_and_then_dropped() {
+    let mut shard = Shard::new();
+    for tag in (0..100).map(|number| format!("task-{number}")) {
+        shard.put_tuples(SPACE, &tag, 17);
+        let selector = Selector { max_count: 17, ..create_selector(&tag, 0, Access::Take) };
+        shard.run_call(SPACE, Operation::Try(selector));
+    }
+    let memory_bytes = shard.replica.state.estimate_memory_bytes();
+    shard.advance_seconds(3);
+    assert!(memory_bytes - shard.replica.state.estimate_memory_bytes() >= 100 * 1000);
+}
+
+#[test]
+fn idle_indexes_are_dropped_only_while_puts_wait() {
+    let mut shard = Shard::new();
+    shard.put_tuples(SPACE, "cell", 300);
+    (0..5).for_each(|shape| shard.read_with_shape("cell", shape));
+    shard.advance_seconds(100);
+    assert_eq!(shard.count_indexed_shapes("cell"), 5);
+    shard.replica.pressure = Pressure::Full;
+    for _ in 0..3 {
+        shard.read_with_shape("cell", 0);
+        shard.advance_seconds(1);
+        assert_eq!(shard.count_indexed_shapes("cell"), 1);
+    }
+}
+
+#[test]
+fn new_shapes_replace_indexes_at_critical_memory() {
+    let mut shard = Shard::new();
+    shard.put_tuples(SPACE, "cell", 300);
+    shard.replica.pressure = Pressure::Critical;
+    (0..20).for_each(|shape| shard.read_with_shape("cell", shape));
+    assert_eq!(shard.count_indexed_shapes("cell"), 3);
+}
+
+#[test]
+fn batch_of_many_shapes_makes_no_command_build_a_whole_index() {
+    for pressure in [Pressure::Normal, Pressure::Critical] {
+        let mut shard = Shard::new();
+        shard.put_tuples(SPACE, "cell", 300);
+        shard.replica.pressure = pressure;
+        let selectors = (0..128).map(|index| create_selector("cell", index, Access::Take));
+        let response = shard.run_call(SPACE, Operation::Wait(selectors.collect()));
+        let Response::Determinants(determinants) = response else { panic!("{response:?}") };
+        let ids = determinants.iter().map(|determinant| determinant.matches[0].tuple.0);
+        assert!(ids.eq(1..=128));
+        assert_eq!(shard.max_build_length, 0);
+    }
+}
+
+#[test]
+fn deleted_space_is_freed_although_further_deletions_restart_the_sweep() {
+    let mut shard = Shard::new();
+    shard.put_tuples(SPACE, "cell", 300);
+    (2..40).for_each(|space| shard.put_tuples(SpaceId(space), "cell", 1));
+    for space in (2..40).map(SpaceId) {
+        let start = shard.replica.state.sessions().feed_cursor();
+        let update = FeedUpdate {
+            from: start,
+            to: start.next(),
+            deleted_spaces: vec![space],
+            ..FeedUpdate::default()
+        };
+        shard.send_request(Request::ApplyFeed(update));
+        shard.apply_proposals(10);
+    }
+    assert!(shard.replica.state.get_statistics().tuple_count < 320);
+}

@@ -1,0 +1,16 @@
+# One call with many shapes stalled every replica
+
+**Found by** a model that tested input guards, and did not write the code.
+
+**Symptom.** A `take_each` of 1,024 shapes on a tag of 500,000 tuples held up a put in another space for 51 to 65 s.
+
+**Cause.** The leader prepared indexes in steps for the first 32 selectors only. Apply built each of the others whole.
+
+**Fix.** If the rest would index more than one step of records, the leader logs only the prepared selectors, and handles the call again once they are applied.
+A repeated call already skips the selectors that have started, so apply is unchanged.
+
+**Rejected.** Splitting the batch in the client changes the calls that a replay of an old log makes. Refusing it breaks a valid program.
+
+**Cost.** Such a call takes a commit for each build step, and other calls can come between its parts, as they can between its shards.
+
+**Test.** `batch_of_many_shapes_makes_no_command_build_a_whole_index`.
