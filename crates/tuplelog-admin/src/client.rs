@@ -3,23 +3,25 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use tuplelog_protocol::codec::{self, DecodeError};
 use tuplelog_protocol::control::{
-    Branch, ControlRequest, ControlResponse, JobChange, Opened, SpaceTableVersion,
+    Branch, ControlRequest, ControlResponse, JobChange, Open, OpenGuard, Opened, SpaceTableVersion,
 };
 use tuplelog_protocol::event::JobEvent;
-use tuplelog_protocol::ids::{JobId, ProcessId, ShardId, SpaceId};
+use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId, ShardId, SpaceId};
 use tuplelog_protocol::inspect::{
     ClusterStatus, Inspection, JobSummary, ProcessFilter, ProcessSummary, Report,
 };
 use tuplelog_protocol::job::{JobSpec, JobState};
 use tuplelog_protocol::key::{StringDigest, StringTable};
-use tuplelog_protocol::message::{Request, Response};
+use tuplelog_protocol::message::{ClientMessage, ClientMessageBody, Request, RequestId, Response};
 use tuplelog_protocol::space::{Space, SpaceSettings};
 use tuplelog_transport::{
     ClusterClient, ClusterFile, ClusterFileError, ConnectError, Dialer, RequestError,
 };
 
-const DEFAULT_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a command waits for an unavailable shard.
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Why a request of an [`Admin`] failed.
 #[derive(Debug, thiserror::Error)]
@@ -41,6 +43,8 @@ pub enum AdminError {
     NoSpace(String),
     #[error("no job has the id or space {0:?}; see `tuplelog job list`")]
     NoJob(String),
+    #[error("the request is too large for a server: {0}")]
+    TooLarge(DecodeError),
     #[error(transparent)]
     Request(#[from] RequestError),
 }
@@ -88,6 +92,10 @@ impl Admin {
         &self,
         request: ControlRequest,
     ) -> Result<Option<ControlResponse>> {
+        // A server closes the connection instead of decoding this, and the client would retry forever.
+        let body = ClientMessageBody::Shard(ShardId::CONTROL, request.clone().into());
+        let message = codec::encode(&ClientMessage { id: RequestId(u64::MAX), body });
+        codec::decode_bounded::<ClientMessage>(&message).map_err(AdminError::TooLarge)?;
         self.limit_wait(ShardId::CONTROL, self.client.request_control(request)).await
     }
 
@@ -147,6 +155,34 @@ impl Admin {
                 Some(ControlResponse::SpacesChanged(current)) => version = current,
                 Some(ControlResponse::Spaces(mut spaces)) => {
                     return spaces.pop().ok_or_else(|| AdminError::NoSpace(name.into()));
+                }
+                _ => return Err(RequestError::UnexpectedResponse.into()),
+            }
+        }
+    }
+
+    /// Creates the space `name` as the target of a branch, which no other client can use until
+    /// [`Self::branch_job`]. Fails if it exists.
+    pub async fn reserve_space(&self, name: &str, settings: SpaceSettings) -> Result<Space> {
+        let token = fastrand::u64(..);
+        let open = Open {
+            space: name.into(),
+            space_settings: settings,
+            name: format!("branch-{token:016x}"),
+            expected_incarnation: Incarnation(0),
+            token,
+            assignment: None,
+            worker: None,
+            worker_epoch: None,
+        };
+        let mut version = SpaceTableVersion::default();
+        loop {
+            let request = ControlRequest::Open(open.clone(), OpenGuard::NewSpace(version));
+            match self.request_control(request).await? {
+                Some(ControlResponse::SpacesChanged(current)) => version = current,
+                Some(ControlResponse::Opened(Opened { space, process, incarnation, .. })) => {
+                    self.request_control(ControlRequest::Finish { process, incarnation }).await?;
+                    return Ok(space);
                 }
                 _ => return Err(RequestError::UnexpectedResponse.into()),
             }

@@ -7,5 +7,5 @@ pub mod loss;
 mod propagation;
 pub mod status;
 
-pub use client::{Admin, AdminError};
+pub use client::{Admin, AdminError, DEFAULT_TIMEOUT};
 pub use propagation::DelayReporter;

@@ -9,13 +9,13 @@ use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tempfile::NamedTempFile;
 use tuplelog::{OpenMode, OpenOptions, Variables};
-use tuplelog_admin::Admin;
+use tuplelog_admin::{Admin, DEFAULT_TIMEOUT};
 use tuplelog_protocol::ids::{ShardId, TupleId};
 use tuplelog_protocol::inspect::ProcessSummary;
 use tuplelog_protocol::key::TemplateKey;
 
 use crate::npz::NpzWriter;
-use crate::payloads::{list_tuple_page, load_whole_tuple};
+use crate::payloads::{ensure_space_exists, list_tuple_page, load_whole_tuple};
 
 /// Each fetch has one whole tuple in memory.
 const MAX_CONCURRENT_FETCH_COUNT: usize = 16;
@@ -71,6 +71,7 @@ pub async fn export_tuples(
             next_page = next;
         }
     }
+    ensure_space_exists(admin, &space).await?;
     archive.finish_archive()?;
     output.persist()?;
     Ok(tuple_count)
@@ -93,7 +94,8 @@ pub async fn export_checkpoint(
 ) -> anyhow::Result<u64> {
     let mut output = OutputFile::create(path)?;
     let options = OpenOptions::new().cluster(cluster_path).space(space).name(name);
-    let process = options.mode(OpenMode::ReadOnlyReplay).open_async().await?;
+    let process =
+        options.mode(OpenMode::ReadOnlyReplay).deadline(DEFAULT_TIMEOUT).open_async().await?;
     let data = (process.share_restored_checkpoint())
         .with_context(|| format!("process {name:?} has no durable checkpoint"))?;
     match format {

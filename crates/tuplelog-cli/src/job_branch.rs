@@ -2,18 +2,23 @@
 
 use std::path::Path;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tuplelog::{OpenMode, OpenOptions};
-use tuplelog_admin::{Admin, AdminError};
+use tokio::time::timeout;
+use tuplelog::{AsyncProcess, OpenMode, OpenOptions};
+use tuplelog_admin::{Admin, AdminError, DEFAULT_TIMEOUT};
+use tuplelog_protocol::call::{DeterminantPosition, LastCall};
 use tuplelog_protocol::control::Branch;
-use tuplelog_protocol::ids::{Incarnation, ShardId, TupleId};
-use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState};
+use tuplelog_protocol::ids::{Incarnation, Sequence, ShardId, TupleId};
+use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState, ProcessSummary};
 use tuplelog_protocol::job::JobState;
+use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::space::Space;
+use tuplelog_transport::RequestError;
 
 use crate::job_file::convert_path;
-use crate::output_directory::generate_default_directory;
+use crate::output_directory::generate_branch_directory;
 use crate::payloads::{list_tuple_page, load_whole_tuple};
 use crate::report::report_pending_shards;
 
@@ -30,7 +35,8 @@ struct SpaceCopy<'a> {
     target: Space,
 }
 
-/// Returns the new job, which is suspended. After an error the space `name` does not exist.
+/// Returns the new job, which is suspended. After an error the space `name` is as it was, unless the
+/// error says otherwise.
 pub async fn branch_job(
     admin: &Admin,
     cluster_path: &Path,
@@ -38,31 +44,33 @@ pub async fn branch_job(
     name: &str,
 ) -> anyhow::Result<JobSummary> {
     check_source(admin, job).await?;
-    match admin.find_space(name).await {
-        Err(AdminError::NoSpace(_)) => {}
-        result => bail!("space {:?} exists; choose another name", result?.name),
-    }
     // A worker that is cut off from its agent could otherwise still make calls during the copy.
-    admin.propagate_job_stop(job, report_pending_shards).await?;
-    let output_directory = Some(convert_path(&generate_default_directory(cluster_path, name))?);
+    timeout(DEFAULT_TIMEOUT, admin.propagate_job_stop(job, report_pending_shards))
+        .await
+        .with_context(|| format!("a shard did not answer within {DEFAULT_TIMEOUT:?}"))??;
+    let output_directory = Some(convert_path(&generate_branch_directory(cluster_path, job, name))?);
     let source = admin.find_space(&job.space).await?;
-    let target = admin.create_space(name, source.settings.clone()).await?;
+    let target = admin.reserve_space(name, source.settings.clone()).await?;
     let (token, space) = (fastrand::u64(..), target.id);
-    let copy =
-        SpaceCopy { admin, options: OpenOptions::new().cluster(cluster_path), source, target };
+    let options = OpenOptions::new().cluster(cluster_path).deadline(DEFAULT_TIMEOUT);
+    let copy = SpaceCopy { admin, options, source, target };
     let branch = Branch { token, source: job.id, revision: job.revision, space, output_directory };
-    let result = async {
-        copy.copy_contents().await?;
-        Ok(admin.branch_job(branch).await?)
+    let error = match copy.copy_contents().await {
+        Err(error) => error,
+        Ok(()) => match admin.branch_job(branch).await {
+            Err(error @ AdminError::Request(RequestError::Refused(_))) => error.into(),
+            // The job may exist, and then others may use its space.
+            result => {
+                return result.with_context(|| {
+                    format!("delete space {name:?} unless `tuplelog job list` shows its job")
+                });
+            }
+        },
     };
-    let result = result.await;
-    if result.is_err() {
-        admin
-            .delete_space(space)
-            .await
-            .with_context(|| format!("space {name:?} is an incomplete copy; delete it"))?;
+    match admin.delete_space(space).await {
+        Ok(()) => Err(error),
+        Err(_) => Err(error.context(format!("space {name:?} is an incomplete copy; delete it"))),
     }
-    result
 }
 
 async fn check_source(admin: &Admin, job: &JobSummary) -> anyhow::Result<()> {
@@ -83,30 +91,66 @@ async fn check_source(admin: &Admin, job: &JobSummary) -> anyhow::Result<()> {
 }
 
 impl SpaceCopy<'_> {
+    /// Processes outside the job may make calls at any time. The copy is consistent if none has, from
+    /// before its checkpoint was copied until after the last tuple was.
     async fn copy_contents(&self) -> anyhow::Result<()> {
-        let mut processes =
-            self.admin.list_processes(ProcessFilter::Space(self.source.name.clone())).await?;
-        processes
-            .retain(|row| row.state != ProcessState::Finished && row.incarnation > Incarnation(0));
-        let copies = stream::iter(&processes).map(|process| self.copy_process(&process.name));
+        let processes = self.list_source_processes().await?;
+        let originals = (processes.iter())
+            .filter(|row| row.state != ProcessState::Finished && row.incarnation > Incarnation(0));
+        let copies = stream::iter(originals.clone()).map(|process| self.copy_process(process));
         copies.buffer_unordered(MAX_CONCURRENT_COPY_COUNT).try_collect::<()>().await?;
         let shards = stream::iter(0..self.source.tuple_shard_count).map(ShardId::tuple);
         let copies = shards.map(|shard| self.copy_tuples(shard));
-        copies.buffer_unordered(MAX_CONCURRENT_COPY_COUNT).try_collect().await
+        copies.buffer_unordered(MAX_CONCURRENT_COPY_COUNT).try_collect::<()>().await?;
+        let checks = stream::iter(originals).map(|process| self.check_log(process));
+        checks.buffer_unordered(MAX_CONCURRENT_COPY_COUNT).try_collect::<()>().await?;
+        let get_version = |row: &ProcessSummary| {
+            (row.id, row.incarnation, row.checkpoint, row.state == ProcessState::Finished)
+        };
+        for (index, row) in self.list_source_processes().await?.iter().enumerate() {
+            let is_unchanged = processes.get(index).map(get_version) == Some(get_version(row));
+            ensure!(is_unchanged, describe_change(row));
+        }
+        Ok(())
     }
 
-    async fn copy_process(&self, name: &str) -> anyhow::Result<()> {
-        let options = self.options.clone().name(name);
-        let original = options.clone().space(&self.source.name).mode(OpenMode::ReadOnlyReplay);
-        let original = original.open_async().await?;
-        let statistics = original.recovery_statistics();
-        let call_count = statistics.frontier.0 - statistics.checkpoint_sequence.0;
+    async fn list_source_processes(&self) -> anyhow::Result<Vec<ProcessSummary>> {
+        Ok(self.admin.list_processes(ProcessFilter::Space(self.source.name.clone())).await?)
+    }
+
+    /// Fails if a tuple shard has a call of `process` that its checkpoint lacks.
+    async fn check_log(&self, process: &ProcessSummary) -> anyhow::Result<()> {
+        let start = DeterminantPosition { sequence: Sequence(u64::MAX), index: 0 };
+        let request = Request::Gather { process: process.id, start };
+        let shards = (0..self.source.tuple_shard_count).map(ShardId::tuple);
+        let responses = shards.map(|shard| self.admin.request(shard, request.clone()));
+        let last_sequence = get_last_call(process).sequence;
+        let is_unchanged = |response: &Response| match response {
+            Response::Gathered(row) => row.last_call.sequence <= last_sequence,
+            _ => false,
+        };
+        ensure!(try_join_all(responses).await?.iter().all(is_unchanged), describe_change(process));
+        Ok(())
+    }
+
+    async fn open_copy(&self, name: &str, last_call: LastCall) -> anyhow::Result<AsyncProcess> {
+        let options = self.options.clone().space(&self.target.name).name(name);
+        Ok(options.copy_target(self.target.id, last_call).open_async().await?)
+    }
+
+    async fn copy_process(&self, process: &ProcessSummary) -> anyhow::Result<()> {
+        let name = &process.name;
+        let original = self.options.clone().space(&self.source.name).name(name);
+        let original = original.mode(OpenMode::ReadOnlyReplay).open_async().await?;
+        let last_call = get_last_call(process);
+        let call_count =
+            original.recovery_statistics().frontier.0.saturating_sub(last_call.sequence.0);
         ensure!(
             call_count == 0,
             "process {name:?} has made {call_count} calls since its checkpoint, so the job has no \
              consistent state to copy; its workers must stop with `suspend`"
         );
-        let mut copy = options.space(&self.target.name).open_async().await?;
+        let mut copy = self.open_copy(name, last_call).await?;
         if let Some(data) = original.share_restored_checkpoint() {
             copy.checkpoint_and_wait(data).await?;
         }
@@ -115,9 +159,8 @@ impl SpaceCopy<'_> {
 
     /// The tuples of one routing key are on one shard, and keep their order.
     async fn copy_tuples(&self, shard: ShardId) -> anyhow::Result<()> {
-        let options = self.options.clone().space(&self.target.name);
-        let mut writer =
-            options.name(format!("branch-{:016x}", fastrand::u64(..))).open_async().await?;
+        let name = format!("branch-{:016x}", fastrand::u64(..));
+        let mut writer = self.open_copy(&name, LastCall::default()).await?;
         let mut next_page = Some(TupleId(0));
         while let Some(start) = next_page {
             let (page, next) =
@@ -136,4 +179,12 @@ impl SpaceCopy<'_> {
         }
         Ok(writer.finish().await?)
     }
+}
+
+fn get_last_call(process: &ProcessSummary) -> LastCall {
+    process.checkpoint.map(|manifest| manifest.get_last_call()).unwrap_or_default()
+}
+
+fn describe_change(ProcessSummary { name, space, .. }: &ProcessSummary) -> String {
+    format!("process {name:?} has used space {space:?} during the copy; stop it, and try again")
 }

@@ -7,10 +7,12 @@ use anyhow::ensure;
 use tuplelog_protocol::job::{JobSpec, Launch, ProcessGroup};
 use tuplelog_protocol::space::Space;
 
+use crate::job_file::SEARCH_PATH_VARIABLES;
 use crate::space_options::SpaceOptions;
 
 /// Returns how the workers of `stored` differ from those of `requested`, if they do. Of the
-/// environment only `named_variables` count: the others vary between logins and allocations.
+/// environment only `named_variables` count, and those that `requested` does not select at all: the
+/// others vary between logins and allocations.
 pub fn find_conflict(
     stored: &JobSpec,
     requested: &JobSpec,
@@ -31,6 +33,15 @@ pub fn find_conflict(
             let [stored, requested] = [stored, requested]
                 .map(|launch| launch.working_directory.as_deref().unwrap_or_default());
             return Some(format!("has the working directory {stored:?}, not {requested:?}"));
+        }
+        let is_selected = |name: &str| {
+            let mut prefixes = named_variables.iter().filter_map(|it| it.strip_suffix('*'));
+            SEARCH_PATH_VARIABLES.contains(&name)
+                || requested.environment.iter().any(|(other, _)| other == name)
+                || prefixes.any(|prefix| name.starts_with(prefix))
+        };
+        if let Some((name, _)) = stored.environment.iter().find(|(name, _)| !is_selected(name)) {
+            return Some(format!("has the variable {name:?}, which this command does not set"));
         }
         // The values may be secrets, so they are not shown.
         let name = list_changed_variables(stored, requested)

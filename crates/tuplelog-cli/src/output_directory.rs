@@ -35,6 +35,19 @@ pub fn generate_default_directory(cluster_path: &Path, space: &str) -> PathBuf {
     generate_subdirectory(&cluster_path.with_file_name(DEFAULT_PARENT), space)
 }
 
+/// Returns a new directory for a branch of `job` in `space`, under the parent that the agents of `job`
+/// can write to.
+pub fn generate_branch_directory(cluster_path: &Path, job: &JobSummary, space: &str) -> PathBuf {
+    let moved = find_moved_default_directory(cluster_path, job);
+    let Some(directory) = moved.or(job.output_directory.as_ref().map(PathBuf::from)) else {
+        return generate_default_directory(cluster_path, space);
+    };
+    let is_generated = |parent: &&Path| parent.ends_with(escape_file_name(&job.space));
+    let parent = directory.parent().filter(is_generated).and_then(Path::parent);
+    let is_default = |parent: &&Path| parent.ends_with(DEFAULT_PARENT);
+    generate_subdirectory(parent.filter(is_default).unwrap_or(&directory), space)
+}
+
 /// Returns the default directory of `space` in which a worker was started last.
 pub fn find_newest_default_directory(cluster_path: &Path, space: &str) -> Option<PathBuf> {
     let parent = cluster_path.with_file_name(DEFAULT_PARENT).join(escape_file_name(space));

@@ -9,6 +9,7 @@ use tuplelog_protocol::ids::{Digest, ShardId, SpaceId, TupleId};
 use tuplelog_protocol::inspect::{Inspection, Report};
 use tuplelog_protocol::key::{TemplateKey, TupleKey};
 use tuplelog_protocol::message::{Request, Response};
+use tuplelog_protocol::space::Space;
 use tuplelog_protocol::tuple::Tuple;
 use tuplelog_transport::RequestError;
 
@@ -86,4 +87,12 @@ pub async fn list_tuple_page(
         Report::Tuples { tuples, next_page } => Ok((tuples, next_page)),
         _ => Err(RequestError::UnexpectedResponse.into()),
     }
+}
+
+/// Fails if `space` has been deleted. A shard lists no tuples of a deleted space, and learns of the
+/// deletion after the control shard, so a listing is complete if this succeeds after it.
+pub async fn ensure_space_exists(admin: &Admin, space: &Space) -> anyhow::Result<()> {
+    let exists = admin.list_spaces().await?.iter().any(|other| other.id == space.id);
+    ensure!(exists, "space {:?} was deleted while its tuples were listed", space.name);
+    Ok(())
 }

@@ -28,6 +28,8 @@ pub const WATCH_SLOT_COUNT: u8 = 8;
 pub const MAX_GROUP_SIZE: u32 = 1 << 20;
 /// The most groups of one process.
 pub const MAX_GROUP_COUNT: usize = 4096;
+/// The most tuple shards of a cluster, and the most chunk shards.
+pub const MAX_SHARD_COUNT: u32 = 16_384;
 /// The longest name of a space, process, job, node or rack, in bytes.
 pub const MAX_NAME_BYTES: usize = 128;
 /// The largest frame on a connection.

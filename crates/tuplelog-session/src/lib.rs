@@ -26,6 +26,6 @@ pub use call::{Call, CallOutput};
 pub use checkpoint::Durability;
 pub use error::{DivergenceCause, Error};
 pub use event::{Event, RecoveryStatistics};
-pub use options::{OpenMode, SessionOptions};
+pub use options::{CopyTarget, OpenMode, SessionOptions};
 pub use session::Session;
 pub use tuplelog_router::{Endpoint, Transmit};

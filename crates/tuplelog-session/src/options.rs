@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::cluster::WorkerLocation;
+use tuplelog_protocol::ids::SpaceId;
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::space::SpaceSettings;
 
@@ -16,6 +18,15 @@ pub enum OpenMode {
     Recover,
     /// Replays the log without changing anything, and fails with `ReplayComplete` at its end.
     ReadOnlyReplay,
+}
+
+/// Where a session stores the copy of a process, or of tuples, for a branch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CopyTarget {
+    /// The reserved space. The open fails once that is deleted, even if another has its name.
+    pub space: SpaceId,
+    /// The last call of the original, which a checkpoint of the session includes instead of its own.
+    pub last_call: LastCall,
 }
 
 /// The arguments of [`Session::new`](crate::Session::new).
@@ -35,6 +46,8 @@ pub struct SessionOptions {
     pub standby: Option<AssignmentId>,
     /// The assignment of the worker, also if this session opens another process.
     pub worker: Option<AssignmentId>,
+    /// Present if the session writes a branch.
+    pub copy_target: Option<CopyTarget>,
     /// Whether the driver can reach an agent, which relays a `finish`.
     pub has_agent: bool,
     /// Present if that agent also keeps peer checkpoints.
@@ -68,6 +81,7 @@ impl SessionOptions {
             assignment: None,
             standby: None,
             worker: None,
+            copy_target: None,
             has_agent: false,
             peer_checkpoints: None,
             time_since_launch: Duration::ZERO,

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::cluster::ClusterSettings;
+use tuplelog_protocol::limits::MAX_SHARD_COUNT;
 use tuplelog_protocol::message::Role;
 
 use crate::config_value::{self, deserialize_path, expand_home};
@@ -24,7 +25,7 @@ const BOOTSTRAP_TOKEN_FILE: &str = "bootstrap-token";
 /// Under any umask, no other user may replace the files of a cluster or hide its servers.
 pub(crate) const DIRECTORY_MODE: u32 = 0o755;
 const CLIENT_FILE: &str = "client.toml";
-const SHARD_COUNTS: RangeInclusive<u32> = 1..=20_000;
+const SHARD_COUNTS: RangeInclusive<u32> = 1..=MAX_SHARD_COUNT;
 /// A worker renews its lease every 2.25 s at most, so a shorter lease would expire without a fault.
 const LEASES: RangeInclusive<Duration> = Duration::from_secs(3)..=Duration::from_hours(24);
 

@@ -8,10 +8,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{env, fmt};
 
+use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::cluster::WorkerLocation;
+use tuplelog_protocol::ids::SpaceId;
 use tuplelog_protocol::job::{AssignmentId, environment};
 use tuplelog_protocol::space::SpaceSettings;
-use tuplelog_session::{OpenMode, PeerCheckpointConfig, SessionOptions};
+use tuplelog_session::{CopyTarget, OpenMode, PeerCheckpointConfig, SessionOptions};
 use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer};
 
 use crate::agent_directory::{check_agent_directory, is_promoted};
@@ -48,6 +50,7 @@ pub struct OpenOptions {
     space_settings: SpaceSettings,
     deadline: Option<Duration>,
     mode: Option<OpenMode>,
+    copy_target: Option<CopyTarget>,
     interrupt_hook: Option<InterruptHook>,
     dialer: Arc<OnceLock<ProcessLocal<Dialer>>>,
 }
@@ -110,6 +113,13 @@ impl OpenOptions {
     #[must_use]
     pub fn mode(self, mode: OpenMode) -> Self {
         Self { mode: Some(mode), ..self }
+    }
+
+    /// For `job branch`: writes a copy to the reserved `space`, as part of no worker.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn copy_target(self, space: SpaceId, last_call: LastCall) -> Self {
+        Self { copy_target: Some(CopyTarget { space, last_call }), ..self }
     }
 
     /// Makes a blocking open or call invoke `is_interrupted` on the calling thread about every
@@ -175,6 +185,7 @@ impl OpenOptions {
         &self,
         variables: &Variables<'_>,
     ) -> Result<(SessionOptions, WorkerEnvironment)> {
+        let variables = &|name: &str| variables(name).filter(|_| self.copy_target.is_none());
         let (default_space, default_name) =
             (variables(environment::SPACE), variables(environment::PROCESS));
         let space = self.space.as_ref().or(default_space.as_ref());
@@ -211,6 +222,7 @@ impl OpenOptions {
             has_agent: agent_socket.is_some(),
             peer_checkpoints: has_peer_checkpoints.then_some(peer_config),
             deadline: self.deadline,
+            copy_target: self.copy_target,
             time_since_launch: unix_time
                 .saturating_sub(launch_time.map_or(unix_time, Duration::from_millis)),
             ..SessionOptions::new(

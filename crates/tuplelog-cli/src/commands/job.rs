@@ -10,12 +10,13 @@ use serde_json::json;
 use tuplelog_admin::{Admin, AdminError};
 use tuplelog_protocol::control::JobChange;
 use tuplelog_protocol::inspect::JobSummary;
+use tuplelog_protocol::job::JobState;
 use tuplelog_transport::config_value::parse_duration;
 
 use crate::GlobalOptions;
 use crate::job_branch::branch_job;
 use crate::job_events::build_rows;
-use crate::job_monitor::{JobMonitor, JobRow, wait_until_stopped};
+use crate::job_monitor::{JobMonitor, JobRow, wait_until_stopped, warn_if_slow};
 use crate::job_reference::JobReference;
 use crate::job_update::{JobUpdate, relocate_output};
 use crate::output_directory::find_newest_default_directory;
@@ -86,14 +87,14 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             global.print_rows(&jobs.iter().map(JobRow::from).collect::<Vec<_>>())?;
         }
         Arguments::Attach(reference) => {
-            let job = reference.find_job(&admin).await?;
+            let job = warn_if_slow(reference.find_job(&admin.with_timeout(Duration::MAX))).await?;
             let mut monitor = JobMonitor::new(global, &admin, &job, BTreeSet::new());
             monitor.output.skip_existing_output();
             let job = monitor.follow_job().await?;
             return monitor.report_outcome(global, &job).await;
         }
         Arguments::Logs { reference, processes, follow: true } => {
-            let job = reference.find_job(&admin).await?;
+            let job = warn_if_slow(reference.find_job(&admin.with_timeout(Duration::MAX))).await?;
             let mut monitor =
                 JobMonitor::new(global, &admin, &job, processes.into_iter().collect());
             monitor.follow_job().await?;
@@ -113,9 +114,13 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         }
         Arguments::Suspend { reference, timeout } => {
             let job = reference.change_job(&admin, JobChange::Suspend { timeout }).await?;
-            global.print_record(&JobRow::from(
-                &wait_until_stopped(&admin, job.id, async |_| Ok(())).await?,
-            ))?;
+            let stopped = wait_until_stopped(&admin, job.id, async |current| {
+                let is_active = matches!(current.state, JobState::Running | JobState::Suspending);
+                let is_resumed = is_active && current.revision != job.revision;
+                ensure!(!is_resumed, "job {} has been resumed by another command", job.id);
+                Ok(())
+            });
+            global.print_record(&JobRow::from(&stopped.await?))?;
         }
         Arguments::Resume { reference, accept_divergence } => {
             let change = if accept_divergence {

@@ -98,8 +98,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         Some(cluster) => cluster.cluster_file(),
         None => global.get_cluster_path()?,
     };
-    let admin = Admin::connect(&cluster_path)?;
-    let unbounded_admin = admin.with_timeout(Duration::MAX);
+    let unbounded_admin = Admin::connect(&cluster_path)?.with_timeout(Duration::MAX);
     let previous = tokio::select! {
         previous = warn_if_slow(check_request(&unbounded_admin, &request)) => previous?,
         signal = signals.receive_signal() => return Ok(get_exit_code(signal)),
@@ -118,9 +117,20 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         global.print_record(&JobRow::from(&job))?;
         return Ok(ExitCode::SUCCESS);
     }
+    let mut suspension = None;
     loop {
+        let follow_job = async {
+            if let Some(change) = suspension {
+                let admin = &unbounded_admin;
+                warn_if_slow(async {
+                    admin.change_job(&admin.get_job(job.id).await?, change).await
+                })
+                .await?;
+            }
+            monitor.follow_job().await
+        };
         let signal = tokio::select! {
-            job = monitor.follow_job() => return monitor.report_outcome(global, &job?).await,
+            job = follow_job => return monitor.report_outcome(global, &job?).await,
             signal = signals.receive_signal() => signal,
         };
         if temporary_cluster.is_some() {
@@ -132,8 +142,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             return Ok(get_exit_code(signal));
         }
         print_notice!("tuplelog: suspending job {}", job.id);
-        let change = JobChange::Suspend { timeout: arguments.suspend_timeout };
-        admin.change_job(&admin.get_job(job.id).await?, change).await?;
+        suspension = Some(JobChange::Suspend { timeout: arguments.suspend_timeout });
     }
 }
 
@@ -141,7 +150,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
 struct JobRequest {
     spec: JobSpec,
     space_options: SpaceOptions,
-    /// The variables that are set by their full names.
+    /// The variables that are set by their full names, and the patterns such as `OMP_*`.
     named_variables: BTreeSet<String>,
     may_resume: bool,
 }

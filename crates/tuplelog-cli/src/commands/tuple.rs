@@ -19,7 +19,7 @@ use tuplelog_transport::config_value::parse_duration;
 use crate::GlobalOptions;
 use crate::export::export_tuples;
 use crate::fields::{convert_to_json, format_contents, parse_pattern, parse_value};
-use crate::payloads::{list_tuple_page, load_tuples};
+use crate::payloads::{ensure_space_exists, list_tuple_page, load_tuples};
 use crate::report::print_notice;
 use crate::signals::{StopSignals, get_exit_code};
 
@@ -234,5 +234,6 @@ async fn list_tuples(
             next_page = next;
         }
     }
+    ensure_space_exists(&admin, &space).await?;
     Ok(global.print_rows(&rows)?)
 }

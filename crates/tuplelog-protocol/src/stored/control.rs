@@ -31,6 +31,10 @@ pub enum OpenGuard {
     Process(ProcessId),
     /// No space of that name may have been deleted since this version.
     Spaces(SpaceTableVersion),
+    /// Like `Spaces`, but the open must create its space, which is then reserved for a [`Branch`].
+    NewSpace(SpaceTableVersion),
+    /// The name must still denote this reserved space. No other open may enter one.
+    ReservedSpace(SpaceId),
 }
 
 /// A compare-and-swap of the incarnation of a process. It creates the space and the process if

@@ -13,6 +13,7 @@ use tuplelog_protocol::join::Join;
 use tuplelog_protocol::key::{MAX_REPORTED_STRING_COUNT, is_reportable_string};
 use tuplelog_protocol::limits::{
     MAX_CHECKPOINT_BYTES, MAX_FIELD_COUNT, MAX_GROUP_SIZE, MAX_INLINE_BYTES, MAX_PAGE_LENGTH,
+    MAX_SHARD_COUNT,
 };
 use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
@@ -27,7 +28,6 @@ const MAX_PATH_BYTES: usize = 4096;
 const MAX_OUTPUT_TAIL_BYTES: usize = 4096;
 const MAX_KEY_DECLARATION_COUNT: usize = 256;
 const MAX_TAG_BYTES: usize = 1024;
-const MAX_SHARD_COUNT: u32 = 16_384;
 const MAX_DURATION: Duration = Duration::from_secs(365 * 24 * 3600);
 
 pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> {

@@ -168,7 +168,7 @@ impl Checkpointer {
             space: context.space,
             process: context.process,
             id: CheckpointId { incarnation: context.incarnation, counter: self.last_counter },
-            last_call,
+            last_call: context.options.copy_target.map_or(last_call, |target| target.last_call),
             part_counts: self.part_counts,
             open_token: context.open_token,
             untrimmed_log: self.schedule.measure_untrimmed_log(usage),

@@ -76,9 +76,10 @@ impl Opening {
             worker: options.worker.map(|worker| worker.process),
             worker_epoch: options.worker.map(|worker| worker.epoch),
         };
-        let guard = match options.assignment {
-            Some(assignment) => OpenGuard::Process(assignment.process),
-            None => OpenGuard::Spaces(self.spaces_version),
+        let guard = match (options.copy_target, options.assignment) {
+            (Some(target), _) => OpenGuard::ReservedSpace(target.space),
+            (None, Some(assignment)) => OpenGuard::Process(assignment.process),
+            (None, None) => OpenGuard::Spaces(self.spaces_version),
         };
         context.send_control(ControlRequest::Open(open, guard), Purpose::Open);
     }

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use tuplelog_protocol::control::Branch;
+use tuplelog_protocol::control::{Branch, ControlResponse, Open};
 use tuplelog_protocol::event::JobEventKind;
-use tuplelog_protocol::ids::{JobId, ProcessId, SpaceId};
+use tuplelog_protocol::ids::{AssignmentEpoch, JobId, ProcessId, SpaceId};
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::message::Refusal;
 
@@ -14,6 +14,22 @@ use super::jobs::Job;
 use super::spaces::iterate_ids;
 
 impl ControlState {
+    /// Creates the target of a branch with `open`, whose token identifies a retry.
+    pub(super) fn reserve_space(&mut self, open: Open) -> Result<ControlResponse, Refusal> {
+        if self.tables.spaces.find_id(&open.space).is_none() {
+            let space =
+                self.get_or_create_space(open.space.clone(), open.space_settings.clone())?;
+            self.tables.spaces.get_mut(space)?.is_reserved = true;
+        } else if (self.find_process_id(&open.space, &open.name))
+            .and_then(|id| self.get_process(id))
+            .is_none_or(|process| process.open_token != Some(open.token))
+        {
+            let name = &open.space;
+            return Err(Refusal::Invalid(format!("space {name:?} exists; choose another name")));
+        }
+        self.open_process(open)
+    }
+
     pub(super) fn branch_job(&mut self, branch: Branch) -> Result<JobId, Refusal> {
         if let Some(&job) = self.tables.jobs.ids_by_token.get(&branch.token) {
             return Ok(job);
@@ -46,7 +62,7 @@ impl ControlState {
         }
         finished.into_iter().for_each(|id| self.finish_process(id));
         self.copy_finished_names(source.space, space)?;
-        self.copy_groups(source.space, space)?;
+        self.copy_properties(source.space, space)?;
         Ok(job)
     }
 
@@ -89,16 +105,27 @@ impl ControlState {
         Ok(())
     }
 
-    /// The copies stay in the groups of their originals, whose messages the copied tuples may be.
-    fn copy_groups(&mut self, source: SpaceId, target: SpaceId) -> Result<(), Refusal> {
+    /// The copies stay in the groups of their originals, whose messages the copied tuples may be. A
+    /// further handle belongs to the copy of its owner, under an epoch that no worker will have.
+    fn copy_properties(&mut self, source: SpaceId, target: SpaceId) -> Result<(), Refusal> {
         let is_of_format_3 = self.tables.spaces.get(source)?.is_of_format_3;
-        self.tables.spaces.get_mut(target)?.is_of_format_3 = is_of_format_3;
+        let record = self.tables.spaces.get_mut(target)?;
+        (record.is_of_format_3, record.is_reserved) = (is_of_format_3, false);
         for (name, id) in &self.process_ids[&target] {
             let original = self.process_ids[&source].get(name).and_then(|&id| self.get_process(id));
-            let groups = original.map(|original| original.groups.clone()).unwrap_or_default();
-            if let Some(copy) = self.tables.processes.get_mut(id) {
-                copy.groups = groups;
-            }
+            let original = original.cloned();
+            let worker = original.as_ref().and_then(|original| {
+                let name = self.get_process_name(original.worker?)?;
+                let is_in_source = self.process_ids[&source].get(&name) == original.worker.as_ref();
+                self.process_ids[&target].get(&name).copied().filter(|_| is_in_source)
+            });
+            let Some(copy) = self.tables.processes.get_mut(id) else { continue };
+            copy.groups = original.as_ref().map(|it| it.groups.clone()).unwrap_or_default();
+            let Some(original) = original else { continue };
+            copy.is_cooperative = original.is_cooperative;
+            copy.has_only_own_handle = original.has_only_own_handle;
+            copy.worker = worker;
+            copy.worker_epoch = worker.and(original.worker_epoch).map(|_| AssignmentEpoch(0));
         }
         Ok(())
     }

@@ -187,6 +187,7 @@ impl ControlState {
         if let Some(&job) = self.tables.jobs.ids_by_token.get(&token) {
             return Ok(job);
         }
+        self.tables.spaces.check_unreserved(&spec.space)?;
         self.check_names_are_free(&spec)?;
         let space = self.get_or_create_space(spec.space, spec.space_settings)?;
         let groups = Arc::<[ProcessGroup]>::from(spec.groups);

@@ -256,10 +256,24 @@ impl ControlState {
             OpenGuard::Process(id) if self.find_process_id(&open.space, &open.name) != Some(id) => {
                 Err(Refusal::Finished)
             }
-            OpenGuard::Spaces(version) if spaces.may_have_deleted(&open.space, version) => {
+            OpenGuard::Spaces(version) | OpenGuard::NewSpace(version)
+                if spaces.may_have_deleted(&open.space, version) =>
+            {
                 Ok(ControlResponse::SpacesChanged(spaces.get_version()))
             }
-            _ => self.open_process(open),
+            OpenGuard::NewSpace(_) => self.reserve_space(open),
+            OpenGuard::ReservedSpace(id) => {
+                let record = spaces.get(id)?;
+                if !record.is_reserved || record.space.name != open.space {
+                    let message = format!("space {id} is not an incomplete copy");
+                    return Err(Refusal::Invalid(message));
+                }
+                self.open_process(open)
+            }
+            OpenGuard::Process(_) | OpenGuard::Spaces(_) => {
+                spaces.check_unreserved(&open.space)?;
+                self.open_process(open)
+            }
         }
     }
 

@@ -26,6 +26,9 @@ pub(super) struct SpaceRecord {
     /// False for a space that format 1 or 2 created.
     #[serde(with = "AddedIn::<3>")]
     pub is_of_format_3: bool,
+    /// Whether it is the target of a branch that has no job yet. Nothing else may use it until then.
+    #[serde(with = "AddedIn::<4>")]
+    pub is_reserved: bool,
 }
 
 impl Spaces {
@@ -44,6 +47,16 @@ impl Spaces {
     pub fn may_have_deleted(&self, name: &str, version: SpaceTableVersion) -> bool {
         self.get_version().deletion_count != version.deletion_count
             && self.find_id(name).is_none_or(|id| id > version.last_space)
+    }
+
+    /// Refuses the use of the space `name` while a branch is copied to it.
+    pub fn check_unreserved(&self, name: &str) -> Result<(), Refusal> {
+        if self.find_id(name).is_some_and(|id| self.records[&id].is_reserved) {
+            return Err(Refusal::Invalid(format!(
+                "space {name:?} is an incomplete copy; wait for its `job branch`, or delete it"
+            )));
+        }
+        Ok(())
     }
 
     pub fn get(&self, space: SpaceId) -> Result<&SpaceRecord, Refusal> {
@@ -108,9 +121,9 @@ impl ControlState {
             settings,
             ignores_vector_order: self.old_format.is_none(),
         };
-        spaces
-            .records
-            .insert(id, SpaceRecord { space, process_ids: RangeSet::new(), is_of_format_3: true });
+        let process_ids = RangeSet::new();
+        let record = SpaceRecord { space, process_ids, is_of_format_3: true, is_reserved: false };
+        spaces.records.insert(id, record);
         Ok(id)
     }
 

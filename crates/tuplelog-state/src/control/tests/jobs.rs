@@ -176,6 +176,70 @@ fn branch_is_refused_if_its_source_changed_during_the_copy_and_is_created_once()
     assert_eq!(jobs, [(JobState::Suspended, 2); 2]);
 }
 
+/// Opens `name` in the space `copy`.
+fn open_copy(state: &mut ControlState, name: &str, guard: OpenGuard) -> Result<Response, Refusal> {
+    let open = Open { space: "copy".into(), ..build_open(name, 0, 7) };
+    state.run_command(ControlCommand::Open(open, guard))
+}
+
+#[test]
+fn target_of_a_branch_is_used_only_by_the_command_that_has_reserved_it() {
+    let mut state = create_state();
+    let version = SpaceTableVersion::default();
+    for _ in 0..2 {
+        open_copy(&mut state, "first", OpenGuard::NewSpace(version)).unwrap();
+    }
+    open_copy(&mut state, "writer", OpenGuard::ReservedSpace(SpaceId(1))).unwrap();
+
+    open_copy(&mut state, "second", OpenGuard::NewSpace(version)).unwrap_err();
+    open_copy(&mut state, "reader", OpenGuard::Spaces(version)).unwrap_err();
+    state.submit_spec(1, JobSpec { space: "copy".into(), ..build_job("worker", 1) }).unwrap_err();
+
+    state.run_command(ControlCommand::DeleteSpace { space: SpaceId(1) }).unwrap();
+    let version = state.tables.spaces.get_version();
+    open_copy(&mut state, "second", OpenGuard::NewSpace(version)).unwrap();
+    open_copy(&mut state, "stale", OpenGuard::ReservedSpace(SpaceId(1))).unwrap_err();
+}
+
+#[test]
+fn branch_keeps_the_owner_of_a_further_handle_and_that_it_cooperates() {
+    let (mut state, workers) = start_job(1);
+    let Assignment { process, epoch, .. } = workers[0];
+    state.open_worker(&workers[0]).unwrap();
+    let open =
+        Open { worker: Some(process), worker_epoch: Some(epoch), ..build_open("tile", 0, 1) };
+    state.run_command(build_first_open(open)).unwrap();
+    state.change_first_job(SUSPEND).unwrap();
+    let manifest = build_manifest(1, 1, 5);
+    state.run_command(ControlCommand::CommitFinalCheckpoint { process, manifest }).unwrap();
+    state.exit_worker(&workers[0], ExitCause::Code(0));
+    open_copy(&mut state, "tile", OpenGuard::NewSpace(SpaceTableVersion::default())).unwrap();
+
+    let branch =
+        Branch { token: 2, source: JOB, revision: 1, space: SpaceId(2), output_directory: None };
+    state.run_command(ControlCommand::BranchJob(branch)).unwrap();
+
+    let [tile, owner] = ["tile", "worker-0"].map(|it| state.find_process_id("copy", it).unwrap());
+    assert_eq!(state.get_member(tile), Some((owner, JobId(2))));
+    assert!(state.has_unfinished_handle(owner));
+    assert!(state.get_process(owner).unwrap().is_cooperative());
+}
+
+#[test]
+fn checkpoint_of_a_successor_does_not_end_the_wait_for_the_suspend_of_its_program() {
+    let (mut state, workers) = start_job(1);
+    let Opened { process, incarnation, .. } = state.open_worker(&workers[0]).unwrap();
+    let progress = RecoveryProgress::Cooperative;
+    state.run_command(ControlCommand::ReportRecovery { process, incarnation, progress }).unwrap();
+    let successor = state.exit_worker(&workers[0], CRASH).unwrap();
+    state.open_worker(&successor).unwrap();
+    state.change_first_job(SUSPEND).unwrap();
+
+    state.commit_manifest(process, build_manifest(2, 1, 5)).unwrap();
+
+    assert_eq!(state.get_job().state, JobState::Suspending);
+}
+
 #[test]
 fn branch_keeps_the_groups_of_its_source() {
     let (mut state, workers) = start_job(2);

@@ -1,0 +1,111 @@
+//! Branches and exports that meet another command or process.
+
+use std::path::Path;
+
+use rustix::process::Signal;
+use tempfile::TempDir;
+use tuplelog::{OpenOptions, template, tuple};
+
+use crate::support::{Background, TestCluster, wait_until};
+
+/// Submits a job whose only process is never opened, and suspends it.
+fn start_suspended_job(options: &str) -> TestCluster {
+    let cluster = TestCluster::start(0);
+    cluster.expect_exit(&format!("run --space test --detach {options} -- true"), 0);
+    cluster.expect_exit("job suspend test", 0);
+    cluster
+}
+
+/// Returns a paused command that `is_in_progress`. It starts again if it `has_ended` first.
+fn pause_command(
+    mut start: impl FnMut() -> Background,
+    is_in_progress: impl Fn() -> bool,
+    has_ended: impl Fn() -> bool,
+) -> Background {
+    wait_until("a command is paused before its end", || {
+        let command = start();
+        wait_until("the command has started", || (is_in_progress() || has_ended()).then_some(()));
+        command.send_signal(Signal::STOP);
+        is_in_progress().then_some(command)
+    })
+}
+
+/// Adds so many tuples that a command needs many requests for them.
+fn put_results(cluster: &TestCluster) {
+    let mut producer = cluster.open_process("producer");
+    producer.put_many((0..50_000).map(|index| tuple!["result", index]).collect()).unwrap();
+    producer.finish().unwrap();
+}
+
+#[test]
+fn branch_continues_the_sequence_and_the_output_directory_of_its_original() {
+    let directory = TempDir::new().unwrap();
+    let cluster = start_suspended_job(&format!("--output-dir {}", directory.path().display()));
+    let mut original = cluster.open_process("archiver");
+    (0..3).for_each(|index| original.put(tuple!["result", index]).unwrap());
+    original.checkpoint_and_wait("state").unwrap();
+
+    let job = cluster.get_json("job branch test copy");
+
+    assert!(Path::new(job["output_directory"].as_str().unwrap()).starts_with(&directory));
+    let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("copy");
+    for _ in 0..2 {
+        let mut copy = options.clone().name("archiver").open().unwrap();
+        assert_eq!(copy.sequence(), original.sequence());
+        assert_eq!(copy.take(&template!["result", 1]).unwrap(), tuple!["result", 1]);
+    }
+}
+
+#[test]
+fn branch_fails_if_a_process_takes_a_tuple_during_the_copy() {
+    let cluster = start_suspended_job("");
+    put_results(&cluster);
+    let mut archiver = cluster.open_process("archiver");
+    let list_processes = || {
+        let output = cluster.build_command("process list --space copy").output().unwrap();
+        String::from_utf8(output.stdout).unwrap()
+    };
+    // A writer of tuples is unfinished until its shard is copied, and the logs are checked later.
+    let is_writing = || {
+        let rows = list_processes();
+        rows.contains("archiver")
+            && rows.lines().any(|row| row.contains("branch-") && row.contains("running"))
+    };
+    let has_job = || cluster.expect_exit("job list", 0).0.contains("copy");
+    let start = || {
+        cluster.build_command("space delete copy --force").output().unwrap();
+        Background::spawn(&mut cluster.build_command("job branch test copy"))
+    };
+    let branch = pause_command(start, is_writing, has_job);
+
+    archiver.take(&template!["result", 0]).unwrap();
+    branch.send_signal(Signal::CONT);
+
+    branch.expect_exit(1);
+    assert!(!cluster.expect_exit("space list", 0).0.contains("copy"));
+}
+
+#[test]
+fn export_fails_if_its_space_is_deleted_before_its_end() {
+    let (cluster, directory) = (TestCluster::start(0), TempDir::new().unwrap());
+    put_results(&cluster);
+    let path = directory.path().join("results.npz");
+    let list_sizes = || {
+        let entries = std::fs::read_dir(&directory).unwrap().flatten();
+        Vec::from_iter(entries.filter_map(|entry| Some(entry.metadata().ok()?.len())))
+    };
+    let start = || {
+        std::fs::remove_dir_all(&directory).unwrap();
+        std::fs::create_dir(&directory).unwrap();
+        Background::spawn(cluster.build_command("tuple export").arg(&path))
+    };
+    // The complete file has more than 100 bytes for each tuple.
+    let is_writing = || list_sizes().iter().any(|&size| size < 2_000_000);
+    let export = pause_command(start, is_writing, || path.exists());
+
+    cluster.expect_exit("space delete test", 0);
+    export.send_signal(Signal::CONT);
+
+    export.expect_exit(1);
+    assert!(!path.exists());
+}
