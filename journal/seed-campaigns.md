@@ -114,8 +114,10 @@ Those runs had the throttle with packets of 9,000 bytes.
 
 ## Still open
 
-- 1500014646, at 37dce83 and c1fb078: the job stalls in an `alltoall` of 660 KB, with a quota of 1 MiB per log and two of three servers `Depleted`. No member can checkpoint
-  inside a collective. The scenario sizes its arrays for 2(N+1) messages, and this one has N(N-1), so it may ask for more than fits. That is not verified. Sixty variations pass.
+- 1500014646, at 37dce83, c1fb078 and 143fe72: the job stalls in an `alltoall` of 660 KB, with two servers `Depleted` whose quota is 2 MiB. A trace of their logs shows
+  1.54 MB of payloads and almost no garbage, so no cleaner is stuck. No member can checkpoint inside a collective, and this one has N(N-1) messages where the scenario
+  allows for 2(N+1). It passes with [one budget for each server](bugs/reserves-per-log.md), as do 100 variations, but that may only have shifted it: a step that needs more than
+  the room at `High` can still stall.
 - 2500001206, at both commits too: beside a server whose disk takes 1.1 s, the job has 85% of its speed. Not examined.
 - 2500001207, at both commits too: a server that was cut off for 4 s while another was destroyed copied 1.6 times what it had missed. Not examined.
 - 2000050108, at a7cebff: a server that was throttled for 4 s copied 1.7 times what it had missed. Four variations pass. A guess: an import repeats
