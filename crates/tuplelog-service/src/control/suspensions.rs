@@ -65,7 +65,14 @@ impl Suspensions {
                 progress.timeout_at = progress.timeout_at.min(new.timeout_at);
             }
             let is_pending = |id: &ProcessId| {
-                state.get_process(*id).is_some_and(|it| !it.is_open() && it.agent().is_none())
+                state.get_process(*id).is_some_and(|process| match process.agent() {
+                    // An expired process stays on its lost agent until another has a slot.
+                    Some(agent) => {
+                        state.agents()[&agent].is_lost
+                            && workers.is_silent_after(*id, Uptime::ZERO, lease, now)
+                    }
+                    None => !process.is_open(),
+                })
             };
             let pending_count = awaited.iter().filter(|id| is_pending(id)).count();
             if std::mem::replace(&mut progress.pending_count, pending_count) != pending_count {
