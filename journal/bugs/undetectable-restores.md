@@ -29,7 +29,9 @@ since a paused machine sees the same jump. A hypervisor's generation id would; i
 later B answers, its evidence retires the resumed one.
 
 A sole replica that is restored on another machine equals one that was moved there at the time of the copy, which has to
-serve. A stop record could accuse it, if the rendezvous directory is newer than the copy. That is not built.
+serve. The argument fails if the store has stopped cleanly since the copy, and the rendezvous directory was not restored.
+Its stop record then differs, and the server now refuses to start
+(`unreplicated_server_without_markers_refuses_a_copy_from_before_its_last_clean_stop`). After a kill there is no record.
 
 ## A founder that was restored to its first replica
 

@@ -86,7 +86,11 @@ def probe_lost_server_after_reboot(space: Space) -> None:
         servers.start(1, 2)
         with expect_error(tuplelog.UnavailableError):
             servers.space.open(deadline=5)
-        servers.cluster.run_checked("node", "declare-lost", servers.nodes[0].name)
+        # After a power loss, nothing shows that neither directory is an old copy.
+        command = ("node", "declare-lost", servers.nodes[0].name)
+        result = servers.cluster.run(*command)
+        assert result.returncode == 1 and "--accept-data-loss" in result.stderr, result
+        servers.cluster.run_checked(*command, "--accept-data-loss")
         assert servers.space.read_all(TEMPLATE) == BLOCKS, "the blocks differ"
 
 

@@ -36,7 +36,8 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
     ensure!(
         !has_running_server(&client_file).await,
         "a server of this cluster is running, and would refuse workers with the new credentials; \
-         suspend the jobs and stop the servers and agents first"
+         suspend the jobs and stop the servers and agents first. If --dir is a restored backup, it \
+         reaches the original: change its `seeds`, and delete its rendezvous directory"
     );
     let paths = renew_credentials(&directory, cluster_id)?;
     let text = format!(

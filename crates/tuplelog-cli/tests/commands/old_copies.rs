@@ -362,6 +362,44 @@ fn unreplicated_server_refuses_an_old_copy_by_a_marker_that_survives_a_reboot() 
 }
 
 #[test]
+fn unreplicated_server_without_markers_refuses_a_copy_from_before_its_last_clean_stop() {
+    let mut cluster =
+        TestCluster::start_with(LocalOptions { server_count: 1, ..Default::default() });
+    back_up_server(&cluster, "server-0");
+    cluster.0.start_stopped_nodes().unwrap();
+    cluster.0.stop().unwrap();
+    restore_server(&cluster, "server-0");
+    cluster.0.remove_rollback_markers("server-0").unwrap();
+
+    for _attempt in 0..2 {
+        let error = cluster.0.start_stopped_nodes().unwrap_err().to_string();
+        assert!(error.contains("the store has stopped later"), "{error}");
+    }
+
+    fs::remove_dir_all(cluster.0.directory().join("rendezvous")).unwrap();
+    cluster.0.start_stopped_nodes().unwrap();
+}
+
+#[test]
+fn backup_that_is_restored_as_in_the_runbook_is_separate_from_the_running_original() {
+    let mut original = start_with_items("");
+    original.0.kill_all().unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    copy_directory(original.0.directory(), directory.path());
+    original.0.start_stopped_nodes().unwrap();
+
+    fs::remove_dir_all(directory.path().join("rendezvous")).unwrap();
+    original.expect_exit(&format!("credentials renew --dir {}", directory.path().display()), 0);
+    let options = LocalOptions::load(directory.path()).unwrap().unwrap();
+    let copy = LocalCluster::start(Path::new(EXECUTABLE), directory.path(), &options).unwrap();
+
+    let MovedCluster(copy) = &MovedCluster(TestCluster(copy));
+    take_items(copy, ITEM_COUNT, get_item_length);
+    take_items(&original, ITEM_COUNT, get_item_length);
+    assert_servers_intact(&original);
+}
+
+#[test]
 fn running_server_recreates_removed_rollback_markers_which_then_detect_an_old_copy() {
     let mut cluster = start_with_items("");
     back_up_and_restart_server(&mut cluster, "server-0");

@@ -118,8 +118,7 @@ fn run_store(
     config: &ServerConfig,
     directory: &DataDirectory,
 ) -> Result<(), ServerError> {
-    let stop_record = StopRecord::take(cluster, directory)
-        .map_err(ServerError::from_io("remove the stop record from the rendezvous directory"))?;
+    let stop_record = StopRecord::take(cluster, directory, config.settings.replica_count)?;
     let engines = open_engines(config, directory)?;
     if !directory.has_other_store()? {
         directory.commit_store()?;

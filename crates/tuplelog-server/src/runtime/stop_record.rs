@@ -4,6 +4,7 @@
 //! The next server of that store removes the second before it acknowledges anything. So equal tokens
 //! mean that no server has run since, from this directory or from a copy. Both may have been restored
 //! from one backup, so this only backs an operator's `declare-lost`, and replaces no rollback marker.
+//! Different tokens show an old copy, which nothing else reveals for a sole replica on a new machine.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -13,6 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tuplelog_transport::ClusterFile;
 
 use super::data_directory::DataDirectory;
+use super::error::ServerError;
 
 pub(super) struct StopRecord {
     store_path: PathBuf,
@@ -23,19 +25,39 @@ pub(super) struct StopRecord {
 }
 
 impl StopRecord {
-    /// Compares the tokens of the current store of `directory`, and invalidates them.
-    pub fn take(cluster: &ClusterFile, directory: &DataDirectory) -> io::Result<Self> {
+    /// Compares the tokens of the current store of `directory`, and invalidates them. With
+    /// `replica_count` 1 no peer can verify the store, so it fails if they differ.
+    pub fn take(
+        cluster: &ClusterFile,
+        directory: &DataDirectory,
+        replica_count: u32,
+    ) -> Result<Self, ServerError> {
+        let describe_io = |cause| {
+            ServerError::from_io("remove the stop record from the rendezvous directory")(cause)
+        };
         let store_path = directory.get_store_path().join("stopped");
         let rendezvous = cluster.get_rendezvous_directory();
         let rendezvous_path =
             rendezvous.as_ref().map(|path| path.join(format!("{}.stopped", directory.store())));
         let mut is_latest_copy = false;
         if let Some((rendezvous, path)) = rendezvous.zip(rendezvous_path.as_ref())
-            && path.try_exists()?
+            && path.try_exists().map_err(describe_io)?
         {
-            is_latest_copy = fs::read(&store_path).ok() == Some(fs::read(path)?);
-            fs::remove_file(path)?;
-            File::open(rendezvous)?.sync_all()?;
+            is_latest_copy =
+                fs::read(&store_path).ok() == Some(fs::read(path).map_err(describe_io)?);
+            if !is_latest_copy && replica_count == 1 {
+                let problem = format!(
+                    "is an old copy: the store has stopped later, as {path:?} records; put the \
+                     current directory back or, to continue from this copy, delete that file"
+                );
+                return Err(ServerError::DataDirectory {
+                    path: directory.get_store_path(),
+                    problem,
+                });
+            }
+            fs::remove_file(path)
+                .and_then(|()| File::open(rendezvous)?.sync_all())
+                .map_err(describe_io)?;
         }
         Ok(Self { store_path, rendezvous_path, is_latest_copy: is_latest_copy.into() })
     }
