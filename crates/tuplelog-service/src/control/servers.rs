@@ -223,6 +223,13 @@ impl ServerMonitor {
         now: Uptime,
     ) -> Vec<ShardId> {
         let failed = self.servers.get(&store).into_iter().flat_map(|own| &own.failed_replicas);
+        // If the leader has a current voter on `store`, the report is from an old copy of that store.
+        let has_current_voter = |shard| {
+            self.get_current_report(shard, now)
+                .is_some_and(|own| own.current_voters.contains(&store))
+        };
+        let failed: Vec<_> =
+            failed.copied().filter(|(shard, _)| !has_current_voter(*shard)).collect();
         let is_selected = |&&(shard, replica): &&(ShardId, ReplicaId)| {
             let Some(record) = cluster.placements().get(&shard) else { return false };
             let member = Member { replica, store };
@@ -230,7 +237,7 @@ impl ServerMonitor {
                 || (record.placement.members.contains(&member)
                     && self.replacements.admit_replacement(shard, replica, now))
         };
-        failed.filter(is_selected).map(|(shard, _)| *shard).collect()
+        failed.iter().filter(is_selected).map(|(shard, _)| *shard).collect()
     }
 
     fn view_servers(

@@ -246,7 +246,14 @@ impl Harness {
         store: StoreId,
     ) -> Option<ReplicaStatus> {
         let live = record.stores().filter(|store| self.live_servers.contains_key(store));
-        let current_voters: Vec<StoreId> = live.collect();
+        let has_failed = |store: &StoreId| {
+            let mut failed = self.failed_replicas.get(store).into_iter().flatten();
+            failed.any(|&(shard, replica)| {
+                shard == record.placement.shard
+                    && record.placement.members.iter().any(|member| member.replica == replica)
+            })
+        };
+        let current_voters: Vec<StoreId> = live.filter(|store| !has_failed(store)).collect();
         let (shard, converged_version) = (record.placement.shard, record.placement.version);
         let (leader, replicas) = (Some(store), record.stores().collect());
         (current_voters.first() == Some(&store)).then(|| ReplicaStatus {

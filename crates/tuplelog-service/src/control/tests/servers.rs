@@ -169,6 +169,23 @@ fn failed_replica_is_replaced_with_or_without_a_spare_server() {
 }
 
 #[test]
+fn current_voter_is_not_replaced_for_the_failure_of_an_old_copy_of_its_store() {
+    let mut harness = Harness::start(4);
+    let old_members = list_members(&harness);
+    let Member { replica, store } = old_members[2];
+    for _tick in 0..100 {
+        let heartbeat = harness.build_heartbeat(harness.live_servers[&store].clone());
+        let failed_replicas = vec![(FAILING_SHARD, replica)];
+        harness.call_control(ControlRequest::ServerHeartbeat(ServerHeartbeat {
+            failed_replicas,
+            ..heartbeat
+        }));
+        harness.run_for_seconds(TICK_INTERVAL.as_secs_f64());
+    }
+    assert_eq!(list_members(&harness), old_members);
+}
+
+#[test]
 fn replica_that_fails_after_every_replacement_is_replaced_ever_more_rarely() {
     let mut harness = Harness::start(3);
     let mut replicas = BTreeSet::new();
