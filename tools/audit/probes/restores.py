@@ -89,7 +89,8 @@ def probe_lost_server_after_reboot(space: Space) -> None:
         # After a power loss, nothing shows that neither directory is an old copy.
         command = ("node", "declare-lost", servers.nodes[0].name)
         result = servers.cluster.run(*command)
-        assert result.returncode == 1 and "--accept-data-loss" in result.stderr, result
+        assert result.returncode == 1, result
+        assert "--accept-data-loss" in result.stderr, result
         servers.cluster.run_checked(*command, "--accept-data-loss")
         assert servers.space.read_all(TEMPLATE) == BLOCKS, "the blocks differ"
 
