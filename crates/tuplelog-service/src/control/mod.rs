@@ -446,6 +446,9 @@ impl ControlService {
             }
             if let LeaseHolder::Process(process, incarnation) = holder {
                 self.verifications.record_renewal(leader.state(), process, incarnation, now);
+                if let Some(activity) = activity {
+                    self.verifications.record_activity(leader.state(), process, activity, now);
+                }
             }
             self.health.evidence.record_renewal(leader.state(), holder, now);
         }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tuplelog_protocol::cluster::WorkerActivity;
 use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId};
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::message::Response;
@@ -108,6 +109,22 @@ impl Verifications {
         self.heard_at.insert(job, now);
         if state.is_survivor(id, incarnation) {
             self.survivors.insert(id, incarnation);
+        }
+    }
+
+    /// Restarts the stall timeout at the last replayed call of process `id`, which was not blocked then.
+    pub fn record_activity(
+        &mut self,
+        state: &ControlState,
+        id: ProcessId,
+        activity: &WorkerActivity,
+        now: Uptime,
+    ) {
+        if let Some(process) = state.get_process(id).filter(|it| it.is_open() && !it.is_live())
+            && let Some(hold) = process.job().and_then(|job| self.holds.get_mut(&job))
+        {
+            let called_at = now.saturating_sub(activity.time_since_call);
+            hold.stalled_since = hold.stalled_since.map(|since| since.max(called_at));
         }
     }
 

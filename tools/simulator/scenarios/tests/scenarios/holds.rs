@@ -65,6 +65,27 @@ fn r26_new_handle_of_a_changed_program_fails_the_job_and_changes_nothing() {
 }
 
 #[test]
+fn r26_new_handle_of_a_second_thread_waits_for_a_long_replay_of_its_worker() {
+    let mut cluster = Cluster::default();
+    submit_job(&mut cluster, build_job_spec(1));
+    let [worker] = start_workers(&mut cluster);
+    (0..4).for_each(|index| cluster.put_tuple(worker, &make_item(index)));
+    stop_job(&mut cluster, &[worker]);
+    change_job(&mut cluster, JobChange::Resume);
+    let [worker] = start_workers(&mut cluster);
+    let child = open_child(&mut cluster, "logger");
+    start_held_put(&mut cluster, child);
+
+    for index in 0..4 {
+        wait_for_seconds(&mut cluster, 20, 2);
+        assert_eq!(cluster.poll_output(child), None);
+        cluster.put_tuple(worker, &make_item(index));
+    }
+
+    assert_eq!(cluster.poll_output(child), Some(Ok(CallOutput::Done)));
+}
+
+#[test]
 fn r26_operator_may_accept_a_new_handle_that_precedes_the_replay() {
     let mut cluster = stop_job_with_logs(None);
     change_job(&mut cluster, JobChange::ResumeAcceptingDivergence);
