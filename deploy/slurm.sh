@@ -23,11 +23,21 @@ readonly SUSPENSION_MARGIN_SECONDS=60
 readonly REQUEUE_MARGIN_SECONDS=15
 # A server moves to an equally suitable node after this many exits on one node.
 readonly EXITS_PER_MOVE=3
+# The minimum interval between two starts of the steps of agents and watchers.
+readonly STEP_INTERVAL_SECONDS=10
+# The batch host writes a heartbeat at this interval, and every node reads it.
+readonly HEARTBEAT_INTERVAL_SECONDS=2
+# Within REQUEUE_MARGIN_SECONDS of the time limit, this replaces the heartbeat timeout.
+readonly SHORT_HEARTBEAT_TIMEOUT_SECONDS=6
+# The job starts without the agents that have not registered within this time.
+readonly REGISTRATION_TIMEOUT_SECONDS=30
 
-declare -A rack_by_node exit_count_by_node
+declare -A rack_by_node exit_count_by_node agent_pid_by_node
 nodes=() server_nodes=() server_pids=()
-agent_step_pid='' run_pid=''
+watcher_step_pid='' client_pid='' are_agents_enabled=false next_step_time=0
 end_time='' suspension_seconds=0 next_query_time=0 is_suspension_requested=false
+job_id='' job_state='' process_count=0 finished_count=0 finishing_count=0 pending_count=0
+slot_wait_start_time=0 slot_wait_finished_count=-1 idle_count=0
 
 log_message() {
     echo "slurm.sh: $(date +%FT%T) $*" >&2
@@ -68,8 +78,8 @@ assign_racks() {
         done
     done < <(scontrol show topology | sed -nE 's/^SwitchName=(\S+) Level=0 .*Nodes=(\S+).*/\1 \2/p')
     for node in "${nodes[@]}"; do
-        echo "$node ${rack_by_node[$node]:=$node}"
-    done >"$directory/slurm/racks"
+        : "${rack_by_node[$node]:=$node}"
+    done
 }
 
 # Prints the node for server $1: the one with the fewest other servers, then the fewest in its rack,
@@ -113,8 +123,9 @@ run_in_network() {
 
 # Prints a script for `bash -c` that calls function $1 on another node.
 print_node_script() {
-    declare -f log_message exit_with_usage_error get_slurm_job_id run_in_network watch_batch_host \
-        supervise_agent
+    declare -p REQUEUE_MARGIN_SECONDS HEARTBEAT_INTERVAL_SECONDS SHORT_HEARTBEAT_TIMEOUT_SECONDS
+    declare -f log_message exit_with_usage_error get_slurm_job_id query_allocation run_in_network \
+        requeue_allocation watch_batch_host supervise_agent
     echo "$1 \"\$@\""
 }
 
@@ -129,6 +140,7 @@ start_missing_servers() {
             exit_count_by_node[$node]=$((${exit_count_by_node[$node]:-0} + 1))
             query_allocation || continue
         fi
+        exit_if_superseded
         node=$(choose_server_node "$index")
         log_message "starting server-$index on $node in rack ${rack_by_node[$node]}"
         start_step 1 --job-name="server-$index" --nodelist="$node" \
@@ -141,71 +153,160 @@ start_missing_servers() {
     done
 }
 
+# Requeues the Slurm job, through any outage of the controller. Fails if it has --no-requeue.
+requeue_allocation() {
+    local record
+    while true; do
+        if record=$(scontrol show job "$(get_slurm_job_id)"); then
+            # A requeued job keeps its id. A node that was cut off must not requeue a later allocation.
+            [[ $record == *JobState=RUNNING*" Restarts=${SLURM_RESTART_COUNT:-0} "* ]] || return 0
+            [[ $record != *" Requeue=0 Restarts="* ]] || return 1
+            scontrol requeue "$(get_slurm_job_id)" && return
+        fi
+        sleep 5
+    done
+}
+
 # Runs on each node. Under --no-kill an allocation can outlive its batch host, so this requeues it
-# when heartbeat file $1 has not changed for $2 seconds. It counts reads instead of comparing
-# clocks, so a stall of the file system counts once.
+# when heartbeat file $1 has not changed for $2 seconds, or for less just before the time limit. It
+# counts reads instead of comparing clocks, so a stall of the file system counts once.
 watch_batch_host() {
-    local record heartbeat last_heartbeat='' silent_seconds=0 interval_seconds=10
-    while sleep "$interval_seconds"; do
+    local heartbeat last_heartbeat='' silent_seconds=0 end_time=$((2 ** 62))
+    while sleep "$HEARTBEAT_INTERVAL_SECONDS"; do
         heartbeat=$(cat "$1") || continue
-        silent_seconds=$((silent_seconds + interval_seconds))
+        silent_seconds=$((silent_seconds + HEARTBEAT_INTERVAL_SECONDS))
         [[ $heartbeat == "$last_heartbeat" ]] || silent_seconds=0
         last_heartbeat=$heartbeat
-        ((silent_seconds >= $2)) || continue
-        # A requeued job keeps its id. A node that was cut off must not requeue a later allocation.
-        record=$(scontrol show job "$(get_slurm_job_id)")
-        if [[ $record == *JobState=RUNNING*" Restarts=${SLURM_RESTART_COUNT:-0} "* ]]; then
-            scontrol requeue "$(get_slurm_job_id)"
+        ((silent_seconds >= SHORT_HEARTBEAT_TIMEOUT_SECONDS)) || continue
+        ((silent_seconds % 30 != SHORT_HEARTBEAT_TIMEOUT_SECONDS)) || query_allocation
+        if ((silent_seconds >= $2 || end_time - $(date +%s) <= REQUEUE_MARGIN_SECONDS)); then
+            requeue_allocation
+            sleep 30
         fi
     done
 }
 
 # Runs on each node. The agent restarts inside its task, because Slurm would kill the workers at the
-# end of the task. It reuses a data directory of the last allocation, and so its assignments.
+# end of the task.
 supervise_agent() {
-    local directory=$1 data_directory=$1/agents/$SLURM_NODEID rack
-    rack=$(awk -v node="$SLURMD_NODENAME" '$1 == node { print $2 }' "$directory/slurm/racks")
-    watch_batch_host "$directory/slurm/heartbeat" "$2" &
     while true; do
-        (run_in_network --source-ip tuplelog agent --cluster "$directory/agent.toml" \
-            --rack "$rack" --data-dir "$data_directory" "${@:3}")
+        (run_in_network --source-ip tuplelog agent "$@")
         log_message "the agent on $SLURMD_NODENAME exited with status $?; restarting it"
         sleep 2
     done
 }
 
-start_missing_agents() {
-    is_running "$agent_step_pid" && return
-    query_allocation || return 0
-    start_step "${#nodes[@]}" --job-name=agents --no-kill --kill-on-bad-exit=0 --wait=0 \
-        bash -c "$(print_node_script supervise_agent)" slurm.sh \
-        "$directory" "$heartbeat_timeout_seconds" --slots "$slot_count" "${agent_options[@]}"
-    agent_step_pid=$!
+# Prints the nodes whose agent step is not running.
+list_nodes_without_agent() {
+    local node
+    $are_agents_enabled || return 0
+    for node in "${nodes[@]}"; do
+        is_running "${agent_pid_by_node[$node]:-}" || echo "$node"
+    done
 }
 
-# Sets `lock_descriptor`. Every child inherits the lock, so the next allocation also waits for the
-# clients and the steps. NFSv3 keeps the lock of a dead node, so a holder without heartbeats loses
-# it. That is safe, because a server fences the earlier owner of its data directory.
-lock_directory() {
-    local lock_file=$directory/slurm/lock wait_seconds=0 heartbeat last_heartbeat=unread
-    while exec {lock_descriptor}>"$lock_file" && ! flock --wait "$wait_seconds" "$lock_descriptor"; do
-        exec {lock_descriptor}>&-
-        ((wait_seconds > 0)) || log_message "waiting for another allocation to release $lock_file"
-        wait_seconds=$heartbeat_timeout_seconds
-        heartbeat=$(cat "$directory/slurm/heartbeat") || true
-        if [[ $heartbeat == "$last_heartbeat" ]]; then
-            log_message "the holder of $lock_file was silent for $wait_seconds s; taking over"
-            rm -f "$lock_file"
-        fi
-        last_heartbeat=$heartbeat
+# Each agent has its own step: even with --no-kill, `srun` aborts a whole step when one of its nodes
+# reboots. The data directory holds the id of the agent, and so a drain, so it is named by the node.
+start_missing_steps() {
+    local node script
+    ((SECONDS >= next_step_time)) || return 0
+    if is_running "$watcher_step_pid" && [[ ! $(list_nodes_without_agent) ]]; then return; fi
+    next_step_time=$((SECONDS + STEP_INTERVAL_SECONDS))
+    query_allocation || return 0
+    is_running "$watcher_step_pid" || start_watchers
+    script=$(print_node_script supervise_agent)
+    for node in $(list_nodes_without_agent); do
+        start_step 1 --job-name="agent-$node" --nodelist="$node" bash -c "$script" slurm.sh \
+            --cluster "$directory/agent.toml" --data-dir "$directory/agents/$node" \
+            --rack "${rack_by_node[$node]}" --slots "$slot_count" "${agent_options[@]}"
+        agent_pid_by_node[$node]=$!
     done
+}
+
+start_watchers() {
+    start_step "${#nodes[@]}" --job-name=watchers --no-kill --kill-on-bad-exit=0 --wait=0 \
+        bash -c "$(print_node_script watch_batch_host)" slurm.sh \
+        "$state_directory/heartbeat" "$heartbeat_timeout_seconds"
+    watcher_step_pid=$!
+}
+
+# The lock files are lock, lock.1, lock.2 and so on, and only the last one counts.
+get_lock_generation() {
+    local path generation=0
+    for path in "$directory"/slurm/lock.[0-9]*; do
+        if [[ -e $path ]] && ((${path##*.} > generation)); then generation=${path##*.}; fi
+    done
+    echo "$generation"
+}
+
+# Sets `lock_descriptor` and `lock_generation`. Every child inherits the lock, so the next allocation
+# also waits for the clients and the steps. NFSv3 keeps the lock of a dead node, so a holder without
+# heartbeats is superseded by the next lock file, for which all waiting allocations then compete.
+# That is safe, because a server fences the earlier owner of its data directory.
+lock_directory() {
+    local lock_file heartbeat last_heartbeat='' silent_seconds=0
+    while true; do
+        lock_generation=$(get_lock_generation)
+        lock_file=$directory/slurm/lock.$lock_generation
+        lock_file=${lock_file%.0}
+        exec {lock_descriptor}>"$lock_file"
+        if flock --nonblock "$lock_descriptor" && has_lock; then return; fi
+        exec {lock_descriptor}>&-
+        [[ $last_heartbeat ]] || log_message "waiting for another allocation to release $lock_file"
+        heartbeat="$lock_generation $(cat "$directory/slurm/heartbeat")" || true
+        [[ $heartbeat == "$last_heartbeat" ]] || silent_seconds=0
+        last_heartbeat=$heartbeat
+        if ((silent_seconds >= heartbeat_timeout_seconds)); then
+            log_message "the holder of $lock_file was silent for $silent_seconds s; taking over"
+            touch "$directory/slurm/lock.$((lock_generation + 1))"
+            continue
+        fi
+        start_missing_steps
+        sleep "$HEARTBEAT_INTERVAL_SECONDS"
+        silent_seconds=$((silent_seconds + HEARTBEAT_INTERVAL_SECONDS))
+    done
+}
+
+has_lock() {
+    (($(get_lock_generation) <= lock_generation))
+}
+
+# Slurm may suspend an allocation for longer than the heartbeat timeout, and then resume it.
+exit_if_superseded() {
+    has_lock && return
+    log_message "another allocation has taken over $directory"
+    exit "$SUSPENDED_STATUS"
 }
 
 write_heartbeats() {
     while is_running $$; do
-        date +%s >"$directory/slurm/heartbeat" || true
-        sleep 2
+        date +%s >"$1" || true
+        sleep "$HEARTBEAT_INTERVAL_SECONDS"
     done
+}
+
+# Creates the cluster with $1 servers, unless it exists. The allocation may end at any point, so the
+# files are created in a staging directory, whose renaming commits them.
+initialize_cluster() {
+    local staging_directory=$directory/slurm/init path index
+    if [[ ! -e $directory/client.toml && ! -d $staging_directory ]]; then
+        [[ ! $(find "$directory" -maxdepth 0 -perm -o=w ! -perm -1000) ]] ||
+            exit_with_usage_error "any user can replace the files in $directory; run \`chmod o-w\` on it"
+        rm -rf "$staging_directory.partial"
+        tuplelog init --dir "$staging_directory.partial" --servers "$1" "${init_options[@]}" >/dev/null
+        for ((index = 0; index < $1; index++)); do
+            (umask 077 && mkdir -p "$staging_directory.partial/servers/$index")
+        done
+        for path in "$staging_directory.partial"/*; do
+            [[ ! -e $directory/${path##*/} ]] ||
+                exit_with_usage_error "$directory has ${path##*/} but no client.toml; choose another directory"
+        done
+        mv "$staging_directory.partial" "$staging_directory"
+    fi
+    [[ -d $staging_directory ]] || return 0
+    find "$staging_directory" -mindepth 1 -maxdepth 1 -exec mv --target-directory="$directory" {} +
+    rmdir "$staging_directory"
+    sync "$directory"
 }
 
 # Updates `suspension_seconds`, rounded up. A new control leader has no estimate; the last one stays.
@@ -216,93 +317,237 @@ query_suspension_seconds() {
     fi
 }
 
+# Converts the JSON of jobs on standard input to one line for each, with the fields of `read_job`.
+parse_jobs() {
+    awk -F '[":, ]+' '{ field[$2] = $3 } /^ *}/ {
+        print field["id"], field["state"], field["process_count"], field["finished_count"],
+            field["finishing_count"], field["pending_count"] }'
+}
+
+list_jobs() {
+    timeout 5 "${client[@]}" job list --json 2>/dev/null | parse_jobs
+}
+
+# Updates `job_id`, `job_state` and the counts from line $1 of `parse_jobs`, unless that is empty.
+read_job() {
+    [[ ! $1 ]] ||
+        read -r job_id job_state process_count finished_count finishing_count pending_count <<<"$1"
+}
+
+# The job of `run` is the first to be active, because all others were suspended before it started.
+# `running_job_file` names it until the script itself suspends it.
+query_job() {
+    local old_job_id=$job_id
+    read_job "$(list_jobs | awk -v id="$job_id" '(id ? $1 == id : $2 ~ /^(running|suspending)$/) && !n++')"
+    [[ $job_id == "$old_job_id" ]] || echo "$job_id" >"$running_job_file"
+}
+
 # One pass of supervision. Sets `remaining_seconds`.
 supervise_cluster() {
     start_missing_servers
-    start_missing_agents
+    start_missing_steps
     sleep 2
     if ((SECONDS >= next_query_time)); then
         query_allocation || true
         query_suspension_seconds
         next_query_time=$((SECONDS + QUERY_INTERVAL_SECONDS))
     fi
+    exit_if_superseded
     remaining_seconds=$((end_time - $(date +%s)))
 }
 
 # The job gets at least half of an allocation, so that a short one makes progress too.
-is_suspension_due() {
+is_time_limit_near() {
     local lead_seconds=$((suspend_timeout_seconds + suspension_seconds + SUSPENSION_MARGIN_SECONDS))
-    $is_suspension_requested || ((remaining_seconds <= lead_seconds && remaining_seconds <= SECONDS))
+    ((remaining_seconds <= lead_seconds && remaining_seconds <= SECONDS - start_time))
 }
 
-# `run` gets SIGKILL: after the SIGTERM of `scancel` it would keep retrying a suspension, and reach
-# the servers of the next allocation. Slurm ends the steps.
+# Slurm does not replace a lost node, so only another allocation has slots for its processes. A job
+# whose processes finish frees slots itself.
+needs_lost_nodes() {
+    if ((${#nodes[@]} >= SLURM_JOB_NUM_NODES || pending_count == 0 ||
+        finished_count != slot_wait_finished_count)); then
+        slot_wait_start_time=$SECONDS slot_wait_finished_count=$finished_count
+    fi
+    ((SECONDS - slot_wait_start_time >= heartbeat_timeout_seconds))
+}
+
+# The client gets SIGKILL: after the SIGTERM of `scancel`, `run` would keep retrying a suspension, and
+# reach the servers of the next allocation. Slurm ends the steps.
 kill_client() {
-    if is_running "$run_pid"; then kill -KILL "$run_pid" || true; fi
+    if is_running "$client_pid"; then kill -KILL "$client_pid" || true; fi
 }
 
-# Submits or resumes the job in the background. Sets `run_pid`.
+# Runs the command $@ while it supervises the cluster, and exits if that fails or lasts too long.
+run_before_job() {
+    "$@" &
+    client_pid=$!
+    supervise_cluster
+    while is_running "$client_pid"; do
+        if ((remaining_seconds <= REQUEUE_MARGIN_SECONDS)); then
+            log_message "the job has not started before the time limit; still running: $*"
+            exit 1
+        fi
+        supervise_cluster
+    done
+    wait "$client_pid" || exit
+}
+
+# Exits if the job stopped, but not by this script, and Slurm requeued before the script could exit.
+check_last_allocation() {
+    local jobs state
+    until jobs=$(list_jobs); do sleep 1; done
+    [[ -s $running_job_file ]] || return 0
+    state=$(awk -v id="$(<"$running_job_file")" '$1 == id { print $2 }' <<<"$jobs")
+    rm "$running_job_file"
+    [[ $state == suspend* || $state == failed ]] || return 0
+    log_message "the job was $state when the last allocation ended; submit the script again to resume it"
+    [[ $state == failed ]] && exit 1 || exit "$SUSPENDED_STATUS"
+}
+
+# An allocation that was cancelled or preempted leaves its job active, and agents would start its
+# workers: also those of a job that was not submitted again, and without the checks of a resume.
+suspend_active_jobs() {
+    local jobs id
+    check_last_allocation
+    while true; do
+        if jobs=$(list_jobs); then
+            id=$(awk '$2 ~ /^(running|suspending)$/ { print $1; exit }' <<<"$jobs")
+            [[ $id ]] || return 0
+            log_message "suspending job $id, which an earlier allocation left active"
+            "${client[@]}" job suspend --by id "$id" --timeout 0 >/dev/null && continue
+        fi
+        sleep 1
+    done
+}
+
+# Runs TUPLELOG_PREPARE_COMMAND once for each submission, while the servers run and no agent does.
+run_prepare_command() {
+    [[ ${TUPLELOG_PREPARE_COMMAND:-} && ! -e $state_directory/prepared ]] || return 0
+    run_before_job env TUPLELOG_CLUSTER="$directory/client.toml" bash -ec "$TUPLELOG_PREPARE_COMMAND"
+    touch "$state_directory/prepared"
+}
+
+count_registered_agents() {
+    timeout 5 "${client[@]}" node list --json 2>/dev/null |
+        awk '/"role":/ { is_agent = /"agent"/ } is_agent && /"up": true/ { n++ } END { print n + 0 }'
+}
+
+# Processes would otherwise crowd on the first agents, or go to those of the last allocation.
+start_agents() {
+    local deadline=$((SECONDS + REGISTRATION_TIMEOUT_SECONDS))
+    are_agents_enabled=true next_step_time=0
+    supervise_cluster
+    while ((SECONDS < deadline && $(count_registered_agents) != ${#nodes[@]})) &&
+        ! is_time_limit_near; do
+        supervise_cluster
+    done
+}
+
+# Submits or resumes the job in the background. Sets `client_pid`.
 start_client() {
     # shellcheck disable=SC2069 # With --json, the output of the workers is on standard error.
     "${client[@]}" run --json --resume --suspend-timeout "$suspend_timeout_seconds" "$@" \
         2>&1 >"$outcome_file" &
-    run_pid=$!
+    client_pid=$!
 }
 
-has_every_process_finished() {
-    [[ $(<"$outcome_file") =~ \"process_count\":\ *([0-9]+).*\"finished_count\":\ *([0-9]+) ]] &&
-        ((BASH_REMATCH[1] == BASH_REMATCH[2]))
+# The worker of a finished process may be writing its results, and is never started again. Waits for
+# all such workers, or until $1 seconds before the time limit.
+wait_for_finishing_workers() {
+    ((finishing_count == 0)) || log_message "waiting for $finishing_count finished workers to exit"
+    while ((finishing_count > 0 && remaining_seconds > $1)); do
+        supervise_cluster
+        query_job
+    done
+}
+
+# Prints a text that changes with each call, finish or checkpoint of another state.
+describe_progress() {
+    timeout 5 "${client[@]}" process list --json |
+        grep -E '"(name|checkpoint_sequence|checkpoint_digest)":' | cksum &&
+        timeout 5 "${client[@]}" status --json | grep -E '^  "(determinant_count|tuple_count)":'
+}
+
+# Updates `idle_count`, the consecutive allocations that reached their time limit without progress.
+# One whose progress is unknown does not count.
+count_idle_allocations() {
+    local progress file=$state_directory/progress
+    progress=$(describe_progress 2>/dev/null) || return 0
+    if [[ -s $file && $(tail -n +2 "$file") == "$progress" ]]; then
+        idle_count=$(($(head -n 1 "$file") + 1))
+    fi
+    printf '%s\n' "$idle_count" "$progress" >"$file"
 }
 
 # Runs the job, and supervises the cluster. Returns only if the job needs another allocation.
 run_job() {
-    local is_suspending=false status=0
+    local cause='' status=0
     start_client "$@"
     supervise_cluster
-    while is_running "$run_pid"; do
-        if $is_suspending && ((remaining_seconds <= REQUEUE_MARGIN_SECONDS)); then
+    while is_running "$client_pid"; do
+        [[ $cause ]] || query_job
+        # A job that an operator suspends stays suspended, and one that fails is not resumed.
+        if [[ ! $cause && $job_state == running ]]; then
+            needs_lost_nodes && cause="$pending_count processes have no slot after the loss of nodes"
+            $is_suspension_requested && cause="SIGUSR1"
+            is_time_limit_near && cause="time limit"
+            if [[ $cause ]]; then
+                exit_if_superseded
+                log_message "suspending with $remaining_seconds s left ($cause);" \
+                    "suspension_seconds is $suspension_seconds"
+                rm -f "$running_job_file"
+                kill -TERM "$client_pid" || true
+                [[ $cause != "time limit" ]] || count_idle_allocations
+            fi
+        elif [[ $cause ]] && ((remaining_seconds <= REQUEUE_MARGIN_SECONDS)); then
             log_message "the suspension is incomplete; processes will replay from their checkpoints"
             return
-        elif ! $is_suspending && is_suspension_due; then
-            log_message "suspending with $remaining_seconds s left;" \
-                "suspension_seconds is $suspension_seconds"
-            kill -TERM "$run_pid" || true
-            is_suspending=true
         fi
         supervise_cluster
     done
-    wait "$run_pid" || status=$?
-    # A job that an operator suspended stays suspended.
-    $is_suspending || exit "$status"
-    if ((status == 1)) && [[ ! -s $outcome_file ]]; then
+    wait "$client_pid" || status=$?
+    read_job "$(parse_jobs <"$outcome_file")"
+    if [[ $cause ]] && ((status == 1)) && [[ ! -s $outcome_file ]]; then
         log_message "the suspension request failed; processes will replay from their checkpoints"
-    elif ((status != SUSPENDED_STATUS)); then
+    elif [[ ! $cause ]] || ((status != SUSPENDED_STATUS)); then
+        wait_for_finishing_workers 0
+        rm -f "$running_job_file"
         exit "$status"
-    elif has_every_process_finished; then
+    elif ((finished_count == process_count)); then
         log_message "every process has finished; waiting for the workers to exit"
         start_client "$@"
-        while is_running "$run_pid"; do supervise_cluster; done
-        wait "$run_pid"
+        while is_running "$client_pid"; do supervise_cluster; done
+        wait "$client_pid"
         exit
     fi
+    wait_for_finishing_workers "$REQUEUE_MARGIN_SECONDS"
 }
 
 if (($# < 2)) || [[ ! ${SLURM_JOB_ID:-} ]]; then
     exit_with_usage_error "usage: sbatch [OPTION...] slurm.sh DIRECTORY JOB_FILE [RUN_OPTION...]"
 fi
-for name in TUPLELOG_{SERVER_COUNT,SLOT_COUNT,SUSPEND_TIMEOUT_SECONDS,HEARTBEAT_TIMEOUT_SECONDS}; do
+for name in TUPLELOG_{SERVER,SLOT,MAX_IDLE_ALLOCATION}_COUNT TUPLELOG_{SUSPEND,HEARTBEAT}_TIMEOUT_SECONDS; do
     [[ ${!name:-1} =~ ^[1-9][0-9]*$ ]] ||
         exit_with_usage_error "$name is '${!name}'; expected a positive integer"
 done
 directory=$(realpath "$1")
-outcome_file=$directory/slurm/outcome.json
+# What the allocations of one submission share.
+state_directory=$directory/slurm/job-$(get_slurm_job_id)
+outcome_file=$state_directory/outcome.json
+running_job_file=$state_directory/running-job
 client=(tuplelog --cluster "$directory/client.toml")
 slot_count=${TUPLELOG_SLOT_COUNT:-$SLURM_CPUS_ON_NODE}
 suspend_timeout_seconds=${TUPLELOG_SUSPEND_TIMEOUT_SECONDS:-120}
 heartbeat_timeout_seconds=${TUPLELOG_HEARTBEAT_TIMEOUT_SECONDS:-60}
+max_idle_count=${TUPLELOG_MAX_IDLE_ALLOCATION_COUNT:-3}
 read -ra init_options <<<"${TUPLELOG_INIT_OPTIONS:-}"
 read -ra server_options <<<"${TUPLELOG_SERVER_OPTIONS:-}"
 read -ra agent_options <<<"${TUPLELOG_AGENT_OPTIONS:-}"
+# The other nodes have slots for the processes of any one node.
+if [[ ${agent_options[*]} != *--spare-slots* ]] && ((SLURM_JOB_NUM_NODES > 1)); then
+    agent_options+=(--spare-slots $(((slot_count - 1) / (SLURM_JOB_NUM_NODES - 1) + 1)))
+fi
 # These would filter the output of `squeue`.
 unset "${!SQUEUE_@}"
 
@@ -312,9 +557,17 @@ unset "${!SQUEUE_@}"
 trap 'is_suspension_requested=true' USR1
 trap kill_client EXIT
 
-(umask 077 && mkdir -p "$directory/slurm")
+# Slurm uses job ids again.
+((${SLURM_RESTART_COUNT:-0} > 0)) || rm -rf "$state_directory"
+(umask 077 && mkdir -p "$directory/slurm" "$state_directory")
+write_heartbeats "$state_directory/heartbeat" &
+until query_allocation; do sleep 5; done
+start_watchers
+assign_racks
+
 lock_directory
-write_heartbeats {lock_descriptor}>&- &
+write_heartbeats "$directory/slurm/heartbeat" {lock_descriptor}>&- &
+initialize_cluster "${TUPLELOG_SERVER_COUNT:-3}"
 
 # Every server of an earlier allocation starts again, even if TUPLELOG_SERVER_COUNT is now lower.
 server_count=0
@@ -322,16 +575,24 @@ while [[ -d $directory/servers/$server_count ]]; do
     server_count=$((server_count + 1))
 done
 minimum_server_count=${TUPLELOG_SERVER_COUNT:-$((server_count > 0 ? server_count : 3))}
-[[ -e $directory/client.toml ]] ||
-    tuplelog init --dir "$directory" --servers "$minimum_server_count" "${init_options[@]}"
 for (( ; server_count < minimum_server_count; server_count++)); do
     (umask 077 && mkdir -p "$directory/servers/$server_count")
 done
 
-SECONDS=0
+start_time=$SECONDS
 until query_allocation; do sleep 5; done
-assign_racks
+run_before_job suspend_active_jobs
+run_prepare_command
+start_agents
 run_job "${@:2}"
+exit_if_superseded
+# Each resume resets the failures of the processes, so a job that always fails, hangs or lacks agents
+# would be requeued for ever.
+if ((idle_count >= max_idle_count)); then
+    log_message "the job made no progress in $idle_count allocations" \
+        "(TUPLELOG_MAX_IDLE_ALLOCATION_COUNT); see its output, and \`tuplelog job events $job_id\`"
+    exit 1
+fi
 log_message "requeueing Slurm job $(get_slurm_job_id)"
-scontrol requeue "$(get_slurm_job_id)" || log_message "cannot requeue; submit the script again"
+requeue_allocation || log_message "the Slurm job has --no-requeue; submit the script again"
 exit "$SUSPENDED_STATUS"

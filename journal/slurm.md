@@ -64,8 +64,8 @@ allreduces in two allocations, with the right sums. No lock was held in that run
 
 ## Remaining limits
 
-- Two allocations that wait for the same dead holder can both take over. Each server still fences the other's.
+The files `bugs/slurm-*.md` record later changes, among them one `srun` for each node.
+
 - The loss of the batch host costs the allocation, and so a wait in the queue.
-- If the shell loop of one node is killed, that node has no agent until the next allocation.
 - The estimate of the suspension is not kept between allocations. In later one-minute allocations there was none at the first query,
   so it counted as 0.

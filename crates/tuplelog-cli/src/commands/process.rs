@@ -81,6 +81,8 @@ struct ProcessRow<'a> {
     standby_agent: Option<&'a str>,
     checkpoint_sequence: Option<u64>,
     checkpoint_bytes: Option<u64>,
+    /// The first 32 bits, which keep the table narrow.
+    checkpoint_digest: Option<String>,
     held_checkpoint_sequence: Option<u64>,
     last_failure: Option<String>,
 }
@@ -101,6 +103,8 @@ impl<'a> ProcessRow<'a> {
             standby_agent: find_name(process.standby_agent),
             checkpoint_sequence: process.checkpoint.map(|manifest| manifest.mark.sequence.0),
             checkpoint_bytes: process.checkpoint.map(|manifest| manifest.length),
+            checkpoint_digest: (process.checkpoint)
+                .map(|manifest| format!("{:08x}", u128::from_be_bytes(manifest.digest.0) >> 96)),
             held_checkpoint_sequence: process
                 .held_checkpoint
                 .map(|held| held.label.last_call.sequence.0),

@@ -1,0 +1,380 @@
+"""The scenarios of test_slurm.py. Usage, in private namespaces: slurm_scenarios.py NAME."""
+
+import os
+import shutil
+import subprocess
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+from slurm_cluster import (
+    SHARD_OPTIONS,
+    SlurmCluster,
+    get_job,
+    query_cluster,
+    read_output,
+    request_requeue,
+    run_command,
+    submit_job,
+    wait_for_end,
+    wait_for_output,
+    wait_for_requeue,
+    wait_until,
+    write_job,
+)
+
+SCENARIOS: dict[str, Callable[[], None]] = {}
+
+# Every start of a worker appends "SPACE RANK HOST" to the file "starts".
+PROLOGUE = """
+import os, socket, time, tuplelog
+from pathlib import Path
+def wait_for_file(name):
+    while not Path(name).exists():
+        time.sleep(0.2)
+process = tuplelog.open()
+rank = process.rank
+with open("starts", "a") as file:
+    print(os.environ["TUPLELOG_SPACE"], rank, socket.gethostname(), file=file)
+"""
+# No process ends before the file "stop" exists and all have a worker.
+PROGRAM = PROLOGUE + "wait_for_file('stop'); process.allreduce(1, 'sum'); process.finish()"
+# A suspension lasts until the file "stop" exists.
+COOPERATIVE_PROGRAM = f"""{PROLOGUE}
+process.is_suspend_requested()
+Path("cooperative").touch()
+wait_for_file("stop")
+process.suspend(b"state")
+"""
+# Rank 0 finishes at once, and writes its result when the file "write" exists.
+WRITING_PROGRAM = f"""{PROLOGUE}
+if rank == 0:
+    process.finish()
+    Path("finished").touch()
+    wait_for_file("write")
+    Path("result").touch()
+else:
+    wait_for_file("stop")
+    process.finish()
+"""
+
+
+def register_scenario(scenario: Callable[[], None]) -> Callable[[], None]:
+    SCENARIOS[scenario.__name__] = scenario
+    return scenario
+
+
+def list_starts() -> list[list[str]]:
+    path = Path("starts")
+    return [line.split() for line in path.read_text().splitlines()] if path.exists() else []
+
+
+def wait_for_starts(count: int) -> None:
+    wait_until(lambda: len(list_starts()) >= count)
+
+
+def start_job(program: str, process_count: int, *options: str, **variables: str) -> str:
+    """Submit a job, and wait for its workers and for `run`."""
+    write_job(program, process_count)
+    job_id = submit_job(*options, **variables)
+    wait_for_starts(process_count)
+    wait_for_output("submitted job")
+    return job_id
+
+
+def complete_job(job_id: str) -> dict[str, str]:
+    Path("stop").touch()
+    job = wait_for_end(job_id)
+    assert job["JobState"] == "COMPLETED", job
+    return job
+
+
+def cancel_job(job_id: str) -> None:
+    run_command("scancel", job_id)
+    wait_for_end(job_id)
+
+
+def run_on_node(job_id: str, node: str, script: str) -> str:
+    options = [f"--jobid={job_id}", "--overlap", "--nodes=1", f"--nodelist={node}"]
+    return run_command("srun", *options, "bash", "-c", script)
+
+
+def wrap_command(name: str, script: str) -> None:
+    """Make later jobs run the shell `script` before each call of the command `name`."""
+    wrapper = Path("bin", name)
+    wrapper.parent.mkdir()
+    wrapper.write_text(f'#!/bin/bash\nreal={shutil.which(name)}\n{script}\nexec "$real" "$@"\n')
+    wrapper.chmod(0o755)
+    os.environ["PATH"] = f"{wrapper.parent.absolute()}:{os.environ['PATH']}"
+
+
+def write_result_after_suspension(job_id: str) -> None:
+    """Let WRITING_PROGRAM write only once the script has had to decide whether to wait."""
+    wait_until(
+        lambda: (
+            "finished workers to exit" in read_output() or get_job(job_id)["JobState"] != "RUNNING"
+        )
+    )
+    assert get_job(job_id)["JobState"] == "RUNNING"
+    Path("write").touch()
+    wait_until(Path("result").exists)
+
+
+@register_scenario
+def requeue_waits_for_finished_worker() -> None:
+    SlurmCluster(1)
+    job_id = start_job(WRITING_PROGRAM, 2)
+    wait_until(Path("finished").exists)
+    request_requeue(job_id)
+    write_result_after_suspension(job_id)
+    wait_for_requeue(job_id)
+    complete_job(job_id)
+
+
+@register_scenario
+def exit_waits_for_finished_worker() -> None:
+    SlurmCluster(1)
+    job_id = start_job(WRITING_PROGRAM, 2)
+    wait_until(Path("finished").exists)
+    query_cluster("job", "suspend", "ocean", "--timeout", "0")
+    write_result_after_suspension(job_id)
+    assert wait_for_end(job_id)["ExitCode"] == "75:0"
+
+
+@register_scenario
+def cancelled_job_stays_stopped_beside_another() -> None:
+    SlurmCluster(1)
+    cancel_job(start_job(PROGRAM, 1))
+    write_job(PROGRAM, 1, space="corrected")
+    job_id = submit_job()
+    wait_until(lambda: ["corrected", "0", "node1"] in list_starts())
+    assert [job["state"] for job in query_cluster("job", "list")] == ["suspended", "running"]
+    complete_job(job_id)
+    assert [space for space, _, _ in list_starts()].count("ocean") == 1
+
+
+@register_scenario
+def cancelled_job_is_suspended_for_prepare_command() -> None:
+    SlurmCluster(1)
+    cancel_job(start_job(PROGRAM, 1))
+    # `job update` is refused unless the job is suspended or has failed.
+    command = "tuplelog job update ocean --max-failures 9; echo >>prepared"
+    job_id = submit_job(TUPLELOG_PREPARE_COMMAND=command)
+    wait_for_output("resumed job")
+    assert Path("prepared").exists()
+    request_requeue(job_id)
+    wait_for_requeue(job_id)
+    complete_job(job_id)
+    assert Path("prepared").read_text() == "\n"
+
+
+@register_scenario
+def spare_slots_take_all_processes_of_lost_node() -> None:
+    cluster = SlurmCluster(2)
+    job_id = start_job(PROGRAM, 4, "--nodes=2", TUPLELOG_INIT_OPTIONS=SHARD_OPTIONS)
+    spare_slot_counts = [row.get("spare_slot_count") for row in query_cluster("node", "list")]
+    assert spare_slot_counts == [None, 2, 2]
+    cluster.lose_node("node2")
+    assert complete_job(job_id)["Restarts"] == "0"
+
+
+@register_scenario
+def node_loss_without_free_slot_requeues() -> None:
+    cluster = SlurmCluster(3)
+    job_id = start_job(
+        PROGRAM,
+        4,
+        "--nodes=2",
+        TUPLELOG_INIT_OPTIONS=SHARD_OPTIONS,
+        TUPLELOG_AGENT_OPTIONS="--spare-slots 0",
+        TUPLELOG_HEARTBEAT_TIMEOUT_SECONDS="20",
+    )
+    cluster.lose_node("node2")
+    wait_for_requeue(job_id)
+    assert complete_job(job_id)["NodeList"] == "node[1,3]"
+
+
+@register_scenario
+def reboot_restarts_only_workers_of_that_node() -> None:
+    cluster = SlurmCluster(2)
+    job_id = start_job(PROGRAM, 2, "--nodes=2", TUPLELOG_SLOT_COUNT="1")
+    cluster.kill_node("node2")
+    cluster.start_node("node2")
+    wait_for_starts(3)
+    complete_job(job_id)
+    ranks = [rank for _, rank, _ in list_starts()]
+    survivor = next(rank for _, rank, host in list_starts() if host == "node1")
+    assert ranks.count(survivor) == 1, list_starts()
+
+
+@register_scenario
+def agent_returns_after_kill_of_its_shell_loop() -> None:
+    SlurmCluster(2)
+    wrap_command("tuplelog", '[[ $1 != agent ]] || echo $PPID >>"loops-$SLURMD_NODENAME"')
+    job_id = start_job(PROGRAM, 1, "--nodes=2")
+    loops = Path("loops-node2")
+    wait_until(loops.exists)
+    run_on_node(job_id, "node2", f"kill -KILL {wait_until(loops.read_text).split()[0]}")
+    wait_until(lambda: len(set(loops.read_text().split())) == 2)
+    complete_job(job_id)
+
+
+@register_scenario
+def job_without_progress_is_not_requeued_forever() -> None:
+    SlurmCluster(1)
+    # Nothing puts this tuple.
+    program = PROLOGUE + "process.take(('task', int))"
+    job_id = start_job(program, 1, "--time=2", TUPLELOG_MAX_IDLE_ALLOCATION_COUNT="1")
+    job = wait_for_end(job_id)
+    assert job["ExitCode"] == "1:0", job
+    assert job["Restarts"] != "0", job
+    assert "made no progress" in read_output()
+
+
+@register_scenario
+def checkpoint_without_calls_counts_as_progress() -> None:
+    SlurmCluster(1)
+    program = f"""{PROLOGUE}
+process.checkpoint(os.urandom(16), wait=True)
+wait_for_file("stop")
+process.finish()
+"""
+    job_id = start_job(program, 1, "--time=2", TUPLELOG_MAX_IDLE_ALLOCATION_COUNT="1")
+    wait_until(lambda: get_job(job_id).get("Restarts") == "2" or "no progress" in read_output())
+    assert "no progress" not in read_output()
+
+
+@register_scenario
+def batch_host_loss_during_wait_for_lock_requeues() -> None:
+    cluster = SlurmCluster(3)
+    start_job(PROGRAM, 1)
+    job_id = submit_job("--nodes=2", TUPLELOG_HEARTBEAT_TIMEOUT_SECONDS="20")
+    wait_for_output("waiting for another allocation")
+    wait_until(lambda: "watch_batch_host" in run_on_node(job_id, "node3", "ps -eww -o args"))
+    cluster.lose_node("node2")
+    wait_for_requeue(job_id)
+
+
+@register_scenario
+def batch_host_loss_near_time_limit_requeues() -> None:
+    cluster = SlurmCluster(2)
+    job_id = start_job(PROGRAM, 1, "--nodes=2", TUPLELOG_HEARTBEAT_TIMEOUT_SECONDS="3600")
+    run_command("scontrol", "update", f"JobId={job_id}", "EndTime=now+30seconds")
+    cluster.lose_node("node1")
+    wait_for_requeue(job_id)
+
+
+@register_scenario
+def drain_stays_with_its_node() -> None:
+    SlurmCluster(3)
+    job_id = start_job(
+        PROGRAM, 1, "--nodes=2", "--nodelist=node[1-2]", TUPLELOG_INIT_OPTIONS=SHARD_OPTIONS
+    )
+    query_cluster("node", "drain", "node1", "--agent", "--wait")
+    cancel_job(job_id)
+    submit_job("--nodes=2", "--nodelist=node[2-3]")
+    wait_for_output("resumed job")
+    wait_until(lambda: any(row["name"] == "node3" for row in query_cluster("node", "list")))
+    rows = query_cluster("node", "list")
+    assert [row["name"] for row in rows if row["state"] == "draining"] == ["node1"], rows
+
+
+@register_scenario
+def requeue_outlasts_controller_outage() -> None:
+    cluster = SlurmCluster(1)
+    # Each request to requeue waits for the outage, and records that it has failed.
+    wrap_command(
+        "scontrol",
+        """if [[ $1 == requeue && ! -e failed ]]; then
+            touch requested; until [[ -e stopped ]]; do sleep 0.2; done
+            "$real" "$@" || { touch failed; exit 1; }
+        fi""",
+    )
+    job_id = start_job(PROGRAM, 1)
+    request_requeue(job_id)
+    wait_until(Path("requested").exists)
+    cluster.controller.terminate()
+    cluster.controller.wait()
+    Path("stopped").touch()
+    wait_until(Path("failed").exists)
+    cluster.start_controller()
+    wait_for_requeue(job_id)
+    complete_job(job_id)
+
+
+def start_operator_suspension() -> subprocess.Popen[bytes]:
+    """Start a suspension of COOPERATIVE_PROGRAM."""
+    wait_until(Path("cooperative").exists)
+    command = "tuplelog --cluster cluster/client.toml job suspend ocean --timeout 1h"
+    suspension = subprocess.Popen(command.split())
+    wait_until(lambda: query_cluster("job", "list")[0]["state"] == "suspending")
+    return suspension
+
+
+@register_scenario
+def operator_suspension_is_not_resumed_after_signal() -> None:
+    SlurmCluster(1)
+    # Counts the passes of the script, each of which sleeps once in its main process.
+    wrap_command("sleep", "[[ $PPID != $SLURM_TASK_PID || $SLURM_STEP_ID ]] || echo >>passes")
+    job_id = start_job(COOPERATIVE_PROGRAM, 1, TUPLELOG_SUSPEND_TIMEOUT_SECONDS="3600")
+    suspension = start_operator_suspension()
+    request_requeue(job_id)
+    pass_count = len(Path("passes").read_text())
+    wait_until(lambda: len(Path("passes").read_text()) >= pass_count + 3)
+    Path("stop").touch()
+    suspension.wait()
+    job = wait_for_end(job_id)
+    assert (job["ExitCode"], job["Restarts"]) == ("75:0", "0"), job
+
+
+@register_scenario
+def operator_suspension_is_not_resumed_after_preemption() -> None:
+    SlurmCluster(1)
+    job_id = start_job(COOPERATIVE_PROGRAM, 1)
+    wait_until(Path(f"cluster/slurm/job-{job_id}/running-job").exists)
+    start_operator_suspension().kill()
+    run_command("scontrol", "requeue", job_id)
+    wait_for_requeue(job_id)
+    assert wait_for_end(job_id)["ExitCode"] == "75:0"
+    assert len(list_starts()) == 1
+
+
+@register_scenario
+def one_waiter_takes_over_and_old_holder_exits() -> None:
+    SlurmCluster(3)
+    first_id = start_job(PROGRAM, 1, TUPLELOG_INIT_OPTIONS=SHARD_OPTIONS)
+    run_command("scontrol", "suspend", first_id)
+    waiter_ids = [
+        submit_job(f"--nodelist={node}", TUPLELOG_HEARTBEAT_TIMEOUT_SECONDS="20")
+        for node in ("node2", "node3")
+    ]
+    wait_for_output("resumed job")
+    run_command("scontrol", "resume", first_id)
+    job = wait_for_end(first_id)
+    assert (job["ExitCode"], job["Restarts"]) == ("75:0", "0"), job
+    assert read_output().count("resumed job") == 1
+    for job_id in waiter_ids:
+        complete_job(job_id)
+
+
+@register_scenario
+def interrupted_init_is_repeated() -> None:
+    SlurmCluster(1)
+    # The first `init` stops after some of its files.
+    wrap_command(
+        "tuplelog",
+        """if [[ $1 == init && ! -e interrupted ]]; then
+            "$real" "$@" && rm "$3"/*.toml "$3"/bootstrap-token && touch interrupted
+            exec sleep infinity
+        fi""",
+    )
+    write_job(PROGRAM, 1)
+    job_id = submit_job()
+    wait_until(Path("interrupted").exists)
+    run_command("scontrol", "requeue", job_id)
+    wait_for_requeue(job_id)
+    complete_job(job_id)
+
+
+if __name__ == "__main__":
+    SCENARIOS[sys.argv[1]]()

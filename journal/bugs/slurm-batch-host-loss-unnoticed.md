@@ -1,0 +1,18 @@
+# The loss of the batch host did not always requeue the job
+
+**Found by** a model that tested the deployment files on a real Slurm, and did not write them.
+
+**How it showed.** If it died while the script waited for the lock, the allocation held its nodes and did nothing. If it
+died in the last minute, the job ended as `TIMEOUT`.
+
+**Cause.** The watchers ran inside the step of the agents, which starts after the lock. And they always waited for 60 s
+of silence.
+
+**Fix.** The watchers are the first step, and read a heartbeat file of their own Slurm job. After 6 s of silence they
+ask for the end time, and requeue 15 s before it at the latest.
+
+**Cost.** Each node reads the file every 2 s instead of every 10 s. A loss between the start of the script and its first
+`srun` is still unnoticed, because nothing else runs yet.
+
+**Tests.** `batch_host_loss_during_wait_for_lock_requeues` and `batch_host_loss_near_time_limit_requeues`, in
+`deploy/tests/slurm_scenarios.py`.

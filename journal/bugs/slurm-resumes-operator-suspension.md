@@ -1,0 +1,21 @@
+# The Slurm script resumed a job that an operator had suspended
+
+**Found by** a model that tested the deployment files on a real Slurm, and did not write them.
+
+**How it showed.** `job suspend` was in progress when the time limit came near. It reported `suspended`, and the next
+allocation resumed the job.
+
+**Cause.** The script took any suspension that ended after its own SIGTERM for its own.
+
+**Fix.** It suspends only a job that is `running`, and otherwise exits as `run` does. Slurm can also requeue by itself,
+so a file names the job until the script suspends it. An allocation that finds the file, and the job stopped or
+stopping, exits.
+
+**Not fixed.** A `job suspend` that comes after the script's own suspension has begun changes nothing in the cluster, so
+the script cannot see it.
+
+**Cost.** One `job list` every 2 s.
+
+**Tests.** `operator_suspension_is_not_resumed_after_signal` and `operator_suspension_is_not_resumed_after_preemption`,
+in `deploy/tests/slurm_scenarios.py`. Their first version had a worker that made no call, and a suspension does not wait
+for such a worker.
