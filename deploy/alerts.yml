@@ -42,12 +42,29 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The loss of a rack would miss the recovery deadline. `tuplelog status` says why.
+      # The cluster forgets a dead agent after 15 minutes, so this compares with the most that the rack
+      # had in the last week. A rack whose agents are all forgotten has no series.
       - alert: TuplelogAgentsUnusable
-        expr: tuplelog_agents{state=~"down|quarantined"} > 0
+        expr: |
+          (
+            max_over_time((sum without (state) (tuplelog_agents))[7d:1m])
+            - (
+              sum without (state) (tuplelog_agents{state!="down"})
+              or 0 * sum without (state) (max_over_time(tuplelog_agents[7d]))
+            )
+          ) > 0
+          and ignoring (rack) tuplelog_cluster_serving == 1
+        for: 15m
+        labels: { severity: warning, state: down }
+        annotations:
+          summary: "{{ $value }} agents in rack {{ $labels.rack }} are down."
+      # A quarantine ends by itself within minutes, and starts again if the fault remains.
+      - alert: TuplelogAgentsUnusable
+        expr: max_over_time(tuplelog_agents{state="quarantined"}[10m]) > 0
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $value }} agents in rack {{ $labels.rack }} are {{ $labels.state }}."
+          summary: "{{ $value }} agents in rack {{ $labels.rack }} are quarantined repeatedly."
       - alert: TuplelogServerNearLimit
         expr: max by (instance) (tuplelog_pressure) > 0
         for: 10m

@@ -1,5 +1,6 @@
 //! `tuplelog metrics`: the state of jobs, agents and recoveries, in the text format of Prometheus.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::process::ExitCode;
 use std::sync::atomic::AtomicU64;
@@ -11,7 +12,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tuplelog_admin::Admin;
-use tuplelog_admin::status::{ActivityReport, StatusReport, format_variant};
+use tuplelog_admin::status::{ActivityReport, AgentRow, StatusReport, format_variant};
 use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::JobState;
 use tuplelog_transport::config_value::parse_duration;
@@ -38,7 +39,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
     metrics.add_cluster(&status)?;
     // Without the control shard the other values are unknown, and zeros would end their alerts.
     if status.meets_recovery_deadline.is_some() {
-        metrics.add_agents(&status);
+        metrics.add_agents(&status.agents);
         metrics.add_processes(&activity);
         metrics.add_jobs(&admin, &activity.jobs).await;
     }
@@ -81,8 +82,12 @@ impl Metrics {
         Ok(())
     }
 
-    fn add_agents(&mut self, status: &StatusReport) {
-        let samples = status.agents.iter().map(|agent| {
+    /// A machine that has lost its data directory returns under a new id, and must not count twice.
+    fn add_agents(&mut self, agents: &[AgentRow]) {
+        let up_agents = agents.iter().filter(|agent| agent.up);
+        let mut names = BTreeSet::from_iter(up_agents.map(|agent| &agent.name));
+        let machines = agents.iter().filter(|agent| agent.up || names.insert(&agent.name));
+        let samples = machines.map(|agent| {
             let state = if agent.up { agent.state } else { "down" };
             (vec![("rack", agent.rack.clone()), ("state", state.to_owned())], 1.0)
         });
@@ -124,5 +129,33 @@ impl Metrics {
             samples.extend(seconds.map(|seconds| (build_labels(job), seconds)));
         }
         self.add_gauges("job_last_recovery_seconds", "The time lost by the last recovery", samples);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn machine_counts_once_whatever_the_number_of_its_lost_agents() {
+        let build_row = |(name, up): (&str, bool)| AgentRow {
+            name: name.into(),
+            rack: "r".into(),
+            up,
+            state: "active",
+            process_count: 0,
+            slot_count: 1,
+            spare_slot_count: 0,
+            quarantine_reason: None,
+        };
+        let agents = [("a", false), ("a", true), ("b", false), ("b", false)].map(build_row);
+        let (mut metrics, mut output) = (Metrics(Registry::default()), String::new());
+
+        metrics.add_agents(&agents);
+
+        text::encode(&mut output, &metrics.0).unwrap();
+        for state in ["active", "down"] {
+            assert!(output.contains(&format!("state=\"{state}\"}} 1")), "{output}");
+        }
     }
 }
