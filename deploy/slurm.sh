@@ -29,7 +29,7 @@ readonly STEP_INTERVAL_SECONDS=10
 readonly HEARTBEAT_INTERVAL_SECONDS=2
 # Within REQUEUE_MARGIN_SECONDS of the time limit, this replaces the heartbeat timeout.
 readonly SHORT_HEARTBEAT_TIMEOUT_SECONDS=6
-# The job starts without the agents that have not registered within this time.
+# The script continues without the watchers or agents that have not started within this time.
 readonly REGISTRATION_TIMEOUT_SECONDS=30
 
 declare -A rack_by_node exit_count_by_node agent_pid_by_node
@@ -172,6 +172,7 @@ requeue_allocation() {
 # counts reads instead of comparing clocks, so a stall of the file system counts once.
 watch_batch_host() {
     local heartbeat last_heartbeat='' silent_seconds=0 end_time=$((2 ** 62))
+    echo "$SLURMD_NODENAME"
     while sleep "$HEARTBEAT_INTERVAL_SECONDS"; do
         heartbeat=$(cat "$1") || continue
         silent_seconds=$((silent_seconds + HEARTBEAT_INTERVAL_SECONDS))
@@ -226,8 +227,17 @@ start_missing_steps() {
 start_watchers() {
     start_step "${#nodes[@]}" --job-name=watchers --no-kill --kill-on-bad-exit=0 --wait=0 \
         bash -c "$(print_node_script watch_batch_host)" slurm.sh \
-        "$state_directory/heartbeat" "$heartbeat_timeout_seconds"
+        "$state_directory/heartbeat" "$heartbeat_timeout_seconds" >"$state_directory/watchers"
     watcher_step_pid=$!
+}
+
+# Each watcher prints its node. Until one runs on another node, nothing notices the loss of this one.
+wait_for_watchers() {
+    local deadline=$((SECONDS + REGISTRATION_TIMEOUT_SECONDS))
+    while ((SECONDS < deadline && $(wc -l <"$state_directory/watchers") < ${#nodes[@]})); do
+        sleep 0.2
+        start_missing_steps
+    done
 }
 
 # The lock files are lock, lock.1, lock.2 and so on, and only the last one counts.
@@ -560,10 +570,12 @@ trap kill_client EXIT
 # Slurm uses job ids again.
 ((${SLURM_RESTART_COUNT:-0} > 0)) || rm -rf "$state_directory"
 (umask 077 && mkdir -p "$directory/slurm" "$state_directory")
+touch "$state_directory/heartbeat"
 write_heartbeats "$state_directory/heartbeat" &
 until query_allocation; do sleep 5; done
 start_watchers
 assign_racks
+wait_for_watchers
 
 lock_directory
 write_heartbeats "$directory/slurm/heartbeat" {lock_descriptor}>&- &

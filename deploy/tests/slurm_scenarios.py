@@ -250,7 +250,6 @@ def batch_host_loss_during_wait_for_lock_requeues() -> None:
     start_job(PROGRAM, 1)
     job_id = submit_job("--nodes=2", TUPLELOG_HEARTBEAT_TIMEOUT_SECONDS="20")
     wait_for_output("waiting for another allocation")
-    wait_until(lambda: "watch_batch_host" in run_on_node(job_id, "node3", "ps -eww -o args"))
     cluster.lose_node("node2")
     wait_for_requeue(job_id)
 

@@ -45,7 +45,7 @@ def start_scenario(name: str, search_path: str) -> ScenarioRun:
 def runs(
     request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
 ) -> Iterator[dict[str, ScenarioRun]]:
-    for command in ("slurmctld", "slurmd", "sbatch", "munged", "ip", "ps", "setpriv", "unshare"):
+    for command in ("slurmctld", "slurmd", "sbatch", "munged", "ip", "setpriv", "unshare"):
         if not shutil.which(command, path=SEARCH_PATH):
             pytest.skip(f"{command} is not installed")
     if os.geteuid() != 0 or subprocess.run([*UNSHARE, "--time", "true"]).returncode != 0:

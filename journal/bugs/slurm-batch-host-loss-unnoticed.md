@@ -11,8 +11,12 @@ of silence.
 **Fix.** The watchers are the first step, and read a heartbeat file of their own Slurm job. After 6 s of silence they
 ask for the end time, and requeue 15 s before it at the latest.
 
-**Cost.** Each node reads the file every 2 s instead of every 10 s. A loss between the start of the script and its first
-`srun` is still unnoticed, because nothing else runs yet.
+**Failed attempt.** The first version went on as soon as it had started `srun`. Under load it reached the lock before
+the tasks ran, and a loss at that point left a step without tasks (inferred from `squeue`). The script now waits for a
+line from each watcher.
+
+**Cost.** Each node reads the file every 2 s instead of every 10 s. A loss between the start of the script and that of
+its watchers is still unnoticed, because nothing else runs yet.
 
 **Tests.** `batch_host_loss_during_wait_for_lock_requeues` and `batch_host_loss_near_time_limit_requeues`, in
 `deploy/tests/slurm_scenarios.py`.
