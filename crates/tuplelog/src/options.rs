@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{env, fmt};
 
+use rustix::time::{ClockId, clock_gettime};
 use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::cluster::WorkerLocation;
 use tuplelog_protocol::ids::SpaceId;
@@ -204,6 +205,7 @@ impl OpenOptions {
             variables(environment::READ_ONLY_REPLAY).map(|_| OpenMode::ReadOnlyReplay);
         let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default();
         let peer_config = PeerCheckpointConfig::new(unix_time);
+        let now = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
         let launch_time = parse_variable(&own_variables, environment::LAUNCH_TIME)?;
         let agent_socket = (variables(environment::AGENT_SOCKET).map(PathBuf::from))
             .filter(|path| self.is_cluster_of_agent(variables) && check_agent_directory(path));
@@ -223,8 +225,7 @@ impl OpenOptions {
             peer_checkpoints: has_peer_checkpoints.then_some(peer_config),
             deadline: self.deadline,
             copy_target: self.copy_target,
-            time_since_launch: unix_time
-                .saturating_sub(launch_time.map_or(unix_time, Duration::from_millis)),
+            time_since_launch: now.saturating_sub(launch_time.map_or(now, Duration::from_millis)),
             ..SessionOptions::new(
                 space.ok_or_else(|| describe_missing("space", environment::SPACE))?,
                 name.ok_or_else(|| describe_missing("process name", environment::PROCESS))?,
@@ -330,6 +331,18 @@ mod tests {
                 assert_eq!(session.standby.is_some(), is_standby, "{file_name}");
             }
         }
+    }
+
+    #[test]
+    fn time_since_launch_is_measured_on_the_monotonic_clock() {
+        let read_clock = || Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap();
+        let variables = |variable: &str| match variable {
+            environment::LAUNCH_TIME => Some("0".to_owned()),
+            _ => read_worker_variable(variable),
+        };
+        let start_time = read_clock();
+        let (session, _) = OpenOptions::new().resolve_session(&variables).unwrap();
+        assert!((start_time..=read_clock()).contains(&session.time_since_launch));
     }
 
     #[test]

@@ -5,11 +5,12 @@ use std::io::{self, PipeWriter};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::time::UNIX_EPOCH;
+use std::time::Duration;
 
 use nix::sys::signal::SigSet;
 use rustix::io::Errno;
 use rustix::process;
+use rustix::time::{ClockId, clock_gettime};
 use tuplelog_protocol::job::{ExitCause, Launch, environment};
 
 use super::EAGER_COMMIT_VARIABLE;
@@ -44,15 +45,13 @@ pub(super) fn start_worker(
 
 fn spawn_worker(launch: &Launch, record: &File, output: &PipeWriter) -> io::Result<ProcessHandle> {
     let (program, arguments) = launch.command.split_first().ok_or(io::ErrorKind::InvalidInput)?;
+    let launch_time = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
     let mut command = Command::new(program);
     command
         .args(arguments)
         .env_remove(EAGER_COMMIT_VARIABLE)
         .envs(launch.environment.iter().cloned())
-        .env(
-            environment::LAUNCH_TIME,
-            UNIX_EPOCH.elapsed().unwrap_or_default().as_millis().to_string(),
-        );
+        .env(environment::LAUNCH_TIME, launch_time.as_millis().to_string());
     command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output.try_clone()?);
     if let Some(directory) = &launch.working_directory {
         command.current_dir(directory);

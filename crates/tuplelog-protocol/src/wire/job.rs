@@ -24,8 +24,8 @@ pub mod environment {
     pub const SIZE: &str = "TUPLELOG_SIZE";
     /// The [`AssignmentId`](super::AssignmentId), which the client passes to `open`.
     pub const ASSIGNMENT: &str = "TUPLELOG_ASSIGNMENT";
-    /// When the worker was launched, in milliseconds since the Unix epoch.
-    pub const LAUNCH_TIME: &str = "TUPLELOG_LAUNCH_TIME";
+    /// When the worker was launched, in milliseconds of `CLOCK_MONOTONIC`.
+    pub const LAUNCH_TIME: &str = "TUPLELOG_MONOTONIC_LAUNCH_TIME";
     /// Set if the worker starts as a standby. The client removes this file when the worker is promoted,
     /// which releases its output.
     pub const STANDBY_FILE: &str = "TUPLELOG_STANDBY_FILE";

@@ -58,6 +58,8 @@ pub enum EngineInput {
     CheckpointReserve(u64),
     /// The share of the disk that its commits leave to bulk transfers.
     BulkShare(Share),
+    /// The wall clock, as the time since the Unix epoch. It may have stepped since the last reading.
+    UnixTime(Duration),
 }
 
 impl EngineInput {

@@ -278,6 +278,7 @@ impl<S: Service> Engine for ShardEngine<S> {
                 self.handle_request(now, origin, shard, request)
             }
             EngineInput::BulkShare(share) => self.flushes.share = share,
+            EngineInput::UnixTime(time) => self.replicas.opened_at = (now, time),
             EngineInput::Disconnected(connection) => {
                 self.flushes.remove_connection(connection);
                 self.services

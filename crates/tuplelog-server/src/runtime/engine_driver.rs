@@ -3,7 +3,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Instant;
+use std::time::{Instant, UNIX_EPOCH};
 
 use tokio::time::{Sleep, sleep_until};
 use tuplelog_protocol::ids::{ShardKind, StoreId};
@@ -70,6 +70,10 @@ impl EngineDriver {
         clients: Option<&mut Clients>,
     ) -> Result<Progress, ServerError> {
         let now = Instant::now();
+        if self.id.kind == ShardKind::Control {
+            let time = UNIX_EPOCH.elapsed().unwrap_or_default();
+            self.engine.handle_input(now, EngineInput::UnixTime(time));
+        }
         self.receive_mail(context, now);
         let has_more_messages = self.receive_peer_messages(context, now);
         if is_round_due || self.is_round_open {

@@ -112,7 +112,7 @@ fn copy_directory(source: &Path, target: &Path) {
 }
 
 impl TestStore {
-    fn open_directory(path: &Path, snapshot_log_bytes: u64) -> Self {
+    pub(super) fn open_directory(path: &Path, snapshot_log_bytes: u64) -> Self {
         let now = Instant::now();
         let open = |id: EngineId| {
             let log_path = path.join(format!("store-{STORE}/{id}"));
@@ -134,14 +134,14 @@ impl TestStore {
     }
 
     #[track_caller]
-    fn query_control(&mut self, request: ControlRequest) -> ControlResponse {
+    pub(super) fn query_control(&mut self, request: ControlRequest) -> ControlResponse {
         match self.run_request(ShardId::CONTROL, request.into()) {
             Response::Control(response) => *response,
             response => panic!("the control shard answered {response:?}"),
         }
     }
 
-    fn bootstrap_cluster(&mut self) {
+    pub(super) fn bootstrap_cluster(&mut self) {
         self.deliver_map(&create_bootstrap_map(STORE));
         let settings = ClusterSettings {
             tuple_shard_count: 1,

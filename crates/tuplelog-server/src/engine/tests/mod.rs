@@ -1,5 +1,6 @@
 //! Runs the engines of a single store on the calling thread, with simulated time.
 
+mod clock;
 mod formats;
 mod panics;
 
