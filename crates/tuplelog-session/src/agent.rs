@@ -18,7 +18,7 @@ pub enum AgentRequest {
     Discard(ProcessId, CheckpointId),
     /// Get the newest match. The answer is `Restored` or `Disconnected`.
     Restore(CopyQuery),
-    /// Relay the `finish` of this incarnation to the control shard. If it commits soon, the answer is
+    /// Ask the control shard whether the `finish` of this incarnation has committed. If so, the answer is
     /// `Finished`.
     Finish(ProcessId, Incarnation),
 }
@@ -45,7 +45,7 @@ pub enum AgentEvent {
     StopSharing,
     /// It has enough memory again.
     ResumeSharing,
-    /// The relayed `finish` has committed.
+    /// The `finish` has committed.
     Finished,
     /// The agent is not running, and has lost its copies. This may also come without a request.
     Disconnected,

@@ -1,4 +1,7 @@
-//! Relays the `finish` of local workers that get no answer from the control shard.
+//! Asks whether the `finish` of a local worker has committed, if that gets no answer.
+//!
+//! The agent never sends the `finish` itself: only the session can tell that the servers have not been
+//! restored from a backup that lacks its calls.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
@@ -25,10 +28,17 @@ impl FinishRelay {
         }
     }
 
-    /// A refusal needs no answer, because the agent kills a worker that has been replaced.
-    pub fn handle_success<D>(&mut self, context: &mut Context<D>, worker: WorkerId) {
+    /// A refusal needs no answer, because the worker asks again.
+    pub fn handle_result<D>(
+        &mut self,
+        context: &mut Context<D>,
+        worker: WorkerId,
+        is_finished: bool,
+    ) {
         self.0.remove(&worker);
-        context.notify_worker(worker, AgentMessage::Finished);
+        if is_finished {
+            context.notify_worker(worker, AgentMessage::Finished);
+        }
     }
 
     pub fn cancel_expired_requests<D>(&mut self, context: &mut Context<D>) {

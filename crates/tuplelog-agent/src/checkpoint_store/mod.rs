@@ -4,7 +4,7 @@
 //! a holder for other agents; and it finds the newest copy when a worker recovers. `D` is a cheaply
 //! cloned handle to the data, which the store never reads. Its control requests use the router of the
 //! [`Agent`](crate::core::Agent), and nothing in the supervision of workers waits for it. It also
-//! relays the `finish` of a worker that has lost its own connection.
+//! confirms the `finish` of a worker that has lost its own connection.
 
 mod config;
 mod context;
@@ -111,7 +111,8 @@ impl<D: Clone> CheckpointStore<D> {
         self.advance_state(now);
     }
 
-    /// Sends the `finish` of a local worker. A [`StoreAction::Reply`] follows if it commits within
+    /// Asks whether the `finish` of a local worker has committed. A [`StoreAction::Reply`] follows if
+    /// the leader confirms that within
     /// [`StoreConfig::finish_relay_timeout`] of the last such call.
     pub fn relay_finish(
         &mut self,
@@ -121,7 +122,7 @@ impl<D: Clone> CheckpointStore<D> {
         incarnation: Incarnation,
     ) {
         self.context.now = now;
-        let request = ControlRequest::Finish { process, incarnation };
+        let request = ControlRequest::ConfirmFinish { process, incarnation };
         self.finishes.relay_request(&mut self.context, worker, request);
     }
 
@@ -241,8 +242,8 @@ impl<D: Clone> CheckpointStore<D> {
                     search.handle_holders(&mut self.context, holders);
                 }
             }
-            (StorePurpose::Finish(worker), Ok(_), _) => {
-                self.finishes.handle_success(&mut self.context, worker);
+            (StorePurpose::Finish(worker), result, _) => {
+                self.finishes.handle_result(&mut self.context, worker, result.is_ok());
             }
             _ => {}
         }

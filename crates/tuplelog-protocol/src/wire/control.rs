@@ -80,6 +80,8 @@ pub enum ControlRequest {
     ReportCopies(CopyReport),
     /// Agents only. The response is `Holders`: those that may have a peer checkpoint of `process`.
     LocateCopies { process: ProcessId },
+    /// The response is `Done` if this incarnation has finished its process, and otherwise `NotFound`.
+    ConfirmFinish { process: ProcessId, incarnation: Incarnation },
 
     /// Submits a job once per `token`. The response is `Job`.
     SubmitJob { token: u64, spec: JobSpec },

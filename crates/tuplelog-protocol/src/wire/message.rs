@@ -248,6 +248,7 @@ impl ControlRequest {
             Self::PollAssignments { .. }
             | Self::ReportExit(_)
             | Self::ReportCopies(_)
+            | Self::ConfirmFinish { .. }
             | Self::LocateCopies { .. } => role == Role::Agent,
             Self::Open(..)
             | Self::Describe { .. }

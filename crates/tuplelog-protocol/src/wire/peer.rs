@@ -116,7 +116,7 @@ pub enum WorkerMessage {
     Copied,
     /// That copy did not match its digest.
     Discard(ProcessId, CheckpointId),
-    /// Relay a `finish` that the control shard has not answered. The worker repeats this until the
+    /// Ask whether an unanswered `finish` has committed. The worker repeats this until the
     /// reply `Finished` arrives.
     Finish(ProcessId, Incarnation),
 }
@@ -145,7 +145,7 @@ pub enum AgentMessage {
     Refused,
     /// The match, whose data is attached, if there is one.
     Restored(Option<CopyHeader>),
-    /// The relayed `finish` has committed.
+    /// The `finish` has committed.
     Finished,
     /// Not a reply: a holder has the checkpoint `id`.
     Held { id: CheckpointId, cost: TransferCost },

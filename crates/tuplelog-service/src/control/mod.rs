@@ -415,6 +415,11 @@ impl ControlService {
                 return leader
                     .reply(origin, holders.map(|list| ControlResponse::Holders(list).into()));
             }
+            // A process that has finished stays so, and a deposed leader may therefore answer.
+            Request::ConfirmFinish { process, incarnation } => {
+                let result = leader.state().confirm_finish(process, incarnation);
+                return leader.reply(origin, result.map(|()| Response::Done));
+            }
             // The feed only ever grows, so a page from a deposed leader is old but never wrong.
             Request::GetFeed { after } => {
                 let update = leader.state().read_feed(after);

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId, SpaceId};
+use tuplelog_protocol::message::Refusal;
 
+use super::ControlState;
 use super::failures::Failure;
 
 const IDS_PER_PAGE: u64 = 256;
@@ -63,5 +65,18 @@ impl FinishedTable {
             !page.is_empty()
         });
         self.length = self.pages.values().map(|page| page.len()).sum();
+    }
+}
+
+impl ControlState {
+    /// Succeeds if the process `id` has finished, and `incarnation` was its last one.
+    pub fn confirm_finish(&self, id: ProcessId, incarnation: Incarnation) -> Result<(), Refusal> {
+        let finished_incarnation = match self.get_process(id) {
+            Some(process) => process.is_finished().then(|| process.incarnation()),
+            None => self.tables.finished.get(id).map(|process| process.incarnation),
+        };
+        (finished_incarnation == Some(incarnation)).then_some(()).ok_or_else(|| {
+            Refusal::NotFound(format!("incarnation {incarnation} has not finished process {id}"))
+        })
     }
 }
