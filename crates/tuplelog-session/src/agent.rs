@@ -34,6 +34,8 @@ pub enum AgentEvent {
     Refused,
     /// No transfer reads this checkpoint any more.
     Released(CheckpointId),
+    /// The search for a match, or its download, goes on.
+    Searching,
     /// A private copy of the match, which has not been verified.
     Restored(Option<CheckpointCopy>),
     /// An agent on another machine has the checkpoint `id`.
@@ -65,8 +67,6 @@ pub struct PeerCheckpointConfig {
     pub period_per_transfer: u32,
     /// Checkpoints are due at multiples of at least this many pauses, if the period is that long.
     pub alignment_per_pause: u32,
-    /// How long a recovery waits for the agent before it uses the durable checkpoint.
-    pub restore_timeout: Duration,
     /// The delay before the newest checkpoint is offered again to an agent that was not running.
     pub reconnect_delay: Duration,
 }
@@ -80,7 +80,6 @@ impl PeerCheckpointConfig {
             period_per_cost: 50,
             period_per_transfer: 4,
             alignment_per_pause: 100,
-            restore_timeout: Duration::from_secs(20),
             reconnect_delay: Duration::from_secs(1),
         }
     }

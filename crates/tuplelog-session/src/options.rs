@@ -48,7 +48,7 @@ pub struct SessionOptions {
     pub worker: Option<AssignmentId>,
     /// Present if the session writes a branch.
     pub copy_target: Option<CopyTarget>,
-    /// Whether the driver can reach an agent, which relays a `finish`.
+    /// Whether the driver can reach an agent, which finds peer checkpoints and confirms a `finish`.
     pub has_agent: bool,
     /// Present if that agent also keeps peer checkpoints.
     pub peer_checkpoints: Option<PeerCheckpointConfig>,

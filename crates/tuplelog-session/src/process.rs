@@ -233,8 +233,7 @@ impl Process {
         let Some(restore) = &mut self.restore else {
             return self.checkpointer.handle_agent_event(context, event);
         };
-        let copy = if let AgentEvent::Restored(copy) = event { copy } else { None };
-        restore.handle_copy(context, &mut self.executor.fetcher, copy);
+        restore.handle_agent_event(context, &mut self.executor.fetcher, event);
     }
 
     pub fn handle_reply(&mut self, context: &mut Context, reply: Reply) -> Result<(), Error> {

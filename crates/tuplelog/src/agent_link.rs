@@ -194,6 +194,7 @@ impl AgentConnection<'_> {
             AgentMessage::StopSharing => AgentEvent::StopSharing,
             AgentMessage::ResumeSharing => AgentEvent::ResumeSharing,
             AgentMessage::Finished => AgentEvent::Finished,
+            AgentMessage::Searching => AgentEvent::Searching,
             AgentMessage::Restored(None) => AgentEvent::Restored(None),
             AgentMessage::Restored(Some(header)) => {
                 let (descriptor, length) =

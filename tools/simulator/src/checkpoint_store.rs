@@ -224,6 +224,7 @@ impl StoreHost {
                         AgentEvent::StopSharing
                     }
                     AgentMessage::ResumeSharing => AgentEvent::ResumeSharing,
+                    AgentMessage::Searching => AgentEvent::Searching,
                     AgentMessage::Released(id) => AgentEvent::Released(id),
                     AgentMessage::CopyLost(id) => {
                         environment.increment_count("lost peer checkpoint noticed");

@@ -37,7 +37,14 @@ pub struct StoreConfig {
     pub mean_duration_round_count: u32,
     /// How long a holder that was full or did not answer gets no copy.
     pub failed_holder_delay: Duration,
-    /// How long a search waits for the control leader, and then for the holders.
+    /// How long a search waits for the control leader, and for a holder that has reported a newer copy
+    /// and is not lost. It exceeds the default lease.
+    pub absent_holder_timeout: Duration,
+    /// The time between its requests to the control leader meanwhile.
+    pub locate_interval: Duration,
+    /// The time between the messages that tell the worker that the search goes on.
+    pub search_notification_interval: Duration,
+    /// How long a search waits for holders that have reported no newer copy.
     pub search_timeout: Duration,
     /// How long it waits for the holders if it already knows of some copy.
     pub improvement_timeout: Duration,
@@ -61,6 +68,9 @@ impl StoreConfig {
             max_push_count_per_holder: 1,
             mean_duration_round_count: 8,
             failed_holder_delay: Duration::from_secs(5),
+            absent_holder_timeout: Duration::from_secs(15),
+            locate_interval: Duration::from_millis(500),
+            search_notification_interval: Duration::from_secs(2),
             search_timeout: Duration::from_secs(4),
             improvement_timeout: Duration::from_secs(1),
         }

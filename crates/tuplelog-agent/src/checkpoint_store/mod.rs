@@ -220,7 +220,7 @@ impl<D: Clone> CheckpointStore<D> {
         copy: Option<CheckpointCopy<D>>,
     ) {
         let search = self.searches.get_mut(&id).expect("a search outlives its fetch");
-        search.handle_copy(&mut self.context, copy);
+        search.handle_copy(&mut self.context, now, copy);
         self.advance_state(now);
     }
 
@@ -257,7 +257,7 @@ impl<D: Clone> CheckpointStore<D> {
 
     /// Returns when to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Option<Instant> {
-        (self.searches.values().filter_map(|search| search.poll_timeout(&self.context)))
+        (self.searches.values().map(|search| search.poll_timeout(&self.context)))
             .chain(self.pending_report.is_none().then_some(self.report_at))
             .chain(self.replicator.poll_timeout())
             .chain(self.finishes.poll_timeout())

@@ -1,21 +1,28 @@
 //! Finds the newest copy for a recovering worker: here, or on the holders that the leader names.
+//!
+//! While a holder that has reported a newer copy does not answer, the search asks the leader again.
+//! So it notices when that holder returns, moves to another address, or is lost.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::CheckpointId;
-use tuplelog_protocol::peer::{AgentMessage, CheckpointCopy, CopyHeader, CopyQuery, Holder};
+use tuplelog_protocol::peer::{
+    AgentMessage, CheckpointCopy, CopyHeader, CopyLocation, CopyQuery, Holder,
+};
 
 use super::context::Context;
 use super::copies::Origin;
 use super::{SearchId, StoreAction, StorePurpose, WorkerId};
 
+/// A download that the holder interrupts is repeated once. A corrupt copy fails every time.
+const MAX_FETCH_COUNT: u32 = 2;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    Locating,
-    Finding { pending_count: usize },
-    Fetching,
+    Finding,
+    Fetching { started_at: Instant },
     Ended,
 }
 
@@ -24,9 +31,18 @@ pub(super) struct Search {
     worker: WorkerId,
     query: CopyQuery,
     phase: Phase,
-    phase_started_at: Instant,
+    /// When the search stops waiting for the leader and for reported copies. A download postpones it.
+    deadline: Instant,
+    /// When the worker is next told that the search goes on.
+    notify_at: Instant,
+    /// When the leader first answered, and its last answer.
+    locations: Option<(Instant, Vec<CopyLocation>)>,
+    /// When the leader may be asked again, or `None` while it has yet to answer.
+    locate_at: Option<Instant>,
+    pending_finds: BTreeSet<Holder>,
     /// The copies on holders that have not been tried.
     candidates: BTreeSet<(CheckpointId, Holder)>,
+    fetch_counts: BTreeMap<Holder, u32>,
 }
 
 impl Search {
@@ -41,82 +57,137 @@ impl Search {
             let incarnation = entry.get_id().incarnation.next();
             entry.origin != Origin::Peer && query.end_id == CheckpointId { incarnation, counter: 0 }
         });
-        let phase = if has_newest {
-            Phase::Finding { pending_count: 0 }
-        } else {
-            let request = ControlRequest::LocateCopies { process: query.process };
-            context.send_control(StorePurpose::Locate(id), request);
-            Phase::Locating
-        };
+        let Context { now, ref config, .. } = *context;
         Self {
             id,
             worker,
             query,
-            phase,
-            phase_started_at: context.now,
+            phase: Phase::Finding,
+            deadline: now + config.absent_holder_timeout,
+            notify_at: now + config.search_notification_interval,
+            locations: has_newest.then(|| (now, Vec::new())),
+            locate_at: Some(now),
+            pending_finds: BTreeSet::new(),
             candidates: BTreeSet::new(),
+            fetch_counts: BTreeMap::new(),
         }
     }
 
-    pub fn handle_holders<D>(&mut self, context: &mut Context<D>, mut holders: Vec<Holder>) {
-        if self.phase != Phase::Locating {
-            return;
-        }
-        holders.retain(|holder| holder.agent != context.identity.agent);
-        self.phase = Phase::Finding { pending_count: holders.len() };
-        self.phase_started_at = context.now;
+    pub fn handle_holders<D>(
+        &mut self,
+        context: &mut Context<D>,
+        mut locations: Vec<CopyLocation>,
+    ) {
+        locations.retain(|location| location.holder.agent != context.identity.agent);
         let (search, query) = (self.id, self.query);
-        let finds = holders.into_iter().map(|holder| StoreAction::Find { search, holder, query });
-        context.actions.extend(finds);
+        for &CopyLocation { holder, .. } in &locations {
+            if self.may_fetch(holder) && self.pending_finds.insert(holder) {
+                context.actions.push_back(StoreAction::Find { search, holder, query });
+            }
+        }
+        let located_at = self.locations.as_ref().map_or(context.now, |(time, _)| *time);
+        self.locations = Some((located_at, locations));
+        self.locate_at = Some(context.now + context.config.locate_interval);
     }
 
     pub fn handle_header(&mut self, holder: Holder, header: Option<CopyHeader>) {
+        self.pending_finds.remove(&holder);
+        let header = header.filter(|_| self.may_fetch(holder));
         self.candidates.extend(header.map(|header| (header.label.id, holder)));
-        if let Phase::Finding { pending_count } = &mut self.phase {
-            *pending_count -= 1;
+    }
+
+    pub fn handle_copy<D>(
+        &mut self,
+        context: &mut Context<D>,
+        now: Instant,
+        copy: Option<CheckpointCopy<D>>,
+    ) {
+        if copy.is_some() {
+            self.end_search(context, copy);
+        } else if let Phase::Fetching { started_at } = self.phase {
+            self.deadline += now - started_at;
+            self.phase = Phase::Finding;
         }
     }
 
-    pub fn handle_copy<D>(&mut self, context: &mut Context<D>, copy: Option<CheckpointCopy<D>>) {
-        match copy {
-            Some(_) => self.end_search(context, copy),
-            None => self.phase = Phase::Finding { pending_count: 0 },
-        }
+    fn may_fetch(&self, holder: Holder) -> bool {
+        self.fetch_counts.get(&holder).is_none_or(|&count| count < MAX_FETCH_COUNT)
     }
 
-    pub fn poll_timeout<D>(&self, context: &Context<D>) -> Option<Instant> {
-        let has_copy =
-            !self.candidates.is_empty() || context.copies.find_entry(&self.query).is_some();
-        let timeout = match self.phase {
-            Phase::Finding { .. } if has_copy => context.config.improvement_timeout,
-            Phase::Locating | Phase::Finding { .. } => context.config.search_timeout,
-            Phase::Fetching | Phase::Ended => return None,
+    fn find_best_id<D>(&self, context: &Context<D>) -> Option<CheckpointId> {
+        let local_id = context.copies.find_entry(&self.query).map(|entry| entry.get_id());
+        local_id.max(self.candidates.last().map(|(id, _)| *id))
+    }
+
+    /// Returns whether the leader has yet to answer, or knows of a newer copy than any that was found.
+    fn is_copy_missing<D>(&self, context: &Context<D>) -> bool {
+        let best_id = self.find_best_id(context);
+        let is_missing = |&CopyLocation { holder, reported_id }: &CopyLocation| {
+            reported_id > best_id
+                && reported_id
+                    .is_some_and(|id| (self.query.min_id..self.query.end_id).contains(&id))
+                && self.may_fetch(holder)
         };
-        Some(self.phase_started_at + timeout)
+        self.locations.as_ref().is_none_or(|(_, locations)| locations.iter().any(is_missing))
+    }
+
+    /// Returns until when the search waits for an answer, if it lacks one.
+    fn get_wait_end<D>(&self, context: &Context<D>) -> Option<Instant> {
+        if self.is_copy_missing(context) {
+            return Some(self.deadline);
+        }
+        // A holder may have received a copy since its last report.
+        let (located_at, _) = self.locations.as_ref().filter(|_| !self.pending_finds.is_empty())?;
+        Some(match self.find_best_id(context) {
+            Some(_) => *located_at + context.config.improvement_timeout,
+            None => *located_at + context.config.search_timeout,
+        })
+    }
+
+    pub fn poll_timeout<D>(&self, context: &Context<D>) -> Instant {
+        let locate_at = self.locate_at.filter(|_| self.is_copy_missing(context));
+        let timeouts = self.get_wait_end(context).into_iter().chain(locate_at);
+        timeouts.filter(|_| self.phase == Phase::Finding).fold(self.notify_at, Instant::min)
     }
 
     /// Takes the best known copy once nothing is left to wait for. Returns whether the search goes on.
     pub fn advance<D: Clone>(&mut self, context: &mut Context<D>) -> bool {
-        let has_timed_out = self.poll_timeout(context).is_some_and(|time| time <= context.now);
-        if has_timed_out || self.phase == (Phase::Finding { pending_count: 0 }) {
-            if self.phase == Phase::Locating {
-                context.cancel_control(StorePurpose::Locate(self.id));
+        let now = context.now;
+        if self.phase == Phase::Finding {
+            if self.get_wait_end(context).is_none_or(|end| end <= now) {
+                self.take_best_copy(context);
+            } else if self.is_copy_missing(context)
+                && self.locate_at.take_if(|time| *time <= now).is_some()
+            {
+                let request = ControlRequest::LocateCopies { process: self.query.process };
+                context.send_control(StorePurpose::Locate(self.id), request);
             }
-            let local = context.copies.find_entry(&self.query).map(|entry| entry.copy.clone());
-            let local_id = local.as_ref().map(|copy| copy.header.label.id);
-            match self.candidates.pop_last().filter(|(id, _)| Some(*id) > local_id) {
-                Some((_, holder)) => {
-                    let (search, query) = (self.id, self.query);
-                    context.actions.push_back(StoreAction::Fetch { search, holder, query });
-                    self.phase = Phase::Fetching;
-                }
-                None => self.end_search(context, local),
-            }
+        }
+        if self.phase != Phase::Ended && self.notify_at <= now {
+            self.notify_at = now + context.config.search_notification_interval;
+            context.notify_worker(self.worker, AgentMessage::Searching);
         }
         self.phase != Phase::Ended
     }
 
+    fn take_best_copy<D: Clone>(&mut self, context: &mut Context<D>) {
+        let local = context.copies.find_entry(&self.query).map(|entry| entry.copy.clone());
+        let local_id = local.as_ref().map(|copy| copy.header.label.id);
+        match self.candidates.pop_last().filter(|(id, _)| Some(*id) > local_id) {
+            Some((_, holder)) => {
+                let (search, query) = (self.id, self.query);
+                context.actions.push_back(StoreAction::Fetch { search, holder, query });
+                *self.fetch_counts.entry(holder).or_default() += 1;
+                self.phase = Phase::Fetching { started_at: context.now };
+            }
+            None => self.end_search(context, local),
+        }
+    }
+
     fn end_search<D>(&mut self, context: &mut Context<D>, copy: Option<CheckpointCopy<D>>) {
+        if self.locate_at.is_none() {
+            context.cancel_control(StorePurpose::Locate(self.id));
+        }
         let (header, data) = copy.map(|copy| (copy.header, copy.data)).unzip();
         let (worker, message) = (self.worker, AgentMessage::Restored(header));
         context.actions.push_back(StoreAction::Reply { worker, message, data });

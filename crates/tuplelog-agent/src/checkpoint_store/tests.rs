@@ -2,7 +2,7 @@
 
 use tuplelog_protocol::ids::{AgentId, CheckpointId, ProcessId, SpaceId};
 
-use tuplelog_protocol::peer::ProcessHolders;
+use tuplelog_protocol::peer::{CopyLocation, ProcessHolders};
 
 use super::*;
 
@@ -88,12 +88,29 @@ fn list_processes(store: &Store) -> Vec<u64> {
     store.list_headers().iter().map(|header| header.label.process.0).collect()
 }
 
+fn build_location(holder: u64, counter: Option<u64>) -> CopyLocation {
+    CopyLocation { holder: build_holder(holder), reported_id: counter.map(build_id) }
+}
+
+/// Answers the search as a leader for which the holder 1 has reported checkpoint 7, if it `is_listed`.
+/// That holder answers if it `is_present`. Returns whether the search then asks for a download.
+fn run_search_round(store: &mut Store, is_listed: bool, is_present: bool) -> bool {
+    let (now, search) = (store.context.now + Duration::from_millis(500), store.last_search);
+    store.handle_timeout(now);
+    let locations = Vec::from_iter(is_listed.then(|| build_location(1, Some(7))));
+    let response = Ok(Some(ControlResponse::Holders(locations)));
+    store.handle_control_result(now, StorePurpose::Locate(search), response);
+    let header = is_present.then(|| build_copy(1, 7, 1).header);
+    store.handle_find_result(now, search, build_holder(1), header);
+    store.context.actions.iter().any(|action| matches!(action, StoreAction::Fetch { .. }))
+}
+
 /// Starts a search, for which the leader names the holders 1, 2 and 3.
 fn start_search(store: &mut Store, answers: &[(u64, u64)]) -> SearchId {
     store.start_search(store.context.now, WORKER, build_query());
     let id = store.last_search;
     let search = store.searches.get_mut(&id).unwrap();
-    search.handle_holders(&mut store.context, [1, 2, 3].map(build_holder).into());
+    search.handle_holders(&mut store.context, [1, 2, 3].map(|it| build_location(it, None)).into());
     store.context.actions.clear();
     for &(holder, counter) in answers {
         let header = build_copy(1, counter, holder).header;
@@ -303,5 +320,34 @@ fn agent_only_asks_whether_a_finish_has_committed_and_asks_again_after_a_refusal
         assert_eq!(store.poll_action(), Some(StoreAction::Control { purpose, request }));
         store.handle_control_result(now, purpose, result);
         assert_eq!(take_messages(&mut store), expected);
+    }
+}
+
+#[test]
+fn search_waits_for_an_absent_holder_and_reports_its_progress_throughout_the_download() {
+    let mut store = create_store();
+    receive_copy(&mut store, 1, 5);
+    store.start_search(store.context.now, WORKER, build_query());
+    assert!((0..16).all(|_| !run_search_round(&mut store, true, false)));
+    assert!(run_search_round(&mut store, true, true));
+    for _ in 0..30 {
+        store.handle_timeout(store.context.now + Duration::from_secs(2));
+    }
+    assert_eq!(take_messages(&mut store), [AgentMessage::Searching; 34]);
+    store.handle_fetch_result(store.context.now, store.last_search, Some(build_copy(1, 7, 1)));
+    assert_eq!(store.context.actions.pop_back(), build_reply(7, 1));
+}
+
+#[test]
+fn search_ends_once_the_absent_holder_is_lost_or_after_its_timeout() {
+    for (is_listed, round_count) in [(false, 1), (true, 29)] {
+        let mut store = create_store();
+        store.start_search(store.context.now, WORKER, build_query());
+        run_search_round(&mut store, true, false);
+        for _ in 0..round_count {
+            assert!(!take_messages(&mut store).contains(&AgentMessage::Restored(None)));
+            run_search_round(&mut store, is_listed, false);
+        }
+        assert_eq!(take_messages(&mut store), [AgentMessage::Restored(None)]);
     }
 }

@@ -44,6 +44,17 @@ impl Lineage {
         }
     }
 
+    /// Frees the entry of the predecessor if it completed no new call and the lineage is full. The
+    /// current incarnation must have restored the same checkpoint as it did, whose author then stays.
+    pub fn remove_repeated_replay(&mut self) {
+        if let [.., earlier, predecessor, _] = self.0[..]
+            && self.0.len() == MAX_INCARNATION_COUNT
+            && earlier.last_completed == predecessor.last_completed
+        {
+            self.0.remove(MAX_INCARNATION_COUNT - 2);
+        }
+    }
+
     /// Voids the checkpoints of the current incarnation, which has failed in its replay, and of the
     /// incarnations before it that completed no new call: it may have continued their replay (R8).
     pub fn remove_replays(&mut self) {

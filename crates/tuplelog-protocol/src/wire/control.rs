@@ -19,7 +19,7 @@ use crate::job::{AgentDescriptor, Assignment, AssignmentId, AssignmentList, Exit
 use crate::join::{Join, JoinResult};
 use crate::key::{StringDigest, StringTable};
 use crate::lineage::Lineage;
-use crate::peer::{CopyReport, Holder, HolderPlan};
+use crate::peer::{CopyLocation, CopyReport, HolderPlan};
 use crate::recovery_time::SlowRecovery;
 use crate::space::{Space, SpaceLimits, SpaceSettings};
 pub use crate::stored::control::*;
@@ -163,7 +163,7 @@ pub enum ControlResponse {
     /// Where an agent sends peer checkpoints, and which it drops.
     HolderPlan(HolderPlan),
     /// Agents that may have a peer checkpoint.
-    Holders(Vec<Holder>),
+    Holders(Vec<CopyLocation>),
 }
 
 /// What a new incarnation needs in order to recover.

@@ -143,6 +143,8 @@ pub enum AgentMessage {
     Saved,
     /// The agent has a newer checkpoint, or cannot map this one.
     Refused,
+    /// The search for a match, or its download, goes on. `Restored` follows.
+    Searching,
     /// The match, whose data is attached, if there is one.
     Restored(Option<CopyHeader>),
     /// The `finish` has committed.
@@ -194,6 +196,15 @@ pub struct Holder {
     pub agent: AgentId,
     /// Its address.
     pub address: SocketAddr,
+}
+
+/// An agent that may have a copy of some process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyLocation {
+    /// The agent.
+    pub holder: Holder,
+    /// The checkpoint in its last report.
+    pub reported_id: Option<CheckpointId>,
 }
 
 /// What an agent tells the control leader about once a second. It is all that a new leader needs.

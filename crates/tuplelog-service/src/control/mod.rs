@@ -405,13 +405,13 @@ impl ControlService {
                     .reply(origin, plan.map(|plan| ControlResponse::HolderPlan(plan).into()));
             }
             Request::LocateCopies { process } => {
-                let holders = self
-                    .holders
-                    .locate_copies(leader.state(), process, self.clock.now())
-                    .map(|mut holders| {
-                        holders.retain(|holder| !self.standbys.is_suspected(holder.agent));
-                        holders
-                    });
+                let is_suspected = |agent| self.standbys.is_suspected(agent);
+                let holders = self.holders.locate_copies(
+                    leader.state(),
+                    process,
+                    is_suspected,
+                    self.clock.now(),
+                );
                 return leader
                     .reply(origin, holders.map(|list| ControlResponse::Holders(list).into()));
             }

@@ -3,7 +3,7 @@
 //! The newest peer checkpoint is tried first, then each older one, and last the durable one. So a
 //! copy that is lost, stale or corrupt costs only time (R19).
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_protocol::chunk::CheckpointManifest;
@@ -12,12 +12,17 @@ use tuplelog_protocol::ids::{CheckpointId, ShardId};
 use tuplelog_protocol::message::Response;
 use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader, CopyQuery};
 
-use crate::agent::AgentRequest;
+use crate::agent::{AgentEvent, AgentRequest};
 use crate::checkpoint::flush::locate_checkpoint;
 use crate::context::Context;
 use crate::error::Error;
 use crate::fetch::Fetcher;
 use crate::recovery::gather::{Gather, GatheredLog};
+
+/// How long the agent may be silent or not running before the durable checkpoint is used.
+const AGENT_TIMEOUT: Duration = Duration::from_secs(20);
+/// The delay before an agent that was not running is asked again.
+const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 
 /// The checkpoint that is being restored.
 pub(crate) enum Source {
@@ -27,7 +32,7 @@ pub(crate) enum Source {
 }
 
 enum Step {
-    AwaitingCopy { timeout_at: Instant },
+    AwaitingCopy { timeout_at: Instant, repeat_at: Option<Instant> },
     Gathering(Box<(Gather, Source)>),
 }
 
@@ -61,14 +66,13 @@ impl Restore {
     }
 
     fn request_copy(&mut self, context: &mut Context, fetcher: &mut Fetcher) {
-        match context.options.peer_checkpoints {
-            Some(config) if self.query.min_id < self.query.end_id => {
-                context.agent_requests.push_back(AgentRequest::Restore(self.query));
-                let timeout_at = context.now + config.restore_timeout;
-                self.step = Some(Step::AwaitingCopy { timeout_at });
-            }
-            _ => self.start_download(context, fetcher),
+        // An agent that keeps no copies still downloads one.
+        if !context.options.has_agent || self.query.min_id >= self.query.end_id {
+            return self.start_download(context, fetcher);
         }
+        context.agent_requests.push_back(AgentRequest::Restore(self.query));
+        let timeout_at = context.now + AGENT_TIMEOUT;
+        self.step = Some(Step::AwaitingCopy { timeout_at, repeat_at: None });
     }
 
     /// Starts the fences and the download of the durable checkpoint together.
@@ -84,16 +88,28 @@ impl Restore {
         self.step = Some(Step::Gathering(Box::new((gather, Source::Durable(None)))));
     }
 
-    /// Handles the answer of the agent, unless that has timed out.
-    pub fn handle_copy(
+    /// Handles `event`, unless the agent has timed out.
+    pub fn handle_agent_event(
+        &mut self,
+        context: &mut Context,
+        fetcher: &mut Fetcher,
+        event: AgentEvent,
+    ) {
+        let Some(Step::AwaitingCopy { timeout_at, repeat_at }) = &mut self.step else { return };
+        match event {
+            AgentEvent::Restored(copy) => self.handle_copy(context, fetcher, copy),
+            AgentEvent::Disconnected => *repeat_at = Some(context.now + RECONNECT_DELAY),
+            AgentEvent::Searching => *timeout_at = context.now + AGENT_TIMEOUT,
+            _ => {}
+        }
+    }
+
+    fn handle_copy(
         &mut self,
         context: &mut Context,
         fetcher: &mut Fetcher,
         copy: Option<CheckpointCopy>,
     ) {
-        if !matches!(self.step, Some(Step::AwaitingCopy { .. })) {
-            return;
-        }
         let Some(copy) = copy.filter(|copy| self.query.matches(&copy.header.label)) else {
             return self.start_download(context, fetcher);
         };
@@ -126,7 +142,9 @@ impl Restore {
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         match self.step {
-            Some(Step::AwaitingCopy { timeout_at }) => Some(timeout_at),
+            Some(Step::AwaitingCopy { timeout_at, repeat_at }) => {
+                Some(repeat_at.map_or(timeout_at, |time| time.min(timeout_at)))
+            }
             _ => None,
         }
     }
@@ -137,8 +155,12 @@ impl Restore {
         context: &mut Context,
         fetcher: &mut Fetcher,
     ) -> Result<Option<(Source, GatheredLog)>, Error> {
-        if self.poll_timeout().is_some_and(|timeout_at| timeout_at <= context.now) {
-            self.start_download(context, fetcher);
+        if let Some(Step::AwaitingCopy { timeout_at, repeat_at }) = &mut self.step {
+            if *timeout_at <= context.now {
+                self.start_download(context, fetcher);
+            } else if repeat_at.take_if(|time| *time <= context.now).is_some() {
+                context.agent_requests.push_back(AgentRequest::Restore(self.query));
+            }
         }
         let Some(Step::Gathering(gathering)) = &mut self.step else { return Ok(None) };
         let (gather, source) = &mut **gathering;

@@ -339,3 +339,24 @@ fn r29_machine_that_is_short_of_memory_keeps_a_checkpoint_only_until_its_flush()
     script.session.handle_agent_event(script.now, AgentEvent::ResumeSharing);
     assert_eq!(start_checkpoint(&mut script), accept_save(&mut script));
 }
+
+#[test]
+fn recovery_waits_for_an_agent_that_restarts_and_for_a_download_that_advances() {
+    for peer_checkpoints in [Some(PeerCheckpointConfig::new(Duration::ZERO)), None] {
+        let options = SessionOptions { peer_checkpoints, ..create_peer_options(Duration::ZERO) };
+        let mut script = Script::start(options, create_opened(2));
+        for _ in 0..10 {
+            assert!(matches!(script.session.poll_agent_request(), Some(AgentRequest::Restore(_))));
+            script.session.handle_agent_event(script.now, AgentEvent::Disconnected);
+            script.advance_time(Duration::from_secs(1));
+        }
+        for _ in 0..30 {
+            script.session.handle_agent_event(script.now, AgentEvent::Searching);
+            script.advance_time(Duration::from_secs(2));
+        }
+        script.assert_no_request();
+        script.session.handle_agent_event(script.now, AgentEvent::Restored(None));
+        script.answer_fences(|_| Gathered::default());
+        assert_eq!(script.take_events(), [Event::Opened { restored_checkpoint: None }]);
+    }
+}

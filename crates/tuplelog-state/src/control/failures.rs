@@ -99,6 +99,11 @@ impl FailureCounter {
         has_progressed
     }
 
+    /// Returns whether `restored` is the newest checkpoint that an incarnation has restored.
+    pub fn has_restored(&self, restored: Option<(CheckpointId, Digest)>) -> bool {
+        restored.is_some() && restored == self.restored
+    }
+
     /// Learns that the current incarnation has completed call `sequence`, and returns whether that is new.
     pub fn record_progress(&mut self, sequence: Sequence) -> bool {
         let has_progressed = sequence > self.frontier;

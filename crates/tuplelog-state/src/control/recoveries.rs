@@ -48,6 +48,7 @@ impl ControlState {
         incarnation: Incarnation,
         progress: RecoveryProgress,
     ) -> Result<(), Refusal> {
+        let is_current_format = self.old_format.is_none();
         let process = self.get_incarnation(id, incarnation)?;
         match progress {
             RecoveryProgress::Live => {
@@ -60,10 +61,11 @@ impl ControlState {
                 process.lineage.record_frontier(frontier, restore_point);
                 process.last_format_2_call.get_or_insert(frontier);
                 // A report that arrives after the exit says nothing about that exit.
-                if process.replay.replace(progress).is_none()
-                    && process.is_open()
-                    && process.failures.record_frontier(frontier, restored)
-                {
+                let is_new = process.replay.replace(progress).is_none() && process.is_open();
+                if is_new && is_current_format && process.failures.has_restored(restored) {
+                    process.lineage.remove_repeated_replay();
+                }
+                if is_new && process.failures.record_frontier(frontier, restored) {
                     self.credit_owner_with_progress(id);
                 }
             }

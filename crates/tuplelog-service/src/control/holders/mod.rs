@@ -13,7 +13,7 @@ use tuplelog_protocol::ids::{AgentId, JobId, ProcessId};
 use tuplelog_protocol::inspect::ProcessSummary;
 use tuplelog_protocol::message::{BusyCause, Refusal};
 use tuplelog_protocol::peer::{
-    CheckpointLabel, CopyHeader, CopyReport, Holder, HolderPlan, ProcessHolders,
+    CheckpointLabel, CopyHeader, CopyLocation, CopyReport, Holder, HolderPlan, ProcessHolders,
 };
 use tuplelog_state::control::ControlState;
 
@@ -194,18 +194,38 @@ impl Holders {
         holders
     }
 
-    /// Answers `LocateCopies`. A new leader that knows of no copy has the request repeated.
+    /// Answers `LocateCopies` with every agent that has reported a copy and is not lost, whatever its
+    /// links, and with the other running holders. A standby does not wait for the machine that it replaces.
     pub fn locate_copies(
         &self,
         state: &ControlState,
         process: ProcessId,
+        is_suspected: impl Fn(AgentId) -> bool,
         now: Uptime,
-    ) -> Result<Vec<Holder>, Refusal> {
-        let holders = self.list_holders(state, process);
-        if holders.is_empty() && now < self.config.warm_up_time {
+    ) -> Result<Vec<CopyLocation>, Refusal> {
+        let locate = |agent: AgentId| {
+            let entry = self.agents.get(&agent)?;
+            let reported_id = self.copies.get(&(process, agent)).map(|header| header.label.id);
+            let is_listed = match reported_id {
+                Some(_) => !(is_suspected(agent) && entry.plans.contains_key(&process)),
+                None => !is_suspected(agent) && !self.faulty_agents.contains(&agent),
+            };
+            (is_listed && !state.agents().get(&agent)?.is_lost)
+                .then_some(CopyLocation { holder: entry.holder, reported_id })
+        };
+        let mut agents = BTreeSet::from_iter(self.iterate_copies(process).map(|(agent, _)| agent));
+        agents.extend(self.get_planned_holders(state, process));
+        let locations: Vec<_> = agents.into_iter().filter_map(locate).collect();
+        // A new leader awaits the first report of each agent, and for a lease if it knows of no copy.
+        let lease = state.cluster().settings().map(|settings| settings.lease).unwrap_or_default();
+        let has_copy = locations.iter().any(|location| location.reported_id.is_some());
+        let is_new = now < self.config.warm_up_time || (now < lease && !has_copy);
+        let mut live_agents = state.agents().iter().filter(|(_, agent)| !agent.is_lost);
+        if is_new && live_agents.any(|(id, _)| !self.agents.contains_key(id) && !is_suspected(*id))
+        {
             return Err(Refusal::Busy(BusyCause::Initializing));
         }
-        Ok(self.add_addresses(&holders))
+        Ok(locations)
     }
 
     /// Returns whether `job` has been failing since `start`, and no agent has since reported a

@@ -293,3 +293,42 @@ fn holder_of_every_newest_copy_gets_only_its_share_of_the_displaced_processes() 
     let process_counts = [0, 1, 2, 3, 4].map(|agent| harness.list_assignments(agent).len());
     assert_eq!(process_counts, [0, 10, 10, 10, 10]);
 }
+
+impl Harness {
+    /// Returns the agents that are listed with a copy of `process`, or `None` if the leader is busy.
+    fn locate_copies(&mut self, process: ProcessId) -> Option<BTreeSet<AgentId>> {
+        let Response::Control(response) =
+            self.call(ControlRequest::LocateCopies { process }).ok()?
+        else {
+            panic!("expected a control response");
+        };
+        let ControlResponse::Holders(locations) = *response else { panic!("{response:?}") };
+        Some(locations.iter().filter_map(|it| it.reported_id.and(Some(it.holder.agent))).collect())
+    }
+}
+
+#[test]
+fn copy_of_a_silent_holder_is_located_until_that_is_lost() {
+    let (mut harness, plans) = Harness::start_full_job();
+    let (&process, (_, holders)) = plans.first_key_value().unwrap();
+    harness.exchange_plans(&plans, 0..AGENT_COUNT);
+    harness.live_holders.retain(|holder| *holder != LeaseHolder::Agent(holders[0]));
+    for expected in [&holders[..], &holders[1..]] {
+        for _ in 0..3 {
+            harness.run_for_seconds(2.0);
+            harness.exchange_plans(&plans, (0..AGENT_COUNT).filter(|agent| *agent != holders[0].0));
+        }
+        assert_eq!(harness.locate_copies(process), Some(expected.iter().copied().collect()));
+    }
+}
+
+#[test]
+fn new_leader_locates_no_copy_before_the_holder_of_a_newer_one_could_report() {
+    let (mut harness, plans) = Harness::start_full_job();
+    let (&process, (_, holders)) = plans.first_key_value().unwrap();
+    harness.change_leader();
+    harness.exchange_plans(&plans, (0..AGENT_COUNT).filter(|agent| *agent != holders[0].0));
+    assert_eq!(harness.locate_copies(process), None);
+    harness.exchange_plans(&plans, [holders[0].0].into_iter());
+    assert_eq!(harness.locate_copies(process), Some(holders.iter().copied().collect()));
+}

@@ -6,6 +6,7 @@ mod feed;
 mod handles;
 mod jobs;
 mod lifecycles;
+mod lineages;
 mod processes;
 mod properties;
 mod spaces;
