@@ -69,6 +69,12 @@ pub(crate) struct Process {
     is_suspend_requested: bool,
     /// Present in the stage `Finishing`, if the session has an agent.
     relay_finish_at: Option<Instant>,
+    /// From this time on, a standby that has replayed its log is promoted without a call.
+    promote_at: Instant,
+    /// Whether the replay has returned from a waited checkpoint that is not durable yet (R8).
+    has_unflushed_wait: bool,
+    /// The output of the call that waits for that checkpoint.
+    held_output: Option<CallOutput>,
 }
 
 impl Process {
@@ -95,6 +101,9 @@ impl Process {
             job_revision: opened.job_revision,
             is_suspend_requested: false,
             relay_finish_at: None,
+            promote_at: context.now + opened.lease,
+            has_unflushed_wait: false,
+            held_output: None,
         }
     }
 
@@ -108,10 +117,43 @@ impl Process {
         !self.is_replaying(context) && !context.is_standby()
     }
 
+    /// Returns whether the program may start a call or a checkpoint.
+    pub fn is_idle(&self) -> bool {
+        self.stage == Stage::Idle || self.is_promoting_in_background()
+    }
+
+    fn is_promoting_in_background(&self) -> bool {
+        self.stage == Stage::Promoting(PromotionCause::Timeout)
+    }
+
+    pub fn needs_promotion(&self, context: &Context) -> bool {
+        self.is_promoting_in_background() || (context.is_standby() && !self.is_replaying(context))
+    }
+
+    fn get_promotion_time(&self, context: &Context) -> Option<Instant> {
+        (self.stage == Stage::Idle && self.needs_promotion(context)).then_some(self.promote_at)
+    }
+
+    /// Makes `cause` wait for the promotion, which may have started or ended in the background.
     pub fn start_promotion(&mut self, context: &mut Context, cause: PromotionCause) {
-        self.promotion =
-            Some(Box::new(PendingPromotion::start(context, self.executor.last_call())));
+        if context.is_standby() && self.promotion.is_none() {
+            self.promotion =
+                Some(Box::new(PendingPromotion::start(context, self.executor.last_call())));
+        }
         self.stage = Stage::Promoting(cause);
+    }
+
+    /// Returns whether the program waits for a flush, and for nothing else.
+    pub fn is_awaiting_flush(&self, context: &Context) -> bool {
+        match self.stage {
+            Stage::Idle => self.supervision.is_in_call(),
+            Stage::Calling => {
+                !context.is_held
+                    && self.executor.groups.requested.is_none()
+                    && self.executor.is_beyond_log()
+            }
+            stage => stage == Stage::Suspending,
+        }
     }
 
     pub fn start_call(&mut self, context: &mut Context, mut call: Call) -> Result<(), Error> {
@@ -119,7 +161,10 @@ impl Process {
             return self.start_finish(context);
         }
         if call == Call::IsSuspendRequested {
-            context.is_cooperative = true;
+            if !std::mem::replace(&mut context.is_cooperative, true) && self.resume_count.is_some()
+            {
+                report_progress(context, RecoveryProgress::Cooperative, Purpose::LiveReport);
+            }
             call = Call::Record(Value::Bool(self.is_suspend_requested));
         }
         if !context.is_read_only() {
@@ -128,7 +173,10 @@ impl Process {
         self.executor.start_call(call)?;
         self.checkpointer.schedule.stop_computing(context.now);
         self.supervision.handle_call_start(context);
-        self.stage = Stage::Calling;
+        self.stage = match self.is_promoting_in_background() {
+            true => Stage::Promoting(PromotionCause::Call),
+            false => Stage::Calling,
+        };
         Ok(())
     }
 
@@ -136,7 +184,7 @@ impl Process {
     fn start_finish(&mut self, context: &mut Context) -> Result<(), Error> {
         self.executor.check_finish(context)?;
         self.supervision.handle_call_start(context);
-        if context.is_standby() {
+        if context.is_standby() || self.is_promoting_in_background() {
             self.start_promotion(context, PromotionCause::Finish);
             return Ok(());
         }
@@ -167,6 +215,10 @@ impl Process {
         durability: Durability,
     ) -> Result<Option<CheckpointId>, Error> {
         self.supervision.handle_call_end(context);
+        // No checkpoint may precede the report of the frontier (R19). The next one is due after it.
+        if self.is_promoting_in_background() {
+            return Ok(None);
+        }
         if durability == Durability::Final {
             self.executor.check_finish(context)?;
             self.supervision.handle_call_start(context);
@@ -174,6 +226,7 @@ impl Process {
         }
         let last_call = self.executor.last_call();
         if !self.can_checkpoint(context) {
+            self.has_unflushed_wait |= durability == Durability::Immediate;
             self.checkpointer.keep_replayed(context, last_call, data, durability);
             return Ok(None);
         }
@@ -206,11 +259,16 @@ impl Process {
         is_due
     }
 
-    pub fn set_computing(&mut self, now: Instant, is_computing: bool) {
+    /// The progress timeout runs while the program computes, whatever its outstanding call does.
+    pub fn set_computing(&mut self, context: &mut Context, is_computing: bool) {
         if is_computing {
-            self.checkpointer.schedule.start_computing(now);
-        } else if self.stage != Stage::Idle {
-            self.checkpointer.schedule.stop_computing(now);
+            self.checkpointer.schedule.start_computing(context.now);
+        }
+        if is_computing || self.is_idle() {
+            self.supervision.handle_call_end(context);
+        } else {
+            self.checkpointer.schedule.stop_computing(context.now);
+            self.supervision.handle_call_start(context);
         }
     }
 
@@ -269,12 +327,12 @@ impl Process {
                 self.executor.watches.handle_hint(context, slot, shard, idle_taker_count);
             }
             Purpose::DeclineHint
-            | Purpose::HealthCheck
             | Purpose::FrontierReport
             | Purpose::LiveReport
             | Purpose::ReportStrings
             | Purpose::RenewFlush
             | Purpose::ReportSlowRecovery => {}
+            Purpose::HealthCheck => context.router.confirm_leader(context.now, shard),
             Purpose::DemandQuery => {
                 let Response::Demand(demand) = response else {
                     return Err(reject_response(shard, "the demand for a put"));
@@ -348,6 +406,9 @@ impl Process {
         self.long_strings.handle_timeout(context);
         self.supervision.handle_timeout(context);
         self.executor.fetcher.handle_timeout(context);
+        if self.get_promotion_time(context).is_some_and(|time| time <= context.now) {
+            self.start_promotion(context, PromotionCause::Timeout);
+        }
         if self.relay_finish_at.is_some_and(|due_at| due_at <= context.now) {
             self.relay_finish_at = Some(context.now + FINISH_RELAY_INTERVAL);
             let request = AgentRequest::Finish(context.process, context.incarnation);
@@ -367,6 +428,7 @@ impl Process {
                 .filter(|_| self.stage != Stage::Finishing && !context.is_held),
             self.long_strings.poll_timeout(),
             self.relay_finish_at,
+            self.get_promotion_time(context),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -377,11 +439,17 @@ impl Process {
         let event = match self.stage {
             Stage::Restoring => self.poll_restore(context)?,
             Stage::Calling => {
-                let output = self.executor.poll_output(context, &mut self.checkpointer)?;
+                if self.held_output.is_none() {
+                    self.held_output =
+                        self.executor.poll_output(context, &mut self.checkpointer)?;
+                }
                 if self.executor.needs_promotion {
                     self.start_promotion(context, PromotionCause::Call);
                 }
-                output.map(Event::CallCompleted)
+                self.has_unflushed_wait &=
+                    !self.has_reported_live || self.checkpointer.has_awaited_checkpoint();
+                let is_held = self.has_unflushed_wait && self.has_reported_live && !context.is_held;
+                self.held_output.take_if(|_| !is_held).map(Event::CallCompleted)
             }
             Stage::Idle | Stage::Held | Stage::Suspending => None,
             Stage::Promoting(_) | Stage::Finishing | Stage::Finished => return Ok(()),
@@ -401,6 +469,9 @@ impl Process {
             report_progress(context, RecoveryProgress::Live, Purpose::LiveReport);
             if !context.is_read_only() {
                 self.checkpointer.handle_frontier(context);
+                if self.has_unflushed_wait {
+                    self.checkpointer.await_newest();
+                }
             }
         }
         if context.is_held && !self.has_reported_waiting && self.is_waiting_for_hold() {
@@ -436,6 +507,10 @@ impl Process {
             PromotionCause::Call => self.stage = Stage::Calling,
             PromotionCause::Checkpoint => {
                 context.events.push_back(Event::CallCompleted(CallOutput::Done));
+                self.stage = Stage::Idle;
+            }
+            PromotionCause::Timeout => {
+                self.supervision.handle_call_end(context);
                 self.stage = Stage::Idle;
             }
             PromotionCause::Finish => self.start_finish(context)?,
@@ -492,7 +567,10 @@ fn is_reporting_frontier(context: &Context) -> bool {
 fn report_progress(context: &mut Context, progress: RecoveryProgress, purpose: Purpose) {
     let Context { process, incarnation, .. } = *context;
     let is_recovery = incarnation > Incarnation(1);
-    if (is_recovery || progress == RecoveryProgress::Waiting) && !context.is_read_only() {
+    if (is_recovery
+        || matches!(progress, RecoveryProgress::Waiting | RecoveryProgress::Cooperative))
+        && !context.is_read_only()
+    {
         let request = ControlRequest::ReportRecovery { process, incarnation, progress };
         context.send_control(request, purpose);
     }

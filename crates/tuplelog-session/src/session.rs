@@ -71,15 +71,16 @@ impl Session {
     /// Returns whether this is a standby that has replayed its whole log. A checkpoint with
     /// [`Durability::Immediate`] must then follow [`Self::start_promotion`] (R24).
     pub fn needs_promotion(&self) -> bool {
-        self.is_standby() && !self.is_replaying()
+        self.process.as_ref().is_some_and(|process| process.needs_promotion(&self.context))
     }
 
     /// Starts to promote a session that [needs it](Self::needs_promotion). It completes as a call does.
-    /// A call that the log cannot answer promotes the session by itself.
+    /// A call that the log cannot answer promotes the session by itself, and so does the end of a lease.
     pub fn start_promotion(&mut self, now: Instant) -> Result<(), Error> {
         let (process, context) = self.get_idle_process(now)?;
         process.start_promotion(context, PromotionCause::Checkpoint);
         self.stall_monitor.start_checking(now);
+        self.advance(now, |_| {});
         Ok(())
     }
 
@@ -203,10 +204,12 @@ impl Session {
     }
 
     /// Declares whether the program computes during the outstanding call, or waits for it. A replay
-    /// repeats the computation, so that time counts toward the next checkpoint.
+    /// repeats the computation, so that time counts toward the next checkpoint, and toward the
+    /// progress timeout.
     pub fn set_computing(&mut self, now: Instant, is_computing: bool) {
-        if let Some(process) = &mut self.process {
-            process.set_computing(now, is_computing);
+        self.context.now = now;
+        if let Some(process) = self.process.as_mut().filter(|_| self.failure.is_none()) {
+            process.set_computing(&mut self.context, is_computing);
         }
     }
 
@@ -299,7 +302,7 @@ impl Session {
         }
         self.context.now = now;
         match (self.get_stage(), &mut self.process) {
-            (Stage::Idle, Some(process)) => Ok((process, &mut self.context)),
+            (_, Some(process)) if process.is_idle() => Ok((process, &mut self.context)),
             (Stage::Finished, _) => Err(self.context.convert_refusal(Refusal::Finished)),
             _ => {
                 let message = "the open or another call is in progress; wait for it to complete";
@@ -380,7 +383,11 @@ impl Endpoint for Session {
         self.context.handle_rollback_timeout();
         // The check comes first, because a fetch that has been sent again no longer looks stalled.
         let executor = self.process.as_ref().map(|process| &process.executor);
-        if let Err(error) = self.stall_monitor.handle_timeout(&mut self.context, executor) {
+        let is_awaiting_flush =
+            self.process.as_ref().is_some_and(|process| process.is_awaiting_flush(&self.context));
+        if let Err(error) =
+            self.stall_monitor.handle_timeout(&mut self.context, executor, is_awaiting_flush)
+        {
             self.fail(error);
         } else if let Some(process) = &mut self.process {
             process.handle_timeout(&mut self.context);

@@ -46,6 +46,8 @@ pub(crate) struct StallMonitor {
     /// The pauses of the process during the longest stall. They do not count toward its duration.
     pauses: Vec<Range<Instant>>,
     warned_at: Option<Instant>,
+    /// Since when the program has waited for a flush. Otherwise the deadline does not apply to that.
+    flush_awaited_since: Option<Instant>,
     /// `None` while no request is blocked.
     health_check_at: Option<Instant>,
     warning: Option<String>,
@@ -61,7 +63,7 @@ impl StallMonitor {
 
     /// Stops the checks at once, so that they do not wake a program that computes.
     pub fn stop_checking(&mut self) {
-        (self.check_at, self.health_check_at) = (None, None);
+        (self.check_at, self.health_check_at, self.flush_awaited_since) = (None, None, None);
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -80,6 +82,7 @@ impl StallMonitor {
         &mut self,
         context: &mut Context,
         executor: Option<&CallExecutor>,
+        is_awaiting_flush: bool,
     ) -> Result<(), Error> {
         let now = context.now;
         let Some(check_at) = self.check_at.take_if(|check_at| *check_at <= now) else {
@@ -89,8 +92,13 @@ impl StallMonitor {
             self.pauses.push(check_at - CHECK_INTERVAL..now);
         }
         let deadline = context.options.deadline.map(|deadline| deadline.max(MIN_DEADLINE));
+        self.flush_awaited_since =
+            is_awaiting_flush.then(|| self.flush_awaited_since.unwrap_or(now));
+        let is_awaited =
+            |purpose: &Purpose| is_awaiting_flush || !matches!(purpose, Purpose::Checkpoint(_));
         if let Some(deadline) = deadline {
-            self.check_blocked_shards(context, executor, deadline / HEALTH_CHECKS_PER_DEADLINE);
+            let interval = deadline / HEALTH_CHECKS_PER_DEADLINE;
+            self.check_blocked_shards(context, executor, is_awaited, interval);
         }
         // The agent of a worker has no use for the stalls of its handles in another cluster.
         let is_worker = context.options.worker.is_some() || context.options.assignment.is_some();
@@ -102,18 +110,16 @@ impl StallMonitor {
         };
         self.start_checking(now);
         self.pauses.retain(|pause| pause.end > since);
-        let duration = self.measure_stall(since, now);
-        let cause = match (cause, &self.connection_refusal) {
-            (StallCause::NoLeader | StallCause::NoAnswer, Some((refused_at, refusal)))
-                if *refused_at >= since =>
-            {
-                refusal.clone()
-            }
-            _ => cause.to_string(),
-        };
-        if deadline.is_some_and(|deadline| duration >= deadline) {
+        if let Some(deadline) = deadline
+            && let Some((since, shard, cause)) = find_longest_stall(context, executor, is_awaited)
+            && let duration =
+                self.measure_stall(since.max(self.flush_awaited_since.unwrap_or(since)), now)
+            && duration >= deadline
+        {
+            let cause = self.describe_cause(cause, since);
             return Err(Error::Unavailable { shard, duration, cause });
         }
+        let (duration, cause) = (self.measure_stall(since, now), self.describe_cause(cause, since));
         let may_warn = self.warned_at.is_none_or(|warned_at| now - warned_at >= WARNING_INTERVAL);
         if duration >= WARNING_DELAY && may_warn {
             self.warned_at = Some(now);
@@ -124,6 +130,17 @@ impl StallMonitor {
             ));
         }
         Ok(())
+    }
+
+    fn describe_cause(&self, cause: StallCause, since: Instant) -> String {
+        match (cause, &self.connection_refusal) {
+            (StallCause::NoLeader | StallCause::NoAnswer, Some((refused_at, refusal)))
+                if *refused_at >= since =>
+            {
+                refusal.clone()
+            }
+            _ => cause.to_string(),
+        }
     }
 
     /// Returns the time from `since` to `now`, without the pauses of the process.
@@ -140,9 +157,10 @@ impl StallMonitor {
         &mut self,
         context: &mut Context,
         executor: Option<&CallExecutor>,
+        is_awaited: impl Fn(&Purpose) -> bool,
         interval: Duration,
     ) {
-        let blocked = list_awaited_requests(context, executor, |_| true)
+        let blocked = list_awaited_requests(context, executor, is_awaited)
             .filter(|(_, due_since)| due_since.is_none());
         let shards: BTreeSet<_> = blocked.map(|(stall, _)| stall.shard).collect();
         context.retain_health_checks(&shards);

@@ -24,8 +24,11 @@ pub(crate) const BULK_USER_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long the side that reconnects lets a connection be silent before it probes the peer. With
 /// calls in datagrams most connections are silent, and an overdue request tests its own sooner.
 const DIALER_KEEPALIVE_TIME: Duration = Duration::from_secs(60);
-/// Both timeouts on the accepting side, which only has to release the resources of dead peers.
-const LISTENER_TIMEOUT: Duration = Duration::from_secs(30);
+/// Both timeouts on the accepting side. A server withdraws the take of a client that has been silent for
+/// 30 s. Data that it sends just before the keepalive would give up starts the user timeout again, so
+/// a connection can last for twice that timeout.
+const LISTENER_KEEPALIVE_TIME: Duration = Duration::from_secs(10);
+const LISTENER_USER_TIMEOUT: Duration = Duration::from_secs(14);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// The time between the SYNs of a connection attempt. The kernel repeats one only after a second.
 const SYN_INTERVAL: Duration = Duration::from_millis(400);
@@ -50,7 +53,7 @@ pub(crate) fn shorten_user_timeout(socket: &TcpStream) -> io::Result<()> {
 
 /// Accepted sockets inherit the options of the listener.
 pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = create_socket(address, LISTENER_TIMEOUT, LISTENER_TIMEOUT)?;
+    let socket = create_socket(address, LISTENER_KEEPALIVE_TIME, LISTENER_USER_TIMEOUT)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
@@ -154,4 +157,21 @@ fn defer_port_choice(socket: &TcpSocket) -> io::Result<()> {
         )
     };
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn accepted_connection_outlasts_its_peer_by_at_most_30_seconds_whenever_it_sends() {
+        let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (socket, _) = listener.accept().await.unwrap();
+        let options = SockRef::from(&socket);
+        let user_timeout = options.tcp_user_timeout().unwrap().unwrap();
+        let idle_timeout =
+            user_timeout.max(options.tcp_keepalive_time().unwrap()) + KEEPALIVE_INTERVAL;
+        assert!(idle_timeout + user_timeout <= Duration::from_secs(30));
+    }
 }

@@ -49,6 +49,18 @@ impl Router {
         self.send_to_replicas(shard, &ServerRequest::GetRoutes(vec![shard]));
     }
 
+    /// Learns that the leader of `shard` has just answered, so the requests that it holds are not stalled.
+    pub fn confirm_leader(&mut self, now: Instant, shard: ShardId) {
+        let Some(leader) = self.routes.get_leader(shard) else { return };
+        for request in self.pending.values_mut() {
+            if (request.get_shard(), request.target) == (Some(shard), Some(leader))
+                && request.is_accepted(&self.config, now)
+            {
+                request.healthy_at = now;
+            }
+        }
+    }
+
     pub(super) fn send_to_replicas(&mut self, shard: ShardId, request: &ServerRequest) {
         let stores = self.routes.get(shard).map(|route| route.replicas.clone());
         for store in stores.unwrap_or_default() {

@@ -112,6 +112,16 @@ impl Checkpointer {
         is_due
     }
 
+    /// Flushes the newest checkpoint as one that the program waits for.
+    pub fn await_newest(&mut self) {
+        self.urgent_counter = self.last_counter;
+    }
+
+    /// Returns whether such a flush is in progress, or can start.
+    pub fn has_awaited_checkpoint(&self) -> bool {
+        self.is_awaited() && self.get_unflushed().is_some()
+    }
+
     /// Starts to check the replay budget, and flushes the newest checkpoint that was restored from a
     /// peer or saved in the replay (R18). The frontier call must have been checked, so that a divergent
     /// replay replaces no durable checkpoint (R8).

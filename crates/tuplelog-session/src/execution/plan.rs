@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use tuplelog_protocol::call::{Access, Selector};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::ShardId;
@@ -53,13 +54,22 @@ pub(crate) struct Planner {
     routing: KeyRouting,
     max_inline_length: usize,
     ignores_vector_order: bool,
+    /// False in a space of an earlier release, whose logs have the steps of that release.
+    keeps_shards_whole: bool,
 }
 
 impl Planner {
     pub fn new(space: &Space) -> Self {
         let max_inline_length = MAX_INLINE_BYTES.min(space.settings.chunk_threshold_bytes as usize);
         let ignores_vector_order = space.ignores_vector_order;
-        Self { routing: KeyRouting::new(space), max_inline_length, ignores_vector_order }
+        // Exactly the spaces that were created in control format 4 or later have this flag.
+        let keeps_shards_whole = space.ignores_vector_order;
+        Self {
+            routing: KeyRouting::new(space),
+            max_inline_length,
+            ignores_vector_order,
+            keeps_shards_whole,
+        }
     }
 
     /// Appends the steps of `call` to `steps`, or none if it is invalid. `Finish` has no steps.
@@ -108,21 +118,36 @@ impl Planner {
     ) -> Result<(), ArgumentError> {
         tuples.iter().try_for_each(Tuple::validate)?;
         let is_batch = tuples.len() > 1;
+        let route_tuple = |tuple: Tuple| {
+            let key = TupleKey::new(&tuple, self.ignores_vector_order);
+            (self.routing.route_tuple(&key), key, tuple)
+        };
+        let mut tuples: SmallVec<[_; 1]> = tuples.into_iter().map(route_tuple).collect();
+        // The number of tuples of each shard whose first tuple has no step yet.
+        let mut tuple_counts: BTreeMap<ShardId, usize> = BTreeMap::new();
+        if self.keeps_shards_whole && tuples.len() > MAX_CALL_PART_COUNT {
+            tuples.sort_by_key(|(shard, ..)| *shard);
+            tuples.iter().for_each(|(shard, ..)| *tuple_counts.entry(*shard).or_default() += 1);
+        }
         let mut parts = Routed::new();
         let mut inline_bytes: BTreeMap<ShardId, usize> = BTreeMap::new();
-        for tuple in tuples {
-            let key = TupleKey::new(&tuple, self.ignores_vector_order);
-            let shard = self.routing.route_tuple(&key);
+        for (shard, key, tuple) in tuples {
             let length = codec::measure_encoded_length(&tuple);
-            let is_chunked = length > self.max_inline_length;
+            let mut is_chunked = length > self.max_inline_length;
             if is_batch {
-                let added_bytes = if is_chunked { 0 } else { length };
-                let shard_bytes = inline_bytes.get(&shard).unwrap_or(&0) + added_bytes;
-                if parts.len() == MAX_CALL_PART_COUNT || shard_bytes > MAX_INLINE_BYTES {
+                let needed_count = tuple_counts.remove(&shard).unwrap_or(1);
+                let shard_bytes = inline_bytes.get(&shard).unwrap_or(&0) + length;
+                let exceeds_bytes = !is_chunked && shard_bytes > MAX_INLINE_BYTES;
+                if (!parts.is_empty() && parts.len() + needed_count > MAX_CALL_PART_COUNT)
+                    || (exceeds_bytes && !self.keeps_shards_whole)
+                {
                     steps.push_back(Step::Put(std::mem::take(&mut parts)));
                     inline_bytes.clear();
+                } else {
+                    // Its chunk is stored first, so the shard still gets all its tuples in one entry.
+                    is_chunked |= exceeds_bytes;
                 }
-                *inline_bytes.entry(shard).or_default() += added_bytes;
+                *inline_bytes.entry(shard).or_default() += if is_chunked { 0 } else { length };
             }
             parts.push((shard, PlannedTuple { key, tuple, is_chunked }));
         }

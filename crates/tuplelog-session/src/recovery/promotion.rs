@@ -18,6 +18,8 @@ pub(crate) enum PromotionCause {
     Call,
     Checkpoint,
     Finish,
+    /// Nothing: it computes, and the lease of the original has passed. Its next call replaces this cause.
+    Timeout,
 }
 
 pub(crate) struct PendingPromotion {

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::DeterminantPosition;
+use tuplelog_protocol::claim::PutPart;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{Incarnation, Sequence, ShardId, StoreId};
 use tuplelog_protocol::message::{
@@ -259,6 +260,10 @@ pub(crate) fn find_logged_sequence(request: &Request, purpose: &Purpose) -> Opti
     match (request, purpose) {
         (Request::Call(call), _) => Some(call.header.sequence),
         (Request::StoreChunk(store), Purpose::Step(_)) => Some(store.header.sequence),
+        (Request::ClaimedPut(_, part), _) => match &**part {
+            PutPart::Call(call) => Some(call.header.sequence),
+            PutPart::Chunk(store) => Some(store.header.sequence),
+        },
         (Request::Control(request), _) => match **request {
             ControlRequest::Spawn { header, .. } => Some(header.sequence),
             _ => None,

@@ -19,8 +19,11 @@ use crate::script::{
 };
 
 /// Acknowledges every part of a put, and returns the tuple count and the largest part of each call.
+/// The space is of an earlier release, whose logs need that split.
 fn run_put(tuples: Vec<Tuple>) -> Vec<(usize, usize)> {
-    let mut script = Script::open();
+    let mut opened = create_opened(1);
+    opened.space.ignores_vector_order = false;
+    let mut script = Script::open_with(create_options(), opened);
     script.start_call(Call::Put(tuples));
     let mut calls: BTreeMap<Sequence, (usize, usize)> = BTreeMap::new();
     while script.take_events().is_empty() {
@@ -256,4 +259,30 @@ fn finish_is_repeatable_and_ends_the_session() {
     let result = script.session.start_call(script.now, Call::Record(Value::Int(1)));
     assert_eq!(result, Err(Error::AlreadyFinished { process: "worker".into() }));
     assert!(!script.session.has_background_work());
+}
+
+#[test]
+fn batch_reaches_each_shard_in_one_part_unless_its_space_is_of_an_earlier_release() {
+    let large_tuples = vec![tuple!["lock", 1, vec![0_u8; 30_000]]; 200];
+    let many_tuples = Vec::from_iter((0..9000).map(|key| tuple!["halo", key, 0]));
+    for (tuples, is_new_space, expected_part_count) in [
+        (&large_tuples, true, 1),
+        (&large_tuples, false, 2),
+        (&many_tuples, true, 3),
+        (&many_tuples, false, 9),
+    ] {
+        let mut opened = create_opened(1);
+        opened.space.ignores_vector_order = is_new_space;
+        let mut script = Script::open_with(create_options(), opened);
+        script.start_call(Call::Put(tuples.clone()));
+        let mut part_count = 0;
+        while script.take_events().is_empty() {
+            let requests = script.take_requests();
+            assert!(!requests.is_empty());
+            part_count +=
+                requests.iter().filter(|it| matches!(it.request, Request::Call(_))).count();
+            requests.iter().for_each(|request| script.reply(request, Response::Done));
+        }
+        assert_eq!(part_count, expected_part_count);
+    }
 }

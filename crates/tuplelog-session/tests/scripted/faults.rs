@@ -5,12 +5,12 @@ use std::time::Duration;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::ids::{Incarnation, JobId};
 use tuplelog_protocol::limits::CHUNK_BYTES;
-use tuplelog_protocol::message::{Refusal, Response};
+use tuplelog_protocol::message::{Refusal, Request, Response};
 use tuplelog_protocol::tuple::ANY;
 use tuplelog_protocol::{template, tuple};
 use tuplelog_session::{Call, Durability, Endpoint, Error, Session, SessionOptions};
 
-use crate::script::{Script, Sent, create_opened, create_options, create_take};
+use crate::script::{Script, Sent, create_opened, create_options, create_take, inline};
 
 fn create_options_with_deadline() -> SessionOptions {
     SessionOptions { deadline: Some(Duration::from_secs(5)), ..create_options() }
@@ -195,5 +195,31 @@ fn deadline_expires_although_the_process_is_paused_repeatedly() {
         script.now += Duration::from_secs(2);
         script.advance_time(Duration::from_secs(2));
     }
+    assert!(matches!(script.take_failure(), Error::Unavailable { .. }));
+}
+
+#[test]
+fn deadline_does_not_apply_to_a_blocked_take_whose_leader_answers_health_checks() {
+    let mut script = Script::open_with(create_options_with_deadline(), create_opened(1));
+    script.start_call(create_take(template!["lock", ANY], None));
+    script.loses_route_queries = true;
+    script.advance_time(Duration::from_secs(60));
+    assert_eq!(script.take_events(), []);
+}
+
+#[test]
+fn deadline_applies_to_a_flush_only_while_the_program_waits_for_it() {
+    let mut script = Script::open_with(create_options_with_deadline(), create_opened(1));
+    script.session.start_checkpoint(script.now, "state".into(), Durability::Eventual).unwrap();
+    script.start_call(create_take(template!["lock", ANY], None));
+    let take = script.take_matching(|request| matches!(request, Request::Call(_))).remove(0);
+    script.advance_time(Duration::from_secs(60));
+    assert_eq!(script.take_events(), []);
+    script.reply_with_matches(&take, vec![inline(&tuple!["lock", 1])]);
+    script.take_output();
+    script.session.start_checkpoint(script.now, "state".into(), Durability::Immediate).unwrap();
+    script.advance_time(Duration::from_secs(4));
+    assert_eq!(script.take_events(), []);
+    script.advance_time(Duration::from_secs(2));
     assert!(matches!(script.take_failure(), Error::Unavailable { .. }));
 }

@@ -9,4 +9,5 @@ mod replay;
 mod rollback;
 mod scatter;
 mod script;
+mod standbys;
 mod supervision;

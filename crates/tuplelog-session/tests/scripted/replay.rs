@@ -17,7 +17,7 @@ use tuplelog_session::{
     Call, CallOutput, DivergenceCause, Durability, Error, Event, OpenMode, SessionOptions,
 };
 
-use crate::payloads::stored;
+use crate::payloads::{accept_chunks, stored};
 use crate::script::{
     Script, Sent, create_determinant, create_opened, create_options, create_take, inline, is_report,
 };
@@ -313,4 +313,23 @@ fn frontier_scatter_with_a_determinant_is_not_sent() {
     script.start_call(scatter());
     assert_eq!(script.take_output(), CallOutput::Tuple(Some(tuple![1, 2])));
     script.assert_no_request();
+}
+
+#[test]
+fn first_new_call_returns_once_a_checkpoint_that_the_replay_waited_for_is_durable() {
+    let mut recording = Recording::new();
+    (0..2).for_each(|_| recording.run_call(take(), vec![inline(&tuple!["lock", 1])]));
+    let mut script = recording.recover();
+    script.start_call(take());
+    script.session.start_checkpoint(script.now, "state".into(), Durability::Immediate).unwrap();
+    script.start_call(take());
+    script.take_output();
+    script.start_call(put(1));
+    let part = script.take_matching(|request| matches!(request, Request::Call(_))).remove(0);
+    script.reply(&part, Response::Done);
+    assert_eq!(script.take_events(), []);
+    accept_chunks(&mut script);
+    let commit = script.take_request();
+    script.reply(&commit, Response::Done);
+    script.take_output();
 }

@@ -56,6 +56,8 @@ pub struct Script {
     pub is_reachable: bool,
     /// Whether its leaders leave health checks unanswered.
     pub is_hung: bool,
+    /// Whether it loses the queries for routes alone.
+    pub loses_route_queries: bool,
     pub lease_renewals: Vec<RequestId>,
     sent: Vec<Sent>,
     seen_ids: BTreeSet<u64>,
@@ -132,6 +134,7 @@ impl Script {
             pressure: Pressure::Normal,
             is_reachable: true,
             is_hung: false,
+            loses_route_queries: false,
             lease_renewals: Vec::new(),
             sent: Vec::new(),
             seen_ids: BTreeSet::from([0]),
@@ -175,7 +178,9 @@ impl Script {
         while let Some(transmit) = self.session.poll_transmit() {
             let id = transmit.message.id;
             match transmit.message.body.clone() {
-                ClientMessageBody::Server(ServerRequest::GetRoutes(_)) if self.is_reachable => {
+                ClientMessageBody::Server(ServerRequest::GetRoutes(_))
+                    if self.is_reachable && !self.loses_route_queries =>
+                {
                     self.deliver(id, Ok(Response::Routes(list_routes())));
                 }
                 ClientMessageBody::Shard(_, Request::Inspect(_))

@@ -127,3 +127,18 @@ fn renewals_follow_the_lease_and_are_repeated_if_they_are_not_forwarded() {
         assert_eq!(script.lease_renewals.len(), 1);
     }
 }
+
+#[test]
+fn progress_timeout_runs_from_the_start_of_an_exchange_and_again_from_its_wait() {
+    let mut script = open_worker(Some(WORKER));
+    script.start_call(Call::Put(vec![tuple!["lock", 1]]));
+    script.session.set_computing(script.now, true);
+    let put = script.take_request();
+    let measure_time =
+        |script: &mut Script| collect_activities(script, 30).pop().unwrap().time_since_call;
+    assert_eq!(measure_time(&mut script).as_secs() / 10, 2);
+    script.reply(&put, Response::Done);
+    measure_time(&mut script);
+    script.session.set_computing(script.now, false);
+    assert_eq!(measure_time(&mut script).as_secs() / 10, 2);
+}

@@ -1,0 +1,64 @@
+//! The promotion of a standby that computes and makes no call.
+
+use std::time::Duration;
+
+use tuplelog_protocol::call::Gathered;
+use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::ids::AssignmentEpoch;
+use tuplelog_protocol::job::AssignmentId;
+use tuplelog_protocol::message::Response;
+use tuplelog_protocol::tuple;
+use tuplelog_session::{Call, Durability, Event, SessionOptions};
+
+use crate::script::{PROCESS, Script, Sent, create_opened, create_options};
+
+/// Opens a standby with an empty log, and returns the promotion that it sends after a lease.
+fn start_promotion() -> (Script, Sent) {
+    let standby = Some(AssignmentId { process: PROCESS, epoch: AssignmentEpoch(2) });
+    let options = SessionOptions { assignment: standby, standby, ..create_options() };
+    let mut script = Script::start(options, create_opened(1));
+    for _ in 0..2 {
+        for gather in script.take_requests() {
+            script.reply(&gather, Response::Gathered(Gathered::default()));
+        }
+    }
+    assert_eq!(script.take_events(), [Event::Opened { restored_checkpoint: None }]);
+    script.advance_time(Duration::from_secs(9));
+    script.assert_no_request();
+    script.advance_time(Duration::from_secs(1));
+    let promotion = script.take_request();
+    assert!(matches!(promotion.get_control_request(), ControlRequest::Promote(_)));
+    (script, promotion)
+}
+
+#[test]
+fn standby_without_calls_is_promoted_after_a_lease_and_then_saves_checkpoints() {
+    let (mut script, promotion) = start_promotion();
+    script.reply(&promotion, ControlResponse::Opened(create_opened(2)).into());
+    script.answer_fences(|_| Gathered::default());
+    assert_eq!(script.take_events(), [Event::Promoted]);
+    script.advance_time(Duration::from_secs(30));
+    assert!(script.session.is_checkpoint_due(script.now));
+    let id = script.session.start_checkpoint(script.now, "state".into(), Durability::Eventual);
+    assert!(id.unwrap().is_some());
+}
+
+#[test]
+fn r23_call_during_such_a_promotion_waits_for_the_fences() {
+    for call in [Call::Put(vec![tuple!["lock", 1]]), Call::Finish] {
+        let (mut script, promotion) = start_promotion();
+        script.reply(&promotion, ControlResponse::Opened(create_opened(2)).into());
+        let fences = script.take_requests();
+        let id = script.session.start_checkpoint(script.now, "state".into(), Durability::Eventual);
+        assert_eq!(id, Ok(None));
+        script.start_call(call);
+        script.assert_no_request();
+        let page = Gathered { incarnation: script.session.incarnation(), ..Gathered::default() };
+        fences.iter().for_each(|fence| script.reply(fence, Response::Gathered(page.clone())));
+        script.assert_no_request();
+        script.answer_fences(|_| Gathered::default());
+        let request = script.take_request();
+        script.reply(&request, Response::Done);
+        script.take_output();
+    }
+}
