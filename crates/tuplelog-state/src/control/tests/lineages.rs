@@ -4,7 +4,7 @@ use super::*;
 
 #[test]
 fn author_of_the_restored_checkpoint_outlasts_any_number_of_crashes_in_the_replay() {
-    let mut state = ControlState::default();
+    let mut state = create_state();
     let token = state.open_next("worker", None).unwrap().lineage.get_current_token();
     let restored =
         Some((CheckpointId { incarnation: Incarnation(1), counter: 1 }, Digest::compute(&[])));

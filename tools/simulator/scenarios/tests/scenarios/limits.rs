@@ -79,8 +79,11 @@ fn invalid_chunks_are_refused() {
 fn fetch_returns_the_prefix_that_fits_in_a_response() {
     let mut cluster = Cluster::default();
     let worker = cluster.open_process("worker");
-    let tuples = vec![tuple!["medium", vec![0; 30_000]]; 200];
-    assert_eq!(cluster.run_call(worker, Call::Put(tuples)), Ok(CallOutput::Done));
+    let tuples = vec![tuple!["medium", vec![0; 30_000]]; 100];
+    // One batch would store the tuples beyond `MAX_INLINE_BYTES` as chunks.
+    for _ in 0..2 {
+        assert_eq!(cluster.run_call(worker, Call::Put(tuples.clone())), Ok(CallOutput::Done));
+    }
     let shard = cluster.list_sent_requests(worker, is_put)[0].shard;
 
     let result = cluster.send_request(shard, Request::FetchTuples((0..200).map(TupleId).collect()));
