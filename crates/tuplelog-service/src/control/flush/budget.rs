@@ -209,10 +209,13 @@ impl Budget {
         let is_largest_possible = is_flushing || max_checkpoint_bytes <= room.checkpoint_bytes;
         let floor_bytes = if max_checkpoint_bytes > length && is_largest_possible {
             max_checkpoint_bytes
-        } else if is_awaited {
+        } else if !is_awaited {
+            length
+        } else if length > CHUNK_BYTES as u64 {
             return true;
         } else {
-            length
+            // Many of these would otherwise deplete the servers.
+            0
         };
         growth_bytes == 0
             || taken_bytes + growth_bytes.min(length) + floor_bytes <= room.durable_bytes

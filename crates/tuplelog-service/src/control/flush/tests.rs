@@ -23,13 +23,14 @@ struct Fixture {
     admission: FlushAdmission,
     now: Uptime,
     growth_bytes: u64,
+    is_awaited: bool,
 }
 
 impl Fixture {
     fn new(server_count: u64, room_bytes: u64) -> Self {
         let mut admission = FlushAdmission::default();
         admission.set_capacity(create_capacity(server_count, room_bytes));
-        Self { admission, now: Uptime::ZERO, growth_bytes: 0 }
+        Self { admission, now: Uptime::ZERO, growth_bytes: 0, is_awaited: false }
     }
 
     /// Each process has the connection with its number.
@@ -42,7 +43,7 @@ impl Fixture {
             length,
             stored_bytes,
             growth_bytes: self.growth_bytes,
-            is_awaited: false,
+            is_awaited: self.is_awaited,
             blocked_bytes: None,
             deadline,
         };
@@ -237,4 +238,15 @@ fn first_flush_waits_for_its_reserve_while_puts_can_take_its_room() {
     capacity.room.has_checkpoint_reserve = true;
     fixture.admission.set_capacity(capacity);
     assert!(fixture.start_flush(0, 40 * MIB));
+}
+
+#[test]
+fn awaited_small_flushes_that_free_nothing_leave_the_room_of_garbage() {
+    let mut fixture = Fixture::new(3, 0);
+    fixture.set_room(5 * MIB, 64 << 10);
+    fixture.is_awaited = true;
+    fixture.growth_bytes = 64 << 10;
+    assert!(!fixture.start_flush(0, 64 << 10));
+    fixture.growth_bytes = 0;
+    assert!(fixture.start_flush(0, 64 << 10));
 }
