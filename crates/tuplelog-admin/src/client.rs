@@ -14,6 +14,7 @@ use tuplelog_protocol::inspect::{
 };
 use tuplelog_protocol::job::{JobSpec, JobState};
 use tuplelog_protocol::key::{StringDigest, StringTable};
+use tuplelog_protocol::limits::LIST_PAGE_BYTES;
 use tuplelog_protocol::message::{ClientMessage, ClientMessageBody, Request, RequestId, Response};
 use tuplelog_protocol::space::{Space, SpaceSettings};
 use tuplelog_transport::{
@@ -136,7 +137,16 @@ impl Admin {
 
     /// Returns every space.
     pub async fn list_spaces(&self) -> Result<Vec<Space>> {
-        request_variant!(self, ControlRequest::ListSpaces => Spaces)
+        let mut spaces: Vec<Space> = Vec::new();
+        loop {
+            let request = ControlRequest::ListSpaces(spaces.last().map(|last| last.id));
+            let page = request_variant!(self, request => Spaces)?;
+            let is_last = codec::measure_encoded_length(&page) < LIST_PAGE_BYTES;
+            spaces.extend(page);
+            if is_last {
+                return Ok(spaces);
+            }
+        }
     }
 
     /// Returns the space `name`.
@@ -226,7 +236,16 @@ impl Admin {
 
     /// Returns every job.
     pub async fn list_jobs(&self) -> Result<Vec<JobSummary>> {
-        request_variant!(self, ControlRequest::ListJobs => Jobs)
+        let mut jobs: Vec<JobSummary> = Vec::new();
+        loop {
+            let request = ControlRequest::ListJobs(jobs.last().map(|last| last.id));
+            let page = request_variant!(self, request => Jobs)?;
+            let is_last = codec::measure_encoded_length(&page) < LIST_PAGE_BYTES;
+            jobs.extend(page);
+            if is_last {
+                return Ok(jobs);
+            }
+        }
     }
 
     /// Returns the kept events of `job` from the number `start` on, each with its number.

@@ -22,6 +22,8 @@ pub const MAX_CALL_PART_COUNT: usize = 4096;
 pub const MAX_INLINE_BYTES: usize = 4 << 20;
 /// The most matches, determinants or other rows in one response.
 pub const MAX_PAGE_LENGTH: usize = 4096;
+/// A page of spaces or jobs ends once it has this many bytes, so a shorter one is the last.
+pub const LIST_PAGE_BYTES: usize = 4 << 20;
 /// The most watches that one process has on one shard.
 pub const WATCH_SLOT_COUNT: u8 = 8;
 /// The most members of a group.

@@ -133,7 +133,7 @@ impl Submitter {
         let has_diverged = workers.installed_version == InstalledVersion::Diverged;
         let now = environment.now;
         if self.is_space_deleted {
-            return ControlRequest::ListJobs;
+            return ControlRequest::ListJobs(None);
         }
         let Some(job) = &self.job else {
             let spec = build_spec(&environment.scenario);
@@ -161,7 +161,7 @@ impl Submitter {
                 environment.increment_count("divergence accepted");
                 JobChange::ResumeAcceptingDivergence
             }
-            (None, _) => return ControlRequest::ListJobs,
+            (None, _) => return ControlRequest::ListJobs(None),
         };
         ControlRequest::ChangeJob { job: job.id, revision: job.revision, change }
     }

@@ -2,6 +2,9 @@
 
 use rustix::process::Signal;
 use tempfile::TempDir;
+use tuplelog_admin::Admin;
+use tuplelog_protocol::limits::MAX_FRAME_BYTES;
+use tuplelog_protocol::space::{KeyDeclaration, SpaceSettings};
 
 use crate::support::{
     Background, TestCluster, build_command, expect_exit, get_worker_arguments, wait_until,
@@ -91,4 +94,25 @@ fn init_refuses_a_shard_count_that_the_servers_would_refuse() {
     let output = command.arg(directory.path().join("cluster")).output().unwrap();
 
     assert!(expect_exit(output, 1).1.contains("16384"));
+}
+
+#[test]
+fn list_of_spaces_may_exceed_a_frame() {
+    let cluster = TestCluster::start(0);
+    let declare_key =
+        |index| KeyDeclaration { tag: format!("{index:01024}"), field_indexes: Vec::new() };
+    let key_declarations = (0..256).map(declare_key).collect();
+    let settings = SpaceSettings { key_declarations, ..SpaceSettings::default() };
+    let names = Vec::from_iter((0..=MAX_FRAME_BYTES >> 18).map(|index| format!("space-{index}")));
+
+    let spaces = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let admin = Admin::connect(&cluster.0.cluster_file()).unwrap();
+        let admin = admin.with_timeout(std::time::Duration::from_secs(120));
+        for name in &names {
+            admin.create_space(name, settings.clone()).await.unwrap();
+        }
+        admin.list_spaces().await.unwrap()
+    });
+
+    assert_eq!(Vec::from_iter(spaces.into_iter().map(|space| space.name)), names);
 }

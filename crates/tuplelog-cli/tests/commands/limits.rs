@@ -250,8 +250,8 @@ fn request_for_a_wrong_shard_is_refused_and_a_malformed_frame_closes_its_connect
         let mut connection = connect(&dialer, store).await;
         for (shard, request) in [
             (ShardId::tuple(u32::MAX), Request::FetchTuples(vec![TupleId(1)])),
-            (ShardId { number: 9, ..ShardId::CONTROL }, ControlRequest::ListSpaces.into()),
-            (ShardId::chunk(0), ControlRequest::ListSpaces.into()),
+            (ShardId { number: 9, ..ShardId::CONTROL }, ControlRequest::ListSpaces(None).into()),
+            (ShardId::chunk(0), ControlRequest::ListSpaces(None).into()),
             (ShardId::CONTROL, Request::FetchTuples(vec![TupleId(1)])),
         ] {
             assert!(send_request(&mut connection, shard, request).await.is_err(), "{shard}");

@@ -93,8 +93,8 @@ pub enum ControlRequest {
     UpdateJob { job: JobId, revision: u64, spec: JobSpec },
     /// The response is `Job`, with the new job.
     BranchJob(Branch),
-    /// The response is `Jobs`.
-    ListJobs,
+    /// The response is `Jobs`: the next page by id after this one. See `LIST_PAGE_BYTES`.
+    ListJobs(Option<JobId>),
     /// The response is `Strings`, for at most `MAX_PAGE_LENGTH` digests.
     ResolveDigests(Vec<StringDigest>),
     /// The response is `Events`: one page, from the event with the number `start` or the oldest one.
@@ -110,8 +110,8 @@ pub enum ControlRequest {
     SetSpaceLimits { space: SpaceId, limits: SpaceLimits },
     /// Deletes a space with its tuples, processes and jobs.
     DeleteSpace { space: SpaceId },
-    /// The response is `Spaces`.
-    ListSpaces,
+    /// The response is `Spaces`: the next page by id after this one. See `LIST_PAGE_BYTES`.
+    ListSpaces(Option<SpaceId>),
     /// Changes how the replicas of a server are placed.
     ChangeServer { store: StoreId, change: ServerChange },
     /// Changes whether an agent gets processes.
@@ -143,7 +143,7 @@ pub enum ControlResponse {
     Restart(Option<Assignment>),
     /// One job.
     Job(JobSummary),
-    /// Every job.
+    /// One page of jobs.
     Jobs(Vec<JobSummary>),
     /// What a job was submitted with, and the current settings of its space.
     JobSpec(JobSpec),

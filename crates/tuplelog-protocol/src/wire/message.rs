@@ -268,7 +268,7 @@ impl ControlRequest {
             | Self::ChangeJob { .. }
             | Self::BranchJob(_)
             | Self::UpdateJob { .. }
-            | Self::ListJobs
+            | Self::ListJobs(_)
             | Self::ListJobEvents { .. }
             | Self::GetJobSpec { .. }
             | Self::ReportStrings(_)
@@ -278,7 +278,7 @@ impl ControlRequest {
             | Self::CreateSpace { .. }
             | Self::SetSpaceLimits { .. }
             | Self::DeleteSpace { .. }
-            | Self::ListSpaces
+            | Self::ListSpaces(_)
             | Self::ChangeServer { .. }
             | Self::ChangeAgent { .. }
             | Self::RestartProcess { .. }

@@ -226,8 +226,8 @@ impl Service for ControlService {
                     self.expired_processes.mark_as_pending(state, &mut processes);
                     ControlResponse::Processes(processes)
                 }),
-            ControlRequest::ListJobs => Ok(ControlResponse::Jobs(
-                self.expired_processes.add_to_jobs(state, state.list_jobs()),
+            ControlRequest::ListJobs(after) => Ok(ControlResponse::Jobs(
+                self.expired_processes.add_to_jobs(state, state.list_job_page(after)),
             )),
             ControlRequest::GetJobSpec { job } => {
                 state.get_job_spec(job).map(ControlResponse::JobSpec)
@@ -235,7 +235,9 @@ impl Service for ControlService {
             ControlRequest::ListJobEvents { job, start } => state
                 .list_job_events(job, start, leader.get_unix_time())
                 .map(ControlResponse::Events),
-            ControlRequest::ListSpaces => Ok(ControlResponse::Spaces(state.list_spaces())),
+            ControlRequest::ListSpaces(after) => {
+                Ok(ControlResponse::Spaces(state.list_space_page(after)))
+            }
             ControlRequest::GetStatus => self.build_status(state).map(ControlResponse::Status),
             request => unreachable!("{request:?} is never passed to `confirm`"),
         };
@@ -427,11 +429,11 @@ impl ControlService {
             }
             Request::Describe { .. }
             | Request::DescribeForStandby { .. }
-            | Request::ListJobs
+            | Request::ListJobs(_)
             | Request::ListJobEvents { .. }
             | Request::GetJobSpec { .. }
             | Request::ListProcesses { .. }
-            | Request::ListSpaces
+            | Request::ListSpaces(_)
             | Request::GetStatus => return leader.confirm(origin, request.into()),
         };
         leader.propose(command, Some(origin));

@@ -4,12 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
+use serde::Serialize;
 use tuplelog_protocol::cluster::ClusterMap;
-use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, JobId, ProcessId};
+use tuplelog_protocol::codec;
+use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, JobId, ProcessId, SpaceId};
 use tuplelog_protocol::inspect::{
     JobSummary, ProcessFilter, ProcessState, ProcessSummary, ServerState,
 };
 use tuplelog_protocol::job::{AssignmentList, JobSpec, JobState};
+use tuplelog_protocol::limits::LIST_PAGE_BYTES;
 use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::space::Space;
 
@@ -19,6 +22,16 @@ use super::{Agent, ControlState, Process, SlotKind};
 /// The most processes in one page. Each may carry 4 KiB of output.
 const PROCESS_PAGE_LENGTH: usize = 1024;
 const MAX_NAMED_PROCESS_COUNT: usize = 10;
+
+fn take_page<T: Serialize>(rows: impl Iterator<Item = T>) -> Vec<T> {
+    let mut page_bytes = 0;
+    let has_room = |row: &T| {
+        let has_room = page_bytes < LIST_PAGE_BYTES;
+        page_bytes += codec::measure_encoded_length(row);
+        has_room
+    };
+    rows.take_while(has_room).collect()
+}
 
 impl ControlState {
     /// Returns the registered agents.
@@ -115,6 +128,17 @@ impl ControlState {
     /// Returns every space.
     pub fn list_spaces(&self) -> Vec<Space> {
         self.tables.spaces.iter().cloned().collect()
+    }
+
+    /// Returns one page of the spaces whose id is higher than `after`.
+    pub fn list_space_page(&self, after: Option<SpaceId>) -> Vec<Space> {
+        take_page(self.tables.spaces.iter().filter(|space| Some(space.id) > after).cloned())
+    }
+
+    /// Returns one page of the jobs whose id is higher than `after`.
+    pub fn list_job_page(&self, after: Option<JobId>) -> Vec<JobSummary> {
+        let ids = self.tables.jobs.records.keys().filter(|&&id| Some(id) > after);
+        take_page(ids.filter_map(|&id| self.summarize_job(id).ok()))
     }
 
     /// Returns every job.

@@ -48,6 +48,6 @@ fn panic_in_a_service_ends_only_its_term() {
 
     assert_eq!(store.send_request(shard, Request::ListReleases), None);
     assert_eq!(get_term(&store), first_term.next());
-    let reply = store.send_request(shard, ControlRequest::ListJobs.into());
+    let reply = store.send_request(shard, ControlRequest::ListJobs(None).into());
     assert_eq!(reply, Some(Ok(Response::Done)));
 }

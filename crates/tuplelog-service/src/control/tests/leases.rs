@@ -95,11 +95,11 @@ fn expired_process_without_a_slot_is_pending_and_continues_when_its_machine_retu
     let holders = harness.live_holders.clone();
     (0..3).for_each(|agent| kill_machine(&mut harness, agent));
     harness.run_for_seconds(60.0);
-    let count_pending = |harness: &mut Harness| match harness.call_control(ControlRequest::ListJobs)
-    {
-        ControlResponse::Jobs(jobs) => jobs[0].pending_count,
-        other => panic!("expected `Jobs`, got {other:?}"),
-    };
+    let count_pending =
+        |harness: &mut Harness| match harness.call_control(ControlRequest::ListJobs(None)) {
+            ControlResponse::Jobs(jobs) => jobs[0].pending_count,
+            other => panic!("expected `Jobs`, got {other:?}"),
+        };
     assert_eq!((count_moved_processes(&harness), count_pending(&mut harness)), (2, 22));
 
     // The first to return has free slots.

@@ -37,8 +37,8 @@ fn reads_that_clients_act_on_wait_for_confirmation() {
         ControlRequest::Describe { space: SPACE.into(), name: "a".into() },
         ControlRequest::PollAssignments { agent: build_agent(0), known_version: None },
         ControlRequest::ListProcesses { filter: ProcessFilter::Unfinished, after: ProcessId(0) },
-        ControlRequest::ListJobs,
-        ControlRequest::ListSpaces,
+        ControlRequest::ListJobs(None),
+        ControlRequest::ListSpaces(None),
         ControlRequest::GetStatus,
     ] {
         harness.service.handle_request(&mut harness.leader, origin, request.into());

@@ -49,7 +49,7 @@ pub fn submit_job(cluster: &mut Cluster, spec: JobSpec) {
 }
 
 pub fn get_job(cluster: &mut Cluster) -> JobSummary {
-    match cluster.send_control_request(ControlRequest::ListJobs) {
+    match cluster.send_control_request(ControlRequest::ListJobs(None)) {
         ControlResponse::Jobs(mut jobs) => jobs.remove(0),
         response => panic!("expected jobs, got {response:?}"),
     }

@@ -457,7 +457,7 @@ fn copies_of_opens_from_before_a_deletion_leave_the_new_space_of_that_name_alone
     cluster.send_request(ShardId::CONTROL, deletion.into()).unwrap();
 
     cluster.deliver_messages(&opens);
-    let spaces = cluster.send_control_request(ControlRequest::ListSpaces);
+    let spaces = cluster.send_control_request(ControlRequest::ListSpaces(None));
     assert_eq!(spaces, ControlResponse::Spaces(Vec::new()));
     let worker = cluster.open_process("worker");
     cluster.deliver_messages(&opens);
