@@ -5,6 +5,7 @@
   use tuplelog_calls
   use tuplelog_checkpoints
   use tuplelog_collectives
+  use tuplelog_descriptors
   use tuplelog_errors
   use tuplelog_tuples
   implicit none
@@ -37,6 +38,20 @@
     module procedure read_rank1, read_rank2, read_rank3, read_rank4
   end interface
 
+#ifdef __GFORTRAN__
+#define RANK 1
+#define DIMENSIONS :
+#include "rank_interfaces.inc"
+#define RANK 2
+#define DIMENSIONS :, :
+#include "rank_interfaces.inc"
+#define RANK 3
+#define DIMENSIONS :, :, :
+#include "rank_interfaces.inc"
+#define RANK 4
+#define DIMENSIONS :, :, :, :
+#include "rank_interfaces.inc"
+#else
   interface tuplelog_copy_array
     module procedure copy_field_rank1, copy_field_rank2
     module procedure copy_field_rank3, copy_field_rank4
@@ -55,6 +70,7 @@
   interface tuplelog_reduce
     module procedure reduce_rank1, reduce_rank2, reduce_rank3, reduce_rank4
   end interface
+#endif
 
   interface tuplelog_add_allocatable
     module procedure add_allocatable_rank1, add_allocatable_rank2
@@ -390,6 +406,7 @@ contains
 #undef ADD_BY_DESCRIPTOR
 #undef RESTORE_BY_DESCRIPTOR
 #undef ELEMENT
+#undef TYPE_NAME
 #undef ELEMENT_CODE
 #undef STORED_ELEMENT
 #undef IS_LOGICAL

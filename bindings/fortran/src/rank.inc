@@ -1,8 +1,8 @@
   ! The procedures for the arrays of ELEMENT with RANK dimensions.
   !
   ! gfortran passes a pointer to a component, as in `view => cells%height`, with the wrong stride,
-  ! unless the dummy argument is a `pointer`, or is `contiguous` and no `target`. `contiguous` can
-  ! copy to the stack of the caller, so the variables of a checkpoint, which are large, use `pointer`.
+  ! unless the dummy argument is a `pointer`, or is `contiguous` and no `target`. A generic can have a
+  ! procedure for pointers only if it has another argument of an intrinsic type, so a put has none.
 
   ! The `shape` of gfortran 12 is negative for a range such as `8:3`.
 #define ARRAY_SHAPE max(shape(array, int64), 0_int64)
@@ -86,7 +86,7 @@
   subroutine COPY_FIELD(tuple, index, array, stat)
     type(tuplelog_tuple), intent(in), target :: tuple
     integer, intent(in) :: index
-    ELEMENT, intent(inout), contiguous :: array(DIMENSIONS)
+    ELEMENT, intent(inout) :: array(DIMENSIONS)
     integer, intent(out), optional :: stat
     type(c_field) :: field
     if (get_field(tuple, index, tuplelog_type_array, field, stat)) &
@@ -95,7 +95,7 @@
 
   subroutine BROADCAST_ARRAY(process, array, root, group, stat)
     type(tuplelog_process), intent(inout) :: process
-    ELEMENT, intent(inout), contiguous :: array(DIMENSIONS)
+    ELEMENT, intent(inout) :: array(DIMENSIONS)
     integer, intent(in) :: root
     type(tuplelog_group), intent(in), optional :: group
     integer, intent(out), optional :: stat
@@ -104,7 +104,7 @@
 
   subroutine ALLREDUCE_ARRAY(process, array, operation, group, stat)
     type(tuplelog_process), intent(inout) :: process
-    ELEMENT, intent(inout), contiguous :: array(DIMENSIONS)
+    ELEMENT, intent(inout) :: array(DIMENSIONS)
     integer, intent(in) :: operation
     type(tuplelog_group), intent(in), optional :: group
     integer, intent(out), optional :: stat
@@ -113,7 +113,7 @@
 
   subroutine REDUCE_ARRAY(process, array, operation, root, group, stat)
     type(tuplelog_process), intent(inout) :: process
-    ELEMENT, intent(inout), contiguous :: array(DIMENSIONS)
+    ELEMENT, intent(inout) :: array(DIMENSIONS)
     integer, intent(in) :: operation, root
     type(tuplelog_group), intent(in), optional :: group
     integer, intent(out), optional :: stat
@@ -121,55 +121,7 @@
   end subroutine
 
 #ifdef __GFORTRAN__
-  subroutine ADD_POINTER(process, name, array, stat)
-    type(tuplelog_process), intent(inout) :: process
-    character(*), intent(in) :: name
-    ! With `intent(in)`, the generic would also choose this procedure for a `target`.
-    ELEMENT, pointer :: array(DIMENSIONS)
-    integer, intent(out), optional :: stat
-    ELEMENT, allocatable :: copy(DIMENSIONS)
-    integer(int64) :: extents(RANK)
-    if (.not. associated(array)) then
-      call reject_argument('the pointer of variable "' // trim(name) // '" is not associated', stat)
-      return
-    end if
-    extents = ARRAY_SHAPE
-    allocate (copy(EXTENTS))
-    copy(DIMENSIONS) = array
-    call ADD_BOUNDED(process, name, copy, create_bounds(lbound(array, kind=int64)), stat)
-  end subroutine
-
-  !> The `span` in the descriptor of an allocatable may be undefined, so it must not be checked.
-  subroutine RESTORE_ALLOCATED(process, name, array, stat)
-    type(tuplelog_process), intent(inout) :: process
-    character(*), intent(in) :: name
-    ELEMENT, allocatable, intent(inout) :: array(DIMENSIONS)
-    integer, intent(out), optional :: stat
-    if (allocated(array)) then
-      call RESTORE_VARIABLE(process, name, array, stat)
-    else
-      call reject_argument('the array of variable "' // trim(name) // '" is not allocated', stat)
-    end if
-  end subroutine
-
-  subroutine RESTORE_POINTER(process, name, array, stat)
-    type(tuplelog_process), intent(inout) :: process
-    character(*), intent(in) :: name
-    ELEMENT, pointer :: array(DIMENSIONS)
-    integer, intent(out), optional :: stat
-    ELEMENT, allocatable :: copy(DIMENSIONS)
-    integer(int64) :: extents(RANK)
-    integer :: status
-    if (.not. associated(array)) then
-      call reject_argument('the pointer of variable "' // trim(name) // '" is not associated', stat)
-      return
-    end if
-    extents = ARRAY_SHAPE
-    allocate (copy(EXTENTS))
-    call RESTORE_VARIABLE(process, name, copy, status)
-    if (status == tuplelog_status_ok) array = copy
-    call report_status(status, stat)
-  end subroutine
+#include "rank_pointers.inc"
 #else
   subroutine ADD_VARIABLE(process, name, array, stat)
     type(tuplelog_process), intent(inout) :: process

@@ -11,6 +11,7 @@ module tuplelog_bounds
   use, intrinsic :: iso_fortran_env, only: int64
   use tuplelog_c_api
   use tuplelog_calls
+  use tuplelog_descriptors
   use tuplelog_errors
   implicit none
   private
@@ -20,12 +21,6 @@ module tuplelog_bounds
     !> One of `tuplelog_bounds_*`.
     integer(c_int) :: state = tuplelog_bounds_unknown
     integer(int64) :: lower(4) = 1
-  end type
-
-  !> The layout of gfortran 8 and later. Each dimension is a stride, a lower and an upper bound.
-  type, public :: gfortran_descriptor
-    integer(int64) :: address, offset, element_length, type_word, span
-    integer(int64) :: dimensions(3, 4)
   end type
 
 contains
@@ -58,37 +53,23 @@ contains
     integer, intent(out), optional :: stat
     character(:), allocatable :: text
     call copy_name(name, text)
-    if (check_span(descriptor, text, stat)) &
+    if (check_span(descriptor, rank, 'variable "' // text // '"', stat)) &
       call add_array(process, text, descriptor, infer_bounds(descriptor, rank), stat)
   end subroutine
 
   !> Like `forward_descriptor`, for a procedure that gets no bounds.
-  subroutine forward_restore(restore_array, process, name, descriptor, stat)
+  subroutine forward_restore(restore_array, rank, process, name, descriptor, stat)
     external :: restore_array
+    integer, intent(in) :: rank
     type(tuplelog_process), intent(inout) :: process
     class(*), intent(in) :: name
     type(gfortran_descriptor), intent(in) :: descriptor
     integer, intent(out), optional :: stat
     character(:), allocatable :: text
     call copy_name(name, text)
-    if (check_span(descriptor, text, stat)) call restore_array(process, text, descriptor, stat)
+    if (check_span(descriptor, rank, 'variable "' // text // '"', stat)) &
+      call restore_array(process, text, descriptor, stat)
   end subroutine
-
-  !> Refuses a section of a pointer to a component, whose `span` is the size of the derived type.
-  !> gfortran leaves `span` undefined in some other descriptors, so it cannot serve as a stride.
-  logical function check_span(descriptor, name, stat) result(is_accepted)
-    type(gfortran_descriptor), intent(in) :: descriptor
-    character(*), intent(in) :: name
-    integer, intent(out), optional :: stat
-    integer(int64), parameter :: max_type_bytes = 2**20
-    associate (span => descriptor%span, element_length => descriptor%element_length)
-      is_accepted = span <= element_length .or. span > max_type_bytes .or. &
-                    mod(span, max(element_length, 1_int64)) /= 0
-    end associate
-    if (.not. is_accepted) call reject_argument('variable "' // name // '" may be a section of a ' // &
-      'pointer to a component, which gfortran passes with the wrong stride; pass a pointer or a copy', &
-      stat)
-  end function
 
   type(array_bounds) function infer_bounds(descriptor, rank) result(bounds)
     type(gfortran_descriptor), intent(in) :: descriptor

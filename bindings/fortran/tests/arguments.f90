@@ -7,6 +7,9 @@ module argument_cases
   type :: cell
     real(real64) :: salinity, height
   end type
+  type :: pointer_holder
+    real(real64), pointer :: view(:, :)
+  end type
   type(cell), target :: cells(4)
   type(tuplelog_process) :: process
 
@@ -75,8 +78,94 @@ contains
     call tuplelog_copy_array(tuple, 1, heights)
     call expect_heights("copy_array")
     cells%height = [1, 0, 0, 4]
-    call tuplelog_copy_array(tuple, 2, heights(2:3))
-    call expect_heights("copy_array to a section")
+    call tuplelog_copy_array(tuple, 2, heights(2:3), stat)
+    call expect_true(stat == tuplelog_status_invalid_argument, "a copy to a section is refused")
+    call tuplelog_allreduce(process, heights(2:3), tuplelog_operation_sum, stat=stat)
+    call expect_true(stat == tuplelog_status_invalid_argument, "a sum of a section is refused")
+    call point_to_section(heights)
+    call tuplelog_copy_array(tuple, 2, heights)
+    call expect_heights("copy_array to a pointer to a section")
+    call tuplelog_copy_array(tuple, 1, cells%height)
+    call expect_heights("copy_array to a component")
+    associate (component => cells%height)
+      call tuplelog_copy_array(tuple, 1, component)
+    end associate
+    call expect_heights("copy_array to an associate name")
+    call copy_to_allocated_heights(tuple)
+  end subroutine
+
+  subroutine copy_to_allocated_heights(tuple)
+    type(tuplelog_tuple), intent(in) :: tuple
+    type(cell), allocatable, target :: allocated_cells(:)
+    real(real64), pointer :: heights(:)
+    allocate (allocated_cells(4), source=cell(35, 0))
+    heights => allocated_cells%height
+    call tuplelog_copy_array(tuple, 1, heights)
+    cells = allocated_cells
+    call expect_heights("copy_array to a component of an allocatable")
+  end subroutine
+
+  subroutine point_to_section(view)
+    real(real64), pointer, intent(out) :: view(:)
+    view => cells(2:3)%height
+  end subroutine
+
+  !> Overwrites the `span` of a pointer, as an assignment from an array with an undefined one does.
+  subroutine set_span(holder, span)
+    type(pointer_holder), intent(inout) :: holder
+    integer(int64), intent(in) :: span
+    integer(int64) :: words(storage_size(holder) / 64)
+    words = transfer(holder, words)
+    words(5) = span
+    holder = transfer(words, holder)
+  end subroutine
+
+  !> Rank 0 or 1 of a pair runs it.
+  subroutine test_undefined_span()
+    integer(int64), parameter :: spans(*) = [0_int64, -8_int64, 777_int64, 2_int64**40, 2_int64**62]
+    real(real64), parameter :: expected(2, 3) = reshape([1, 2, 3, 4, 5, 6], [2, 3])
+    real(real64), allocatable, target :: depths(:, :)
+    type(pointer_holder) :: holder
+    type(tuplelog_tuple) :: tuple
+    character(8) :: name
+    integer :: i
+    allocate (depths(2, 3))
+    call tuplelog_add(tuple, expected)
+    do i = 1, size(spans)
+      holder%view => depths
+      call set_span(holder, spans(i))
+      depths(:, :) = 0
+      call tuplelog_copy_array(tuple, 1, holder%view)
+      call expect_true(all(depths == expected), "copy_array")
+      call tuplelog_allreduce(process, holder%view, tuplelog_operation_sum)
+      call expect_true(all(depths == 2 * expected), "allreduce")
+      call tuplelog_reduce(process, holder%view(:, :), tuplelog_operation_sum, root=1)
+      call tuplelog_broadcast(process, holder%view, 1)
+      call expect_true(all(depths == 4 * expected), "reduce and broadcast")
+      write (name, '(i0)') i
+      call tuplelog_add_variable(process, name, holder%view)
+    end do
+    call checkpoint_and_reopen()
+    do i = 1, size(spans)
+      call set_span(holder, spans(i))
+      depths(:, :) = 0
+      write (name, '(i0)') i
+      call tuplelog_restore_variable(process, name, holder%view)
+      call expect_true(all(depths == 4 * expected), "variable")
+    end do
+  end subroutine
+
+  subroutine print_put_with_span(span)
+    integer(int64), intent(in) :: span
+    real(real64), target :: depths(2, 2)
+    real(real64), allocatable :: copy(:, :)
+    type(pointer_holder) :: holder
+    depths = reshape([1, 2, 3, 4], [2, 2])
+    holder%view => depths
+    call set_span(holder, span)
+    call tuplelog_put(process, tuplelog_fields("depths"), holder%view)
+    call tuplelog_take(process, tuplelog_fields("depths"), copy)
+    print '(4i1)', nint(copy)
   end subroutine
 
   subroutine test_bounds()
@@ -198,6 +287,10 @@ program arguments
     call test_take_in_place()
   case ("component-pointer")
     call test_component_pointer()
+  case ("undefined-span")
+    call test_undefined_span()
+  case ("put-undefined-span")
+    call print_put_with_span(0_int64)
   case ("bounds")
     call test_bounds()
   case ("empty-ranges")

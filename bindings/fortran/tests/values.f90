@@ -45,6 +45,8 @@ program values
     call match_subnormal()
   case ("subnormal-sum")
     call sum_subnormal()
+  case ("assumed-shape")
+    call overwrite_assumed_shape(state%cells(:, :1000))
   case ("mismatch")
     call take_mismatched_array()
   case default
@@ -118,6 +120,19 @@ contains
     call tuplelog_allreduce(process, total, tuplelog_operation_sum, &
                             tuplelog_group("pair", tuplelog_rank(process), 2))
     if (transfer(total, bits) /= 2) error stop "the sum of subnormals is wrong"
+  end subroutine
+
+  !> A copy of `cells` would overflow a stack of 8 MiB.
+  subroutine overwrite_assumed_shape(cells)
+    real(real64), intent(inout) :: cells(:, :)
+    type(tuplelog_group) :: group
+    group = tuplelog_group("self", 0, 1)
+    call tuplelog_allreduce(process, cells, tuplelog_operation_sum, group)
+    call tuplelog_reduce(process, cells, tuplelog_operation_sum, 0, group)
+    call tuplelog_broadcast(process, cells, 0, group)
+    call tuplelog_add(tuple, state%cells(:, 1001:2000))
+    call tuplelog_copy_array(tuple, 1, cells)
+    if (any(cells /= 0.5_real64)) error stop "the copy differs"
   end subroutine
 
   subroutine take_mismatched_array()

@@ -18,6 +18,38 @@ fn pointer_to_a_component_has_its_own_elements() {
 
 #[test]
 #[ignore = "run it with `cargo xtask bindings`"]
+fn pointer_with_an_undefined_span_has_its_own_elements() {
+    let cluster = TestCluster::start();
+    let programs = ["0", "1"].map(|rank| {
+        let mut command =
+            cluster.create_case_command("arguments-fortran", &format!("worker-{rank}"));
+        Program::start(command.env("TUPLELOG_RANK", rank).arg("undefined-span"))
+    });
+    programs.into_iter().for_each(|program| drop(program.expect_success()));
+}
+
+/// It is expected to fail; see journal/bugs/fortran-component-pointer.md.
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+#[should_panic(expected = "the put has other elements")]
+fn put_of_a_pointer_with_an_undefined_span_has_its_own_elements() {
+    let cluster = TestCluster::start();
+    let mut command = cluster.create_case_command("arguments-fortran", "worker");
+    let output = Program::start(command.arg("put-undefined-span")).expect_success();
+    assert_eq!(output, "1234\n", "the put has other elements");
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn collective_does_not_copy_an_assumed_shape_array_to_the_stack() {
+    let cluster = TestCluster::start();
+    let mut command = cluster.create_command("/bin/sh", "worker");
+    command.args(["-ec", r#"ulimit -c 0; ulimit -s 8192; exec "$0" assumed-shape"#]);
+    Program::start(command.arg(BUILD_DIRECTORY.join("programs/values-fortran"))).expect_success();
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
 fn allocatable_and_pointer_are_restored_with_any_bounds() {
     TestCluster::start().run_case("arguments-fortran", "bounds");
 }

@@ -1,0 +1,5 @@
+! The names of the specific procedures for TYPE_NAME and RANK. The preprocessor of gfortran joins
+! adjacent expansions.
+#define EXPAND(text) text
+#define RANKED(name) EXPAND(name)EXPAND(_rank)RANK
+#define BY_DESCRIPTOR(name) EXPAND(tuplelog_)EXPAND(name)EXPAND(_)EXPAND(TYPE_NAME)EXPAND(_rank)RANK
