@@ -9,6 +9,10 @@
 
 **Fix.** `checkpoint`, `suspend` and their file forms hold the handle from start to end.
 
+**What failed.** At first that also locked out `sequence` and `is_replaying`. A model that tested the fix had a `sys.stdout` that marked the
+lines of a replay, and every checkpoint raised `RuntimeError`. Both properties can now be read during a call
+(`test_flush_reads_the_progress_during_a_checkpoint`).
+
 **Cost.** A mapping or a stream that calls the same handle while it is read or flushed now gets `RuntimeError`.
 
 **Test.** `test_no_call_comes_between_the_copy_of_a_checkpoint_and_its_position` in `bindings/python/tests/test_checkpoints.py`.

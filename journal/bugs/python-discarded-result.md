@@ -20,7 +20,12 @@ says that a handler should set a flag, and that a program must not checkpoint af
 
 **Rejected.** Returning the result and keeping the signal for later is impossible: CPython checks right after the call instruction.
 
-**Cost.** One call of an empty Python function for each call; not measured.
+**What failed.** The first fix ran pending handlers while `sequence` and `is_replaying` still needed the handle. A model that tested it
+found that a handler which reported progress raised `RuntimeError`, and so failed the handle, for 40 of 40 signals. During a call, both
+properties now return a copy from its start or its completion. Releasing the handle first would let a handler checkpoint without the result.
+
+**Cost.** One call of an empty Python function for each call; not measured. A handler that makes a call on the same handle at the end of
+a short call gets `RuntimeError`, as it already did during a long one.
 
 **Tests.** `bindings/python/tests/test_interrupts.py`. Without the fix, one of the 14 cases of a pending exception passed, presumably because the periodic
 check fell into its call.

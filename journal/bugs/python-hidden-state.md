@@ -10,6 +10,9 @@ checkpoint by the addresses of Python objects.
 **Fix.** A `dict` or `UserDict` with attributes or slots beside its items raises `TypeError`. The format of a buffer is read from its exporter, and an
 array whose base is an object array, as from `numpy.frombuffer`, is refused.
 
+**What failed.** The first check read `__dict__` with `getattr`. A model that tested it found that this called the `__getattr__` of a mapping
+with empty `__slots__`, whose `KeyError` failed a valid checkpoint. It now uses `object.__getattribute__`.
+
 **What cannot be detected.** After `objects.tobytes()` or any other copy, or in a C struct passed as bytes, an address is eight bytes like any
 other. Refusing every word that lies in a mapping of the process would refuse counters, packed text and compressed data at random, and
 differently in each incarnation, because addresses are randomized. State that the program leaves out never reaches the client. A `Mapping` of

@@ -1,5 +1,7 @@
 //! A call from the lock of its handle until the program has its result.
 
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
 use parking_lot::MappedMutexGuard;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -8,16 +10,39 @@ use crate::blocking::run_blocking;
 use crate::errors::create_exception;
 use crate::fields::import_helper;
 
+/// The properties of a handle that signal handlers and streams may read while a call holds it.
+#[derive(Default)]
+pub struct Progress {
+    sequence: AtomicU64,
+    is_replaying: AtomicBool,
+}
+
+impl Progress {
+    pub fn copy_from(&self, process: &tuplelog::Process) {
+        self.sequence.store(process.sequence().0, Ordering::Relaxed);
+        self.is_replaying.store(process.is_replaying(), Ordering::Relaxed);
+    }
+
+    pub fn sequence(&self) -> u64 {
+        self.sequence.load(Ordering::Relaxed)
+    }
+
+    pub fn is_replaying(&self) -> bool {
+        self.is_replaying.load(Ordering::Relaxed)
+    }
+}
+
 /// Exclusive use of a handle. It fails the handle if an exception or a panic discards a result,
 /// because a later checkpoint or `finish` would free a tuple that the program has never seen.
 pub struct ActiveCall<'a> {
     pub process: MappedMutexGuard<'a, tuplelog::Process>,
+    progress: &'a Progress,
     has_undelivered_result: bool,
 }
 
 impl<'a> ActiveCall<'a> {
-    pub fn new(process: MappedMutexGuard<'a, tuplelog::Process>) -> Self {
-        Self { process, has_undelivered_result: false }
+    pub fn new(process: MappedMutexGuard<'a, tuplelog::Process>, progress: &'a Progress) -> Self {
+        Self { process, progress, has_undelivered_result: false }
     }
 
     /// Runs `call` without the GIL, and returns what `convert` makes of its output.
@@ -39,6 +64,7 @@ impl<'a> ActiveCall<'a> {
             })
         })?;
         self.has_undelivered_result = true;
+        self.progress.copy_from(&self.process);
         let result = convert(output).map_err(|error| convert_result_error(py, error))?;
         // The interpreter would raise these between the return and the assignment of the result.
         import_helper!(py, "raise_pending_exception").call0()?;

@@ -11,7 +11,7 @@ use pyo3::types::{PyBytes, PyDict, PyList, PyString, PyTuple};
 use tuplelog::{Bytes, OpenOptions, Reduction, Template, Tuple, Value};
 
 use crate::blocking::{check_interrupt, run_blocking, run_without_gil};
-use crate::call::ActiveCall;
+use crate::call::{ActiveCall, Progress};
 use crate::checkpoints::{convert_variables, extract_checkpoint};
 use crate::errors::{convert_error, create_exception};
 use crate::fields::{
@@ -64,6 +64,7 @@ pub fn open(
         checkpoint: process.share_restored_checkpoint(),
         checkpoint_object: OnceLock::new(),
         owner_pid: std::process::id(),
+        progress: Progress::default(),
         handle: Mutex::new(Handle::Open(Box::new(process))),
     })
 }
@@ -99,6 +100,7 @@ pub struct Process {
     /// A copy of `checkpoint`, which a program with variables or a restart file never needs.
     checkpoint_object: OnceLock<Py<PyBytes>>,
     owner_pid: u32,
+    progress: Progress,
     handle: Mutex<Handle>,
 }
 
@@ -122,6 +124,7 @@ impl Process {
             Handle::Open(process) => Some(&mut **process),
             Handle::Finished | Handle::Closed => None,
         });
+        let process = process.inspect(|process| self.progress.copy_from(process));
         process.map_err(|handle| {
             let process = self.name.clone();
             if matches!(*handle, Handle::Finished) {
@@ -133,7 +136,15 @@ impl Process {
     }
 
     fn begin_call(&self, py: Python<'_>) -> PyResult<ActiveCall<'_>> {
-        self.lock_process(py).map(ActiveCall::new)
+        Ok(ActiveCall::new(self.lock_process(py)?, &self.progress))
+    }
+
+    /// During a call, returns the progress at its start or its completion.
+    fn read_progress(&self, py: Python<'_>) -> PyResult<&Progress> {
+        if !self.handle.is_locked() || std::process::id() != self.owner_pid {
+            drop(self.lock_process(py)?);
+        }
+        Ok(&self.progress)
     }
 
     /// Runs a call whose output needs no conversion that can fail.
@@ -576,13 +587,13 @@ impl Process {
     /// Whether calls still repeat the log. Calls must not depend on it.
     #[getter]
     fn is_replaying(&self, py: Python<'_>) -> PyResult<bool> {
-        Ok(self.lock_process(py)?.is_replaying())
+        Ok(self.read_progress(py)?.is_replaying())
     }
 
     /// The sequence number of the last completed call. An exchange completes in `wait_exchange`.
     #[getter]
     fn sequence(&self, py: Python<'_>) -> PyResult<u64> {
-        Ok(self.lock_process(py)?.sequence().0)
+        Ok(self.read_progress(py)?.sequence())
     }
 
     fn __enter__(this: Bound<'_, Self>) -> Bound<'_, Self> {

@@ -1,6 +1,6 @@
 //! Flushes the standard streams of Python, whose buffers SIGKILL discards.
 
-use pyo3::exceptions::{PyAttributeError, PyOSError, PyValueError};
+use pyo3::exceptions::{PyAttributeError, PyNotImplementedError, PyOSError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 
 use crate::modules::get_module;
@@ -27,5 +27,9 @@ fn is_stream_error(py: Python<'_>, error: &PyErr) -> bool {
         return error.is_instance_of::<PyValueError>(py)
             || error.value(py).getattr("errno").is_ok_and(|errno| !errno.is_none());
     }
-    class.is(py.get_type::<PyValueError>()) || class.is(py.get_type::<PyAttributeError>())
+    // The stream is closed, or does not support `flush`.
+    class.is(py.get_type::<PyValueError>())
+        || class.is(py.get_type::<PyAttributeError>())
+        || class.is(py.get_type::<PyNotImplementedError>())
+        || class.is(py.get_type::<PyTypeError>())
 }

@@ -96,10 +96,45 @@ def test_flush_ignores_only_the_errors_of_a_stream(
     closed_stream = io.TextIOWrapper(io.BytesIO())
     closed_stream.close()
     with monkeypatch.context() as patch:
-        for stream in [None, closed_stream, Stream(OSError(errno.ENOSPC, "full"))]:
+        errors = [OSError(errno.ENOSPC, "full"), NotImplementedError(), TypeError()]
+        for stream in [None, closed_stream, *map(Stream, errors)]:
             patch.setattr(sys, "stdout", stream)
             process.checkpoint(b"state")
         for error in [TimeoutError(), RuntimeError()]:
             patch.setattr(sys, "stdout", Stream(error))
             with pytest.raises(type(error)):
                 process.checkpoint(b"state")
+
+
+def test_signal_handler_reads_the_progress_when_a_call_completes(process: Process) -> None:
+    reports = []
+    previous_handler = signal.signal(
+        signal.SIGUSR1, lambda *_: reports.append((process.sequence, process.is_replaying))
+    )
+    functions: list[Callable[[], object]] = [
+        functools.partial(_thread.interrupt_main, signal.SIGUSR1),
+        functools.partial(process.put, ("result",)),
+    ]
+    try:
+        list(map(operator.methodcaller("__call__"), functions))
+    finally:
+        signal.signal(signal.SIGUSR1, previous_handler)
+    # The periodic check for signals may precede the completion.
+    assert reports in ([(0, False)], [(1, False)])
+    assert process.take(("result",)) == ("result",)
+
+
+def test_flush_reads_the_progress_during_a_checkpoint(
+    process: Process, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    reports = []
+
+    class Stream:
+        def flush(self) -> None:
+            reports.append((process.sequence, process.is_replaying))
+
+    process.put(("result",))
+    with monkeypatch.context() as patch:
+        patch.setattr(sys, "stdout", Stream())
+        process.checkpoint(b"state")
+    assert reports == [(1, False)]

@@ -108,3 +108,9 @@ def test_mapping_whose_attributes_are_its_items_is_a_checkpoint(open_process: Op
     state.step = 7
     open_process("worker").checkpoint(state, wait=True)
     assert open_process("worker").restore_variables() == {"step": 7}
+
+
+def test_mapping_with_getattr_and_without_attributes_is_a_checkpoint(open_process: Opener) -> None:
+    state = type("State", (dict,), {"__slots__": (), "__getattr__": dict.__getitem__})(step=7)
+    open_process("worker").checkpoint(state, wait=True)
+    assert open_process("worker").restore_variables() == {"step": 7}

@@ -45,9 +45,12 @@ def check_attributes(value: object) -> None:
 
 def check_mapping_attributes(mapping: object) -> None:
     """Raise TypeError if `mapping` is a dict or a UserDict with attributes beside its items."""
-    attributes = getattr(mapping, "__dict__", {})
     if type(mapping) is dict or not isinstance(mapping, dict | UserDict):
         return
+    attributes = {}
+    # `getattr` would call the `__getattr__` of a class that has only slots.
+    with contextlib.suppress(AttributeError):
+        attributes = object.__getattribute__(mapping, "__dict__")
     # The state is None, the attributes, or a pair of those and the slots.
     state: Any = object.__getstate__(mapping)
     names = set(state[1]) if isinstance(state, tuple) else set()
