@@ -346,7 +346,9 @@ tuplelog_status tuplelog_restore_file(tuplelog_process *process,
 
 // Declares the type of the variable for the result of the next collective, and of an array also its
 // element type and shape. If that is a broadcast or a reduction with another result, all members abort
-// it, so that a corrected program can resume. The value of `destination` is not read.
+// it, so that a corrected program can resume. The value of `destination` is not read. The
+// `element_type` of an int or a float may say that the variable has 32 bits, and a positive `integer`
+// of a string is its greatest length.
 tuplelog_status tuplelog_expect_result(tuplelog_process *process,
                                        tuplelog_field destination);
 

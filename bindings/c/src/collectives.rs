@@ -65,7 +65,9 @@ unsafe fn run_collective(
 
 /// Declares the type of the variable for the result of the next collective, and of an array also its
 /// element type and shape. If that is a broadcast or a reduction with another result, all members abort
-/// it, so that a corrected program can resume. The value of `destination` is not read.
+/// it, so that a corrected program can resume. The value of `destination` is not read. The
+/// `element_type` of an int or a float may say that the variable has 32 bits, and a positive `integer`
+/// of a string is its greatest length.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tuplelog_expect_result(
     process: Option<&mut Handle>,

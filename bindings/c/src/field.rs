@@ -5,7 +5,9 @@ use std::mem::MaybeUninit;
 use std::ptr;
 
 use tuplelog::limits::{MAX_FIELD_COUNT, MAX_TUPLE_BYTES};
-use tuplelog::{Array, Bytes, FieldType, Pattern, Result, ResultLayout, Template, Tuple, Value};
+use tuplelog::{
+    Array, Bytes, ElementType, FieldType, Pattern, Result, ResultLayout, Template, Tuple, Value,
+};
 
 use crate::array::{ELEMENT_TYPES, Layout, ORDERS};
 use crate::pointer::{
@@ -169,6 +171,10 @@ impl Field {
         let Layout { element_type, shape, .. } = unsafe { self.borrow_layout() }?;
         Ok(self.get_type()?.map(|field_type| match field_type {
             FieldType::Array => ResultLayout::Array(element_type, shape.to_vec()),
+            FieldType::Str if self.integer > 0 => ResultLayout::BoundedStr(self.integer as usize),
+            _ if matches!(element_type, ElementType::Int32 | ElementType::Float32) => {
+                ResultLayout::Scalar32(field_type)
+            }
             _ => ResultLayout::Scalar(field_type),
         }))
     }

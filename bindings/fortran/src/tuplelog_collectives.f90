@@ -1,6 +1,7 @@
 !> Collective operations. A value is a scalar, or a tuple whose one field is the value. Without
 !> `group`, the members are those of the group of the process in its job.
 module tuplelog_collectives
+  use, intrinsic :: iso_fortran_env, only: int32, real32
   use tuplelog_c_api
   use tuplelog_calls
   use tuplelog_errors
@@ -60,7 +61,7 @@ contains
     type(c_field) :: field
     type(c_matches) :: matches
     if (get_rank(process, group) == root) field = view_value(value, tuple)
-    call expect_result(process, c_field(get_field_type(value)))
+    call expect_result(process, describe_variable(value))
     call broadcast_field(process, field, [root], matches, group, stat)
     call receive_value(process, matches, value, stat)
   end subroutine
@@ -73,7 +74,7 @@ contains
     integer, intent(out), optional :: stat
     type(tuplelog_tuple), target :: tuple
     type(c_matches) :: matches
-    call expect_result(process, c_field(get_field_type(value)))
+    call expect_result(process, describe_variable(value))
     call allreduce_field(process, view_value(value, tuple), [operation], matches, group, stat)
     call receive_value(process, matches, value, stat)
   end subroutine
@@ -86,7 +87,7 @@ contains
     integer, intent(out), optional :: stat
     type(tuplelog_tuple), target :: tuple
     type(c_matches) :: matches
-    call expect_result(process, c_field(get_field_type(value)))
+    call expect_result(process, describe_variable(value))
     call reduce_field(process, view_value(value, tuple), [operation, root], matches, group, stat)
     call receive_value(process, matches, value, stat)
   end subroutine
@@ -123,7 +124,7 @@ contains
     type(c_field) :: field
     type(c_ptr) :: group_view
     field = view_value(value, tuple)
-    call expect_result(process, c_field(get_field_type(value)))
+    call expect_result(process, describe_variable(value))
     group_view = convert_group(group, storage)
     if (operation == tuplelog_operation_min) then
       call report_status(c_minloc(get_handle(process), field, group_view, matches), stat)
@@ -252,6 +253,20 @@ contains
     ! The collective reports an invalid handle.
     if (c_expect_result(get_handle(process), destination) /= tuplelog_status_ok) return
   end subroutine
+
+  !> Returns the `destination` of `expect_result` for `value`, without reading it.
+  type(c_field) function describe_variable(value) result(field)
+    class(*), intent(in) :: value
+    field = c_field(get_field_type(value))
+    select type (value)
+    type is (integer(int32))
+      field%element_type = tuplelog_element_int32
+    type is (real(real32))
+      field%element_type = tuplelog_element_float32
+    type is (character(*))
+      field%integer = len(value)
+    end select
+  end function
 
   subroutine receive_value(process, matches, value, stat)
     type(tuplelog_process), intent(inout) :: process

@@ -42,7 +42,7 @@ impl<S: TupleSpace> Member<'_, S> {
                 let ranks = collective.locate_in_slices(value, &extremum, reduction).await?;
                 Ok((extremum.into(), ranks))
             }
-            result => Ok(result),
+            result => collective.confirm_range(&result.0).await.map(|()| result),
         }
     }
 }

@@ -134,7 +134,8 @@ impl<'a, S: TupleSpace> Member<'a, S> {
         let mut collective = self.start_collective(call, std::slice::from_ref(&value)).await?;
         let length = value.content_length();
         collective.require_layout();
-        collective.combine_values(value, length, combine).await
+        let result = collective.combine_values(value, length, combine).await?;
+        collective.confirm_range(&result).await.map(|()| result)
     }
 
     pub async fn alltoall(self, values: Vec<Value>) -> Result<Vec<Value>> {
@@ -157,7 +158,8 @@ impl<'a, S: TupleSpace> Member<'a, S> {
                 Ok(entry.map_or(NO_VALUE, |(_, value)| value))
             };
             collective.require_layout();
-            return collective.combine_values(value, 0, select_value).await;
+            let result = collective.combine_values(value, 0, select_value).await?;
+            return collective.confirm_range(&result).await.map(|()| result);
         }
         let outcome = if is_root {
             let recipients = collective.envelope.group.list_other_ranks();
@@ -225,6 +227,24 @@ impl<S: TupleSpace> Collective<'_, S> {
     fn require_layout(&mut self) {
         let layout = self.envelope.group.result_layout.as_ref().filter(|_| self.is_synchronizing());
         self.envelope.result_layout = layout.map(ToString::to_string);
+    }
+
+    /// Aborts the collective unless `result` is within the range of the layout of every member.
+    ///
+    /// By now all members know whether any has a layout, so they agree on whether this needs a round.
+    async fn confirm_range(&mut self, result: &Value) -> Result<()> {
+        if self.envelope.result_layout.take().is_none() || !layout::may_overflow(result) {
+            return Ok(());
+        }
+        let own_layout = self.envelope.group.result_layout.as_ref();
+        let can_hold = own_layout.is_none_or(|layout| layout.can_hold(result));
+        let combine = |answers: Vec<(u32, Value)>| {
+            let refusal = answers.iter().find(|(_, answer)| *answer == Value::Bool(false));
+            refusal.map_or(Ok(true.into()), |(rank, _)| {
+                Err(format!("the result overflows the variable of rank {rank}; use a larger type"))
+            })
+        };
+        self.combine_values(can_hold.into(), 0, combine).await.map(drop)
     }
 }
 

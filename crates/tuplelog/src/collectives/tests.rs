@@ -317,6 +317,39 @@ fn result_that_one_member_cannot_store_is_aborted_by_every_member() {
 }
 
 #[test]
+fn scalar_that_overflows_the_variable_of_one_member_is_aborted_by_every_member() {
+    use crate::FieldType::{Float, Int};
+    for size in [1, 3, 17, 130] {
+        let store = run_group(size, async move |process, rank| {
+            let cases: [(_, Value, _); 6] = [
+                (ResultLayout::Scalar32(Int), (1_i64 << 31).into(), false),
+                (ResultLayout::Scalar32(Int), i32::MIN.into(), true),
+                (ResultLayout::Scalar(Int), (1_i64 << 31).into(), true),
+                (ResultLayout::Scalar32(Float), 1e39.into(), false),
+                (ResultLayout::BoundedStr(2), "abc".into(), false),
+                (ResultLayout::BoundedStr(3), "abc".into(), true),
+            ];
+            for (layout, value, is_ok) in cases {
+                for index in 0..if matches!(value, Value::Str(_)) { 1 } else { 3 } {
+                    let mut member = process.create_member();
+                    if rank == size - 1 {
+                        member.group = member.group.with_result_layout(layout.clone());
+                    }
+                    let result = match index {
+                        0 => member.broadcast(Some(value.clone()), 0).await,
+                        1 => member.allreduce(value.clone(), Reduction::Max).await,
+                        _ => (member.locate_extremum(value.clone(), Reduction::Max).await)
+                            .map(|(extremum, _)| extremum),
+                    };
+                    assert_eq!(result.ok(), is_ok.then(|| value.clone()), "{layout:?} {index}");
+                }
+            }
+        });
+        assert_eq!(store.abort_count, 7 * size);
+    }
+}
+
+#[test]
 fn rooted_calls_have_bounded_commits_and_tuples() {
     let costs = [16, 128, 6400].map(|size| {
         [1, 3, 5].map(|index| {
