@@ -12,10 +12,15 @@ mode. So a reduction in a program that was linked with `-Ofast` also flushed sub
 sets the default one, and restores it. Threads of the client start in the default one. Python's signal handlers run in
 that of the program. Guarding the one division would have left every other, and the reductions.
 
+**What failed.** The first fix applied to the collectives of versions 1 and 2 too. A replay computes a reduction again, so
+a model that tested the fix upgraded a suspended job whose sum had been flushed to zero, and it diverged at every restart.
+Those versions now combine their operands in the mode that the program had when it made the call, with traps masked.
+
 **Cost.** The three calls into libm took 0.25 µs together (a loop in C, on a loaded machine). A call from C or Fortran
-pays that twice. A log in which an earlier release reduced subnormals to zero, or with another rounding, diverges in a
-replay, so such a job must be suspended with a checkpoint before the upgrade.
+pays that twice. Members of a group of version 1 or 2 must still share one mode. A call from an exit handler runs on
+another thread, and combines in the default mode in every version.
 
 **Tests.** `float_traps_do_not_fire_and_stay_enabled`, `float_traps_do_not_fire_in_python` and
 `reduction_keeps_subnormals_under_fast_math`, in `bindings/c/tests/installed/host_program.rs`. The first version of the last
 had one member without `-Ofast`, and passed without the fix.
+`versions_before_3_combine_in_the_float_mode_of_the_program` in `crates/tuplelog/src/collectives/tests.rs` covers the upgrade.

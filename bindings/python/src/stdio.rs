@@ -1,6 +1,8 @@
 //! Flushes the standard streams of Python, whose buffers SIGKILL discards.
 
-use pyo3::exceptions::{PyAttributeError, PyNotImplementedError, PyOSError, PyTypeError, PyValueError};
+use pyo3::exceptions::{
+    PyAttributeError, PyNotImplementedError, PyOSError, PyTypeError, PyValueError,
+};
 use pyo3::prelude::*;
 
 use crate::modules::get_module;

@@ -1,6 +1,7 @@
 //! Isolates the client from the floating-point mode, the signals and the thread-local data of the
 //! program that links it.
 
+use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::mem::MaybeUninit;
 use std::{ptr, slice, thread};
@@ -18,28 +19,60 @@ const FE_DFL_ENV: *const FloatEnvironment = ptr::without_provenance(usize::MAX);
 unsafe extern "C" {
     fn fegetenv(environment: *mut FloatEnvironment) -> c_int;
     fn fesetenv(environment: *const FloatEnvironment) -> c_int;
+    fn feholdexcept(environment: *mut FloatEnvironment) -> c_int;
+}
+
+thread_local! {
+    /// What the outermost `run_in_default_float_mode` on this thread has saved.
+    static PROGRAM_ENVIRONMENT: Cell<Option<FloatEnvironment>> = const { Cell::new(None) };
+}
+
+/// Restores the floating-point environment and `PROGRAM_ENVIRONMENT` when it is dropped.
+struct SavedEnvironment {
+    environment: FloatEnvironment,
+    program_environment: Option<FloatEnvironment>,
+}
+
+impl SavedEnvironment {
+    fn new() -> Self {
+        let mut environment = MaybeUninit::uninit();
+        // SAFETY: the storage is large enough.
+        unsafe { fegetenv(&mut environment) };
+        Self { environment, program_environment: PROGRAM_ENVIRONMENT.get() }
+    }
+}
+
+impl Drop for SavedEnvironment {
+    fn drop(&mut self) {
+        PROGRAM_ENVIRONMENT.set(self.program_environment);
+        // SAFETY: `fegetenv` has written it.
+        unsafe { fesetenv(&self.environment) };
+    }
+}
+
+/// The compiler cannot move the arithmetic of `action` out of a call that it does not inline.
+#[inline(never)]
+fn run_action<T>(action: impl FnOnce() -> T) -> T {
+    action()
 }
 
 /// Runs `action` without floating-point traps, with subnormals, and rounding to nearest. Then it
 /// restores the mode and the exception flags of the caller.
 pub fn run_in_default_float_mode<T>(action: impl FnOnce() -> T) -> T {
-    struct SavedEnvironment(FloatEnvironment);
-    impl Drop for SavedEnvironment {
-        fn drop(&mut self) {
-            // SAFETY: `fegetenv` has written it.
-            unsafe { fesetenv(&self.0) };
-        }
-    }
-    /// The compiler cannot move the arithmetic of `action` out of a call that it does not inline.
-    #[inline(never)]
-    fn run_action<T>(action: impl FnOnce() -> T) -> T {
-        action()
-    }
-    let mut saved = SavedEnvironment(MaybeUninit::uninit());
-    // SAFETY: the storage is large enough, and the default mode is the one that Rust assumes.
+    let saved = SavedEnvironment::new();
+    PROGRAM_ENVIRONMENT.set(saved.program_environment.or(Some(saved.environment)));
+    // SAFETY: the default mode is the one that Rust assumes.
+    unsafe { fesetenv(FE_DFL_ENV) };
+    run_action(action)
+}
+
+/// Runs `action` with the rounding and the flush-to-zero mode of the program, but without its traps.
+pub(crate) fn run_in_program_float_mode<T>(action: impl FnOnce() -> T) -> T {
+    let saved = SavedEnvironment::new();
+    // SAFETY: `fegetenv` has written both environments, and the storage is large enough.
     unsafe {
-        fegetenv(&mut saved.0);
-        fesetenv(FE_DFL_ENV);
+        fesetenv(&saved.program_environment.unwrap_or(saved.environment));
+        feholdexcept(&mut MaybeUninit::uninit());
     }
     run_action(action)
 }

@@ -8,6 +8,7 @@ use super::{
     MAX_COPIED_BYTES, MAX_LEADER_COUNT, MEMBERS_PER_LEADER, NO_VALUE, Outcome, ResultLayout,
     TupleSpace, Version,
 };
+use crate::host_program::run_in_program_float_mode;
 use crate::limits::MAX_TUPLE_BYTES;
 use crate::{Error, Result, Tuple, Value};
 
@@ -105,8 +106,16 @@ impl<'a, S: TupleSpace> Collective<'a, S> {
     ) -> Result<Outcome> {
         // A promoted value may exceed a message, whose refusal the other members would not learn.
         let is_limited = self.envelope.version == Version::V3 && self.envelope.group.size() > 1;
+        // A replay combines again, and the logs of earlier versions hold results in the program's mode.
+        let uses_program_mode = self.envelope.version != Version::V3;
         let combine = |values: Outcome<_>| {
-            let value = combine(values?).map_err(Failure::Aborted)?;
+            let values = values?;
+            let value = if uses_program_mode {
+                run_in_program_float_mode(|| combine(values))
+            } else {
+                combine(values)
+            };
+            let value = value.map_err(Failure::Aborted)?;
             match value.content_length() {
                 length if is_limited && length > MAX_COMBINED_BYTES => {
                     Err(Failure::Aborted(format!(

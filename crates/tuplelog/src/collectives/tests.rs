@@ -350,6 +350,31 @@ fn scalar_that_overflows_the_variable_of_one_member_is_aborted_by_every_member()
 }
 
 #[test]
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+fn versions_before_3_combine_in_the_float_mode_of_the_program() {
+    const FE_UPWARD: i32 = if cfg!(target_arch = "x86_64") { 0x800 } else { 0x40_0000 };
+    unsafe extern "C" {
+        safe fn fesetround(mode: i32) -> i32;
+    }
+    let run_sums = || {
+        run_group(2, async |process, rank| {
+            let rounded_up = 1.0 + f64::EPSILON;
+            for (version, expected) in
+                [(Version::V1, rounded_up), (Version::V2(None), rounded_up), (Version::V3, 1.0)]
+            {
+                let operand = [1.0, 1e-30][rank as usize].into();
+                let total = process.select_version(version).allreduce(operand, Reduction::Sum);
+                assert_eq!(total.await.unwrap(), Value::Float(expected), "{version:?}");
+            }
+        })
+    };
+    assert_eq!(fesetround(FE_UPWARD), 0);
+    // A call from C sets the default mode twice.
+    crate::run_in_default_float_mode(|| crate::run_in_default_float_mode(run_sums));
+    assert_eq!(fesetround(0), 0);
+}
+
+#[test]
 fn rooted_calls_have_bounded_commits_and_tuples() {
     let costs = [16, 128, 6400].map(|size| {
         [1, 3, 5].map(|index| {
