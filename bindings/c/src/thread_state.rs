@@ -9,7 +9,7 @@ use std::mem::ManuallyDrop;
 use std::panic::resume_unwind;
 use std::thread;
 
-use tuplelog::{Error, Result, spawn_isolated_thread};
+use tuplelog::{Error, Result, initialize_thread_locals, spawn_isolated_thread};
 
 /// Frees `LAST_ERROR` when the thread exits.
 struct ExitGuard;
@@ -24,7 +24,11 @@ thread_local! {
     /// It has no destructor, so it stays accessible.
     static LAST_ERROR: RefCell<ManuallyDrop<Option<CString>>> =
         const { RefCell::new(ManuallyDrop::new(None)) };
-    static EXIT_GUARD: ExitGuard = const { ExitGuard };
+    /// It is created after the variables that a call needs, so it is destroyed before them.
+    static EXIT_GUARD: ExitGuard = {
+        initialize_thread_locals();
+        ExitGuard
+    };
 }
 
 pub(crate) fn get_last_error() -> *const c_char {

@@ -30,6 +30,11 @@ thread_local! {
         RefCell::new(Box::new_uninit_slice(READ_BUFFER_BYTES));
 }
 
+/// Creates the read buffer of this thread now, and so registers its destructor.
+pub fn initialize_read_buffer() {
+    READ_BUFFER.with(|_| ());
+}
+
 /// A mutually authenticated connection that carries frames in both directions.
 ///
 /// One task queues frames, and polls [`poll_flush`](Self::poll_flush) and

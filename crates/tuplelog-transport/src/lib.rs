@@ -43,7 +43,7 @@ mod trusted_directory;
 pub use backoff::Backoff;
 pub use cluster_client::{ClusterClient, RequestError};
 pub use cluster_file::{ClusterFile, ClusterPaths, create_cluster_files};
-pub use connection::Connection;
+pub use connection::{Connection, initialize_read_buffer};
 pub use cpu_time::{StarvationMeter, measure_cpu_time, read_thread_cpu_time};
 pub use credential_files::renew_credentials;
 pub use datagram::{DatagramRequest, DatagramServer};

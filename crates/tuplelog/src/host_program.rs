@@ -77,6 +77,16 @@ pub(crate) fn run_in_program_float_mode<T>(action: impl FnOnce() -> T) -> T {
     run_action(action)
 }
 
+/// Creates the thread-local variables of a blocking call that have a destructor. A thread destroys its
+/// variables in the reverse order of their creation.
+pub fn initialize_thread_locals() {
+    tuplelog_transport::initialize_read_buffer();
+    // It returns at once, and creates the context and the parker of tokio.
+    let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
+    drop(sender);
+    let _ = receiver.blocking_recv();
+}
+
 /// Calls `spawn`, which starts a thread of the client with the builder that it gets. That thread has
 /// the default floating-point mode, and receives no signal that is sent to the program.
 pub fn spawn_isolated_thread<T>(spawn: impl FnOnce(thread::Builder) -> T) -> T {

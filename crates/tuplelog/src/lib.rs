@@ -62,7 +62,9 @@ pub use collectives::{Group, Reduction, ResultLayout};
 #[doc(hidden)]
 pub use fork::defer_fork;
 #[doc(hidden)]
-pub use host_program::{run_in_default_float_mode, spawn_isolated_thread};
+pub use host_program::{
+    initialize_thread_locals, run_in_default_float_mode, spawn_isolated_thread,
+};
 pub use options::OpenOptions;
 pub use process::Process;
 pub use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};

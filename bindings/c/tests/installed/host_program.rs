@@ -27,6 +27,13 @@ fn calls_and_forks_work_in_an_exit_handler() {
 
 #[test]
 #[ignore = "run it with `cargo xtask bindings`"]
+fn calls_work_in_the_destructor_of_a_thread_local_object() {
+    let cluster = TestCluster::start();
+    Program::start(&mut cluster.create_case_command("destructor-cpp", "worker")).expect_success();
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
 fn refused_checkpoint_keeps_its_variables() {
     TestCluster::start().run_case("host-c", "refused-checkpoint");
 }
