@@ -345,11 +345,18 @@ read_job() {
 }
 
 # The job of `run` is the first to be active, because all others were suspended before it started.
-# `running_job_file` names it until the script itself suspends it.
 query_job() {
-    local old_job_id=$job_id
     read_job "$(list_jobs | awk -v id="$job_id" '(id ? $1 == id : $2 ~ /^(running|suspending)$/) && !n++')"
-    [[ $job_id == "$old_job_id" ]] || echo "$job_id" >"$running_job_file"
+}
+
+# Tells the next allocation that an operator or a failure has stopped the job. Its state alone does
+# not tell: `run` also suspends the job when a preemption sends it SIGTERM.
+record_foreign_stop() {
+    if [[ $job_state == suspend* || $job_state == failed ]]; then
+        echo "$job_id" >"$stopped_job_file"
+    else
+        rm -f "$stopped_job_file"
+    fi
 }
 
 # One pass of supervision. Sets `remaining_seconds`.
@@ -407,9 +414,9 @@ run_before_job() {
 check_last_allocation() {
     local jobs state
     until jobs=$(list_jobs); do sleep 1; done
-    [[ -s $running_job_file ]] || return 0
-    state=$(awk -v id="$(<"$running_job_file")" '$1 == id { print $2 }' <<<"$jobs")
-    rm "$running_job_file"
+    [[ -s $stopped_job_file ]] || return 0
+    state=$(awk -v id="$(<"$stopped_job_file")" '$1 == id { print $2 }' <<<"$jobs")
+    rm "$stopped_job_file"
     [[ $state == suspend* || $state == failed ]] || return 0
     log_message "the job was $state when the last allocation ended; submit the script again to resume it"
     [[ $state == failed ]] && exit 1 || exit "$SUSPENDED_STATUS"
@@ -496,7 +503,10 @@ run_job() {
     start_client "$@"
     supervise_cluster
     while is_running "$client_pid"; do
-        [[ $cause ]] || query_job
+        if [[ ! $cause ]]; then
+            query_job
+            record_foreign_stop
+        fi
         # A job that an operator suspends stays suspended, and one that fails is not resumed.
         if [[ ! $cause && $job_state == running ]]; then
             needs_lost_nodes && cause="$pending_count processes have no slot after the loss of nodes"
@@ -506,7 +516,6 @@ run_job() {
                 exit_if_superseded
                 log_message "suspending with $remaining_seconds s left ($cause);" \
                     "suspension_seconds is $suspension_seconds"
-                rm -f "$running_job_file"
                 kill -TERM "$client_pid" || true
                 [[ $cause != "time limit" ]] || count_idle_allocations
             fi
@@ -521,8 +530,9 @@ run_job() {
     if [[ $cause ]] && ((status == 1)) && [[ ! -s $outcome_file ]]; then
         log_message "the suspension request failed; processes will replay from their checkpoints"
     elif [[ ! $cause ]] || ((status != SUSPENDED_STATUS)); then
+        record_foreign_stop
         wait_for_finishing_workers 0
-        rm -f "$running_job_file"
+        rm -f "$stopped_job_file"
         exit "$status"
     elif ((finished_count == process_count)); then
         log_message "every process has finished; waiting for the workers to exit"
@@ -545,7 +555,7 @@ directory=$(realpath "$1")
 # What the allocations of one submission share.
 state_directory=$directory/slurm/job-$(get_slurm_job_id)
 outcome_file=$state_directory/outcome.json
-running_job_file=$state_directory/running-job
+stopped_job_file=$state_directory/stopped-job
 client=(tuplelog --cluster "$directory/client.toml")
 slot_count=${TUPLELOG_SLOT_COUNT:-$SLURM_CPUS_ON_NODE}
 suspend_timeout_seconds=${TUPLELOG_SUSPEND_TIMEOUT_SECONDS:-120}

@@ -330,12 +330,30 @@ def operator_suspension_is_not_resumed_after_signal() -> None:
 def operator_suspension_is_not_resumed_after_preemption() -> None:
     SlurmCluster(1)
     job_id = start_job(COOPERATIVE_PROGRAM, 1)
-    wait_until(Path(f"cluster/slurm/job-{job_id}/running-job").exists)
     start_operator_suspension().kill()
+    record = Path(f"cluster/slurm/job-{job_id}/stopped-job")
+    wait_until(lambda: record.exists() and record.read_text())
     run_command("scontrol", "requeue", job_id)
     wait_for_requeue(job_id)
     assert wait_for_end(job_id)["ExitCode"] == "75:0"
     assert len(list_starts()) == 1
+
+
+@register_scenario
+def suspension_by_signal_of_preemption_is_resumed() -> None:
+    SlurmCluster(1)
+    wrap_command("tuplelog", "case $3 in run) echo $$ $PPID >pids;; job) echo >>lists;; esac")
+    job_id = start_job(PROGRAM, 1)
+    list_count = len(Path("lists").read_text())
+    wait_until(lambda: len(Path("lists").read_text()) >= list_count + 2)
+    # Slurm signals both at once. Here the script handles its signal only at the requeue.
+    run_pid, script_pid = Path("pids").read_text().split()
+    stop = f"kill -STOP {script_pid}; until grep -q 'T (stopped)' /proc/{script_pid}/status"
+    run_on_node(job_id, "node1", f"{stop}; do sleep 0.1; done; kill -TERM {script_pid} {run_pid}")
+    wait_until(lambda: query_cluster("job", "list")[0]["state"] != "running")
+    run_command("scontrol", "requeue", job_id)
+    wait_for_requeue(job_id)
+    complete_job(job_id)
 
 
 @register_scenario

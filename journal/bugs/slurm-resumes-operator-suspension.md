@@ -8,11 +8,16 @@ allocation resumed the job.
 **Cause.** The script took any suspension that ended after its own SIGTERM for its own.
 
 **Fix.** It suspends only a job that is `running`, and otherwise exits as `run` does. Slurm can also requeue by itself,
-so a file names the job until the script suspends it. An allocation that finds the file, and the job stopped or
-stopping, exits.
+so the script records in a file a stop that it sees and has not begun. An allocation that finds the file, and the job
+still stopped, exits.
+
+**Failed attempt.** The first version recorded the running job, and took any later stop without the script's mark for an
+operator's. But the SIGTERM of a preemption also reaches `run`, which suspends the job, so a preemption could have ended
+the chain. `suspension_by_signal_of_preemption_is_resumed` shows that.
 
 **Not fixed.** A `job suspend` that comes after the script's own suspension has begun changes nothing in the cluster, so
 the script cannot see it.
+Neither does it see one that a preemption follows within one pass of 2 s.
 
 **Cost.** One `job list` every 2 s.
 
