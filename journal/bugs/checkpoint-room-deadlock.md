@@ -29,9 +29,10 @@ passed, but a storage test copied 23.8 MB while it stored 14.2 MB, and then neve
 there. I guessed that the scrub pinned every repacked file at each tick, and let its completion start a pass; the test then ended at
 `Depleted`. Both changes were removed, and that stall is not explained.
 
-**Small checkpoints.** With that fix, `first_small_checkpoints_wait_at_the_disk_quota_while_polls_continue` failed 3 of 18 runs at a load of 200 to 400. After 500 to 900
+**Small checkpoints.** With that fix, `first_small_checkpoints_wait_at_the_disk_quota_while_polls_continue` failed 4 of 21 runs at a load of 200 to 400. After 500 to 900
 first checkpoints, four or five chunk shards did not commit for 15 s. Those checkpoints were admitted right up to `Depleted`, so they now leave the garbage allowance too.
-The server logs were not kept. My guess is that the first depleted server was bypassed and then had no room to catch up; that is not verified.
+The server logs were not kept. My guess is that the first depleted server was bypassed and then had no room to catch up; that is not verified. The test then passed
+30 of 30 runs, but at a load of 50 to 100. The test that CI had refused passed 151 of 151.
 
 **Cost.** An overdue put needs the control shard, and one more round trip. Wire types changed, and no stored format. Throughput at a full
 quota was not compared.

@@ -12,5 +12,7 @@ A repeated call already skips the selectors that have started, so apply is uncha
 **Rejected.** Splitting the batch in the client changes the calls that a replay of an old log makes. Refusing it breaks a valid program.
 
 **Cost.** Such a call takes a commit for each build step, and other calls can come between its parts, as they can between its shards.
+The call itself is now far slower: it had not ended after 340 s at a load of 50 to 100, nor after 1,400 s at about 200, though no other put took 10 s.
+With 40,000 tuples it ended, and the slowest other put took 0.9 s. A logged call that scans instead of building would shorten it.
 
 **Test.** `batch_of_many_shapes_makes_no_command_build_a_whole_index`.
