@@ -38,11 +38,23 @@ follows from one question, whether that assignment is still current:
 - An owner is retired if its lease expires after its `finish`, while its worker may still run. Its handles stay valid then, unless the job
   is cancelled.
 - A worker script may set `TUPLELOG_CLUSTER` to a second cluster, where its assignment means nothing and would now be refused. So the agent
-  also passes `TUPLELOG_AGENT_CLUSTER`.
+  also passes the id of its cluster.
 
 **A wrong step.** A promotion first made the standby the owner of any handle that it took over. That put a process which had been opened
 by hand under the hold of the job, and an existing scenario blocked.
 
-**Cost.** Each further handle sends a renewal every 2 s. A worker that never opens its own process must now finish its handles.
+**Regressions of the first version.** A model that tested this fix, and did not write it, found these within 20 minutes:
+
+| Trigger | Result | Correction |
+|---|---|---|
+| Threads that each use the cooperative stop | `is_suspend_requested` had become true for them. Each `suspend` ended only its thread, the main thread finished, and the job succeeded with 9 of 200 steps. | It is false for a further handle, as before. An owner cannot finish beside a suspended handle. |
+| A container with the cluster directory at another path | The agent had passed the path of its cluster file, which the worker could not read, so it opened without its assignment. | The agent passes the id. |
+| A new name at each start, and one kill | The handle of the killed worker kept every later one from finishing. | Earlier handles do not count for a worker that has created a name. |
+| A handle called `shell-0` | It was taken for a shell command. | Only the exact form of those names is. |
+
+**Cost.** Each further handle sends a renewal every 2 s. A worker that never opens its own process must now finish its handles. Three
+costs are open, because nothing tells the main handle of a worker from an auxiliary one: a handle that waits in a take keeps the progress
+timeout from replacing a hung worker, one that polls resets the failures of a worker that always crashes, and a busy one that never
+checkpoints makes a suspension last its timeout. The opposite choices restarted healthy workers, failed jobs and lost checkpoints.
 
 **Tests.** The modules `handles` in the tests of `tuplelog-state`, of the control service and of the command.

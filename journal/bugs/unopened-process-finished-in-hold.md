@@ -13,6 +13,11 @@ library enforced the hold after a resume, and this program never reached it.
 **Not chosen.** Counting the exit as a failure would fail a job whose other group is a plain script, at every resume. Starting no unopened
 process during a hold would starve the workers that use only further handles, whose logs the hold awaits.
 
+**Regressions of the first version.** A model that tested the fix found three ways for a hold to await the very process that it kept from
+starting: the mark was never cleared, so the process had a log by the next resume; the hold awaited the abandoned process of a shell
+command; and it awaited a handle of an earlier release, which did not count against exit code 0. The mark now ends with the next
+assignment, an awaited process always starts, its exit is a failure, and no hold awaits a shell command.
+
 **Cost.** A script that opens nothing and ends within a hold runs twice.
 
 **Test.** `handles::unopened_process_that_exits_with_0_in_a_hold_runs_again_after_it` in `tuplelog-state`.

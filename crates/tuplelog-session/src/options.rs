@@ -72,6 +72,11 @@ pub struct SessionOptions {
 }
 
 impl SessionOptions {
+    /// Returns whether a worker opens a process other than the one that it was assigned.
+    pub(crate) fn is_further_handle(&self) -> bool {
+        self.worker.is_some() && self.assignment.is_none()
+    }
+
     /// Returns the default options for the process `name` in `space`.
     pub fn new(space: impl Into<String>, name: impl Into<String>, seed: u64) -> Self {
         Self {

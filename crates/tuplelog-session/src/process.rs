@@ -160,7 +160,10 @@ impl Process {
         if matches!(call, Call::Finish) {
             return self.start_finish(context);
         }
-        if call == Call::IsSuspendRequested {
+        // The thread of a further handle cannot stop its worker, which would go on to its `finish`.
+        if call == Call::IsSuspendRequested && context.options.is_further_handle() {
+            call = Call::Record(Value::Bool(false));
+        } else if call == Call::IsSuspendRequested {
             if !std::mem::replace(&mut context.is_cooperative, true) && self.resume_count.is_some()
             {
                 report_progress(context, RecoveryProgress::Cooperative, Purpose::LiveReport);

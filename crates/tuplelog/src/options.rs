@@ -175,11 +175,10 @@ impl OpenOptions {
             let _guard = crate::defer_fork();
             ClusterFile::load(path).ok().map(|file| file.cluster_id().to_owned())
         };
-        let agent_path =
-            variables(environment::AGENT_CLUSTER).map(PathBuf::from).or(default_path.clone());
-        agent_path.is_some_and(|agent_path| {
-            *path == agent_path || read_id(path).is_some_and(|id| Some(id) == read_id(&agent_path))
-        })
+        // An unreadable file fails the open, with an error that names it.
+        let agent_id = variables(environment::AGENT_CLUSTER_ID);
+        read_id(path)
+            .is_none_or(|id| Some(id) == agent_id.or_else(|| read_id(default_path.as_ref()?)))
     }
 
     fn resolve_session(
@@ -298,20 +297,6 @@ mod tests {
         for options in [OpenOptions::new().name("observer"), OpenOptions::new().space("other")] {
             let (session, worker) = options.resolve_session(&read_worker_variable).unwrap();
             assert_eq!((session.assignment, worker.group_position), (None, None));
-        }
-    }
-
-    #[test]
-    fn handle_belongs_to_no_worker_if_the_environment_names_another_cluster() {
-        for (path, has_worker) in [("agent.toml", true), ("other.toml", false)] {
-            let variables = |variable: &str| match variable {
-                environment::CLUSTER => Some(path.to_owned()),
-                environment::AGENT_CLUSTER => Some("agent.toml".to_owned()),
-                _ => read_worker_variable(variable),
-            };
-            let (session, _) =
-                OpenOptions::new().name("observer").resolve_session(&variables).unwrap();
-            assert_eq!(session.worker.is_some(), has_worker, "{path}");
         }
     }
 

@@ -19,6 +19,7 @@ const UNBUFFERED_OUTPUT_VARIABLES: [(&str, &str); 2] =
 pub struct Launcher {
     pub directory: Arc<DataDirectory>,
     pub client_file: PathBuf,
+    pub cluster_id: String,
     pub source_ip: Option<IpAddr>,
     pub has_peer_checkpoints: bool,
 }
@@ -64,7 +65,7 @@ impl Launcher {
         let socket_path = self.directory.export_path(&self.directory.get_socket_path());
         let identity = [
             (environment::CLUSTER, self.client_file.to_string_lossy().into_owned()),
-            (environment::AGENT_CLUSTER, self.client_file.to_string_lossy().into_owned()),
+            (environment::AGENT_CLUSTER_ID, self.cluster_id.clone()),
             (environment::SPACE, assignment.space.clone()),
             (environment::PROCESS, assignment.name.clone()),
             (environment::RANK, assignment.rank.to_string()),

@@ -45,12 +45,14 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
     let descriptor = options.build_descriptor(&directory)?;
     let records = list_workers(&options.data_dir)?;
     let client_file = cluster_file.get_client_file_path();
+    let agent_cluster_id = cluster_file.cluster_id().to_owned();
     let dialer = Dialer::new(cluster_file, options.source_ip);
     let store_options = options.build_store_options(&descriptor);
     let mut store = StoreRuntime::start(dialer.clone(), descriptor.id, &directory, store_options)?;
     let launcher = Launcher {
         directory,
         client_file,
+        cluster_id: agent_cluster_id,
         source_ip: options.source_ip,
         has_peer_checkpoints: options.has_peer_checkpoints(),
     };

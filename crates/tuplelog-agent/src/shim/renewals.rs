@@ -48,7 +48,7 @@ async fn renew_without_agent(metadata: &WorkerMetadata) {
 }
 
 fn create_client(metadata: &WorkerMetadata) -> Option<ClusterClient> {
-    let cluster = ClusterFile::load(get_variable(metadata, environment::AGENT_CLUSTER)?).ok()?;
+    let cluster = ClusterFile::load(get_variable(metadata, environment::CLUSTER)?).ok()?;
     let source_ip = get_variable(metadata, environment::SOURCE_IP).and_then(|ip| ip.parse().ok());
     Some(ClusterClient::new(Dialer::new(cluster, source_ip)))
 }

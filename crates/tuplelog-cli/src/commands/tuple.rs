@@ -10,7 +10,7 @@ use tuplelog::{AsyncProcess, OpenOptions};
 use tuplelog_admin::{Admin, AdminError};
 use tuplelog_protocol::call::Access;
 use tuplelog_protocol::ids::{ShardId, TupleId};
-use tuplelog_protocol::job::{SHELL_PROCESS_PREFIX, environment};
+use tuplelog_protocol::job::{environment, format_shell_process_name};
 use tuplelog_protocol::key::TemplateKey;
 use tuplelog_protocol::tuple::{Pattern, Template, Tuple};
 use tuplelog_protocol::value::Value;
@@ -141,7 +141,7 @@ impl SpaceName {
 
     async fn open_process(&self, global: &GlobalOptions) -> anyhow::Result<AsyncProcess> {
         let options = OpenOptions::new().cluster(global.get_cluster_path()?).space(&self.space);
-        let name = format!("{SHELL_PROCESS_PREFIX}{:016x}", fastrand::u64(..));
+        let name = format_shell_process_name(fastrand::u64(..));
         Ok(options.name(name).deadline(UNAVAILABLE_DEADLINE).open_async().await?)
     }
 }

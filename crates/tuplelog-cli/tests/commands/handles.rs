@@ -2,7 +2,9 @@
 
 use tuplelog::{FieldType, OpenOptions, Process, template, tuple};
 
-use crate::support::{Background, TestCluster, expect_exit, wait_until};
+use crate::support::{
+    Background, EXECUTABLE, TestCluster, expect_exit, get_worker_arguments, wait_until,
+};
 
 /// Answers each `("task", n)` through the further handle `tile`. With `CHANGED`, it makes no call with
 /// its own handle.
@@ -64,6 +66,25 @@ fn further_handle_of_a_suspended_job_is_finished_only_with_force() {
     assert!(cluster.expect_exit("process finish tile", 1).1.contains("--force"));
     assert_eq!(cluster.get_json("process inspect tile")["job"], 1);
     cluster.expect_exit("process finish tile --force", 0);
+}
+
+#[test]
+fn worker_keeps_its_assignment_through_another_path_and_may_use_a_second_cluster() {
+    let (cluster, second) = (TestCluster::start(1), TestCluster::start(0));
+    let link = tempfile::tempdir().unwrap();
+    let cluster_file = cluster.0.cluster_file();
+    std::os::unix::fs::symlink(cluster_file.parent().unwrap(), link.path().join("mount")).unwrap();
+    let script = r#"TUPLELOG_CLUSTER=$2 "$1" tuple put second && export TUPLELOG_CLUSTER=$3 && shift 3 && exec "$@""#;
+    let mut command = cluster.build_command("run --space test -- sh -c");
+    command.args([script, "sh", EXECUTABLE]).arg(second.0.cluster_file());
+    command.arg(link.path().join("mount").join(cluster_file.file_name().unwrap()));
+    let job = Background::spawn(command.args(&get_worker_arguments()[1..]));
+
+    assert_eq!(cluster.add_term(0, 1), 1);
+    second.expect_exit("tuple take second", 0);
+    assert_eq!(cluster.get_json("process inspect worker-0")["agent"], "agent-0");
+    cluster.finish_workers(1);
+    job.expect_exit(0);
 }
 
 #[test]

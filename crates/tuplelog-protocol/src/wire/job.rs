@@ -12,8 +12,8 @@ pub use crate::stored::job::*;
 pub mod environment {
     /// The path of the cluster file.
     pub const CLUSTER: &str = "TUPLELOG_CLUSTER";
-    /// The path of the cluster file of the agent, even if the program changes [`CLUSTER`].
-    pub const AGENT_CLUSTER: &str = "TUPLELOG_AGENT_CLUSTER";
+    /// The id of the cluster of the agent, even if the program changes [`CLUSTER`].
+    pub const AGENT_CLUSTER_ID: &str = "TUPLELOG_AGENT_CLUSTER_ID";
     /// The name of the space.
     pub const SPACE: &str = "TUPLELOG_SPACE";
     /// The name of the process.
@@ -52,8 +52,16 @@ pub const PROMOTION_WARNING: &str = "this standby was promoted, but cannot remov
 /// its log.
 pub const REPLAY_COMPLETE_LINE: &str = "complete";
 
-/// Starts the name of the process that a `tuplelog tuple` command opens.
-pub const SHELL_PROCESS_PREFIX: &str = "shell-";
+/// Returns the name of the process that a `tuplelog tuple` command opens, from a random `token`.
+pub fn format_shell_process_name(token: u64) -> String {
+    format!("shell-{token:016x}")
+}
+
+/// Returns whether `name` is a result of [`format_shell_process_name`]. Nothing reopens such a process.
+pub fn is_shell_process_name(name: &str) -> bool {
+    let token = name.rsplit_once('-').and_then(|(_, token)| u64::from_str_radix(token, 16).ok());
+    token.is_some_and(|token| format_shell_process_name(token) == name)
+}
 
 /// A process that an agent must keep running.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@
 
 use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId};
 use tuplelog_protocol::inspect::{OwnerSummary, ProcessState};
-use tuplelog_protocol::job::{AssignmentId, JobState, SHELL_PROCESS_PREFIX};
+use tuplelog_protocol::job::{AssignmentId, JobState, is_shell_process_name};
 use tuplelog_protocol::message::Refusal;
 
 use super::{ControlState, Process};
@@ -81,10 +81,39 @@ impl ControlState {
         })
     }
 
-    /// Returns whether a worker of `owner` has left a log that only another worker can continue. Nothing
-    /// reopens the process of a shell command.
+    /// Returns whether a worker of `owner` has left a log that only another worker can continue.
+    ///
+    /// Nothing reopens the process of a shell command, or the earlier names of a program that has created
+    /// a new one. A handle whose worker a migration has presumed counts while a hold awaits it.
     pub(super) fn has_unfinished_handle(&self, owner: ProcessId) -> bool {
-        self.iter_further_handles(owner).any(|(_, it)| !it.name.starts_with(SHELL_PROCESS_PREFIX))
+        let Process { epoch, new_name_epoch, .. } = self.tables.processes[&owner];
+        let is_reopened = |handle: &Process| {
+            !is_shell_process_name(&handle.name)
+                && (new_name_epoch != Some(epoch) || handle.worker_epoch == Some(epoch))
+        };
+        self.iter_further_handles(owner).any(|(_, handle)| is_reopened(handle))
+            || (self.has_awaited_logs(owner) && new_name_epoch != Some(epoch))
+    }
+
+    /// Notes whether the further handle `id`, which a worker has just opened, has a new name.
+    pub(super) fn record_handle_name(&mut self, id: ProcessId) {
+        let handle = &self.tables.processes[&id];
+        if let Some(owner) = self.get_owner(id)
+            && handle.incarnation == Incarnation(1)
+            && !is_shell_process_name(&handle.name)
+        {
+            self.tables.processes.entry(owner).and_modify(|it| it.new_name_epoch = Some(it.epoch));
+        }
+    }
+
+    /// Refuses the `finish` of an owner whose further handle has called `suspend`. No later worker could
+    /// continue that handle.
+    pub(super) fn check_handles_are_not_suspended(&self, owner: ProcessId) -> Result<(), Refusal> {
+        if self.get_process(owner).is_some_and(Process::is_open) && self.has_suspended(owner) {
+            let cause = "cannot finish: another handle of this worker has called `suspend`";
+            return Err(Refusal::Invalid(cause.into()));
+        }
+        Ok(())
     }
 
     /// Returns whether the current worker of `owner` has called `suspend`, with any of its handles.

@@ -210,6 +210,7 @@ impl ControlState {
             Command::Finish { process, incarnation } => {
                 self.check_worker_is_current(process)?;
                 self.check_opener(process)?;
+                self.check_handles_are_not_suspended(process)?;
                 return respond_with_done(self.finish_incarnation(process, incarnation));
             }
             Command::UnguardedFinish { process, incarnation } => {

@@ -61,6 +61,9 @@ pub struct Process {
     /// The epoch of that worker, unless a migration has only presumed it.
     #[serde(with = "AddedIn::<4>")]
     pub(super) worker_epoch: Option<AssignmentEpoch>,
+    /// The last assignment whose worker has created a further handle.
+    #[serde(with = "AddedIn::<4>")]
+    pub(super) new_name_epoch: Option<AssignmentEpoch>,
     /// Whether a worker has exited with 0 without opening it, while its job was held. The next one
     /// starts after the hold.
     #[serde(with = "AddedIn::<4>")]
@@ -209,6 +212,7 @@ impl ControlState {
             format_3_worker_job: None,
             worker: None,
             worker_epoch: None,
+            new_name_epoch: None,
             has_exited_in_hold: false,
             launch: None,
             agent: None,

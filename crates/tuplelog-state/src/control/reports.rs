@@ -58,8 +58,9 @@ impl ControlState {
     pub fn waiting_processes(&self, job: JobId, kind: SlotKind) -> impl Iterator<Item = ProcessId> {
         let range = (kind, job, ProcessId(0))..(kind, job.next(), ProcessId(0));
         let is_held = self.get_held_revision(job).is_some();
-        (self.tables.agents.queue.range(range).map(|(.., process)| *process))
-            .filter(move |id| !is_held || !self.tables.processes[id].has_exited_in_hold)
+        (self.tables.agents.queue.range(range).map(|(.., process)| *process)).filter(move |id| {
+            !is_held || !self.tables.processes[id].has_exited_in_hold || self.has_awaited_logs(*id)
+        })
     }
 
     /// Returns everything that is assigned to `agent`.

@@ -20,6 +20,7 @@ impl ControlState {
         self.unassign_process(id);
         let process = self.tables.processes.get_mut(&id).expect("a waiting process exists");
         assert!(!process.is_finished(), "process {id} was assigned after its finish");
+        process.has_exited_in_hold = false;
         process.agent = Some(agent);
         process.epoch = process.get_next_epoch();
         process.state = ProcessState::Starting;

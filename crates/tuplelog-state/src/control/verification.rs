@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::RecoveryProgress;
 use tuplelog_protocol::ids::{AssignmentEpoch, Incarnation, JobId, ProcessId};
 use tuplelog_protocol::inspect::ProcessState;
+use tuplelog_protocol::job::is_shell_process_name;
 use tuplelog_protocol::message::{BusyCause, Refusal};
 
 use super::hold_slots::SlotLoans;
@@ -124,6 +125,7 @@ impl ControlState {
             let (member, _) = self.get_member(id).expect("a handle has a member");
             let incarnation = self.tables.processes[&id].incarnation;
             let is_added = incarnation > Incarnation(0)
+                && !is_shell_process_name(&self.tables.processes[&id].name)
                 && self.will_run(job, member)
                 && self.get_awaited_log(id).is_none()
                 && !self.get_verification_mut(job).loans.evicted.contains(&member);
@@ -272,6 +274,7 @@ impl ControlState {
         (process.worker, process.worker_epoch) = (worker, epoch);
         let previous = Incarnation(process.incarnation.0 - 1);
         self.await_checkpoint(id);
+        self.record_handle_name(id);
         let Some((member, job)) = self.get_member(id) else { return };
         let has_unique_name = self.has_unique_name(id);
         self.update_worker_of(id, |it| {

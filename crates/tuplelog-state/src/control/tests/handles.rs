@@ -1,7 +1,7 @@
 //! Further handles, and the workers that open them.
 
 use tuplelog_protocol::inspect::ProcessState;
-use tuplelog_protocol::job::JobState;
+use tuplelog_protocol::job::{JobState, format_shell_process_name};
 
 use super::*;
 
@@ -36,7 +36,7 @@ impl ControlState {
 fn exit_code_0_finishes_no_worker_that_has_an_unfinished_handle() {
     let (mut state, workers) = start_job(1, 1);
     state.open_handle(&workers[0], "tile").unwrap();
-    state.open_handle(&workers[0], "shell-1").unwrap();
+    state.open_handle(&workers[0], &format_shell_process_name(1)).unwrap();
 
     let second = state.exit_worker(&workers[0], ExitCause::Code(0)).unwrap();
     let third = state.exit_worker(&second, ExitCause::Code(0)).unwrap();
@@ -45,6 +45,42 @@ fn exit_code_0_finishes_no_worker_that_has_an_unfinished_handle() {
     state.request_finish(tile.process, 2).unwrap();
     assert_eq!(state.exit_worker(&third, ExitCause::Code(0)), None);
     assert_eq!(state.get_job().state, JobState::Finished);
+}
+
+#[test]
+fn exit_code_0_finishes_a_worker_that_opens_a_new_name_at_each_start() {
+    let (mut state, workers) = start_job(1, 1);
+    state.open_handle(&workers[0], "shell-0").unwrap();
+    let second = state.exit_worker(&workers[0], ExitCause::Code(0)).unwrap();
+
+    let handle = state.open_handle(&second, "shell-1").unwrap();
+    state.request_finish(handle.process, 1).unwrap();
+
+    assert_eq!(state.exit_worker(&second, ExitCause::Code(0)), None);
+}
+
+#[test]
+fn resumed_script_is_not_held_for_its_shell_command() {
+    let (mut state, workers) = start_job(1, 1);
+    state.open_handle(&workers[0], &format_shell_process_name(1)).unwrap();
+    state.change_first_job(SUSPEND).unwrap();
+    state.run_command(ControlCommand::EndSuspension { job: JOB, revision: 1 }).unwrap();
+    state.change_first_job(JobChange::Resume).unwrap();
+
+    state.exit_worker(&state.list_assignments(1)[0], ExitCause::Code(0));
+
+    assert_eq!(state.get_job().state, JobState::Finished);
+}
+
+#[test]
+fn owner_cannot_finish_after_the_suspend_of_a_further_handle() {
+    let (mut state, workers) = start_job(1, 1);
+    let own = state.open_worker(&workers[0]).unwrap().process;
+    let process = state.open_handle(&workers[0], "tile").unwrap().process;
+    let manifest = build_manifest(1, 1, 1);
+    state.run_command(ControlCommand::CommitFinalCheckpoint { process, manifest }).unwrap();
+
+    assert!(matches!(state.request_finish(own, 1), Err(Refusal::Invalid(_))));
 }
 
 #[test]
@@ -159,6 +195,7 @@ fn unopened_process_that_exits_with_0_in_a_hold_runs_again_after_it() {
         .run_command(ControlCommand::ReportRecovery { process: id, incarnation, progress })
         .unwrap();
     let unopened = state.list_assignments(1).remove(1);
+    assert!(!state.tables.processes[&process].has_exited_in_hold);
     assert_eq!(state.exit_worker(&unopened, ExitCause::Code(0)), None);
     assert_eq!(state.get_job().finished_count, 1);
 }
