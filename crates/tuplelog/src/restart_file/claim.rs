@@ -18,8 +18,8 @@ use crate::fork::{ProcessLocal, defer_fork};
 
 const REMEDY: &str = "use the restart path of the process, which is private to its handle";
 
-/// The claims of this OS process, each with its lock file.
-type ClaimTable = BTreeMap<PathBuf, (Claimant, FileLock)>;
+/// The claims of this OS process, each with its lock file unless that has been removed.
+type ClaimTable = BTreeMap<PathBuf, (Claimant, Option<FileLock>)>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Claimant {
@@ -53,7 +53,7 @@ impl DirectoryClaim {
             match table.get_mut(&path) {
                 Some((holder, _)) if claimant.is_successor_of(*holder) => *holder = claimant,
                 Some(_) => return Err(create_conflict_error()),
-                None => drop(table.insert(path.clone(), (claimant, lock_file(&path)?))),
+                None => drop(table.insert(path.clone(), (claimant, Some(lock_file(&path)?)))),
             }
             Ok(Self { path, claimant, keeps_lock_file: false })
         })
@@ -68,17 +68,22 @@ impl DirectoryClaim {
         access_table(|table| self.is_in_table(table))
     }
 
-    /// Locks the path again if the program has deleted the lock file, as one that empties its restart
-    /// directory does. Another lock file in its position shows that a restore may have happened since.
+    /// Locks the path again after [`Self::remove_lock_file`], or if the program has deleted the lock
+    /// file, as one that empties its restart directory does.
+    /// Another lock file in its position shows that a restore may have happened since.
     pub fn renew(&self) -> io::Result<()> {
         access_table(|table| {
             let Some((_, lock)) = table.get_mut(&self.path) else { return Ok(()) };
             let lock_path = get_lock_path(&self.path);
-            match lock.is_at(&lock_path) {
+            let is_own = match lock {
+                Some(lock) => lock.is_at(&lock_path),
+                None => fs::metadata(&lock_path).map(|_| false),
+            };
+            match is_own {
                 // A cleaner of temporary files deletes by age.
                 Ok(true) => drop(touch_file(&lock_path)),
                 Ok(false) => return Err(create_conflict_error()),
-                Err(_) => *lock = lock_file(&self.path)?,
+                Err(_) => *lock = Some(lock_file(&self.path)?),
             }
             Ok(())
         })
@@ -89,6 +94,20 @@ impl DirectoryClaim {
         self.keeps_lock_file = self.claimant.incarnation.is_none();
     }
 
+    /// Lets the program remove the directory. The claim still excludes the handles of this OS process,
+    /// and [`Self::renew`] detects a restore by a standby or a replay of another.
+    pub fn remove_lock_file(&self) {
+        access_table(|table| {
+            if !self.keeps_lock_file
+                && self.is_in_table(table)
+                && let Some(lock) = table.get_mut(&self.path).and_then(|(_, lock)| lock.take())
+                && lock.is_at(&get_lock_path(&self.path)).unwrap_or(false)
+            {
+                let _ = fs::remove_file(get_lock_path(&self.path));
+            }
+        });
+    }
+
     fn is_in_table(&self, table: &ClaimTable) -> bool {
         table.get(&self.path).is_some_and(|(holder, _)| *holder == self.claimant)
     }
@@ -96,13 +115,10 @@ impl DirectoryClaim {
 
 impl Drop for DirectoryClaim {
     fn drop(&mut self) {
+        self.remove_lock_file();
         access_table(|table| {
-            if self.is_in_table(table)
-                && let Some((_, lock)) = table.remove(&self.path)
-                && !self.keeps_lock_file
-                && lock.is_at(&get_lock_path(&self.path)).unwrap_or(false)
-            {
-                let _ = fs::remove_file(get_lock_path(&self.path));
+            if self.is_in_table(table) {
+                table.remove(&self.path);
             }
         });
     }

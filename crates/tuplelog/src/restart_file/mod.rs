@@ -25,6 +25,9 @@ use crate::{ArgumentError, Error, Result};
 /// Each claim has one of the 65,530 mappings that Linux allows a process by default, and a model may
 /// use a new path for each checkpoint.
 const MAX_CLAIM_COUNT: usize = 16_384;
+/// A directory has lock files only while it contains one of this many most recently used paths, because
+/// a program may remove its old restart directories with `rmdir`.
+const RECENT_CLAIM_COUNT: usize = 8;
 /// That of Linux.
 const MAX_LINK_COUNT: usize = 40;
 
@@ -104,7 +107,18 @@ impl RestartFiles {
         if self.claims.len() > MAX_CLAIM_COUNT {
             self.claims.pop_front();
         }
+        self.clean_old_directory();
         self.claims.back().map_or(Ok(()), DirectoryClaim::renew)
+    }
+
+    /// Removes the lock files from the directory, if any, that has just lost its last recent claim.
+    fn clean_old_directory(&self) {
+        let Some(index) = self.claims.len().checked_sub(RECENT_CLAIM_COUNT + 1) else { return };
+        let directory = self.claims[index].path().parent();
+        let is_in_directory = |claim: &&DirectoryClaim| claim.path().parent() == directory;
+        if !self.claims.range(index + 1..).any(|claim| is_in_directory(&claim)) {
+            self.claims.iter().filter(is_in_directory).for_each(DirectoryClaim::remove_lock_file);
+        }
     }
 }
 

@@ -61,6 +61,28 @@ fn handle_keeps_more_paths_than_it_could_have_descriptors() {
 }
 
 #[test]
+fn old_directory_can_be_removed_and_a_restore_into_one_is_detected() {
+    let parent = tempfile::tempdir().unwrap();
+    let get_path = |day: usize, name| parent.path().join(day.to_string()).join(name);
+    let mut files = RestartFiles::new(None);
+    for day in 0..7 {
+        fs::create_dir(get_path(day, "")).unwrap();
+        for name in ["ocean", "ice"] {
+            files.claim_path(&get_path(day, name)).unwrap();
+        }
+    }
+
+    fs::remove_dir(get_path(0, "")).unwrap();
+
+    files.claim_path(&get_path(1, "ocean")).unwrap();
+    assert!(is_locked(&get_path(1, ""), "ocean"));
+    assert!(RestartFiles::new(None).claim_path(&get_path(2, "ocean")).is_err());
+    // A replay in another OS process leaves this file behind.
+    fs::write(get_path(2, ".ocean.tuplelog-lock"), "").unwrap();
+    assert!(files.claim_path(&get_path(2, "ocean")).is_err());
+}
+
+#[test]
 fn restore_creates_the_directory_of_its_file() {
     let directory = tempfile::tempdir().unwrap();
     std::os::unix::fs::symlink("scratch/run/restart", directory.path().join("link")).unwrap();
