@@ -7,12 +7,18 @@ started, because none could open its output file. No command could change that d
 
 **Cause.** The default output directory is inside the cluster directory, but is stored as an absolute path.
 
-**Fix.** `job resume` and `run --resume` update the job if its default directory is found beside the present cluster
-file. `job update --output-dir` changes any other.
+**Fix.** Each shim and each command that reads output uses the default directory beside its own cluster file, if it
+exists there. The stored path stays. `job update --output-dir` changes any other.
+
+**Failed attempt.** `job resume` stored the path that it had found. A model that tested the fix, and did not write it,
+resumed on a login node with another mount point. The agents could not create that path, and the job failed. A client
+cannot tell a move from another mount point, so its result must not leave its machine.
 
 **Rejected.** Storing a relative path. It does not help the jobs of earlier releases, and an agent's cluster file need
 not be beside the client's.
 
-**Cost.** An update changes the output directory only in control format 4.
+**Cost.** An update changes the output directory only in control format 4. `job list` shows the original path of a
+restored job. Agents whose cluster file is not in the restored directory need `job update --output-dir`.
 
-**Test.** `restored_job_writes_its_output_to_the_restored_directory_or_to_that_of_an_update`.
+**Tests.** `restored_job_writes_its_output_to_the_restored_directory_or_to_that_of_an_update` and
+`resume_with_another_path_of_the_cluster_directory_keeps_the_output_directory`.

@@ -42,9 +42,6 @@ pub struct WorkerMetadata {
     /// The `placement_token` of that assignment.
     #[serde(default)]
     pub placement_token: u64,
-    /// Whether the process had been opened before.
-    #[serde(default)]
-    pub is_recovery: bool,
     /// The name of the space.
     pub space: String,
     /// The name of the process.

@@ -1,16 +1,17 @@
 //! The files that receive the output of workers: `NAME.EPOCH.log`, one per start of a process.
 
-use std::fs::{File, Metadata};
+use std::fs::{DirBuilder, File, Metadata};
 use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str};
 use tuplelog_protocol::ids::{AssignmentEpoch, Digest};
-use tuplelog_transport::create_trusted_directory;
 
+/// The parent of the default output directories, beside the cluster file.
+pub const DEFAULT_PARENT: &str = "output";
 const ESCAPED_BYTES: &AsciiSet = &CONTROLS.add(b'/').add(b'%');
-/// Leaves room for the epoch and the extension within the 255 bytes of a file name.
+/// Leaves room for the epoch, a random suffix and the extension within the 255 bytes of a file name.
 const MAX_ESCAPED_LENGTH: usize = 220;
 pub(crate) const TAIL_BYTES: usize = 4096;
 
@@ -40,43 +41,58 @@ pub fn format_file_name(name: &str, epoch: AssignmentEpoch) -> String {
     format!("{}.{epoch}.log", escape_file_name(name))
 }
 
-/// Reverses [`format_file_name`]. A name that had to be shortened stays so.
+/// Reverses [`format_file_name`], and ignores a random suffix of the epoch. A name that had to be
+/// shortened stays so.
 pub fn parse_file_name(file_name: &str) -> Option<(String, AssignmentEpoch)> {
     let (name, epoch) = file_name.strip_suffix(".log")?.rsplit_once('.')?;
+    let epoch = epoch.split('~').next()?;
     let name = percent_decode_str(name).decode_utf8_lossy().into_owned();
     Some((name, AssignmentEpoch(epoch.parse().ok()?)))
 }
 
+/// Returns the path beside `cluster_path` of `stored`, a default output directory of `space`, if it
+/// exists there and is another directory. The cluster directory has then been copied or moved, or this
+/// machine has another mount point for it. The result is valid only on this machine.
+pub fn find_moved_default_directory(
+    cluster_path: &Path,
+    space: &str,
+    stored: &Path,
+) -> Option<PathBuf> {
+    let suffix = Path::new(DEFAULT_PARENT).join(escape_file_name(space)).join(stored.file_name()?);
+    let moved = cluster_path.parent().filter(|_| stored.ends_with(&suffix))?.join(suffix);
+    let canonical_path = moved.canonicalize().ok()?;
+    (stored.canonicalize().ok() != Some(canonical_path)).then_some(moved)
+}
+
 /// Opens the output file at `path` for appending, and creates it and its directory if needed. The
-/// directory may be writable for other users, such as the one who submits jobs.
+/// directory may belong to another user, such as the one who submits jobs. If `path` is a link or a
+/// file of another user, the file is `NAME.EPOCH~RANDOM.log` instead.
 pub(crate) fn open_output_file(path: &Path) -> io::Result<File> {
     if let Some(directory) = path.parent() {
-        create_trusted_directory(directory, if directory.exists() { 0o777 } else { 0o755 })?;
+        DirBuilder::new().recursive(true).mode(0o755).create(directory)?;
     }
     let mut options = File::options();
     options.append(true).mode(0o644).custom_flags(libc::O_NOFOLLOW);
-    match options.clone().create_new(true).open(path) {
+    let create_file = |path: &Path| options.clone().create_new(true).open(path);
+    match create_file(path) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
         result => return result,
     }
     // Opening a FIFO would block, and the file may be replaced after the first check.
-    check_existing_file(&path.symlink_metadata()?)?;
-    let file = options.open(path)?;
-    check_existing_file(&file.metadata()?).map(|()| file)
-}
-
-fn check_existing_file(metadata: &Metadata) -> io::Result<()> {
-    let is_own = metadata.uid() == rustix::process::geteuid().as_raw();
-    if is_own && !metadata.is_symlink() && metadata.nlink() == 1 {
-        return Ok(());
+    if is_own_file(&path.symlink_metadata()?) {
+        let file = options.open(path)?;
+        if is_own_file(&file.metadata()?) {
+            return Ok(file);
+        }
     }
-    let message = "it is a link, or belongs to another user";
-    Err(io::Error::new(io::ErrorKind::PermissionDenied, message))
+    let mut other_path = path.with_extension("").into_os_string();
+    other_path.push(format!("~{:08x}.log", fastrand::u32(..)));
+    create_file(other_path.as_ref())
 }
 
-/// Returns whether `error` says that another user may control an output file or its directory.
-pub fn is_untrusted_path(error: &io::Error) -> bool {
-    error.kind() == io::ErrorKind::PermissionDenied && error.raw_os_error().is_none()
+fn is_own_file(metadata: &Metadata) -> bool {
+    let is_own = metadata.uid() == rustix::process::geteuid().as_raw();
+    is_own && !metadata.is_symlink() && metadata.nlink() == 1
 }
 
 /// Returns the last 4 KiB of the file at `path`, at most.

@@ -17,6 +17,7 @@ use tuplelog_protocol::job::{ExitCause, JobState};
 use crate::GlobalOptions;
 use crate::finished_peers::FinishedPeerCheck;
 use crate::job_events::{build_rows, summarize_rows};
+use crate::output_directory::find_job_directory;
 use crate::report::print_notice;
 use crate::report::{escape_lines, report_pending_shards};
 use crate::worker_output::{OutputReader, Progress, Sink};
@@ -78,13 +79,14 @@ impl JobMonitor {
         job: &JobSummary,
         names: BTreeSet<String>,
     ) -> Self {
-        let directory = job.output_directory.clone().unwrap_or_default();
+        let cluster_path = global.get_cluster_path().unwrap_or_default();
+        let directory = find_job_directory(&cluster_path, job).unwrap_or_default();
         Self {
             admin: admin.with_timeout(Duration::MAX),
             job: job.id,
             has_copy_failed: false,
             next_event: Rc::new(Cell::new(job.event_count)),
-            output: OutputReader::new(directory.into(), names),
+            output: OutputReader::new(directory, names),
             sink: if global.json { Sink::new(io::stderr()) } else { Sink::new(io::stdout()) },
         }
     }

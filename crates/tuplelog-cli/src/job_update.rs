@@ -2,18 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
 use tuplelog_admin::Admin;
 use tuplelog_protocol::inspect::JobSummary;
-use tuplelog_protocol::job::{JobSpec, JobState, Launch};
+use tuplelog_protocol::job::{JobSpec, Launch};
 use tuplelog_transport::config_value::parse_duration;
 
 use crate::job_file::{SEARCH_PATH_VARIABLES, convert_path, list_search_paths, resolve_variables};
-use crate::output_directory::{choose_directory, find_moved_default_directory};
-use crate::report::print_notice;
+use crate::output_directory::choose_directory;
 
 #[derive(Debug, Default, PartialEq, clap::Args)]
 pub struct JobUpdate {
@@ -131,25 +130,6 @@ pub fn adopt_search_paths(mut stored: JobSpec, requested: &JobSpec) -> JobSpec {
         }
     }
     stored
-}
-
-/// Makes a stopped job write to its default output directory in this copy of the cluster directory. The
-/// original may be gone, or belong to a cluster that still runs. Returns the job as it is then.
-pub async fn relocate_output(
-    admin: &Admin,
-    cluster_path: &Path,
-    job: JobSummary,
-) -> anyhow::Result<JobSummary> {
-    let is_stopped = matches!(job.state, JobState::Suspended | JobState::Failed);
-    let Some(directory) = find_moved_default_directory(cluster_path, &job).filter(|_| is_stopped)
-    else {
-        return Ok(job);
-    };
-    let output_directory = Some(convert_path(&directory)?);
-    let spec = JobSpec { output_directory, ..admin.get_job_spec(job.id).await? };
-    store_spec(admin, &admin.get_job(job.id).await?, spec).await?;
-    print_notice!("tuplelog: the cluster directory has moved; the output goes to {directory:?}");
-    Ok(admin.get_job(job.id).await?)
 }
 
 pub async fn store_spec(admin: &Admin, job: &JobSummary, spec: JobSpec) -> anyhow::Result<()> {

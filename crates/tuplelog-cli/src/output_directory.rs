@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::ensure;
-use tuplelog_agent::output::{escape_file_name, is_untrusted_path, parse_file_name};
+use tuplelog_agent::output::{
+    DEFAULT_PARENT, escape_file_name, find_moved_default_directory, parse_file_name,
+};
 use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_transport::create_trusted_directory;
 
@@ -14,9 +16,6 @@ use crate::report::print_notice;
 
 /// Marks a directory as used before it has output, so that only one of two concurrent jobs gets it.
 const MARKER_FILE: &str = ".tuplelog-output";
-
-/// Beside the cluster file.
-const DEFAULT_PARENT: &str = "output";
 
 /// Returns the time in UTC, such as `20270107-150217`.
 pub fn format_current_time() -> String {
@@ -38,8 +37,7 @@ pub fn generate_default_directory(cluster_path: &Path, space: &str) -> PathBuf {
 /// Returns a new directory for a branch of `job` in `space`, under the parent that the agents of `job`
 /// can write to.
 pub fn generate_branch_directory(cluster_path: &Path, job: &JobSummary, space: &str) -> PathBuf {
-    let moved = find_moved_default_directory(cluster_path, job);
-    let Some(directory) = moved.or(job.output_directory.as_ref().map(PathBuf::from)) else {
+    let Some(directory) = find_job_directory(cluster_path, job) else {
         return generate_default_directory(cluster_path, space);
     };
     let is_generated = |parent: &&Path| parent.ends_with(escape_file_name(&job.space));
@@ -57,15 +55,10 @@ pub fn find_newest_default_directory(cluster_path: &Path, space: &str) -> Option
     entries.max().map(|(_, path)| path)
 }
 
-/// Returns the default directory of `job` beside `cluster_path`, if that exists and the job writes to
-/// the one beside another cluster file.
-pub fn find_moved_default_directory(cluster_path: &Path, job: &JobSummary) -> Option<PathBuf> {
+/// Returns the output directory of `job`, as a path of this machine.
+pub fn find_job_directory(cluster_path: &Path, job: &JobSummary) -> Option<PathBuf> {
     let stored = Path::new(job.output_directory.as_ref()?);
-    let suffix =
-        Path::new(DEFAULT_PARENT).join(escape_file_name(&job.space)).join(stored.file_name()?);
-    let moved = cluster_path.parent()?.join(&suffix);
-    let is_other = stored.canonicalize().ok() != Some(moved.canonicalize().ok()?);
-    (stored.ends_with(suffix) && is_other).then_some(moved)
+    find_moved_default_directory(cluster_path, &job.space, stored).or_else(|| Some(stored.into()))
 }
 
 /// Returns `requested` if it can be reserved for a job in `space`, and else a new subdirectory of it.
@@ -87,7 +80,9 @@ pub fn choose_directory(
 /// It is an error if another user may have created it.
 fn reserve_directory(directory: &Path, jobs: &[JobSummary]) -> anyhow::Result<bool> {
     if let Err(error) = create_trusted_directory(directory, 0o777) {
-        ensure!(!is_untrusted_path(&error), "cannot use output directory {directory:?}: {error}");
+        let is_untrusted =
+            error.kind() == io::ErrorKind::PermissionDenied && error.raw_os_error().is_none();
+        ensure!(!is_untrusted, "cannot use output directory {directory:?}: {error}");
         return Ok(false);
     }
     let create_marker = || -> io::Result<bool> {

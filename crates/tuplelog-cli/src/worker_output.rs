@@ -96,7 +96,7 @@ impl OutputReader {
         let entries = fs::read_dir(&self.directory).into_iter().flatten().flatten();
         let files = entries.filter_map(|entry| {
             let (name, epoch) = parse_file_name(entry.file_name().to_str()?)?;
-            let length = entry.metadata().ok()?.len();
+            let length = entry.metadata().ok().filter(fs::Metadata::is_file)?.len();
             let is_selected = self.names.is_empty() || self.names.contains(&name);
             is_selected.then(|| OutputFile { name, epoch, path: entry.path(), length })
         });

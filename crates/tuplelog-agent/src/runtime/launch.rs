@@ -36,8 +36,7 @@ impl Launcher {
         if let Some(path) = &standby_path {
             environment.push((environment::STANDBY_FILE.into(), path.to_string_lossy().into()));
         }
-        let (placement_token, is_recovery) =
-            (assignment.placement_token, assignment.incarnation.0 > 0);
+        let placement_token = assignment.placement_token;
         let Assignment { process, epoch, space, name, launch, output_directory, .. } = assignment;
         let output_directory = match output_directory {
             Some(directory) => PathBuf::from(directory),
@@ -49,7 +48,6 @@ impl Launcher {
             process,
             epoch,
             placement_token,
-            is_recovery,
             space,
             name,
             output_path,

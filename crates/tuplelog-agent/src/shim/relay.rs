@@ -13,7 +13,7 @@ use rustix::fs::Advice;
 use super::events::wait_until_readable;
 use super::withheld::WithheldOutput;
 use crate::directory::WorkerMetadata;
-use crate::output::{TAIL_BYTES, decode_tail, is_untrusted_path, open_output_file};
+use crate::output::{TAIL_BYTES, decode_tail, open_output_file};
 
 /// The default capacity of a pipe.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -58,16 +58,14 @@ pub(super) struct Relay {
 
 impl Relay {
     /// Opens the output file, and creates the pipe that leads to it. A full disk is no error: every
-    /// machine may share it, and the job must continue. Nor may another user stop a recovery by
-    /// taking the path. A standby has no file while its `standby_path` exists.
-    pub fn open(worker: &WorkerMetadata, tail: OutputTail) -> io::Result<Self> {
+    /// machine may share it, and the job must continue. A standby has no file while its
+    /// `standby_path` exists.
+    pub fn open(worker: &WorkerMetadata, path: PathBuf, tail: OutputTail) -> io::Result<Self> {
         let withheld = worker.standby_path.clone().map(WithheldOutput::new);
-        let path = worker.output_path.clone();
         let mut output = OutputFile { path, file: None, loss: None, withheld };
         if output.withheld.is_none()
             && let Err(error) = output.open_file()
             && !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
-            && !(worker.is_recovery && is_untrusted_path(&error))
         {
             return Err(error);
         }

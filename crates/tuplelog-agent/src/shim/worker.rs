@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, PipeWriter};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use super::EAGER_COMMIT_VARIABLE;
 use super::events::EventSource;
 use super::relay::{OutputTail, Relay};
 use crate::directory::WorkerMetadata;
+use crate::output::find_moved_default_directory;
 use crate::process::{ProcessHandle, Signal};
 
 /// Opens the output file, and starts the worker. It must be called by the main thread, because the
@@ -29,9 +30,9 @@ pub(super) fn start_worker(
     // Creating the output directory could create the working directory too, below the mount point of
     // a file system that is away.
     check_working_directory(&metadata.launch).map_err(ExitCause::MachineFault)?;
-    let path = &metadata.output_path;
+    let path = find_moved_output_path(metadata).unwrap_or_else(|| metadata.output_path.clone());
     let open_output = || {
-        let relay = Relay::open(metadata, tail)?;
+        let relay = Relay::open(metadata, path.clone(), tail)?;
         io::Result::Ok((relay.writer.try_clone()?, EventSource::new(relay)?))
     };
     let (output, mut events) = open_output().map_err(|error| {
@@ -41,6 +42,15 @@ pub(super) fn start_worker(
         .map_err(|error| report_error(&metadata.launch, &error, &events))?;
     events.worker_pid = Some(worker.0.pid);
     Ok((worker, events))
+}
+
+/// The original of a restored cluster directory may be gone, or belong to a cluster that still runs.
+fn find_moved_output_path(metadata: &WorkerMetadata) -> Option<PathBuf> {
+    let WorkerMetadata { launch, space, output_path, .. } = metadata;
+    let (_, cluster_path) =
+        launch.environment.iter().rfind(|(name, _)| name == environment::AGENT_CLUSTER)?;
+    let moved = find_moved_default_directory(cluster_path.as_ref(), space, output_path.parent()?)?;
+    Some(moved.join(output_path.file_name()?))
 }
 
 fn spawn_worker(launch: &Launch, record: &File, output: &PipeWriter) -> io::Result<ProcessHandle> {

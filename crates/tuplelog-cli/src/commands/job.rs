@@ -18,8 +18,8 @@ use crate::job_branch::branch_job;
 use crate::job_events::build_rows;
 use crate::job_monitor::{JobMonitor, JobRow, wait_until_stopped, warn_if_slow};
 use crate::job_reference::JobReference;
-use crate::job_update::{JobUpdate, relocate_output};
-use crate::output_directory::find_newest_default_directory;
+use crate::job_update::JobUpdate;
+use crate::output_directory::{find_job_directory, find_newest_default_directory};
 use crate::report::{print_notice, report_pending_shards};
 use crate::worker_output::{OutputReader, Progress, Sink};
 
@@ -128,9 +128,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             } else {
                 JobChange::Resume
             };
-            let job = reference.find_job_to_change(&admin).await?;
-            let job = relocate_output(&admin, &global.get_cluster_path()?, job).await?;
-            global.print_record(&JobRow::from(&admin.change_job(&job, change).await?))?;
+            global.print_record(&JobRow::from(&reference.change_job(&admin, change).await?))?;
         }
         Arguments::Update { reference, update } => {
             let job = reference.find_job_to_change(&admin).await?;
@@ -163,8 +161,8 @@ impl JobReference {
         admin: &Admin,
     ) -> anyhow::Result<PathBuf> {
         let error = match self.find_job(admin).await {
-            Ok(JobSummary { id, output_directory, .. }) => {
-                return output_directory.map(PathBuf::from).with_context(|| {
+            Ok(job @ JobSummary { id, .. }) => {
+                return find_job_directory(&global.get_cluster_path()?, &job).with_context(|| {
                     format!("the output of job {id} is under output/ in the data directories of the agents")
                 });
             }

@@ -20,7 +20,7 @@ use crate::GlobalOptions;
 use crate::job_comparison::{check_space, find_conflict, list_kept_job_settings};
 use crate::job_file::{Group, JobFile, convert_path, resolve_variables};
 use crate::job_monitor::{JobMonitor, JobRow, warn_if_slow};
-use crate::job_update::{adopt_search_paths, relocate_output, store_spec};
+use crate::job_update::{adopt_search_paths, store_spec};
 use crate::output_directory::{
     choose_directory, format_current_time, generate_default_directory, release_directory,
 };
@@ -267,13 +267,12 @@ async fn start_job(
     spec: JobSpec,
     previous: Option<JobSummary>,
 ) -> anyhow::Result<(JobSummary, JobMonitor)> {
-    let Some(job) = previous else {
+    let Some(mut job) = previous else {
         let job = submit_job(admin, cluster_path, spec, &admin.list_jobs().await?).await?;
         print_notice!("tuplelog: submitted job {} in space {:?}", job.id, job.space);
         let monitor = JobMonitor::new(global, admin, &job, BTreeSet::new());
         return Ok((job, monitor));
     };
-    let mut job = relocate_output(admin, cluster_path, job).await?;
     let mut monitor = JobMonitor::new(global, admin, &job, BTreeSet::new());
     monitor.output.skip_existing_output();
     if !matches!(job.state, JobState::Finished | JobState::Cancelled) {

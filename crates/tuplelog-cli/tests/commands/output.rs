@@ -124,6 +124,45 @@ fn link_in_the_output_directory_is_not_followed_and_stops_no_recovery() {
     cluster.finish_workers(1);
     job.expect_exit(0);
     assert!(!target.exists() && !directory.join("worker-0.3.log").exists());
+    let (stdout, _) = cluster.expect_exit("job logs test", 0);
+    assert_eq!(stdout.matches("restored ").count(), 2, "{stdout}");
+}
+
+#[test]
+fn agent_writes_below_a_directory_of_the_submitter_in_a_world_writable_one() {
+    if !rustix::process::geteuid().is_root() {
+        return println!("skipped: only root can change the owner of a directory");
+    }
+    let (cluster, scratch) = (TestCluster::start(1), tempfile::tempdir().unwrap());
+    fs::set_permissions(&scratch, PermissionsExt::from_mode(0o1777)).unwrap();
+    let directory = scratch.path().join("submitter/output");
+    let job = cluster.spawn_job(&format!("--output-dir {}", directory.display()));
+    assert_eq!(cluster.add_term(0, -5), -5);
+    std::os::unix::fs::chown(scratch.path().join("submitter"), Some(12345), None).unwrap();
+
+    cluster.find_worker("worker-0").handle.send_signal(tuplelog_local::Signal::KILL);
+
+    assert_eq!(cluster.add_term(0, 2), -3);
+    cluster.finish_workers(1);
+    let (stdout, _) = job.expect_exit(0);
+    assert_eq!(stdout.matches("restored ").count(), 2, "{stdout}");
+}
+
+#[test]
+fn resume_with_another_path_of_the_cluster_directory_keeps_the_output_directory() {
+    let (cluster, mount_point) = (TestCluster::start(1), tempfile::tempdir().unwrap());
+    cluster.spawn_job("--detach").expect_exit(0);
+    assert_eq!(cluster.add_term(0, -5), -5);
+    let expected = cluster.get_json("job suspend test")["output_directory"].clone();
+    // To a client, a copy is the same as another mount point.
+    let mut copy = Command::new("sh");
+    copy.args(["-c", r#"cp -r *.pem client.toml rendezvous output "$0""#]).arg(mount_point.path());
+    assert!(copy.current_dir(cluster.0.directory()).status().unwrap().success());
+
+    let mut resume = build_command("job resume test --cluster");
+    Background::spawn(resume.arg(mount_point.path().join("client.toml"))).expect_exit(0);
+
+    assert_eq!(cluster.get_json("job list")[0]["output_directory"], expected);
 }
 
 #[test]
