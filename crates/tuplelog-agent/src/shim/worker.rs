@@ -48,7 +48,7 @@ pub(super) fn start_worker(
 fn find_moved_output_path(metadata: &WorkerMetadata) -> Option<PathBuf> {
     let WorkerMetadata { launch, space, output_path, .. } = metadata;
     let (_, cluster_path) =
-        launch.environment.iter().rfind(|(name, _)| name == environment::AGENT_CLUSTER)?;
+        launch.environment.iter().rfind(|(name, _)| name == environment::CLUSTER)?;
     let moved = find_moved_default_directory(cluster_path.as_ref(), space, output_path.parent()?)?;
     Some(moved.join(output_path.file_name()?))
 }
