@@ -3,6 +3,8 @@
 Each file records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time, and within a
 subject a later one may supersede an earlier one. [The manual](../README.md#documentation) describes the present.
 
+[bugs/](bugs) has one file for each bug that was found after 0.2.0: who found it, how it showed, its cause, its fix or that it is open, and its test.
+
 ## The protocol
 
 - [The logging scheme](logging-scheme.md)

@@ -29,6 +29,8 @@ enum Task {
     Bindings,
     /// Build the wheel, install it, and audit it under a short fault schedule.
     Audit,
+    /// Run the scripts of the open bugs, as tests that are expected to fail.
+    KnownIssues,
     /// Check that the simulator detects deliberate bugs.
     PlantedBugs(planted_bugs::Arguments),
     /// Run a local cluster under faults, and check what its clients saw. See `faults --help`.
@@ -56,8 +58,10 @@ fn main() -> Result<()> {
             run_faults(&["--standby".into()])?;
             python.run_tests()?;
             run_binding_tests(&python)?;
-            run_audit(&wheel)
+            run_audit(&wheel)?;
+            python.run_known_issues()
         }
+        Task::KnownIssues => Python::install_tools()?.run_known_issues(),
         Task::Audit => run_audit(&Python::install_tools()?.build_wheel()?),
         Task::Lint => run_lints(&Python::install_tools()?),
         Task::Python => {

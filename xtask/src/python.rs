@@ -37,6 +37,11 @@ impl Python {
         self.run_modules(&["mypy.stubtest tuplelog._native", "pytest"])
     }
 
+    pub fn run_known_issues(&self) -> Result<()> {
+        self.build_extension()?;
+        self.run_modules(&["pytest -rsxX tools/known_issues"])
+    }
+
     /// Builds the extension module, and copies it into the package.
     pub fn build_extension(&self) -> Result<()> {
         build_workspace()?;

@@ -1,0 +1,15 @@
+# A mismatch in several groups cannot be corrected
+
+**Found by** a model that tested groups and collectives, and did not write the code.
+
+**How it showed.** Two groups had the same mistake, and one rank of the second was late. The first group failed the job. The
+corrected program then diverged in the second (2 of 2 runs).
+
+**Suspected cause.** An abort waits only for the members of its group, and the failure stops all other processes wherever they
+are. The wrong call of the second group is logged without an abort, so a changed program cannot skip it.
+
+**Open.** No fix was tried. Running the old program with a high `--max-failures`, until every group has aborted, should work
+around it.
+
+**Test.** [`mismatch_in_several_groups_not_resumable.py`](../../tools/known_issues/mismatch_in_several_groups_not_resumable.py),
+expected to fail.

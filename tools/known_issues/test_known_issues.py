@@ -1,0 +1,97 @@
+"""Runs the script of each known issue, as a test that is expected to fail."""
+
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+# The scripts start in this order, so the longest are first.
+SCRIPTS = [
+    "restart_replays_all_reads",
+    "dns_outage_delays_recovery",
+    "overlapped_compute_not_counted",
+    "partitioned_server_starts_standby",
+    "partial_restore_cannot_be_confirmed",
+    "further_handle_hides_crash_loop",
+    "transient_read_error_retires_replicas",
+    "damaged_identity_skips_wait",
+    "damaged_seed_never_rejoins",
+    "small_server_blocks_large_put",
+    "stale_announcement_blocks_founding",
+    "blocked_handle_disables_progress_timeout",
+    "further_handle_delays_suspension",
+    "scatter_taker_starves",
+    "rebooted_majority_blocks",
+    "equal_ranks_form_arbitrary_groups",
+    "failed_thread_finishes_job",
+    "moved_seed_refused",
+    "slow_download_hits_deadline",
+    "handle_of_finished_owner_outlives_suspension",
+    "large_put_many_is_partial",
+    "collective_leader_exceeds_retention",
+    "mismatch_in_several_groups_not_resumable",
+]
+REQUIRED_COMMANDS = ["cc", "ip", "mount", "nft", "tc", "timeout", "tuplelog", "unshare"]
+CONCURRENT_SCRIPT_COUNT = 10
+TOTAL_TIMEOUT_SECONDS = 330
+# The exit or the kill of `unshare` ends every process of the PID namespace, and unmounts /dev/shm.
+# bash stays as process 1, which reaps the killed nodes.
+NAMESPACE_COMMAND = [
+    *["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-ec"],
+    'ip link set lo up; mount -t tmpfs tmpfs /dev/shm; "$@"; exit $?',
+    "init",
+]
+# The exit status 1 alone could also be that of an ImportError or of a refused `unshare`.
+BUG_PREFIXES = ("FAIL: ", "BUG: ")
+
+Result = subprocess.CompletedProcess[str]
+
+
+def run_script(name: str, deadline: float) -> Result:
+    timeout = max(deadline - time.monotonic(), 0.1)
+    script = Path(__file__).with_name(f"{name}.py")
+    command = ["timeout", "--signal=KILL", f"{timeout:.1f}", *NAMESPACE_COMMAND]
+    command += [sys.executable, "-B", str(script), str(shutil.which("tuplelog"))]
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
+        output_path = Path(directory) / "output"
+        with output_path.open("w") as output:
+            status = subprocess.call(
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=output,
+                env={**os.environ, "TMPDIR": directory},
+            )
+        return Result(command, status, output_path.read_text(errors="replace"))
+
+
+@pytest.fixture(scope="module")
+def results(request: pytest.FixtureRequest) -> Iterator[dict[str, Future[Result]]]:
+    """Starts the scripts of the selected tests."""
+    if os.geteuid() != 0:
+        pytest.skip("the scripts need root")
+    if missing_commands := [name for name in REQUIRED_COMMANDS if not shutil.which(name)]:
+        pytest.skip(f"the scripts need the commands {missing_commands}")
+    selected_tests = {item.name for item in request.session.items}
+    names = [name for name in SCRIPTS if f"test_issue_is_fixed[{name}]" in selected_tests]
+    deadline = time.monotonic() + TOTAL_TIMEOUT_SECONDS
+    with ThreadPoolExecutor(CONCURRENT_SCRIPT_COUNT) as executor:
+        yield {name: executor.submit(run_script, name, deadline) for name in names}
+
+
+@pytest.mark.xfail(strict=False, reason="a known issue")
+@pytest.mark.timeout(TOTAL_TIMEOUT_SECONDS + 20)
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_issue_is_fixed(name: str, results: dict[str, Future[Result]]) -> None:
+    result = results[name].result()
+    lines = result.stdout.splitlines()
+    if result.returncode != 0 and not any(line.startswith(BUG_PREFIXES) for line in lines):
+        pytest.skip(f"{name} failed in its setup or timed out ({result.returncode}): {lines[-1:]}")
+    assert result.returncode == 0, result.stdout
