@@ -245,6 +245,12 @@ impl MemoryFileSystem {
         disk.inodes.get_mut(&disk.names[name]).expect("names are valid").is_unreadable = true;
     }
 
+    /// Undoes [`Self::make_unreadable`], as the end of an outage does.
+    pub fn make_readable(&self, name: &str) {
+        let disk = &mut self.0.lock().disk;
+        disk.inodes.get_mut(&disk.names[name]).expect("names are valid").is_unreadable = false;
+    }
+
     /// Returns an independent copy of the files and the rollback marker.
     pub fn deep_copy(&self) -> Self {
         Self(Arc::new(Mutex::new(self.0.lock().clone())))

@@ -7,10 +7,8 @@ mod entries;
 mod tail;
 
 use std::collections::BTreeMap;
-use std::io;
 
 use bytes::Bytes;
-use rustix::io::Errno;
 use tuplelog_protocol::ids::PayloadId;
 
 pub(crate) use self::tail::LogTail;
@@ -74,13 +72,10 @@ impl<'a> Recovery<'a> {
 
     fn read_prefix(&self, file: FileId, length: u64) -> Result<Bytes, OpenError> {
         self.require_length(file, length)?;
-        let read = || read_range(self.file_system, file, 0, length as usize);
-        // A bad sector and a file system with checksums report damage as `EIO`, and do so again.
-        let is_eio = |error: &io::Error| Errno::from_io_error(error) == Some(Errno::IO);
-        match read().or_else(|error| if is_eio(&error) { read() } else { Err(error) }) {
-            Err(error) if is_eio(&error) => Err(Corruption::new(file, error).into()),
-            content => Ok(content.map_err(Operation::Read.on(file))?),
-        }
+        // `EIO` is no `Corruption`: a shared file system can return it to all replicas and then
+        // recover, and a retirement is final.
+        let content = read_range(self.file_system, file, 0, length as usize);
+        Ok(content.map_err(Operation::Read.on(file))?)
     }
 
     /// Returns the length of `file`, which must have the blocks of its first `minimum` bytes.

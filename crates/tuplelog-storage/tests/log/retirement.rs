@@ -207,13 +207,25 @@ proptest! {
 }
 
 #[test]
-fn unreadable_snapshot_retires_only_its_replica() {
-    let mut driver = create_log();
-    write_entry(&mut driver, SHARD, 1, 1, 1);
-    driver.save_snapshot(SHARD);
-    driver.run_jobs();
-    driver.file_system.make_unreadable(&list_files(&driver.file_system, ".snapshot")[0]);
-    assert_eq!(list_retired_shards(&reopen_log(&driver)), [SHARD]);
+fn read_error_fails_the_open_and_retires_no_replica() {
+    for suffix in [".snapshot", ".log"] {
+        let mut driver = create_log();
+        write_entry(&mut driver, SHARD, 1, 1, 1);
+        driver.save_snapshot(SHARD);
+        driver.run_jobs();
+        let names = list_files(&driver.file_system, suffix);
+        names.iter().for_each(|name| driver.file_system.make_unreadable(name));
+        let options =
+            Options { corruption_policy: CorruptionPolicy::RetireReplicas, ..Options::tiny() };
+
+        let result = Driver::open(driver.file_system.clone(), options, 7);
+
+        assert!(matches!(result, Err(OpenError::Io(_))), "{suffix}");
+        names.iter().for_each(|name| driver.file_system.make_readable(name));
+        let driver = reopen_log(&driver);
+        assert_eq!(list_retired_shards(&driver), []);
+        assert_eq!(driver.recovered.replicas.len(), 2);
+    }
 }
 
 #[test]
