@@ -11,9 +11,17 @@ current directories then replaced those stores.
 **Fix.** A server with an old or damaged store stays out of the cluster until every shard of that store has a leader
 without it. It costs the capacity of that server while one of its shards is down.
 
+**Failed attempts.** A model that tested the fix found two faults in its first version.
+
+- The server waited before it listened. The only seed learns of the others from their announcements, so it waited forever,
+  and no client found the cluster. It now exchanges addresses while it waits, and refuses all other connections.
+- A missing or damaged `store.json` made a new store at once, so putting two such files back took 6 other shards down. The
+  server now waits in the same way for each store in its directory that was ever committed.
+
 **Still open.** Deleting the markers of *some* restored servers does not revive a shard that has two old replicas and a
 current one. The current one retires the others, and has no majority. Continuing needs a forced membership, which
 [declare-lost-guards.md](declare-lost-guards.md) rejects, or old replicas that vote although they may have voted before. The
 manual no longer offers it: either all servers go back to one backup, or none.
 
-**Test.** `restore_of_two_servers_of_five_can_be_undone`.
+**Tests.** `restore_of_two_servers_of_five_can_be_undone`, `only_seed_is_rebuilt_after_it_has_lost_a_log` and
+`loss_of_two_identity_files_of_five_can_be_undone`.

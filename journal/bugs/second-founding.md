@@ -10,11 +10,15 @@
 only every 5 s. A server that answered `Busy` counted as absent. The holder of a claim asked nobody.
 
 **Fix.** A founder needs the answers of as many servers as `initial_server_count`. With seeds it also waits for two
-announcement intervals, and for every server that has announced itself. The holder of a claim asks in the same way, and
+announcement intervals, and for every server that has announced itself in the last 30 s. The holder of a claim asks in the same way, and
 drops the claim if any server knows another voter of the control shard.
 
 **Rejected.** A random id of the founding: client files are written before it, so clients would still use both clusters.
 A majority of the initial servers: one rack can have most servers and a minority of each shard.
+
+**Failed attempt.** The founder first waited for every store in its address book, which forgets none. A model that tested
+the fix ran one server before the founding and then emptied its directory, and the founder waited forever. An announcement
+now expires after 30 s. A running server repeats it, so one that is busy or cannot be dialed still prevents a founding.
 
 **What remains.** A cluster that has grown, loses the disks of at least `initial_server_count` servers including the first
 seed, gets its token back, and has no old server in reach for 10 s. The empty servers then have the files and the messages
@@ -24,4 +28,5 @@ of a first start, which has to found a cluster. The manual says to delete the co
 count of missing servers is in the server logs and not in `status`.
 
 **Tests.** `two_new_stores_with_a_restored_bootstrap_token_wait_for_the_other_initial_servers` and
-`restored_bootstrap_claim_is_dropped_once_the_control_shard_has_other_voters`.
+`restored_bootstrap_claim_is_dropped_once_the_control_shard_has_other_voters`, and for the expiry
+`cluster_is_founded_although_an_announced_server_is_gone`.

@@ -68,6 +68,11 @@ impl Dialer {
         self.book().list_stores().len()
     }
 
+    /// Returns the stores that announced themselves or became known within `max_age`, without any I/O.
+    pub fn list_recent_stores(&self, max_age: Duration) -> Vec<StoreId> {
+        self.book().list_recent_stores(max_age)
+    }
+
     /// Reads the rendezvous directory, asks the seeds, and returns every store that is known. Some
     /// may be down. Fails only with a permanent error.
     pub async fn discover_stores(&self) -> Result<Vec<StoreId>, ConnectError> {

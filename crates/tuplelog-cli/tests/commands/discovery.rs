@@ -7,6 +7,7 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 use tuplelog_local::{LocalCluster, LocalOptions, Node};
+use tuplelog_transport::{ClusterFile, Dialer};
 
 use crate::support::{Background, EXECUTABLE, TestCluster, build_command, expect_exit, wait_until};
 
@@ -154,6 +155,89 @@ fn cluster_is_found_through_seeds_alone_even_when_one_is_down() {
     // A copy of the seed must not reach the original cluster through the seeds.
     let (_, error) = start_server("first", &format!("{network}.5")).expect_exit(1);
     assert!(error.contains("change `seeds`"), "{error}");
+}
+
+/// The machines of a cluster whose only seed is host 1, without a shared directory.
+struct SingleSeedCluster {
+    directory: tempfile::TempDir,
+    markers: tempfile::TempDir,
+    network: String,
+    port: u16,
+}
+
+impl SingleSeedCluster {
+    fn create() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let parent = directory.path();
+        // Nothing else uses this random network, so the ports stay free.
+        let network = format!("127.{}.{}", fastrand::u8(1..255), fastrand::u8(16..128));
+        let seed = TcpListener::bind(format!("{network}.1:0")).unwrap().local_addr().unwrap();
+        let mut init = build_command(&format!("init --dir files --seed {seed}"));
+        expect_exit(init.current_dir(parent).output().unwrap(), 0);
+        (1..=4).for_each(|host| install_files(parent, &format!("host-{host}"), &["server"]));
+        install_files(parent, "operator", &["client"]);
+        fs::copy(parent.join("files/bootstrap-token"), parent.join("host-1/bootstrap-token"))
+            .unwrap();
+        let markers = tempfile::tempdir_in("/dev/shm").unwrap();
+        Self { directory, markers, network, port: seed.port() }
+    }
+
+    fn start_server(&self, host: u8) -> Background {
+        let (Self { directory, markers, network, port }, name) = (self, format!("host-{host}"));
+        let arguments = format!(
+            "server --name {name} --listen {network}.{host}:{port} --data-dir data --threads 1 \
+             --rollback-marker-dir {}",
+            markers.path().display()
+        );
+        Background::spawn(&mut build_machine_command(directory.path(), &name, "server", &arguments))
+    }
+
+    fn wait_for_status(&self, description: &str, condition: impl Fn(&Value) -> bool) -> Value {
+        wait_until(description, || {
+            let mut command =
+                build_machine_command(self.directory.path(), "operator", "client", "status --json");
+            serde_json::from_slice(&command.output().unwrap().stdout).ok().filter(&condition)
+        })
+    }
+}
+
+#[test]
+fn only_seed_is_rebuilt_after_it_has_lost_a_log() {
+    let cluster = SingleSeedCluster::create();
+    let [seed, _second, _third] = [1, 2, 3].map(|host| cluster.start_server(host));
+    let find_seed_store = |status: &Value| {
+        let mut servers = status["servers"].as_array()?.iter();
+        let seed = servers.find(|server| server["name"] == "host-1" && server["up"] == true)?;
+        seed["store"].as_str().map(String::from)
+    };
+    let status = cluster.wait_for_status("it is healthy", |status| status["healthy"] == true);
+    let old_store = find_seed_store(&status).unwrap();
+    drop(seed);
+    let log_path = format!("host-1/data/store-{old_store}/chunk-0");
+    fs::remove_dir_all(cluster.directory.path().join(log_path)).unwrap();
+
+    let _seed = cluster.start_server(1);
+
+    cluster.wait_for_status("it is healthy with a new store on the seed", |status| {
+        status["healthy"] == true && find_seed_store(status).is_some_and(|store| store != old_store)
+    });
+}
+
+#[test]
+fn cluster_is_founded_although_an_announced_server_is_gone() {
+    let cluster = SingleSeedCluster::create();
+    let (_seed, spare) = (cluster.start_server(1), cluster.start_server(4));
+    let client_file = ClusterFile::load(cluster.directory.path().join("operator/client.toml"));
+    let dialer = Dialer::new(client_file.unwrap(), None);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    wait_until("the seed knows both stores", || {
+        (runtime.block_on(dialer.discover_stores()).unwrap().len() == 2).then_some(())
+    });
+    drop(spare);
+
+    let _servers = [2, 3].map(|host| cluster.start_server(host));
+
+    cluster.wait_for_status("it is healthy", |status| status["healthy"] == true);
 }
 
 #[test]

@@ -292,6 +292,34 @@ fn restore_of_two_servers_of_five_can_be_undone() {
 }
 
 #[test]
+fn loss_of_two_identity_files_of_five_can_be_undone() {
+    let mut cluster =
+        TestCluster::start_with(LocalOptions { server_count: 5, ..Default::default() });
+    put_items(&cluster, 0..ITEM_COUNT);
+    let status = wait_for_status(&cluster, "the cluster is healthy", |status| status.healthy);
+    // They are a majority of this shard, but not of the control shard.
+    let names = &status.shards[1].servers[..2];
+    cluster.0.kill_all().unwrap();
+    let paths = names.iter().map(|name| get_data_directory(&cluster, name).join("store.json"));
+    let paths: Vec<_> = paths.collect();
+    paths.iter().for_each(|path| fs::rename(path, path.with_extension("hidden")).unwrap());
+    status.servers.iter().for_each(|server| cluster.0.spawn_node(&server.name).unwrap());
+    for (name, path) in names.iter().zip(&paths) {
+        wait_until("the server keeps its old store", || {
+            assert!(!path.exists(), "{name} has committed a new store");
+            let log = fs::read_to_string(cluster.0.get_log_path(name)).unwrap();
+            log.contains("keeping this store while shard").then_some(())
+        });
+    }
+
+    names.iter().for_each(|name| cluster.0.stop_node(name).unwrap());
+    paths.iter().for_each(|path| fs::rename(path.with_extension("hidden"), path).unwrap());
+    cluster.0.start_stopped_nodes().unwrap();
+
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+}
+
+#[test]
 fn server_is_not_declared_lost_while_a_shard_has_no_majority_without_it() {
     let cluster = TestCluster::start_with(LocalOptions { server_count: 5, ..Default::default() });
     let status = wait_for_status(&cluster, "the cluster is healthy", |status| status.healthy);

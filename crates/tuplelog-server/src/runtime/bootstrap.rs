@@ -15,6 +15,9 @@ use tuplelog_transport::{ClusterFile, Dialer, MAX_ANNOUNCEMENT_INTERVAL};
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 const QUERY_INTERVAL: Duration = Duration::from_millis(50);
 const ANNOUNCEMENT_TIMEOUT: Duration = MAX_ANNOUNCEMENT_INTERVAL.saturating_mul(2);
+/// A store that has not announced itself for this long has stopped. It exceeds the announcement
+/// interval plus the connect and handshake timeouts, by which an unresponsive peer delays a round.
+const ANNOUNCEMENT_EXPIRY: Duration = Duration::from_secs(30);
 
 /// Returns whether `store` holds the claim to the bootstrap token. Renaming is atomic, so exactly one
 /// store gets it, and keeps it across its own crashes.
@@ -66,7 +69,7 @@ async fn is_first_seed(cluster: &ClusterFile, address: SocketAddr) -> io::Result
 /// returns false only when all initial servers have answered: any fewer may all have new disks.
 ///
 /// A seed learns of the other servers only when they announce themselves. So it also waits for two
-/// rounds of announcements, and for the answer of each server that has made one.
+/// rounds of announcements, and for the answer of each server whose last one has not expired.
 async fn is_founded_by_others(dialer: &Dialer, own_store: StoreId, has_claim: bool) -> bool {
     let cluster = dialer.cluster();
     let server_count = cluster.settings().map_or(1, |settings| settings.initial_server_count);
@@ -77,11 +80,13 @@ async fn is_founded_by_others(dialer: &Dialer, own_store: StoreId, has_claim: bo
         if answers.values().any(|is_founded| *is_founded) {
             return true;
         }
-        let known_count = dialer.count_known_stores();
+        let mut silent_stores = dialer.list_recent_stores(ANNOUNCEMENT_EXPIRY);
+        silent_stores.retain(|store| !answers.contains_key(store));
+        let known_count = answers.len() + silent_stores.len();
         if answers.contains_key(&own_store)
             && answers.len() >= server_count as usize
             && (cluster.seeds().is_empty()
-                || (has_awaited_announcements && answers.len() >= known_count))
+                || (has_awaited_announcements && silent_stores.is_empty()))
         {
             return false;
         }

@@ -3,6 +3,7 @@
 //! A copy has the store id and the credentials of its original. Replication admits only one of the
 //! two, but that may be the copy, and the original is then an old disk.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -13,9 +14,9 @@ use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::inspect::ShardSummary;
 use tuplelog_protocol::message::Channel;
-use tuplelog_transport::{ClusterClient, ClusterFile, Dialer, Purpose};
+use tuplelog_transport::{ClusterClient, ClusterFile, Dialer, Listener, Purpose};
 
-use super::data_directory::DataDirectory;
+use super::data_directory::{DataDirectory, generate_store_id};
 use super::error::ServerError;
 use super::options::ServerConfig;
 
@@ -96,12 +97,24 @@ pub(super) fn wait_until_replaceable(
         let catch = |kind| signal(kind).map_err(ServerError::from_io("handle signals"));
         let (mut terminate, mut interrupt) =
             (catch(SignalKind::terminate())?, catch(SignalKind::interrupt())?);
+        // No peer knows this id, so the listener refuses every connection to a store.
+        let listener = Listener::bind(&dialer, generate_store_id(), config.listen_address)
+            .map_err(ServerError::from_io(format!("listen on {}", config.listen_address)))?;
         tokio::select! {
+            never = serve_discovery(listener) => match never {},
             () = wait_for_other_leaders(ClusterClient::new(dialer), store) => Ok(true),
             _ = terminate.recv() => Ok(false),
             _ = interrupt.recv() => Ok(false),
         }
     })?
+}
+
+/// Exchanges addresses. The only running seed learns of the other servers in no other way, and
+/// clients find them only through it.
+async fn serve_discovery(listener: Listener) -> Infallible {
+    loop {
+        tokio::spawn(listener.accept().await.handshake());
+    }
 }
 
 async fn wait_for_other_leaders(client: ClusterClient, store: StoreId) {

@@ -30,7 +30,7 @@ use tuplelog_transport::{ClusterFile, DirectoryLock, create_trusted_directory};
 use super::error::ServerError;
 use super::identity::{
     CLUSTER_ID_FILE_NAME, FORMAT_VERSION, IDENTITY_FILE_NAME, Identity, UNCOMMITTED_FILE_NAME,
-    get_store_path, parse_store_id, read_compatible_identity,
+    get_store_path, list_committed_stores, parse_store_id, read_compatible_identity,
 };
 use super::options::ServerConfig;
 use crate::engine::{EngineId, EngineLayout};
@@ -162,6 +162,15 @@ impl DataDirectory {
         let entries = entries.map_err(describe_io("list", &self.path))?;
         let mut stores = entries.iter().filter_map(|entry| parse_store_id(&entry.path()));
         Ok(stores.any(|store| store != self.store()))
+    }
+
+    /// Returns the stores that may have replicas, if `store.json` is missing or damaged.
+    pub fn list_stores_without_identity(&self) -> Result<Vec<StoreId>, ServerError> {
+        if self.is_committed() {
+            return Ok(Vec::new());
+        }
+        let paths = list_committed_stores(&self.path).map_err(describe_io("list", &self.path))?;
+        Ok(paths.iter().filter_map(|path| parse_store_id(path)).collect())
     }
 
     /// Makes the identity of a new store durable. The store must not get a replica before.
@@ -312,7 +321,7 @@ fn remove_rollback_markers(rollback_marker_directory: &Path, store: StoreId) -> 
     Ok(())
 }
 
-fn generate_store_id() -> StoreId {
+pub(super) fn generate_store_id() -> StoreId {
     StoreId(getrandom::u64().expect("the operating system provides random numbers"))
 }
 

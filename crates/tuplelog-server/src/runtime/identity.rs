@@ -114,7 +114,11 @@ pub(super) fn read_compatible_identity(
              shards; restore that file"
         ))),
         Some(_) => {
-            tracing::error!(?path, damage, "the identity is damaged; retiring this store");
+            tracing::error!(
+                ?path,
+                damage,
+                "the identity is damaged; retiring this store once its shards serve without it"
+            );
             Ok(None)
         }
         None => Ok(None),
@@ -137,7 +141,7 @@ fn check_cluster_id(
 }
 
 /// Omits the stores that an interrupted first start has left, which never had a replica.
-fn list_committed_stores(data_path: &Path) -> io::Result<Vec<PathBuf>> {
+pub(super) fn list_committed_stores(data_path: &Path) -> io::Result<Vec<PathBuf>> {
     let mut store_paths = Vec::new();
     for path in data_path.list_names()?.into_iter().map(|name| data_path.join(name)) {
         if parse_store_id(&path).is_some() {

@@ -78,6 +78,11 @@ pub fn run_server(cluster_file: &Path, options: ServerOptions) -> Result<(), Ser
     let cluster = ClusterFile::load_for_role(cluster_file, Role::Server)?;
     let config = ServerConfig::resolve(&cluster, options)?;
     let mut directory = DataDirectory::open(&cluster, &config)?;
+    for store in directory.list_stores_without_identity()? {
+        if !copies::wait_until_replaceable(&cluster, &config, store)? {
+            return Ok(());
+        }
+    }
     loop {
         copies::refuse_copy(&cluster, &config, &mut directory)?;
         let Err(error) = run_store(&cluster, &config, &directory) else { return Ok(()) };
