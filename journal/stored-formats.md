@@ -58,3 +58,8 @@ some after segments of format 1. The test now also checks the invariants of the 
 
 Commit 9b88d96 recorded 18,000 commands of the three state machines, the increments of the tuple shards, and a cluster with three jobs. See
 [the bug](bugs/format-3-changed-in-place.md) that made this necessary. The logs of tuple and chunk shards had none since format 1. The program beside the logs ran as an example of `tuplelog-state`, in that directory.
+
+## Test data of format 4
+
+Release 0.3.0 recorded its own logs of the control and tuple shards, with the last change of their apply code. So the next change of an
+effect fails a test at once, and needs format 5.

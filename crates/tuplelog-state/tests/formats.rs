@@ -64,9 +64,25 @@ fn logs_of_release_0_2_apply_as_released() {
 }
 
 #[test]
-fn tuple_increments_of_release_0_2_restore_the_state_of_their_log() {
-    let logs = Bytes::from_static(include_bytes!("../testdata/format-3/tuple.bin"));
-    let chains = Bytes::from_static(include_bytes!("../testdata/format-3/tuple-increments.bin"));
+fn logs_of_release_0_3_apply_as_released() {
+    replay_logs::<ControlState>(include_bytes!("../testdata/format-4/control.bin"));
+    replay_logs::<TupleState>(include_bytes!("../testdata/format-4/tuple.bin"));
+}
+
+#[test]
+fn tuple_increments_of_releases_restore_the_state_of_their_log() {
+    restore_increments(
+        include_bytes!("../testdata/format-3/tuple.bin"),
+        include_bytes!("../testdata/format-3/tuple-increments.bin"),
+    );
+    restore_increments(
+        include_bytes!("../testdata/format-4/tuple.bin"),
+        include_bytes!("../testdata/format-4/tuple-increments.bin"),
+    );
+}
+
+fn restore_increments(logs: &'static [u8], chains: &'static [u8]) {
+    let (logs, chains) = (Bytes::from_static(logs), Bytes::from_static(chains));
     let logs: Vec<Vec<Segment>> = codec::decode(&logs).unwrap();
     for (segments, chain) in logs.iter().zip(codec::decode::<Vec<Vec<Payload>>>(&chains).unwrap()) {
         let increments = Vec::from_iter(chain[1..].iter().map(|increment| increment.0.clone()));
