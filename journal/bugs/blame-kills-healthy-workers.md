@@ -40,6 +40,10 @@ development build, a step of 27 ms took 154 and 237 ms under 15% loss, and 214 a
 90% of the time. With broken links the job loses 11 s. Under 60% loss it lost 27 s, until one call had stalled for the
 lease. Load can still get a healthy machine named in `status`, or a server evicted.
 
+**A regression of the first version.** A model that tested this fix found that a stalled worker with an idle further handle stayed on a machine
+with broken links, in about a quarter of the faults. Both handles report under the assignment, and a server forwarded only the last report of
+each interval. It now keeps the longest stall (`report_of_an_idle_handle_keeps_the_stall_of_its_worker`).
+
 **Tests.** `slow_worker_machine_is_blamed_and_keeps_its_workers`,
 `machine_with_broken_links_loses_only_the_workers_that_are_stalled_for_the_lease`,
 `isolated_worker_moves_without_its_neighbours`, `handle_without_an_assignment_signals_no_isolation`, and

@@ -17,6 +17,11 @@ recovery from a crash, and with `--accept-divergence`. Otherwise it is held, and
 | Refuse only after `job update` | It misses an edited file, and the update back to the old program would be refused too. |
 | Compare the environment as well | `run --resume` updates the search paths of an unchanged program. |
 
+**A regression of the first version.** A model that tested this fix resumed a worker whose main thread replayed for more than 30 s, while a
+further handle waited in another thread. The job failed with a false `Divergence`, because a member counted as stalled as soon as one of its
+handles waited. The 30 s now count from the last replayed call that the member reports
+(`r26_child_handle_stays_held_while_the_replay_of_its_worker_advances`).
+
 **What remains.** A file that is edited in place, of a worker that already used further handles, can still make such a call. So can a worker
 that opens an old handle more than 30 s late, or fails that late on a checkpoint with an empty log. Only the program knows what it does next.
 

@@ -70,7 +70,15 @@ impl LocalHealth {
         (self.lease_usage, self.replied_at) = (usage, Some(now));
     }
 
-    pub fn forward_report(&mut self, reporter: Reporter, report: LinkReport) {
+    /// All handles of a worker have one reporter, so an idle one must not replace the stall of another.
+    pub fn forward_report(&mut self, reporter: Reporter, mut report: LinkReport) {
+        let get_stall = |report: &LinkReport| report.stalled_workers.iter().map(|it| it.1).max();
+        if let (Reporter::Worker(_), Some(previous)) =
+            (reporter, self.forwarded_reports.get(&reporter))
+            && get_stall(previous) > get_stall(&report)
+        {
+            report.stalled_workers.clone_from(&previous.stalled_workers);
+        }
         if self.forwarded_reports.len() < MAX_REPORT_COUNT {
             self.forwarded_reports.insert(reporter, report);
         }
@@ -116,5 +124,23 @@ impl LocalHealth {
         let own_cause = self.is_isolated.then_some(EvictionCause::Unreachable);
         let cause = own_cause.or(self.eviction);
         (std::mem::replace(&mut self.announced_cause, cause) != cause).then_some(cause)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn report_of_an_idle_handle_keeps_the_stall_of_its_worker() {
+        let (mut health, worker) = (LocalHealth::new(Instant::now()), "7:3".parse().unwrap());
+        let build_report = |seconds| LinkReport {
+            stalled_workers: vec![(worker, Duration::from_secs(seconds))],
+            ..LinkReport::default()
+        };
+        for seconds in [0, 12, 0] {
+            health.forward_report(Reporter::Worker(worker), build_report(seconds));
+        }
+        assert_eq!(health.forwarded_reports[&Reporter::Worker(worker)], build_report(12));
     }
 }

@@ -263,7 +263,7 @@ impl Service for ControlService {
         self.check_standbys(leader);
         self.check_leases(leader);
         self.check_suspensions(leader);
-        self.verifications.handle_tick(leader, now);
+        self.verifications.handle_tick(leader, &self.progress, now);
         self.formations.handle_tick(leader, now);
         self.set_event_times(leader);
         for report in self.progress.find_hung_workers(leader.state(), &self.health, now) {

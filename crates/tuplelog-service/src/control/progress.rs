@@ -95,6 +95,14 @@ impl ProgressMonitor {
         now - self.observations.get(&id).map_or(start, |row| row.time.max(start)) >= duration
     }
 
+    /// Returns when process `id` last began or ended a call, by its last report.
+    pub fn get_last_call_time(&self, state: &ControlState, id: ProcessId) -> Option<Uptime> {
+        let row =
+            self.observations.get(&id).filter(|row| get_worker(state, id) == Some(row.worker))?;
+        let activity = row.activity.as_ref()?;
+        Some(row.time.saturating_sub(activity.time_in_call.max(activity.time_since_call)))
+    }
+
     /// Returns for how long the worker of `id` had been in one call when it last reported.
     pub fn get_blocked_time(&self, state: &ControlState, id: ProcessId) -> Duration {
         let observation =

@@ -13,6 +13,7 @@ use super::ControlService;
 use super::clock::Uptime;
 use super::health::HealthTable;
 use super::leases::get_lease;
+use super::progress::ProgressMonitor;
 use crate::{Leader, Origin};
 
 /// A hold stalls after this time without a worker that is starting or replaying. It is longer than the
@@ -156,7 +157,12 @@ impl Verifications {
         }
     }
 
-    pub fn handle_tick(&mut self, leader: &mut impl Leader<ControlService>, now: Uptime) {
+    pub fn handle_tick(
+        &mut self,
+        leader: &mut impl Leader<ControlService>,
+        workers: &ProgressMonitor,
+        now: Uptime,
+    ) {
         self.heard_at.retain(|&job, _| {
             let state = leader.state().get_job_state(job);
             matches!(state, Some(JobState::Running | JobState::Suspending))
@@ -164,14 +170,20 @@ impl Verifications {
         for (id, incarnation) in std::mem::take(&mut self.survivors) {
             leader.propose(ControlCommand::ReportSurvivor(id, incarnation), None);
         }
-        self.holds.iter_mut().for_each(|(&job, hold)| hold.check_stall(leader, job, now));
+        self.holds.iter_mut().for_each(|(&job, hold)| hold.check_stall(leader, workers, job, now));
     }
 }
 
 impl Hold {
     /// A member makes no progress while its thread waits in a child. Those children are released
     /// first, or fail their job, and the others stay held.
-    fn check_stall(&mut self, leader: &mut impl Leader<ControlService>, job: JobId, now: Uptime) {
+    fn check_stall(
+        &mut self,
+        leader: &mut impl Leader<ControlService>,
+        workers: &ProgressMonitor,
+        job: JobId,
+        now: Uptime,
+    ) {
         let state = leader.state();
         if state.get_hold_deadline(job).is_some_and(|deadline| deadline <= leader.get_unix_time()) {
             return leader.propose(ControlCommand::EndHoldAtDeadline(job), None);
@@ -180,6 +192,10 @@ impl Hold {
             MIN_STALL_TIMEOUT.max(STALL_LEASE_COUNT * get_lease(state).unwrap_or_default());
         let get_parent = |id| Some(state.get_member(id)?.0).filter(|&member| member != id);
         let parents = BTreeSet::from_iter(self.waiters.values().filter_map(|it| get_parent(it.0)));
+        // A member whose child waits in another thread goes on with its replay.
+        let last_calls = parents.iter().filter(|&&id| state.is_replaying_member(id));
+        let last_call = last_calls.filter_map(|&id| workers.get_last_call_time(state, id)).max();
+        self.stalled_since = self.stalled_since.map(|since| since.max(last_call.unwrap_or(since)));
         if state.iter_replaying_members(job).any(|member| !parents.contains(&member))
             || state.has_replaying_child(job)
         {

@@ -359,7 +359,8 @@ impl ControlState {
         members.copied().filter(|&id| self.is_replaying_member(id))
     }
 
-    pub(super) fn is_replaying_member(&self, id: ProcessId) -> bool {
+    /// Returns whether the worker of member `id` is starting or replaying.
+    pub fn is_replaying_member(&self, id: ProcessId) -> bool {
         let process = &self.tables.processes[&id];
         // A standby that a child has promoted may never use the handle of its member again.
         let is_starting =

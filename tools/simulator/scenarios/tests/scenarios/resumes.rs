@@ -392,6 +392,28 @@ fn r26_old_child_handle_that_blocks_the_replay_of_its_worker_is_released_alone()
 }
 
 #[test]
+fn r26_child_handle_stays_held_while_the_replay_of_its_worker_advances() {
+    let mut cluster = Cluster::default();
+    submit_job(&mut cluster, build_job_spec(2));
+    let [first, second] = start_workers(&mut cluster);
+    let child = open_child(&mut cluster, "child");
+    (0..10).for_each(|index| cluster.put_tuple(first, &make_item(index)));
+    stop_job(&mut cluster, &[first, second, child]);
+    change_job(&mut cluster, JobChange::Resume);
+    let [first, _] = start_workers(&mut cluster);
+    let child = open_child(&mut cluster, "child");
+    start_held_put(&mut cluster, child);
+
+    for index in 0..10 {
+        wait_for_seconds(&mut cluster, 5, 2);
+        assert_eq!(cluster.poll_output(child), None);
+        cluster.put_tuple(first, &make_item(index));
+    }
+
+    assert_eq!(cluster.poll_output(child), Some(Ok(CallOutput::Done)));
+}
+
+#[test]
 fn r26_call_of_any_handle_verifies_the_idle_handles_of_its_worker() {
     for name in ["child", "new"] {
         let mut cluster = Cluster::default();
