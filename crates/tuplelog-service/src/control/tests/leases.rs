@@ -127,7 +127,7 @@ fn new_leader_listens_before_it_ends_an_inherited_lease() {
     let mut harness = start_job(10);
     let holders = harness.live_holders.clone();
     kill_machine(&mut harness, 0);
-    harness.run_for_seconds(7.9);
+    harness.run_for_seconds(9.9);
     harness.change_leader();
     harness.run_for_seconds(1.0);
     harness.start_agent(0);

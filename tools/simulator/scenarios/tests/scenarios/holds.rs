@@ -82,6 +82,7 @@ fn r26_new_handle_of_a_second_thread_waits_for_a_long_replay_of_its_worker() {
         cluster.put_tuple(worker, &make_item(index));
     }
 
+    assert_eq!(get_job(&mut cluster).state, JobState::Running);
     assert_eq!(cluster.poll_output(child), Some(Ok(CallOutput::Done)));
 }
 
