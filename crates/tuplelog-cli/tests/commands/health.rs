@@ -38,11 +38,20 @@ fn run_ring_worker() {
     let first_step = restored.map_or(0, |bytes| i64::from_le_bytes(bytes.try_into().unwrap()));
     let path = std::env::temp_dir().join("steps");
     let counter = std::fs::File::options().create(true).append(true).open(path).unwrap();
+    let call_times =
+        std::fs::File::options().create(true).append(true).open(get_call_times_path(rank));
+    let mut call_times = call_times.unwrap();
+    let mut record_call = || {
+        let time = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        std::io::Write::write_all(&mut call_times, &time.to_le_bytes()).unwrap();
+    };
     for step in first_step..100_000 {
         thread::sleep(if process.is_replaying() { Duration::ZERO } else { COMPUTE_TIME });
         process.put(create_item(step * WORKER_COUNT + rank, HALO_BYTES)).unwrap();
+        record_call();
         let id = step * WORKER_COUNT + (rank + 1) % WORKER_COUNT;
         let halo = process.take(&template!["item", id, FieldType::Bytes]).unwrap();
+        record_call();
         assert!(halo == create_item(id, HALO_BYTES));
         if rank == 0 {
             counter.set_len(step as u64).unwrap();
@@ -51,6 +60,17 @@ fn run_ring_worker() {
             process.checkpoint((step + 1).to_le_bytes().to_vec()).unwrap();
         }
     }
+}
+
+fn get_call_times_path(rank: i64) -> std::path::PathBuf {
+    std::env::temp_dir().join(format!("call-times-{rank}"))
+}
+
+/// Returns the longest time in which no worker of `rank` has completed a call.
+pub fn measure_longest_call_gap(rank: i64) -> Duration {
+    let bytes = std::fs::read(get_call_times_path(rank)).unwrap();
+    let times = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes));
+    Duration::from_millis(times.windows(2).map(|it| it[1].saturating_sub(it[0])).max().unwrap())
 }
 
 pub fn count_steps() -> u64 {

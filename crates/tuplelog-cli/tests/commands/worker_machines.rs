@@ -7,7 +7,9 @@ use tuplelog_admin::status::StatusReport;
 use tuplelog_local::{LocalOptions, Signal};
 
 use crate::backlog::wait_for_status;
-use crate::health::{RingJob, count_steps, measure_recovery, repeat_during, wait_for_steps};
+use crate::health::{
+    RingJob, count_steps, measure_longest_call_gap, measure_recovery, repeat_during, wait_for_steps,
+};
 use crate::network::{PrivateNetwork, run_in_private_network};
 use crate::support::{TestCluster, wait_until};
 
@@ -64,17 +66,7 @@ impl RingJob {
     #[track_caller]
     fn expect_progress_on_slow_machine(&self) {
         let (start, first_step) = (Instant::now(), count_steps());
-        let (mut last_step, mut longest_stall) = ((first_step, start), Duration::ZERO);
-        let mut record_steps = || {
-            longest_stall = longest_stall.max(last_step.1.elapsed());
-            let has_advanced = count_steps() > last_step.0;
-            if has_advanced {
-                last_step = (count_steps(), Instant::now());
-            }
-            has_advanced
-        };
         wait_until("status names the machine", || {
-            record_steps();
             let status = wait_for_status(&self.cluster, "status answers", |status| status.serving);
             assert!(list_evicted_servers(&status).len() <= 1, "{:?}", status.problems);
             let is_advice =
@@ -84,16 +76,22 @@ impl RingJob {
         });
         let end = Instant::now() + 2 * LEASE;
         while Instant::now() < end {
-            wait_until("the job makes a step", || record_steps().then_some(()));
+            let step = count_steps();
+            wait_until("the job makes a step", || (count_steps() > step).then_some(()));
         }
         let step_time = start.elapsed() / (count_steps() - first_step) as u32;
         println!("a step takes {step_time:.2?}, against {:.2?}", self.normal_step_time);
         self.assert_replicas_have_not_moved();
-        let restart_count = self.cluster.get_json("job list")[0]["restart_count"].as_u64().unwrap();
-        assert!(
-            restart_count <= u64::from(longest_stall >= LEASE),
-            "{restart_count} restarts, and the longest stall was {longest_stall:?}"
-        );
+        assert!(self.cluster.get_json("job list")[0]["restart_count"].as_u64() <= Some(1));
+        for rank in 0..3 {
+            let process = self.cluster.get_json(&format!("process inspect worker-{rank}"));
+            if process["incarnation"] != 1 {
+                // The gap is complete once the successor has made its calls.
+                wait_for_steps("the job runs after the restart");
+                let gap = measure_longest_call_gap(rank);
+                assert!(gap >= LEASE, "rank {rank} was restarted after a stall of only {gap:?}");
+            }
+        }
     }
 }
 
