@@ -34,6 +34,13 @@ first checkpoints, four or five chunk shards did not commit for 15 s. Those chec
 The server logs were not kept. My guess is that the first depleted server was bypassed and then had no room to catch up; that is not verified. The test then passed
 30 of 30 runs, but at a load of 50 to 100. The test that CI had refused passed 151 of 151.
 
+With 150 ms added to each sync, that test still fails at `Exhausted`, with no bypass in the logs, so that guess was wrong or incomplete. Followers needed snapshots there,
+since the log keeps no tail at that level, and its segments are smaller than one checkpoint. Neither is shown to be the cause.
+
+**A second failure in CI,** at a load of up to 530, was no deadlock. With 200 ms added to each sync, `status` showed a steady drain that took 110 s and ended at
+`Normal` with no live tuple, and the consumer waiting. In CI, 20 producers had reached their deadline of 120 s, and the consumer then waited for their items.
+That deadline bounded the time of some hundred serial commits. The producers of these tests now have none; the consumer's timeout for each item is unchanged.
+
 **Cost.** An overdue put needs the control shard, and one more round trip. Wire types changed, and no stored format. Throughput at a full
 quota was not compared.
 

@@ -14,6 +14,9 @@ chunks pins them, so it can become overdue like that of a process that has taken
 **Rejected.** Discarding the chunks of the losers can lose data, because a delayed discard frees chunks that were stored again. A permit for
 every large put would make puts depend on the control shard.
 
+**A regression of that fix.** A model that tested it found that one server with a small quota blocked a large put for good. The permit had to fit the smallest room, and
+a server is bypassed only once it is full. A permit now ignores a server with under half the largest room, if the rest of its shards are at `Normal`.
+
 **Cost.** On a filling server, such a put needs the control shard. The check without a permit uses the room of the leader's own server.
 
 **Tests.** `concurrent_puts_of_many_chunks_drain_a_full_quota`, `put_of_several_chunks_is_permitted_whole_and_below_its_level` and

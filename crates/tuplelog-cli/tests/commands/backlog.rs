@@ -130,7 +130,11 @@ impl Producers {
         item_count: i64,
         payload_bytes: usize,
     ) -> Self {
-        let open_producer = |index| open_process(cluster, &format!("producer-{index}"));
+        // A put waits until the backlog before it has drained, which takes a commit for each item. So
+        // the producers have no deadline. A deadlock fails the consumer, which needs every item.
+        let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("test");
+        let open_producer =
+            |index| options.clone().name(format!("producer-{index}")).open().unwrap();
         Self::start_on((0..producer_count).map(open_producer).collect(), item_count, payload_bytes)
     }
 

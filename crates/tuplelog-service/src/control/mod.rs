@@ -471,7 +471,13 @@ impl ControlService {
         self.flush_monitor.scan_if_due(leader.state(), &self.holders, now);
         let shares = ChunkShares::new(leader.state().cluster());
         let max_length = self.flush_monitor.get_max_length();
-        let capacity = self.servers.measure_capacity(&self.health, &shares, max_length, now);
+        let capacity = self.servers.measure_capacity(
+            leader.state().cluster(),
+            &self.health,
+            &shares,
+            max_length,
+            now,
+        );
         self.flushes.set_capacity(capacity);
         if !was_up && !leader.state().cluster().is_initialized() {
             self.plan_placement(leader);

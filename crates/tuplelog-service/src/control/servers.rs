@@ -328,6 +328,7 @@ impl ServerMonitor {
     /// As in the admission of a leader, a server that is evicted for being full holds up nothing.
     pub fn measure_capacity(
         &self,
+        cluster: &Cluster,
         health: &HealthTable,
         shares: &ChunkShares,
         max_checkpoint_bytes: u64,
@@ -338,7 +339,15 @@ impl ServerMonitor {
         let limiting_rooms = (up_stores.clone())
             .filter(|&store| !self.full_servers.is_bypassed(store))
             .filter_map(|store| Some((store, get_room(store)?)));
+        // Such a server is bypassed once it is full, so a put may fill it.
+        let max_room_bytes = limiting_rooms.clone().map(|(_, room)| room.checkpoint_bytes).max();
+        let is_outlier = |&(store, room): &(StoreId, DiskRoom)| {
+            room.checkpoint_bytes < max_room_bytes.unwrap_or(0) / 2
+                && self.find_majority_pressure(cluster, store, now) == Some(Pressure::Normal)
+        };
+        let majority_rooms = limiting_rooms.clone().filter(|entry| !is_outlier(entry));
         Capacity {
+            majority_room: shares.combine_rooms(majority_rooms, max_checkpoint_bytes),
             server_count: up_stores.count().max(1) as u64,
             room: shares.combine_rooms(limiting_rooms, max_checkpoint_bytes),
             quota_bytes: shares.combine_quotas(get_room),

@@ -66,6 +66,8 @@ impl ClusterRoom {
 pub(in crate::control) struct Capacity {
     pub server_count: u64,
     pub room: ClusterRoom,
+    /// The same without the servers that have far less room than the rest of their shards.
+    pub majority_room: ClusterRoom,
     /// More than the quotas of the servers can ever hold, if all have one.
     pub quota_bytes: Option<u64>,
     pub max_checkpoint_bytes: u64,
@@ -128,8 +130,8 @@ impl Budget {
         let room = self.capacity.room;
         let needed_bytes = length.saturating_add(self.granted_bytes + reserved_bytes);
         let has_room = match pressure_limit {
-            _ if length == 0 => true,
-            Pressure::Normal | Pressure::High | Pressure::Full => needed_bytes < room.backlog_bytes,
+            _ if length == 0 || needed_bytes < self.capacity.majority_room.backlog_bytes => true,
+            Pressure::Normal | Pressure::High | Pressure::Full => false,
             Pressure::Critical => needed_bytes < room.demand_bytes,
             _ if needed_bytes < room.put_bytes => true,
             Pressure::Exhausted => false,

@@ -16,7 +16,7 @@ fn create_capacity(server_count: u64, room_bytes: u64) -> Capacity {
         has_checkpoint_reserve: true,
         ..ClusterRoom::default()
     };
-    Capacity { server_count, room, quota_bytes: None, max_checkpoint_bytes: 0 }
+    Capacity { server_count, room, majority_room: room, quota_bytes: None, max_checkpoint_bytes: 0 }
 }
 
 struct Fixture {
@@ -210,6 +210,7 @@ fn overdue_put_enters_the_floor_only_after_no_flush_has_used_it() {
 fn put_of_several_chunks_is_permitted_whole_and_below_its_level() {
     let (mut fixture, mut capacity) = (Fixture::new(3, 0), create_capacity(3, 100 * MIB));
     (capacity.room.backlog_bytes, capacity.room.demand_bytes) = (50 * MIB, 62 * MIB);
+    capacity.majority_room = capacity.room;
     fixture.admission.set_capacity(capacity);
     assert!(fixture.permit_put(0, 30 * MIB, Pressure::Full));
     assert!(!fixture.permit_put(1, 30 * MIB, Pressure::Full));
@@ -249,4 +250,12 @@ fn awaited_small_flushes_that_free_nothing_leave_the_room_of_garbage() {
     assert!(!fixture.start_flush(0, 64 << 10));
     fixture.growth_bytes = 0;
     assert!(fixture.start_flush(0, 64 << 10));
+}
+
+#[test]
+fn put_does_not_wait_for_a_small_server_that_its_shards_can_do_without() {
+    let (mut fixture, mut capacity) = (Fixture::new(3, 0), create_capacity(3, 60 * MIB));
+    (capacity.room.backlog_bytes, capacity.majority_room.backlog_bytes) = (10 * MIB, 1000 * MIB);
+    fixture.admission.set_capacity(capacity);
+    assert!(fixture.permit_put(0, 80 * MIB, Pressure::Full));
 }
