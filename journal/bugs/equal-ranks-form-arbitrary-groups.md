@@ -16,3 +16,5 @@ program needs a new job. To prevent that, a formation would have to wait for eve
 Outside a job, and for a name that starts with `/`, nothing shows which processes belong together.
 
 **Test.** `formations::processes_of_a_job_with_the_ranks_of_a_formed_group_get_a_conflict` in the control service.
+[`equal_ranks_form_arbitrary_groups.py`](../../tools/known_issues/equal_ranks_form_arbitrary_groups.py) shows what remains, and is expected to
+fail.

@@ -6,7 +6,7 @@
 kill it resumed in 74 s. `status` said that it met the deadline (3 of 3 runs).
 
 The first script now passes, presumably because a period is no longer skipped if the log is larger than the checkpoint, and its
-checkpoint was three numbers. The test therefore saves 1 MB.
+checkpoint was three numbers. The test therefore saves 1 MB, and then resumes after 72 s.
 
 **Suspected cause.** The schedule counts no time inside a call as replay time, and has no limit in wall time.
 

@@ -25,3 +25,5 @@ manual no longer offers it: either all servers go back to one backup, or none.
 
 **Tests.** `restore_of_two_servers_of_five_can_be_undone`, `only_seed_is_rebuilt_after_it_has_lost_a_log` and
 `loss_of_two_identity_files_of_five_can_be_undone`.
+[`partial_restore_cannot_be_confirmed.py`](../../tools/known_issues/partial_restore_cannot_be_confirmed.py) shows the open part, and is
+expected to fail. Its first version passed whenever the shards that stayed down held none of its tuples.

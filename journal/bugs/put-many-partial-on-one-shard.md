@@ -11,6 +11,7 @@ between shards. The split decides the sequence numbers and hashes of a log, so o
 
 **Still open.** More than 4,096 tuples for one shard are split, and so are batches in spaces of earlier releases. The complete fix stages the parts on the shard
 and publishes them with the last, which needs new state in its snapshots; it was not tried. Refusing such a batch would break programs that load their input with it.
+[`large_put_many_is_partial.py`](../../tools/known_issues/large_put_many_is_partial.py) shows it, and is expected to fail.
 
 **Cost.** Each tuple beyond the 4 MiB costs a chunk to store and to fetch. A batch of more than 4,096 tuples reaches fewer shards at a time. Neither was measured.
 

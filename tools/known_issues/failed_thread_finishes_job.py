@@ -1,5 +1,6 @@
 """A worker computes in two threads, each with a further handle that stops cooperatively. Its main
-thread only holds the assigned process and joins them. The job is suspended and resumed.
+thread only holds the assigned process and joins them. The job is suspended and resumed. A
+thread dies, and the main thread then finishes the assigned process.
 
 Expected: all 200 steps are done when the job finishes. `control` does not suspend.
 """

@@ -1,4 +1,4 @@
-"""failures.md: "One full disk does not stop its shards while the others have room."
+"""One full disk must not stop its shards while the others have room.
 
 s0 has a quota of 256 MiB, and the others of 2 GiB. A producer puts 60 tuples of 4 MB in calls of
 20. `control` puts them one by one.
