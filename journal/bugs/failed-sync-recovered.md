@@ -12,3 +12,7 @@ cache, its sync wrote nothing, and the seal declared the frame durable.
 rejected: a torn rewrite would damage a frame that may have been acknowledged. It costs a sync for each log at a start.
 
 **Test.** `frame_whose_sync_failed_is_not_recovered_from_the_page_cache`, on a model of that cache.
+
+**Still open.** On the real device the restart now fails earlier (3 of 3 runs): it reports the log as corrupt with `EIO`, although the
+device fails only one write. A sole server exits, and three retire their stores. Why the read fails was not examined.
+[`failed_sync_takes_shard_down.py`](../../tools/known_issues/failed_sync_takes_shard_down.py) shows it, and is expected to fail.

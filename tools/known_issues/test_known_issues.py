@@ -28,6 +28,7 @@ SCRIPTS = [
     "small_server_blocks_large_put",
     "stale_announcement_blocks_founding",
     "suspension_awaits_dead_worker",
+    "failed_sync_takes_shard_down",
     "hold_ends_assignments_without_slot",
     "blocked_handle_disables_progress_timeout",
     "further_handle_delays_suspension",
