@@ -13,6 +13,6 @@ rejected: a torn rewrite would damage a frame that may have been acknowledged. I
 
 **Test.** `frame_whose_sync_failed_is_not_recovered_from_the_page_cache`, on a model of that cache.
 
-**Still open.** On the real device the restart now fails earlier (3 of 3 runs): it reports the log as corrupt with `EIO`, although the
-device fails only one write. A sole server exits, and three retire their stores. Why the read fails was not examined.
+**Still open.** On the real device the restart now fails earlier (5 of 5 runs): its read of the log gets `EIO`, although the device
+fails only one write. The server exits with its files intact. Why the read fails, and whether a reboot helps, was not examined.
 [`failed_sync_takes_shard_down.py`](../../tools/known_issues/failed_sync_takes_shard_down.py) shows it, and is expected to fail.

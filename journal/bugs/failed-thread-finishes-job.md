@@ -11,4 +11,5 @@ further handles have done. By reading, 0.2.0 does the same when a thread raises.
 
 **Open.** A program can avoid it by passing the exceptions of its threads to the main thread, as `concurrent.futures` does.
 
-**Test.** [`failed_thread_finishes_job.py`](../../tools/known_issues/failed_thread_finishes_job.py), expected to fail.
+**Test.** [`failed_thread_finishes_job.py`](../../tools/known_issues/failed_thread_finishes_job.py), expected to fail. Its thread raises
+directly, because the `Divergence` does not occur in every run.

@@ -8,7 +8,7 @@ passed once. In a later run, at a load of 60, standbys replaced two live workers
 
 **Suspected cause.** Not examined. Presumably those workers had no server that could forward their heartbeats for 1 s.
 
-**Open.** It showed in 1 of 3 runs of that build.
+**Open.** It showed in 2 of 4 runs of that build.
 
 **Test.** [`partitioned_server_starts_standby.py`](../../tools/known_issues/partitioned_server_starts_standby.py), expected to
 fail.

@@ -18,6 +18,7 @@ shards were lost for good although no byte was damaged. The change was undone.
 **Still open.** A bad sector in a file that recovery reads makes the server exit at each start, with all its files intact.
 While the other servers serve every shard, an operator can start it with an empty directory. A fix has to open the log with
 that replica stopped and its files kept, until a majority has replaced it.
+[`unreadable_snapshot_stops_server.py`](../../tools/known_issues/unreadable_snapshot_stops_server.py) shows it, and is expected to fail.
 
 **Tests.** `replica_that_cannot_read_its_committed_entries_is_replaced` and `read_error_fails_the_open_and_retires_no_replica`.
 The interrupted call has no test in the suites; it was checked with `strace -e inject`.
