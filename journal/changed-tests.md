@@ -123,6 +123,7 @@ the fault harness, the checker, the audit and the planted bugs.
 | `no_machine_is_blamed_while_most_agents_wait_for_a_processor` | Deleted. Saturation now excuses an overdue probe, but not a failed connection; a new test asserts both. |
 | `forwarding_lasts_while_forwarded_calls_are_slow_too` | Deleted with the rule that renewed forwarding. |
 | The planted bug `retention-from-standby-start` | It left the catalog, because no seed ever detected it. Only a scripted scenario covers it. |
+| `unreadable_snapshot_retires_only_its_replica` | It asserted a retirement that [lost data](bugs/read-error-costs-more-than-a-replica.md). `read_error_fails_the_open_and_retires_no_replica` replaces it. |
 
 ## As strict
 

@@ -40,6 +40,7 @@ def write_event(directory, kind, **fields):
 class Cluster:
     def __init__(self, binary):
         self.binary, self.nodes, self.server_count, self.server_port = binary, {}, 3, 0
+        self.server_options = []
         self.directory = Path(tempfile.mkdtemp(prefix="tuplelog-", dir="/dev/shm"))
         self.client_file = str(self.directory / "cluster/client.toml")
         (self.directory / "events.jsonl").touch()
@@ -54,7 +55,7 @@ class Cluster:
 
     def start_server(self, index):
         options = ["--listen", f"10.77.1.{index + 1}:{self.server_port}", "--threads", "2"]
-        self.start_node("server", f"s{index}", index, options)
+        self.start_node("server", f"s{index}", index, options + self.server_options)
 
     def start_agent(self, index, slot_count, spare_slot_count, rack=None):
         options = ["--source-ip", f"10.77.2.{index + 1}", "--slots", str(slot_count)]
@@ -106,10 +107,6 @@ class Cluster:
 
     def heal_network(self):
         subprocess.run(["nft", "flush ruleset"], check=True)
-
-    def get_control_leader(self):
-        shards = self.get_json("status")["shards"]
-        return next(shard["leader"] for shard in shards if shard["name"] == "control-0")
 
     def run_command(self, *arguments):
         command = [self.binary, "--cluster", self.client_file, *map(str, arguments)]
