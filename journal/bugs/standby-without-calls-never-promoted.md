@@ -17,3 +17,8 @@ may. A call that starts meanwhile waits for the fences, as if it had caused the 
 **Cost.** None known.
 
 **Tests.** `crates/tuplelog-session/tests/scripted/standbys.rs`.
+
+**A regression of the first version.** A model that tested this fix gave a standby an idle second handle and a progress timeout. The idle handle
+promoted the worker while the other still replayed, and the leader then dropped the renewals of that one, which have the next incarnation. So it
+killed a worker that made 10 calls a second. Such renewals now count for the worker
+(`calls_of_a_handle_that_is_still_a_standby_count_for_its_worker`).

@@ -1,6 +1,7 @@
 //! The time since each worker's last call, for status and for the `progress_timeout` of jobs. It
 //! arrives with the lease renewals, and exists only in the memory of the leader.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -66,10 +67,14 @@ impl ProgressMonitor {
             self.observations
                 .insert(id, Observation { worker, time: now, activity: Some(activity.clone()) });
         }
-        // A handle of a standby has the next incarnation.
+        // A handle of a standby has the next incarnation, also after another one has promoted the worker.
         if let LeaseHolder::Process(id, incarnation) = holder
-            && state.get_process(id).is_some_and(|process| process.incarnation() <= incarnation)
-            && let Some(owner) = state.get_owner(id)
+            && let Some(process) = state.get_process(id)
+            && let Some(owner) = match incarnation.cmp(&process.incarnation()) {
+                Ordering::Less => None,
+                Ordering::Equal => state.get_owner(id),
+                Ordering::Greater => state.get_member(id).map(|(member, _)| member),
+            }
             && let Some((epoch, _)) = get_worker(state, owner)
         {
             let time_since_call = activity.time_since_call;
