@@ -49,3 +49,6 @@ ends in the error; with several, or without a quota, in the wait with its figure
 hundreds of producers can wait for minutes. A take that only polls makes no put of one chunk overdue.
 
 **Tests.** `control::flush::tests` (floor, garbage, first flush), the draining tests, and the simulator class `Limits`.
+
+A model that did not write the change checked the removal of that deadline. It now applies only to the producers of the pipelines, the other tests keep
+theirs, and the wait for the producers' end is bounded.

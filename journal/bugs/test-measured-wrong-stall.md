@@ -9,4 +9,4 @@ status. The lossy worker's put can commit seconds into a call whose reply never 
 **A wrong guess** was that the load had delayed the polls of the test. It also failed at a fifth of that load.
 
 **Fix.** Each worker records when its calls return, and the test requires a gap of a lease in the calls of exactly the rank that was
-restarted. That is stricter: before, a stall of any rank excused the restart of any other. In 16 of 16 runs it passed, 15 of them with a restart.
+restarted. A second reader noted that a stalled rank also blocks the takes of the others, and that the gap includes the restart itself, as before. In 16 of 16 runs it passed, 15 of them with a restart.

@@ -130,11 +130,7 @@ impl Producers {
         item_count: i64,
         payload_bytes: usize,
     ) -> Self {
-        // A put waits until the backlog before it has drained, which takes a commit for each item. So
-        // the producers have no deadline. A deadlock fails the consumer, which needs every item.
-        let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("test");
-        let open_producer =
-            |index| options.clone().name(format!("producer-{index}")).open().unwrap();
+        let open_producer = |index| open_process(cluster, &format!("producer-{index}"));
         Self::start_on((0..producer_count).map(open_producer).collect(), item_count, payload_bytes)
     }
 
@@ -189,6 +185,8 @@ impl Producers {
 
     /// Waits until the producers have finished and the pressure has ended.
     pub fn join(self, cluster: &TestCluster) {
+        let has_finished = || self.threads.iter().all(|thread| thread.is_finished());
+        wait_until("the producers finish", || has_finished().then_some(()));
         self.threads.into_iter().for_each(|thread| thread.join().unwrap());
         wait_for_status(cluster, "the pressure ends", |status| {
             status.healthy && status.servers.iter().all(|server| server.pressure == "normal")

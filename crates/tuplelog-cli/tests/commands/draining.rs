@@ -41,8 +41,13 @@ impl Pipeline {
         );
         let first_length = self.payload_lengths[0];
         let item_count = (self.quota_bytes * 9 / 8 / first_length) as i64;
-        let producers =
-            Producers::start_many(cluster, self.producer_count, item_count, first_length);
+        // A put waits until the backlog before it has drained, which takes a commit for each item. So
+        // the producers have no deadline. A deadlock fails the consumer, which needs every item.
+        let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("test");
+        let open_producer =
+            |index| options.clone().name(format!("producer-{index}")).open().unwrap();
+        let processes = (0..self.producer_count).map(open_producer).collect();
+        let producers = Producers::start_on(processes, item_count, first_length);
         producers.wait_until_blocked(cluster);
         let remaining_counts: Vec<_> =
             self.payload_lengths.iter().map(|_| AtomicI64::new(item_count)).collect();

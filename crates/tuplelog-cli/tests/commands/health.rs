@@ -66,10 +66,16 @@ fn get_call_times_path(rank: i64) -> std::path::PathBuf {
     std::env::temp_dir().join(format!("call-times-{rank}"))
 }
 
-/// Returns the longest time in which no worker of `rank` has completed a call.
-pub fn measure_longest_call_gap(rank: i64) -> Duration {
+/// Returns the longest time after the Unix time `start` in which no worker of `rank` has completed a call.
+pub fn measure_longest_call_gap(rank: i64, start: Duration) -> Duration {
     let bytes = std::fs::read(get_call_times_path(rank)).unwrap();
-    let times = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes));
+    let times = Vec::from_iter(
+        bytes
+            .as_chunks()
+            .0
+            .iter()
+            .map(|&time| u64::from_le_bytes(time).max(start.as_millis() as u64)),
+    );
     Duration::from_millis(times.windows(2).map(|it| it[1].saturating_sub(it[0])).max().unwrap())
 }
 

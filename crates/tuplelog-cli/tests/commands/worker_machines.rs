@@ -1,7 +1,7 @@
 //! A coupled job on worker machines whose links are bad. `--nocapture` shows the times and the speeds.
 
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use tuplelog_admin::status::StatusReport;
 use tuplelog_local::{LocalOptions, Signal};
@@ -66,6 +66,8 @@ impl RingJob {
     #[track_caller]
     fn expect_progress_on_slow_machine(&self) {
         let (start, first_step) = (Instant::now(), count_steps());
+        // The fault, and so a stall, began just before this call.
+        let fault_time = UNIX_EPOCH.elapsed().unwrap() - LEASE / 2;
         wait_until("status names the machine", || {
             let status = wait_for_status(&self.cluster, "status answers", |status| status.serving);
             assert!(list_evicted_servers(&status).len() <= 1, "{:?}", status.problems);
@@ -82,13 +84,13 @@ impl RingJob {
         let step_time = start.elapsed() / (count_steps() - first_step) as u32;
         println!("a step takes {step_time:.2?}, against {:.2?}", self.normal_step_time);
         self.assert_replicas_have_not_moved();
-        assert!(self.cluster.get_json("job list")[0]["restart_count"].as_u64() <= Some(1));
+        assert!(self.cluster.get_json("job list")[0]["restart_count"].as_u64().unwrap() <= 1);
         for rank in 0..3 {
             let process = self.cluster.get_json(&format!("process inspect worker-{rank}"));
             if process["incarnation"] != 1 {
                 // The gap is complete once the successor has made its calls.
                 wait_for_steps("the job runs after the restart");
-                let gap = measure_longest_call_gap(rank);
+                let gap = measure_longest_call_gap(rank, fault_time);
                 assert!(gap >= LEASE, "rank {rank} was restarted after a stall of only {gap:?}");
             }
         }
