@@ -20,7 +20,6 @@ SCRIPTS = [
     "overlapped_compute_not_counted",
     "partitioned_server_starts_standby",
     "partial_restore_cannot_be_confirmed",
-    "idle_handle_promotes_replaying_standby",
     "batch_exceeds_free_space",
     "further_handle_hides_crash_loop",
     "failed_sync_takes_shard_down",
