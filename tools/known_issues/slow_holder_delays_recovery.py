@@ -1,14 +1,11 @@
-"""A recovery must not wait for a holder with a slow link if another has a checkpoint.
+"""A recovery must not wait for a slow download if a replay is faster.
 
-A worker checkpoints 50 MB when that is due. Its machine is killed, and the link of the holder
-of its newest copy drops to 5 Mbit/s. `control` slows the other holder instead.
+A worker checkpoints 80 MB when that is due. Its machine is killed, and the agent of its successor
+has `--checkpoint-rate 1MB`. `control` leaves that option out.
 """
 
-import contextlib
 import os
-import subprocess
 import time
-from pathlib import Path
 
 from worker_testbed import run_scenario, write_event
 
@@ -16,7 +13,7 @@ from worker_testbed import run_scenario, write_event
 def run_worker(directory):
     import tuplelog
 
-    padding = os.urandom(50_000_000)
+    padding = os.urandom(80_000_000)
     with tuplelog.open() as process:
         step = int((process.restored_checkpoint or b"0")[:10])
         write_event(directory, "open", step=step)
@@ -30,31 +27,7 @@ def run_worker(directory):
                 write_event(directory, "checkpoint", step=step)
 
 
-def read_held_step(cluster, name):
-    """Returns the step of the newest peer checkpoint among the memfd descriptors of an agent."""
-    paths = Path(f"/proc/{cluster.nodes[name].pid}/fd").iterdir()
-    steps = [0]
-    for path in paths:
-        with contextlib.suppress(OSError, ValueError):
-            if "memfd" in os.readlink(path) and path.stat().st_size >= 50_000_000:
-                with open(path, "rb") as file:
-                    steps.append(int(file.read(10)))
-    return max(steps)
-
-
-def limit_link(name):
-    address = f"10.77.2.{int(name[1:]) + 1}"
-    commands = f"""
-        tc qdisc add dev lo root handle 1: htb
-        tc class add dev lo parent 1: classid 1:1 htb rate 5mbit
-        tc qdisc add dev lo parent 1:1 bfifo limit 100kb
-        ip link set lo gso_max_segs 1
-        tc filter add dev lo parent 1: protocol ip u32 match ip src {address} flowid 1:1"""
-    subprocess.run(["bash", "-ec", commands], check=True)
-
-
 def check_recovery_time(cluster, is_control):
-    subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
     cluster.start_servers()
     for index in range(3):
         cluster.start_agent(index, 1, 0)
@@ -69,23 +42,17 @@ def check_recovery_time(cluster, is_control):
     time.sleep(1.5)
     cluster.kill_machine(machine)
     crash_time, last_step = time.monotonic(), cluster.list_events("step")[-1]["step"]
-    holders = sorted((read_held_step(cluster, name), name) for name in cluster.nodes if "a" in name)
-    print("(step, holder):", holders)
-    limit_link(holders[0 if is_control else 1][1])
-    cluster.start_agent(3, 1, 0)
-    resumed = cluster.wait_for_event(150, "step", step=last_step + 1)
+    options = [] if is_control else ["--checkpoint-rate", "1MB"]
+    cluster.start_agent(3, 1, 0, extra_options=options)
+    resumed = cluster.wait_for_event(61, "step", step=last_step + 1)
     seconds = (resumed["time"] if resumed else time.monotonic()) - crash_time
     print(*(cluster.directory / "a3.log").read_text().splitlines()[-8:], sep="\n")
     if not resumed:
         open_count = len(cluster.list_events("open"))
         return False, f"it has not resumed after {seconds:.0f} s; {open_count} opens have returned"
-    return (
-        seconds <= 60,
-        (
-            f"it crashed at step {last_step}, restored step"
-            f" {cluster.list_events('open')[-1]['step']}, and resumed after {seconds:.0f} s,"
-            " expected at most 60 s"
-        ),
+    return seconds <= 60, (
+        f"it crashed at step {last_step}, restored step {cluster.list_events('open')[-1]['step']}, "
+        f"and resumed after {seconds:.0f} s, expected at most 60 s"
     )
 
 
