@@ -57,9 +57,9 @@ class Cluster:
         options = ["--listen", f"10.77.1.{index + 1}:{self.server_port}", "--threads", "2"]
         self.start_node("server", f"s{index}", index, options + self.server_options)
 
-    def start_agent(self, index, slot_count, spare_slot_count, rack=None):
+    def start_agent(self, index, slot_count, spare_slot_count, rack=None, extra_options=()):
         options = ["--source-ip", f"10.77.2.{index + 1}", "--slots", str(slot_count)]
-        options += ["--spare-slots", str(spare_slot_count)]
+        options += ["--spare-slots", str(spare_slot_count), *extra_options]
         self.start_node("agent", f"a{index}", index if rack is None else rack, options)
 
         def is_registered():
