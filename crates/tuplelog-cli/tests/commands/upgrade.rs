@@ -3,6 +3,8 @@
 
 #[path = "../../testdata/format-3/model.rs"]
 mod format_3_model;
+#[path = "../../testdata/format-4/model.rs"]
+mod format_4_model;
 #[path = "../../testdata/format-2/model.rs"]
 mod model;
 
@@ -48,6 +50,12 @@ fn run_format_3_model() {
     format_3_model::run_model();
 }
 
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_format_4_model() {
+    format_4_model::run_model();
+}
+
 /// Version 1 of the collectives refuses these operands.
 fn sum_mixed_operands(mut process: Process, rank: u32) {
     let operand = if rank == 0 { tuplelog::Value::Int(0) } else { 0.5.into() };
@@ -65,7 +73,7 @@ fn run_summing_worker() {
 }
 
 /// Starts a cluster with `settings`, whose agent runs the ignored test `worker`, and replaces the data
-/// of its servers by `archive`. Only the cluster id stays, because it depends on the credentials.
+/// of its servers by `archive`, unmodified. The cluster gets credentials for the cluster id in it.
 fn start_from_archive(archive: &str, settings: ClusterSettings, worker: &str) -> TestCluster {
     let program = std::env::current_exe().unwrap().into_os_string().into_string().unwrap();
     let server_count = settings.initial_server_count;
@@ -83,10 +91,6 @@ fn start_from_archive(archive: &str, settings: ClusterSettings, worker: &str) ->
     let archive_path = format!("{}/testdata/{archive}", env!("CARGO_MANIFEST_DIR"));
     for name in (0..server_count).map(|index| format!("server-{index}")) {
         let directory = &cluster.0.get_node(&name).unwrap().data_dir;
-        let identity_path = directory.join("store.json");
-        let read_identity =
-            || serde_json::from_slice::<Value>(&std::fs::read(&identity_path).unwrap()).unwrap();
-        let cluster_id = read_identity()["cluster_id"].take();
         cluster.0.remove_rollback_markers(&name).unwrap();
         std::fs::remove_dir_all(directory).unwrap();
         std::fs::create_dir(directory).unwrap();
@@ -95,10 +99,12 @@ fn start_from_archive(archive: &str, settings: ClusterSettings, worker: &str) ->
         let mut tar = Command::new("tar");
         tar.args(["--strip-components=1", "-xzf", &archive_path, member]).current_dir(directory);
         assert!(tar.status().unwrap().success());
-        let mut identity = read_identity();
-        identity["cluster_id"] = cluster_id;
-        std::fs::write(&identity_path, identity.to_string()).unwrap();
     }
+    let identity_path = cluster.0.get_node("server-0").unwrap().data_dir.join("store.json");
+    let identity: Value = serde_json::from_slice(&std::fs::read(identity_path).unwrap()).unwrap();
+    let (directory, id) =
+        (cluster.0.directory().display(), identity["cluster_id"].as_str().unwrap());
+    cluster.expect_exit(&format!("credentials renew --dir {directory} --cluster-id {id}"), 0);
     cluster.0.start_stopped_nodes().unwrap();
     cluster
 }
@@ -114,15 +120,34 @@ fn job_of_format_2_that_was_suspended_in_an_allreduce_resumes_to_the_same_bits()
 #[test]
 fn job_of_format_3_with_further_handles_completes_its_suspension_and_resumes_to_the_same_bits() {
     let cluster = start_model("format-3/servers.tar.gz", "run_format_3_model");
-    wait_until("the end of the suspension", || {
-        (cluster.get_json("job list")[1]["state"] == "suspended").then_some(())
-    });
+    wait_for_suspension(&cluster);
     resume_model(&cluster, format_3_model::RANK_COUNT);
 }
 
 #[test]
+fn job_of_format_4_with_vector_keys_completes_its_suspension_and_resumes_to_the_same_bits() {
+    let cluster = start_model("format-4/servers.tar.gz", "run_format_4_model");
+    wait_for_suspension(&cluster);
+    resume_model(&cluster, format_4_model::RANK_COUNT);
+}
+
+fn wait_for_suspension(cluster: &TestCluster) {
+    wait_until("the end of the suspension", || {
+        (cluster.get_json("job list")[1]["state"] == "suspended").then_some(())
+    });
+}
+
+#[test]
 fn job_of_format_3_resumes_after_its_aborted_collective_is_corrected() {
-    let cluster = start_model("format-3/servers.tar.gz", "run_format_3_model");
+    resume_aborted_job(&start_model("format-3/servers.tar.gz", "run_format_3_model"));
+}
+
+#[test]
+fn job_of_format_4_resumes_after_its_aborted_collective_is_corrected() {
+    resume_aborted_job(&start_model("format-4/servers.tar.gz", "run_format_4_model"));
+}
+
+fn resume_aborted_job(cluster: &TestCluster) {
     cluster.expect_exit("job update aborted --env CORRECTED=1", 0);
     cluster.expect_exit("job resume aborted", 0);
     Background::spawn(&mut cluster.build_command("job attach aborted")).expect_exit(0);

@@ -1,0 +1,97 @@
+//! The worker of the jobs in `servers.tar.gz`. Its calls must stay those of the stored logs.
+
+use tuplelog::{
+    ANY, Array, ElementType, Group, OpenOptions, Order, Process, Reduction, Value, template, tuple,
+};
+
+pub const RANK_COUNT: u32 = 18;
+/// This rank waits for the tuple `("continue")` before the collectives of this step.
+const BARRIER: (u32, i64) = (3, 2);
+const STEP_COUNT: i64 = 4;
+
+fn sum_values(values: impl IntoIterator<Item = Value>) -> f64 {
+    let convert = |value| match value {
+        Value::Float(number) => number,
+        Value::Int(number) => number as f64,
+        Value::Array(array) => array.to_elements::<f64>().unwrap().iter().sum(),
+        value => panic!("{value} is not numeric"),
+    };
+    values.into_iter().map(convert).sum()
+}
+
+fn create_vector(rank: u32, order: Order) -> Array {
+    Array::new(ElementType::Uint8, order, vec![3], vec![rank as u8, 1, 2].into()).unwrap()
+}
+
+/// Calls every collective, with operands that are copied and with operands that are shared.
+fn call_collectives(process: &mut Process, group: &Group, state: f64) -> f64 {
+    let large = Value::from(Array::from_elements(&[4200], &[state; 4200]).unwrap());
+    let values = Vec::from_iter((0..group.size()).map(|rank| (state * f64::from(rank)).into()));
+    let (group, mut results) = (Some(group), Vec::new());
+    process.barrier(group).unwrap();
+    for operand in [state.into(), large] {
+        results.push(process.broadcast(Some(operand.clone()), 1, group).unwrap());
+        results.extend(process.gather(operand.clone(), 2, group).unwrap().unwrap_or_default());
+        results.push(process.allreduce(operand.clone(), Reduction::Sum, group).unwrap());
+        results.extend(process.reduce(operand, Reduction::Max, 0, group).unwrap());
+    }
+    results.push(process.scatter(values.clone(), 0, group).unwrap());
+    results.extend(process.alltoall(values, group).unwrap());
+    results.extend(process.allgather(state, group).unwrap());
+    results.extend(<[Value; 2]>::from(process.minloc(state, group).unwrap()));
+    sum_values(results).sin()
+}
+
+pub fn run_model() {
+    let mut process = tuplelog::open().unwrap();
+    let rank = process.rank().unwrap();
+    if process.space() == "aborted" {
+        // Without `CORRECTED`, the members call different collectives.
+        let reduction = match (rank, std::env::var_os("CORRECTED")) {
+            (0, None) => Reduction::Max,
+            _ => Reduction::Sum,
+        };
+        let total = process.allreduce(rank + 1, reduction, None).unwrap();
+        process.put(tuple!["result", rank, total]).unwrap();
+        return process.finish().unwrap();
+    }
+    let mut child = OpenOptions::new().name(format!("child-{rank}")).open().unwrap();
+    let (first_step, mut state) = match process.restore_variables().unwrap() {
+        Some(variables) => {
+            (variables.get_int("step").unwrap(), variables.get_float("state").unwrap())
+        }
+        None => (0, 1.0 / f64::from(rank + 3)),
+    };
+    if child.restored_checkpoint().is_none() {
+        child.put(tuple!["child", create_vector(rank, Order::ColumnMajor), rank]).unwrap();
+        if rank.is_multiple_of(2) {
+            child.checkpoint_and_wait(vec![1]).unwrap();
+        }
+    }
+    for step in first_step..STEP_COUNT {
+        if (rank, step) == BARRIER {
+            process.put(tuple!["waiting"]).unwrap();
+            process.take(&template!["continue"]).unwrap();
+        }
+        process.put(tuple!["vector", create_vector(rank, Order::ColumnMajor), state]).unwrap();
+        for name in ["ocean", "/ice"].into_iter().filter(|_| rank < 4) {
+            state += call_collectives(&mut process, &Group::new(name, rank, 4).unwrap(), state);
+        }
+        let group = process.default_group().unwrap();
+        state += call_collectives(&mut process, &group, state);
+        // The template has the other order, and the tuple is that of the next rank.
+        let key = create_vector((rank + 1) % RANK_COUNT, Order::RowMajor);
+        state += process.take(&template!["vector", key, ANY]).unwrap().get_float(2).unwrap();
+        // Ranks differ in the length of their logs, and every third has no checkpoint.
+        if step == i64::from(rank % 3) {
+            let mut checkpoint = process.create_checkpoint_builder();
+            checkpoint.add_value("step", step + 1).unwrap();
+            checkpoint.add_value("state", state).unwrap();
+            process.checkpoint_and_wait(checkpoint).unwrap();
+        }
+    }
+    child.take(&template!["child", create_vector(rank, Order::RowMajor), rank]).unwrap();
+    child.finish().unwrap();
+    process.put(tuple!["result", rank, state]).unwrap();
+    process.finish().unwrap();
+}
