@@ -99,6 +99,7 @@ fn control_replicas_agree_after_an_upgrade_whichever_snapshot_they_restored() {
     let fixtures: [&[u8]; _] = [
         include_bytes!("../testdata/format-2/control.bin"),
         include_bytes!("../testdata/format-3/control.bin"),
+        include_bytes!("../testdata/format-4/control.bin"),
     ];
     let decode_logs = |fixture| codec::decode::<Vec<Vec<Segment>>>(&Bytes::from_static(fixture));
     for segments in fixtures.into_iter().flat_map(|fixture| decode_logs(fixture).unwrap()) {

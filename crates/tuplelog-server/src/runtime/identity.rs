@@ -12,7 +12,8 @@ use crate::engine::EngineLayout;
 
 /// Version 2 has epochs in the names of log files, which a reader of version 1 would overlook.
 /// Version 3 has increments of snapshots, which a reader of version 2 would take for damage.
-pub(super) const FORMAT_VERSION: u32 = 4;
+/// Version 5 has commands that a reader of version 4 cannot decode.
+pub(super) const FORMAT_VERSION: u32 = 5;
 const FIRST_VERSION_WITH_CHECKSUM: u32 = 4;
 pub(super) const IDENTITY_FILE_NAME: &str = "store.json";
 pub(super) const CLUSTER_ID_FILE_NAME: &str = "cluster-id";

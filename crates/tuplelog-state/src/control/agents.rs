@@ -117,7 +117,7 @@ impl ControlState {
     /// directory, and so with a new id, which inherits the drain.
     pub(super) fn register_agent(&mut self, descriptor: AgentDescriptor) {
         let (id, agents) = (descriptor.id, &mut self.tables.agents);
-        let inherits_drain = self.old_format.is_none()
+        let inherits_drain = self.format >= 4
             && !agents.records.contains_key(&id)
             && (agents.records.values())
                 .any(|other| other.is_draining && other.descriptor.name == descriptor.name);

@@ -68,7 +68,7 @@ impl ControlState {
 
     /// Learns that the assigned worker of a process has run.
     pub(super) fn record_start(&mut self, id: ProcessId) {
-        if self.old_format.is_none()
+        if self.format >= 4
             && let Some(process) = self.tables.processes.get(&id).filter(|row| row.agent.is_some())
             && let Some((job, launch)) = process.job.zip(process.launch.as_ref())
             && let Some(job) = self.tables.jobs.get_mut(job)
@@ -115,11 +115,9 @@ impl ControlState {
             return None;
         }
         // A mistyped directory looks like a fault of every machine, but one in which a worker has run is not.
-        let has_run = match self.old_format {
-            Some(_) => {
-                was_opened || self.get_job_of(process).is_some_and(|job| job.finished_count > 0)
-            }
-            None => self.iterate_started_programs(process).next().is_some(),
+        let has_run = match self.format {
+            ..4 => was_opened || self.get_job_of(process).is_some_and(|job| job.finished_count > 0),
+            4.. => self.iterate_started_programs(process).next().is_some(),
         };
         let is_exempt = has_run && matches!(cause, ExitCause::MachineFault(_));
         let mut failures = process.failures.clone();
@@ -174,7 +172,7 @@ impl ControlState {
         }
         let process = self.tables.processes.get_mut(&id)?;
         // The replay may have diverged, whether or not it has noticed (R8).
-        if self.old_format.is_none()
+        if self.format >= 4
             && process.state == ProcessState::Recovering
             && process.replay.is_some()
             && !cause.is_external()

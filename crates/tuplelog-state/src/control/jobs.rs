@@ -262,8 +262,8 @@ impl ControlState {
         use JobState::{Cancelled, Failed, Finished, Running, Suspended, Suspending};
         let record = self.tables.jobs.get(job)?;
         // The sender may not have seen the start of this suspension.
-        if let (JobChange::Suspend { timeout }, Suspending, None) =
-            (change, record.state, self.old_format)
+        if let (JobChange::Suspend { timeout }, Suspending, 4..) =
+            (change, record.state, self.format)
             && record.revision <= revision.saturating_add(1)
         {
             self.lower_suspension_timeout(job, timeout);
@@ -289,10 +289,10 @@ impl ControlState {
             }
             (_, Suspended | Failed) if is_resume => {
                 self.resume_job(job, self.tables.jobs.list_remaining(job));
-                match (change, self.old_format) {
+                match (change, self.format) {
                     (JobChange::UnverifiedResume, _) => {}
-                    (_, Some(_)) => self.begin_format_3_hold(job),
-                    (_, None) => {
+                    (_, ..4) => self.begin_format_3_hold(job),
+                    (_, 4..) => {
                         self.revert_unfinished_hold(job);
                         self.void_peer_checkpoints(job);
                         self.begin_verification(job);
@@ -335,7 +335,7 @@ impl ControlState {
                 "the names and sizes of its groups are fixed".into()
             }
             JobState::Suspended | JobState::Failed => {
-                if self.old_format.is_none() {
+                if self.format >= 4 {
                     job.output_directory = spec.output_directory;
                     job.started_groups.clear();
                     let commands = job.list_commands();

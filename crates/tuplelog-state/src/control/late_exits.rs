@@ -12,14 +12,14 @@ impl ControlState {
     pub(super) fn filter_late_failure(&self, exit: Failure) -> Option<Failure> {
         match exit.0 {
             ExitCause::Code(0) => None,
-            ExitCause::Unknown if self.old_format.is_some() => None,
+            ExitCause::Unknown if self.format < 4 => None,
             _ => Some(exit),
         }
     }
 
     /// Retires a finished process whose agent is lost, so that its job can end. The worker may still run.
     pub(super) fn retire_without_exit(&mut self, id: ProcessId) {
-        if self.old_format.is_none()
+        if self.format >= 4
             && let Some(process) = self.tables.processes.get(&id)
             && let Some(agent) = process.agent
         {

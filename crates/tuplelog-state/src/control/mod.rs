@@ -66,13 +66,23 @@ use crate::versioned::{VersionedSnapshot, decode_any_format};
 use crate::{PayloadChange, StateMachine, StateSnapshot};
 
 /// The state of the control shard.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct ControlState {
     tables: Tables,
     /// Every process of each space by name. It is derived from `tables`.
     process_ids: BTreeMap<SpaceId, BTreeMap<Arc<str>, ProcessId>>,
-    /// The format of the last command, unless that is the current one. See [`formats`].
-    old_format: Option<u8>,
+    /// The format of the command that is being applied, or else of the last one. See [`formats`].
+    format: u8,
+}
+
+impl Default for ControlState {
+    fn default() -> Self {
+        Self {
+            tables: Tables::default(),
+            process_ids: BTreeMap::new(),
+            format: CONTROL_FORMAT_VERSION,
+        }
+    }
 }
 
 /// What a snapshot holds.
@@ -294,7 +304,7 @@ impl StateMachine for ControlState {
         for (id, space, name) in unfinished.chain(finished) {
             process_ids.entry(space).or_default().insert(Arc::clone(name), id);
         }
-        Ok(Self { tables, process_ids, old_format: None })
+        Ok(Self { tables, process_ids, format: CONTROL_FORMAT_VERSION })
     }
 
     fn assert_invariants(&self) {

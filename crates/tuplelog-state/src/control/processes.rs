@@ -320,9 +320,9 @@ impl ControlState {
                 self.unassign_process(id);
             }
             self.start_incarnation(id, open.token)?;
-            match self.old_format {
-                Some(_) => self.set_format_3_worker(id, open.worker),
-                None => self.set_worker(id, open.worker, open.worker_epoch),
+            match self.format {
+                ..4 => self.set_format_3_worker(id, open.worker),
+                4.. => self.set_worker(id, open.worker, open.worker_epoch),
             }
         }
         self.describe_process_id(id).map(ControlResponse::Opened)
@@ -379,7 +379,7 @@ impl ControlState {
             resume_count: owner.map(|job| job.resume_count),
             is_held: self.is_held(id),
             // Commands of older formats fill this field until the migration resets it.
-            memberships: process.groups.memberships.clone().filter(|_| self.old_format.is_none()),
+            memberships: process.groups.memberships.clone().filter(|_| self.format >= 4),
             group_origin: GroupOrigin {
                 job: process.groups.job,
                 is_format_2_space: !space.is_of_format_3,

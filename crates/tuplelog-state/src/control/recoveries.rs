@@ -28,9 +28,9 @@ impl Process {
 impl ControlState {
     /// Applies to the processes of `job`, and to those that its workers have opened.
     pub(super) fn accept_divergence(&mut self, job: JobId) {
-        let handles = match self.old_format {
-            Some(_) => self.list_format_3_handles(job),
-            None => self.list_handles(job),
+        let handles = match self.format {
+            ..4 => self.list_format_3_handles(job),
+            4.. => self.list_handles(job),
         };
         for id in handles {
             let process = self.tables.processes.get_mut(&id).expect("a listed process exists");
@@ -48,7 +48,7 @@ impl ControlState {
         incarnation: Incarnation,
         progress: RecoveryProgress,
     ) -> Result<(), Refusal> {
-        let is_current_format = self.old_format.is_none();
+        let format = self.format;
         let process = self.get_incarnation(id, incarnation)?;
         match progress {
             RecoveryProgress::Live => {
@@ -62,7 +62,7 @@ impl ControlState {
                 process.last_format_2_call.get_or_insert(frontier);
                 // A report that arrives after the exit says nothing about that exit.
                 let is_new = process.replay.replace(progress).is_none() && process.is_open();
-                if is_new && is_current_format && process.failures.has_restored(restored) {
+                if is_new && format >= 4 && process.failures.has_restored(restored) {
                     process.lineage.remove_repeated_replay();
                 }
                 if is_new && process.failures.record_frontier(frontier, restored) {
@@ -70,9 +70,9 @@ impl ControlState {
                 }
             }
         }
-        match self.old_format {
-            Some(_) => self.advance_format_3_hold(id, progress),
-            None => self.advance_verification(id, progress),
+        match self.format {
+            ..4 => self.advance_format_3_hold(id, progress),
+            4.. => self.advance_verification(id, progress),
         }
         Ok(())
     }

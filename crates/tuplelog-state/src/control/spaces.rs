@@ -119,7 +119,7 @@ impl ControlState {
             chunk_shard_count: cluster_settings.chunk_shard_count,
             tag_spread: choose_tag_spread(cluster_settings.tuple_shard_count),
             settings,
-            ignores_vector_order: self.old_format.is_none(),
+            ignores_vector_order: self.format >= 4,
         };
         let process_ids = RangeSet::new();
         let record = SpaceRecord { space, process_ids, is_of_format_3: true, is_reserved: false };

@@ -135,7 +135,7 @@ impl ControlState {
                 self.unassign_process(id);
             }
             self.start_incarnation(id, token)?;
-            if self.old_format.is_none() && self.tables.processes[&id].worker.is_some() {
+            if self.format >= 4 && self.tables.processes[&id].worker.is_some() {
                 self.set_worker(id, Some(standby.process), Some(standby.epoch));
             }
         }

@@ -71,7 +71,7 @@ impl ControlState {
         };
         let has_slot = self.agents().get(&agent).is_some_and(Agent::has_free_slot);
         // A worker that has called `suspend` leaves its agent by exiting.
-        let is_stopping = || self.old_format.is_none() && self.is_stopping(id);
+        let is_stopping = || self.format >= 4 && self.is_stopping(id);
         if needs_agent && has_slot && process.get_next_epoch() == epoch && !is_stopping() {
             let is_drain = process.agent.is_some_and(|current| self.agents()[&current].is_draining);
             let cause =
@@ -90,7 +90,7 @@ impl ControlState {
     /// Starts the next assignment on the same agent, which kills the worker if it still runs.
     pub(super) fn restart_process(&mut self, id: ProcessId, epoch: AssignmentEpoch) {
         let Some(agent) = self.get_assigned_agent(id, epoch) else { return };
-        if self.old_format.is_none() && self.stop_suspended_process(id) {
+        if self.format >= 4 && self.stop_suspended_process(id) {
             return;
         }
         self.end_standby(id);

@@ -16,8 +16,8 @@ impl ControlState {
         let handles = self.unfinished_processes().map(|(id, _)| id);
         awaited.extend(handles.filter(|&id| self.get_supervising_job(id) == Some(job)));
         // A job that fails needs only the flushes of its survivors.
-        let awaits_restarts = self.old_format.is_none()
-            && self.list_processes_in(job, &[ProcessState::Failed]).is_empty();
+        let awaits_restarts =
+            self.format >= 4 && self.list_processes_in(job, &[ProcessState::Failed]).is_empty();
         awaited.retain(|id| {
             let process = &self.tables.processes[id];
             let is_restarting = process.incarnation > Incarnation(0) && self.will_run(job, *id);

@@ -45,6 +45,7 @@ pub(super) enum Format1Command {
     Format2(#[serde(with = "InFormat::<2>")] ControlCommand),
     Format3(#[serde(with = "InFormat::<3>")] ControlCommand),
     Format4(#[serde(with = "InFormat::<4>")] ControlCommand),
+    Format5(#[serde(with = "InFormat::<5>")] ControlCommand),
 }
 
 impl ControlState {
@@ -90,7 +91,7 @@ impl ControlState {
             Old::CreateSpace(name, settings, version) => {
                 Current::CreateSpace { name, settings, version }
             }
-            Old::Format2(_) | Old::Format3(_) | Old::Format4(_) => {
+            Old::Format2(_) | Old::Format3(_) | Old::Format4(_) | Old::Format5(_) => {
                 unreachable!("the caller unwraps later formats")
             }
         };

@@ -5,7 +5,7 @@
 //! which also fills fields that their format lacks. Those fields are reset before the first command
 //! of a newer format, and in every snapshot until then. So apply code needs no format check, provided
 //! that an old command has its released effect on the fields that its format has. A command whose
-//! effect on those has changed checks `old_format`. `tests/formats.rs` verifies that.
+//! effect on those has changed compares `ControlState::format`. `tests/formats.rs` verifies that.
 
 mod format1;
 mod format3;
@@ -18,8 +18,8 @@ use tuplelog_protocol::version::CONTROL_FORMAT_VERSION;
 use self::format1::Format1Command;
 use super::{ControlCommand, ControlState, Tables};
 
-/// The variant index of [`Format1Command::Format4`].
-const CURRENT_FORMAT_TAG: u32 = 19;
+/// The variant index of [`Format1Command::Format5`].
+const CURRENT_FORMAT_TAG: u32 = 20;
 
 /// A command that an earlier release logged. Only decoding creates one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,7 +58,7 @@ impl Serialize for ControlCommand {
 impl<'de> Deserialize<'de> for ControlCommand {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Ok(match with_format(1, || Format1Command::deserialize(deserializer))? {
-            Format1Command::Format4(command) => command,
+            Format1Command::Format5(command) => command,
             command => Self::Old(OldCommand(Box::new(command))),
         })
     }
@@ -68,7 +68,9 @@ impl ControlState {
     /// Drops the result, because the leader that would have replied with it is gone.
     pub(super) fn apply_old_command(&mut self, OldCommand(command): OldCommand) {
         match *command {
-            Format1Command::Format2(command) | Format1Command::Format3(command) => {
+            Format1Command::Format2(command)
+            | Format1Command::Format3(command)
+            | Format1Command::Format4(command) => {
                 _ = self.execute_command(command);
             }
             command => self.apply_format_1(command),
@@ -77,28 +79,31 @@ impl ControlState {
 
     /// Completes the migration of the tables if `command` is the first one of a newer format.
     pub(super) fn enter_format_of(&mut self, command: &ControlCommand) {
-        let old_format = match command {
-            ControlCommand::Old(OldCommand(command)) => Some(match **command {
+        let format = match command {
+            ControlCommand::Old(OldCommand(command)) => match **command {
+                Format1Command::Format4(_) => 4,
                 Format1Command::Format3(_) => 3,
                 Format1Command::Format2(_) => 2,
                 _ => 1,
-            }),
-            _ => None,
+            },
+            _ => CONTROL_FORMAT_VERSION,
         };
-        if self.old_format.is_some() && self.old_format != old_format {
+        if self.format != CONTROL_FORMAT_VERSION && self.format != format {
             self.tables = self.copy_migrated_tables();
         }
-        self.old_format = old_format;
+        self.format = format;
         // A replica that has restored a snapshot does not know the format of the last command.
-        if old_format.is_none() && !std::mem::replace(&mut self.tables.has_entered_format_4, true) {
+        if self.format >= 4 && !std::mem::replace(&mut self.tables.has_entered_format_4, true) {
             self.migrate_format_3_holds();
         }
     }
 
     /// Returns the tables as they would be restored from a snapshot in the format of the last command.
     pub(super) fn copy_migrated_tables(&self) -> Tables {
-        let Some(format) = self.old_format else { return self.tables.clone() };
-        with_format(format, || codec::decode(&codec::encode(&self.tables)))
+        if self.format == CONTROL_FORMAT_VERSION {
+            return self.tables.clone();
+        }
+        with_format(self.format, || codec::decode(&codec::encode(&self.tables)))
             .expect("tables decode in the format that encoded them")
     }
 }
