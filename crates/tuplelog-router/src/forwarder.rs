@@ -1,13 +1,14 @@
 //! The side of forwarding that runs on a server: it passes calls on to their leaders in batches.
 //!
-//! It never retries. A client whose forwarded call is lost sends it again.
+//! It never retries. A client whose forwarded call is lost sends it again. The connection to the leader
+//! outlives the clients, so the forwarder withdraws each blocked call whose reply it can no longer deliver.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use tuplelog_protocol::cluster::Pressure;
-use tuplelog_protocol::ids::StoreId;
+use tuplelog_protocol::ids::{ProcessId, ShardId, StoreId};
 use tuplelog_protocol::message::{
     Channel, ClientMessage, ClientMessageBody, ForwardedCall, Refusal, Request, RequestId,
     Response, ServerMessage,
@@ -33,6 +34,18 @@ struct Entry<T> {
     created_at: Instant,
     /// Alive until a connection has taken the message or dropped it.
     message: Weak<ClientMessage>,
+    /// The leader, the shard and the process of a call that may block.
+    waiter: Option<(StoreId, ShardId, ProcessId)>,
+}
+
+impl<T> Entry<T> {
+    /// Returns the message that withdraws the call with the request id `number`, if it may block.
+    fn into_withdrawal(self, number: u64) -> Option<Transmit> {
+        let (store, shard, process) = self.waiter?;
+        let body = ClientMessageBody::Shard(shard, Request::WithdrawCall(process));
+        let message = Arc::new(ClientMessage { id: RequestId(number), body });
+        Some(Transmit { store, channel: Channel::Interactive, message })
+    }
 }
 
 /// Forwards calls, and pairs their replies with tokens of type `T`. A token lives as long as its
@@ -70,11 +83,20 @@ impl<T> Forwarder<T> {
     pub fn forward_call(&mut self, now: Instant, call: ForwardedCall, token: T) {
         let ForwardedCall { leader, shard, call } = call;
         let number = self.first_number + self.entries.len() as u64;
+        let waiter = call.operation.may_block().then_some((leader, shard, call.header.process));
         let body = ClientMessageBody::Shard(shard, Request::Call(call));
         let message = Arc::new(ClientMessage { id: RequestId(number), body });
-        let entry = Entry { token, created_at: now, message: Arc::downgrade(&message) };
+        let entry = Entry { token, created_at: now, message: Arc::downgrade(&message), waiter };
         self.entries.push_back(Some(entry));
         self.batch.push_back(Transmit { store: leader, channel: Channel::Interactive, message });
+    }
+
+    /// Withdraws the unanswered calls that may block and whose token `is_selected`.
+    pub fn withdraw_calls(&mut self, is_selected: impl Fn(&T) -> bool) {
+        for (slot, number) in self.entries.iter_mut().zip(self.first_number..) {
+            let entry = slot.take_if(|entry| entry.waiter.is_some() && is_selected(&entry.token));
+            self.batch.extend(entry.and_then(|entry| entry.into_withdrawal(number)));
+        }
     }
 
     /// Returns the next reply to pass to a client.
@@ -87,7 +109,10 @@ impl<T> Forwarder<T> {
             now - entry.created_at >= self.config.forward_expiry_time
                 && entry.message.strong_count() == 0
         };
-        while self.entries.pop_front_if(|entry| entry.as_ref().is_none_or(is_expired)).is_some() {
+        while let Some(entry) =
+            self.entries.pop_front_if(|entry| entry.as_ref().is_none_or(is_expired))
+        {
+            self.batch.extend(entry.and_then(|entry| entry.into_withdrawal(self.first_number)));
             self.first_number += 1;
         }
     }

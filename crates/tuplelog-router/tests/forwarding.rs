@@ -250,3 +250,23 @@ fn forwarder_forgets_an_unanswered_call_once_its_message_has_left() {
     forwarder.handle_timeout(later);
     assert_eq!(forwarder.poll_timeout(), None);
 }
+
+#[test]
+fn forwarder_withdraws_a_blocked_call_when_its_client_disconnects_or_the_call_expires() {
+    let now = Instant::now();
+    let mut forwarder = Forwarder::new(now, 0);
+    for token in ['a', 'b', 'c'] {
+        let call = create_call(Operation::Wait(Default::default()));
+        let call = ForwardedCall { leader: SLOW, shard: ShardId::tuple(0), call };
+        forwarder.forward_call(now, call, token);
+    }
+    forward_call(&mut forwarder, now, 'b');
+    let ids = collect_batch(&mut forwarder, now);
+    forwarder.handle_message(now, SLOW, create_reply(ids[2], Ok(Response::Done)));
+    forwarder.withdraw_calls(|token| *token != 'a');
+    assert_eq!(collect_batch(&mut forwarder, now + Duration::from_secs(1)), [ids[1]]);
+    let later = now + Duration::from_secs(10);
+    forwarder.handle_timeout(later);
+    assert_eq!(collect_batch(&mut forwarder, later), [ids[0]]);
+    assert_eq!(forwarder.poll_timeout(), None);
+}

@@ -410,6 +410,7 @@ impl Server {
         if let Some(connection) = process.connection_ids.remove(&(client, channel)) {
             process.connections[connection.0 as usize] = None;
             process.paths.remove(&connection);
+            process.forwarder.withdraw_calls(|origin| origin.connection == connection);
             // As in the runtime, it follows the requests of the connection.
             for slot in &mut process.engines {
                 slot.requests.push_back(EngineInput::Disconnected(connection));

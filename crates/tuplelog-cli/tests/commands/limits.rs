@@ -178,7 +178,7 @@ fn wrong_or_missing_credential_is_an_authentication_error() {
 }
 
 /// Runs `test` with the credential of a client and one server of `cluster`.
-fn run_raw_client<T>(cluster: &TestCluster, test: impl AsyncFnOnce(Dialer, StoreId) -> T) -> T {
+pub fn run_raw_client<T>(cluster: &TestCluster, test: impl AsyncFnOnce(Dialer, StoreId) -> T) -> T {
     let store = wait_for_status(cluster, "the cluster serves", |status| status.healthy);
     let store = StoreId(u64::from_str_radix(&store.servers[0].store, 16).unwrap());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
@@ -190,7 +190,7 @@ fn run_raw_client<T>(cluster: &TestCluster, test: impl AsyncFnOnce(Dialer, Store
         .unwrap()
 }
 
-async fn connect(dialer: &Dialer, store: StoreId) -> Connection {
+pub async fn connect(dialer: &Dialer, store: StoreId) -> Connection {
     dialer.connect(store, Purpose::Requests(Channel::Interactive)).await.unwrap()
 }
 

@@ -9,10 +9,16 @@ use serde_json::json;
 use tuplelog::{ANY, Error, OpenOptions, Process, Tuple, template, tuple};
 use tuplelog_admin::Admin;
 use tuplelog_local::{LocalOptions, Signal};
+use tuplelog_protocol::call::{Access, Call, CallHeader, Operation, Selector};
 use tuplelog_protocol::cluster::ClusterSettings;
 use tuplelog_protocol::control::JobChange;
+use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence, ShardId, SpaceId, StoreId};
 use tuplelog_protocol::job::JobState;
+use tuplelog_protocol::key::TemplateKey;
+use tuplelog_protocol::message::{ClientMessage, ClientMessageBody, ForwardedCall, RequestId};
 
+use crate::backlog::wait_for_status;
+use crate::limits::{connect, run_raw_client};
 use crate::support::{Background, TestCluster, wait_until};
 
 #[test]
@@ -229,4 +235,41 @@ fn take_of_a_killed_command_is_withdrawn() {
     wait_for_waiter_count(&cluster, 0);
     cluster.get_json("tuple put item 1");
     assert_eq!(cluster.get_json("tuple take --timeout 0 item any"), json!(["item", 1]));
+}
+
+#[test]
+fn take_that_a_relay_has_forwarded_ends_with_the_connection_of_its_client() {
+    let settings = ClusterSettings { tuple_shard_count: 1, ..ClusterSettings::new(3) };
+    let cluster =
+        TestCluster::start_with(LocalOptions { settings: Some(settings), ..Default::default() });
+    let mut producer = cluster.open_process("producer");
+    let header = CallHeader {
+        space: SpaceId(1),
+        process: ProcessId(1000),
+        incarnation: Incarnation(1),
+        sequence: Sequence(1),
+        call_hash: Default::default(),
+    };
+    let template = TemplateKey::from(&template!["item", ANY]);
+    let selector = Selector { index: 0, template, access: Access::Take, max_count: 1 };
+    let call = Call { header, operation: Operation::Wait([selector].into()) };
+    let stores = wait_for_status(&cluster, "the cluster serves", |status| status.healthy).servers;
+    run_raw_client(&cluster, async |dialer, relay| {
+        let mut connection = connect(&dialer, relay).await;
+        // A relay never retries, and forgets a call after a few seconds.
+        while cluster.get_json("status --timeout 60")["waiter_count"] != 1 {
+            for server in &stores {
+                let leader = StoreId(u64::from_str_radix(&server.store, 16).unwrap());
+                let call = ForwardedCall { leader, shard: ShardId::tuple(0), call: call.clone() };
+                let body = ClientMessageBody::Forward(call);
+                connection.queue(&ClientMessage { id: RequestId(1), body }).unwrap();
+            }
+            connection.flush().await.unwrap();
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    });
+
+    wait_for_waiter_count(&cluster, 0);
+
+    assert_put_is_not_taken(&mut producer);
 }

@@ -168,6 +168,9 @@ pub enum Request {
     Revoke(Revocation),
     /// The control shard: reserves room for a put. It is not logged. The response is `Done`.
     PermitPut(PermitRequest),
+    /// Servers only, to tuple shards: withdraws the forwarded call of this process that had the same
+    /// request id, unless the process has sent another request since. It has no response.
+    WithdrawCall(ProcessId),
 }
 
 impl Request {
@@ -216,6 +219,7 @@ impl Request {
             Self::ApplyFeed(_)
             | Self::ListReleases
             | Self::ReleaseChunks(_)
+            | Self::WithdrawCall(_)
             | Self::AcknowledgeReleases(_) => role == Role::Server,
             Self::Control(request) => request.is_allowed_for(role),
             Self::Call(_)

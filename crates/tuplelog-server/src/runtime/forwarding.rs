@@ -7,25 +7,32 @@ use std::task::Poll;
 use std::time::Instant;
 
 use tokio::sync::mpsc::UnboundedReceiver;
-use tuplelog_protocol::message::{ForwardedCall, ServerMessage};
+use tuplelog_protocol::message::ServerMessage;
 use tuplelog_router::{ForwardedReply, Forwarder};
 use tuplelog_transport::{Dialer, Driver};
 
 use super::error::ServerError;
-use super::mailboxes::{ForwardOrigin, Mailboxes, NetworkMessage};
+use super::mailboxes::{ForwardOrigin, ForwarderMessage, Mailboxes, NetworkMessage};
 
 pub(super) async fn forward_calls(
-    mut inbox: UnboundedReceiver<(ForwardedCall, ForwardOrigin)>,
+    mut inbox: UnboundedReceiver<ForwarderMessage>,
     dialer: Dialer,
     mailboxes: Arc<Mailboxes>,
 ) -> Result<(), ServerError> {
     // A reply returns on the connection of its request, so no earlier forwarder's can arrive.
     let mut driver = Driver::new(dialer.clone(), Forwarder::new(Instant::now(), 0));
     poll_fn(|context| {
-        while let Poll::Ready(Some((call, sender))) = inbox.poll_recv(context) {
-            // The driver keeps a link for each store, so a client may not invent one.
-            if dialer.get_address(call.leader).is_some() {
-                driver.endpoint_mut().forward_call(Instant::now(), call, sender);
+        while let Poll::Ready(Some(message)) = inbox.poll_recv(context) {
+            let forwarder = driver.endpoint_mut();
+            match message {
+                // The driver keeps a link for each store, so a client may not invent one.
+                ForwarderMessage::Call(call, _) if dialer.get_address(call.leader).is_none() => {}
+                ForwarderMessage::Call(call, sender) => {
+                    forwarder.forward_call(Instant::now(), call, sender)
+                }
+                ForwarderMessage::Disconnected(connection) => {
+                    forwarder.withdraw_calls(|(origin, _)| origin.connection == connection)
+                }
             }
         }
         if let Err(cause) = driver.poll(context) {

@@ -12,7 +12,9 @@ use tuplelog_protocol::datagram::PathRequest;
 use tuplelog_protocol::message::{ClientMessage, Role, ServerMessage};
 use tuplelog_service::ConnectionId;
 
-use super::mailboxes::{CoordinatorMessage, EngineMessage, Mailboxes, RequestBatch};
+use super::mailboxes::{
+    CoordinatorMessage, EngineMessage, ForwarderMessage, Mailboxes, RequestBatch,
+};
 use super::pacing::RoundPacer;
 use crate::dispatch::{Destination, dispatch_frame, dispatch_message};
 use crate::engine::EngineInput;
@@ -88,7 +90,8 @@ impl Intake {
             Destination::Forwarder(origin, call) => {
                 let budget = Arc::clone(&mailboxes.forward_budget);
                 if let Ok(permit) = budget.try_acquire_many_owned(budget_bytes as u32) {
-                    let _ = mailboxes.forwarder.send((call, (origin, permit)));
+                    let _ =
+                        mailboxes.forwarder.send(ForwarderMessage::Call(call, (origin, permit)));
                 }
                 Submission::Submitted
             }
@@ -98,6 +101,7 @@ impl Intake {
     }
 
     pub fn submit_disconnect(&mut self, connection: ConnectionId) {
+        let _ = self.mailboxes.forwarder.send(ForwarderMessage::Disconnected(connection));
         for batch in &mut self.batches {
             batch.inputs.push(EngineInput::Disconnected(connection));
         }

@@ -61,6 +61,11 @@ pub(super) enum NetworkMessage {
     Pressure(Pressure),
 }
 
+pub(super) enum ForwarderMessage {
+    Call(ForwardedCall, ForwardOrigin),
+    Disconnected(ConnectionId),
+}
+
 pub(super) enum CoordinatorMessage {
     Report(EngineReport),
     Request(Origin, ServerRequest, OwnedSemaphorePermit),
@@ -84,7 +89,7 @@ pub(super) struct Inboxes {
     pub engines: Vec<EngineInbox>,
     pub networks: Vec<UnboundedReceiver<NetworkMessage>>,
     pub coordinator: UnboundedReceiver<CoordinatorMessage>,
-    pub forwarder: UnboundedReceiver<(ForwardedCall, ForwardOrigin)>,
+    pub forwarder: UnboundedReceiver<ForwarderMessage>,
 }
 
 /// The sending ends of all queues. A send fails only while the server stops, so errors are ignored.
@@ -103,7 +108,7 @@ pub(super) struct Mailboxes {
     /// The number of requests that may wait for the coordinator.
     pub coordinator_budget: Arc<Semaphore>,
     pub upload_budget: Arc<Semaphore>,
-    pub forwarder: UnboundedSender<(ForwardedCall, ForwardOrigin)>,
+    pub forwarder: UnboundedSender<ForwarderMessage>,
     pub forward_budget: Arc<Semaphore>,
     pub stall_gate: StallGate,
     is_stopped: watch::Sender<bool>,

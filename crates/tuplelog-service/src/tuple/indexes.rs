@@ -15,7 +15,7 @@ use tuplelog_state::session::Delivery;
 use tuplelog_state::tuple::{IndexSelection, TupleCommand, TupleState};
 
 use super::TupleService;
-use crate::{ConnectionId, Leader, Origin};
+use crate::{Leader, Origin};
 
 /// The most requests that wait for an index.
 const MAX_DEFERRED_COUNT: usize = 1 << 14;
@@ -137,10 +137,11 @@ impl IndexManager {
         self.split_calls.pop_front()?
     }
 
-    pub fn handle_disconnect(&mut self, connection: ConnectionId) {
-        self.deferred_requests.retain(|(origin, _)| origin.connection != connection);
+    /// Drops the waiting requests whose origin `is_selected`.
+    pub fn remove_requests(&mut self, is_selected: impl Fn(Origin) -> bool) {
+        self.deferred_requests.retain(|(origin, _)| !is_selected(*origin));
         for call in &mut self.split_calls {
-            call.take_if(|(origin, _)| origin.connection == connection);
+            call.take_if(|(origin, _)| is_selected(*origin));
         }
     }
 

@@ -106,6 +106,10 @@ impl TupleService {
             Request::ListReleases => {
                 leader.reply(origin, Ok(Response::Releases(leader.state().list_releases())));
             }
+            Request::WithdrawCall(process) => {
+                self.indexes.remove_requests(|other| other == origin);
+                self.withdrawals.withdraw_call(process, origin);
+            }
             Request::Fence(fence) => leader.propose(TupleCommand::Fence(fence), Some(origin)),
             Request::Revoke(revocation) => {
                 leader.propose(TupleCommand::Revoke(revocation), Some(origin));
@@ -130,7 +134,7 @@ impl TupleService {
     ) -> Result<(), Refusal> {
         let delivery = leader.state().sessions().check_call(&call.header)?;
         if call.operation.may_block() {
-            self.withdrawals.record_connection(call.header.process, origin.connection);
+            self.withdrawals.record_origin(call.header.process, origin);
         }
         let may_lose_waiter = call.operation.may_block() && self.withdrawals.is_in_progress();
         if delivery == Delivery::Repeated && !may_lose_waiter && is_applied(leader.state(), &call) {
@@ -342,7 +346,7 @@ impl Service for TupleService {
     fn handle_disconnect(&mut self, connection: ConnectionId) {
         self.watches.handle_disconnect(connection);
         self.withdrawals.handle_disconnect(connection);
-        self.indexes.handle_disconnect(connection);
+        self.indexes.remove_requests(|origin| origin.connection == connection);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {

@@ -252,3 +252,23 @@ fn deleted_space_is_freed_although_further_deletions_restart_the_sweep() {
     }
     assert!(shard.replica.state.get_statistics().tuple_count < 320);
 }
+
+#[test]
+fn relay_withdraws_a_call_unless_its_process_has_sent_it_again() {
+    for is_sent_again in [false, true] {
+        let mut shard = Shard::new();
+        let wait = Operation::Wait([create_selector("cell", 0, Access::Take)].into());
+        shard.send_call(SPACE, wait);
+        if is_sent_again {
+            let Some((TupleCommand::Call(call), _)) = shard.replica.proposals.front().cloned()
+            else {
+                panic!("the call was not proposed");
+            };
+            let origin = Origin { connection: ConnectionId(2), request: RequestId(1) };
+            shard.service.handle_request(&mut shard.replica, origin, Request::Call(call));
+        }
+        shard.send_request(Request::WithdrawCall(ProcessId(SPACE.0)));
+        shard.advance_seconds(1);
+        assert_eq!(shard.replica.state.is_waiting(ProcessId(SPACE.0)), is_sent_again);
+    }
+}

@@ -13,13 +13,15 @@ use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 use tuplelog_state::tuple::{TupleCommand, TupleState};
 
 use super::TupleService;
-use crate::{ConnectionId, Leader};
+use crate::{ConnectionId, Leader, Origin};
 
 #[derive(Debug)]
 pub(super) struct Withdrawals {
-    /// The connection of the last request of each process that may have blocked. It is recorded
+    /// The origin of the last request of each process that may have blocked. It is recorded
     /// before the proposal, because the connection can close before the waiter exists.
-    connections: FxHashMap<ProcessId, ConnectionId>,
+    origins: FxHashMap<ProcessId, Origin>,
+    /// The processes whose last request a relay has withdrawn.
+    withdrawn_processes: Vec<ProcessId>,
     closed_connections: FxHashSet<ConnectionId>,
     /// Whether the waiters of earlier terms remain. Their callers may have exited during an outage.
     has_inherited_waiters: bool,
@@ -29,9 +31,10 @@ pub(super) struct Withdrawals {
 
 impl Withdrawals {
     pub fn new(term_start: Instant) -> Self {
-        let (connections, closed_connections) = Default::default();
+        let (origins, withdrawn_processes, closed_connections) = Default::default();
         Self {
-            connections,
+            origins,
+            withdrawn_processes,
             closed_connections,
             has_inherited_waiters: true,
             term_start,
@@ -39,8 +42,16 @@ impl Withdrawals {
         }
     }
 
-    pub fn record_connection(&mut self, process: ProcessId, connection: ConnectionId) {
-        self.connections.insert(process, connection);
+    pub fn record_origin(&mut self, process: ProcessId, origin: Origin) {
+        self.origins.insert(process, origin);
+    }
+
+    /// Withdraws the waiters of `process`, unless it has sent a request after that of `origin`.
+    pub fn withdraw_call(&mut self, process: ProcessId, origin: Origin) {
+        if self.origins.get(&process) == Some(&origin) {
+            self.origins.remove(&process);
+            self.withdrawn_processes.push(process);
+        }
     }
 
     pub fn handle_disconnect(&mut self, connection: ConnectionId) {
@@ -49,8 +60,10 @@ impl Withdrawals {
 
     /// Returns a time in the past if [`Self::propose_due`] has work.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        (self.has_inherited_waiters || !self.closed_connections.is_empty())
-            .then_some(self.term_start)
+        (self.has_inherited_waiters
+            || !self.closed_connections.is_empty()
+            || !self.withdrawn_processes.is_empty())
+        .then_some(self.term_start)
     }
 
     /// Must precede every request, so that no put that arrives later is logged first.
@@ -59,8 +72,9 @@ impl Withdrawals {
             return;
         }
         let closed = mem::take(&mut self.closed_connections);
-        let disconnected = self.connections.extract_if(|_, connection| closed.contains(connection));
-        let mut processes: Vec<_> = disconnected.map(|(process, _)| process).collect();
+        let disconnected = self.origins.extract_if(|_, origin| closed.contains(&origin.connection));
+        let mut processes = mem::take(&mut self.withdrawn_processes);
+        processes.extend(disconnected.map(|(process, _)| process));
         if mem::take(&mut self.has_inherited_waiters) {
             processes.extend(leader.state().iter_waiting_processes());
         }
@@ -83,6 +97,6 @@ impl Withdrawals {
 
     /// The connection of a relay outlives the processes whose calls it forwards.
     pub fn remove_finished(&mut self, state: &TupleState) {
-        self.connections.retain(|&process, _| !state.sessions().is_finished(process));
+        self.origins.retain(|&process, _| !state.sessions().is_finished(process));
     }
 }
