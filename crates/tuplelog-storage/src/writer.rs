@@ -88,6 +88,15 @@ impl FrameQueue {
         u64::from(self.position.offset) + (frame_length + length) as u64 <= self.head_length
     }
 
+    /// Lengthens the head segment for `length` more bytes, if its first frame is still open and the
+    /// result is at most `max_length`. Returns the new length.
+    pub(crate) fn extend_segment(&mut self, length: usize, max_length: u64) -> Option<u64> {
+        let frame = self.open.as_ref().filter(|frame| frame.location.offset == 0)?;
+        let new_length = (frame.length + length).next_multiple_of(BLOCK_BYTES) as u64;
+        self.head_length = Some(new_length).filter(|_| new_length <= max_length)?;
+        Some(new_length)
+    }
+
     /// Closes the head segment and returns the end of its frames.
     pub(crate) fn seal_segment(&mut self) -> Location {
         self.seal_frame();

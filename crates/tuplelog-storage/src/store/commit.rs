@@ -120,10 +120,19 @@ impl LogStore {
     }
 
     /// Makes room for records of `length` bytes that must be atomic.
+    ///
+    /// On a full disk a new segment is shorter than many records. It grows until its first frame is
+    /// written, because a segment for each record would cost each two syncs of its own.
     pub(super) fn reserve_frame(&mut self, length: usize) {
-        if !self.commit.frames.reserve(length) {
-            self.start_segment();
+        if self.commit.frames.reserve(length) {
+            return;
         }
+        let Some(new_length) = self.commit.frames.extend_segment(length, self.get_segment_bytes())
+        else {
+            return self.start_segment();
+        };
+        self.files.set_length(self.commit.frames.get_head_segment(), new_length);
+        self.update_pressure();
     }
 
     /// Each boot starts a segment, so a torn tail is never overwritten. On a full disk the frame

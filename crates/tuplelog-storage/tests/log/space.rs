@@ -201,6 +201,33 @@ fn depleted_log_of_many_replicas_drains_within_its_quota_at_any_mix_of_sizes() {
 }
 
 #[test]
+fn entries_that_are_longer_than_the_segments_of_a_full_disk_share_a_sync() {
+    let (mut driver, mut live) = (create_driver(Some(64 * SEGMENT_BYTES)), VecDeque::new());
+    while driver.store.get_pressure() < Pressure::Exhausted {
+        put_batch(&mut driver, &mut live);
+    }
+    // These fill the last segment of the usual length.
+    for _ in 0..SEGMENT_BYTES / 20_000 {
+        driver.put_payload(SHARD, 20_000);
+        driver.run_until_idle();
+    }
+    assert!(driver.store.get_pressure() >= Pressure::Exhausted);
+    let sync_count = driver.store.get_mark().sync_count;
+
+    let ids: Vec<_> = (0..10).map(|_| driver.put_payload(SHARD, 20_000)).collect();
+    driver.run_jobs();
+
+    assert_eq!(driver.store.get_mark().sync_count, sync_count + 1);
+    assert_eq!(driver.store.get_used_bytes(), driver.file_system.get_used_bytes());
+    driver.save_snapshot(SHARD);
+    driver.run_until_idle();
+    let mut driver = driver.restart().unwrap();
+    for id in ids {
+        assert_eq!(driver.read_payload(SHARD, id), Ok(generate_bytes(id.0, 20_000)));
+    }
+}
+
+#[test]
 fn empty_log_has_the_pressure_and_the_checkpoint_reserve_of_its_server() {
     let mut driver = create_driver(Some(64 << 20));
     driver.store.set_checkpoint_reserve_bytes(16 << 20);
