@@ -32,6 +32,13 @@ pub trait StateMachine: Default + Send + 'static {
         payload_changes: &mut Vec<PayloadChange>,
     ) -> Self::Output;
 
+    /// Returns the number of rows that apply has visited since the previous call, apart from those
+    /// that the commands contain. A short command can visit many, so the length of a log does not
+    /// bound the time of its replay.
+    fn take_visited_row_count(&mut self) -> u64 {
+        0
+    }
+
     /// Captures the state without a pause that grows with the number of tuples.
     fn capture_snapshot(&self) -> Box<dyn StateSnapshot>;
 

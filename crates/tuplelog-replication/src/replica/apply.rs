@@ -13,6 +13,8 @@ use crate::job::{ReplicaFault, catch_panic};
 
 /// The most that one replica applies before the others get their turn.
 const APPLY_BATCH_BYTES: u64 = 1 << 20;
+/// Visiting a row of the state costs about as much as applying this many bytes of entries.
+const BYTES_PER_VISITED_ROW: u64 = 8;
 const READ_RETRY_TICKS: u64 = count_ticks(500);
 /// A replica that has peers stops after this many failed reads in a row, so that one of them leads.
 /// It is not retired, because a shared file system can fail for all replicas and then recover.
@@ -89,7 +91,10 @@ impl<M: StateMachine, T> Replica<M, T> {
     ) -> Result<(), ReplicaFault> {
         let shard = self.address.shard;
         let mut payload_changes = Vec::new();
-        for entry in entries {
+        let (mut entries, mut work_bytes) = (entries.into_iter(), 0);
+        while work_bytes < APPLY_BATCH_BYTES
+            && let Some(entry) = entries.next()
+        {
             assert_eq!(entry.index.0, self.applied_index + 1, "shard {shard} skipped an entry");
             match decode_entry(&entry.data)? {
                 EntryBody::Commands(commands) => {
@@ -111,7 +116,10 @@ impl<M: StateMachine, T> Replica<M, T> {
             }
             self.applied_index = entry.index.0;
             self.start_leadership(context, entry.term);
+            work_bytes += self.state.take_visited_row_count() * BYTES_PER_VISITED_ROW;
         }
+        self.read_entries = entries.collect();
+        context.resources.store.record_apply_work(shard, work_bytes);
         assert!(
             self.applied_index <= self.node.get_commit_index(),
             "shard {shard} applied an entry that is not committed"

@@ -298,6 +298,7 @@ impl TupleState {
         }
         let (call, totals) = (session.row.last_call, &mut self.determinant_totals);
         session.data.determinants.record(call, index, matches, &mut self.store, totals);
+        self.visited_row_count += matches.len() as u64;
         self.operation_count += 1;
     }
 

@@ -118,6 +118,9 @@ pub struct TupleState {
     /// A snapshot has them after the other fields, except in format 1.
     #[serde(skip)]
     limits: TupleLimits,
+    /// A determinant row counts once, for its pin and its trimming.
+    #[serde(skip)]
+    visited_row_count: u64,
 }
 
 /// What a command changes outside the state.
@@ -140,6 +143,7 @@ impl TupleState {
             TupleCommand::BuildIndex(space, _) if self.sessions.is_deleted(*space) => {}
             TupleCommand::BuildIndex(space, template) => {
                 let step_length = self.limits.index_step_length;
+                self.visited_row_count += step_length as u64;
                 self.indexes.prepare_index(
                     *space,
                     template,
@@ -154,6 +158,7 @@ impl TupleState {
             }
             TupleCommand::SweepTuples(cursor) => {
                 let budget = self.limits.collection_budget;
+                self.visited_row_count += budget as u64;
                 *cursor = self.sweep_deleted_spaces(*cursor, budget, effects.payload_changes);
             }
             TupleCommand::SetLimits(limits) if limits.is_valid() => self.limits = *limits,
@@ -182,6 +187,10 @@ impl StateMachine for TupleState {
         let mut effects = Effects { payload_changes, unblocked: SmallVec::new() };
         let result = self.apply_command(&mut command, &mut effects).map(|()| command);
         TupleOutput { result, unblocked: effects.unblocked }
+    }
+
+    fn take_visited_row_count(&mut self) -> u64 {
+        std::mem::take(&mut self.visited_row_count)
     }
 
     fn capture_snapshot(&self) -> Box<dyn StateSnapshot> {

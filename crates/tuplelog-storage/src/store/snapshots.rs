@@ -29,6 +29,8 @@ pub(super) struct SnapshotProgress {
     emptied_files: BTreeSet<FileId>,
     /// The bytes appended after the snapshot.
     pub log_bytes: u64,
+    /// What [`LogStore::record_apply_work`] has reported since the start of the last save.
+    work_bytes: u64,
     /// The table differs from the saved one even at the same index.
     pub has_moved_payloads: bool,
     /// A save has failed, a repair is not durable yet, or recovery would read a damaged file. The
@@ -106,7 +108,7 @@ impl LogStore {
             store.finish_save(shard, (file, kind), part);
         });
         let progress = &mut self.get_replica_mut(shard).snapshot;
-        progress.save = Some((file, kind));
+        (progress.save, progress.work_bytes) = (Some((file, kind)), 0);
         (progress.has_moved_payloads, progress.is_save_required) = (false, false);
     }
 
@@ -179,6 +181,27 @@ impl LogStore {
         }
     }
 
+    /// Learns that the entries of `shard` took as long to apply as `work_bytes` more of log would.
+    pub fn record_apply_work(&mut self, shard: ShardId, work_bytes: u64) {
+        self.get_replica_mut(shard).snapshot.work_bytes += work_bytes;
+    }
+
+    /// One thread replays all replicas of the log, so the limit is on their sum.
+    fn request_snapshots_if_replay_is_slow(&mut self) {
+        let total_bytes: u64 = self.replicas.values().map(|own| own.snapshot.work_bytes).sum();
+        if total_bytes <= self.options.snapshot_log_bytes {
+            return;
+        }
+        let min_bytes = total_bytes / self.replicas.len() as u64 / 2;
+        let replicas = self.replicas.iter().filter(|(_, replica)| {
+            let overhead_bytes = replica.estimate_snapshot().overhead_bytes;
+            replica.snapshot.work_bytes
+                > min_bytes.max(LOG_BYTES_PER_SNAPSHOT_BYTE * overhead_bytes)
+        });
+        let shards: Vec<ShardId> = replicas.map(|(shard, _)| *shard).collect();
+        shards.into_iter().for_each(|shard| self.request_snapshot(shard));
+    }
+
     /// Lets requests that were ignored, failed or changed nothing be made again.
     pub(super) fn repeat_snapshot_requests(&mut self) {
         for shard in self.replicas.keys().copied().collect::<Vec<_>>() {
@@ -189,6 +212,7 @@ impl LogStore {
             }
             self.request_snapshot_if_log_is_long(shard);
         }
+        self.request_snapshots_if_replay_is_slow();
     }
 
     /// Drops the entries up to `index`, except those that recovery, a transfer or a follower needs.

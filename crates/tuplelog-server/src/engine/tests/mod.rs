@@ -3,6 +3,7 @@
 mod clock;
 mod formats;
 mod panics;
+mod replay;
 
 use std::num::NonZeroU32;
 use std::time::Duration;
