@@ -52,8 +52,7 @@ The cost is one command per term and one per blocked call, where a leader change
 but a put that arrives before the oldest one has repeated its call goes to the oldest that has.
 
 What remains: a client that is cut off from a healthy leader cannot tell it anything, so its waiter stays until the leader drops the
-connection, after 30 s. A client that is killed while a relay carries its call leaves its waiter until the next fence or term.
-In both cases the next incarnation gets the tuple.
+connection, after 30 s. The next incarnation then gets the tuple. A relay [withdraws the calls of its clients](bugs/relayed-take-outlives-client.md).
 
 ## A parked taker that waits past its timeout
 

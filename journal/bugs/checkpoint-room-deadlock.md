@@ -35,7 +35,7 @@ The server logs were not kept. My guess is that the first depleted server was by
 30 of 30 runs, but at a load of 50 to 100. The test that CI had refused passed 151 of 151.
 
 With 150 ms added to each sync, that test still fails at `Exhausted`, with no bypass in the logs, so that guess was wrong or incomplete. Followers needed snapshots there,
-since the log keeps no tail at that level, and its segments are smaller than one checkpoint. Neither is shown to be the cause.
+since the log keeps no tail at that level, and its segments are smaller than one checkpoint. The segments [were the cause](full-disk-loses-group-commit.md).
 
 **A second failure in CI,** at a load of up to 530, was no deadlock. With 200 ms added to each sync, `status` showed a steady drain that took 110 s and ended at
 `Normal` with no live tuple, and the consumer waiting. In CI, 20 producers had reached their deadline of 120 s, and the consumer then waited for their items.

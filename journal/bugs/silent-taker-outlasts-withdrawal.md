@@ -8,7 +8,7 @@
 
 **Fix.** An accepted connection is probed after 10 s, and ends after 14 s without an acknowledgement. Both in sequence are within 30 s.
 
-**What remains.** The take of a killed client whose call went through a relay stands until the next fence or term.
+A call that went through a relay had [another cause](relayed-take-outlives-client.md).
 
 **Cost.** An idle connection carries a probe every 10 s instead of every 30 s. A client that is cut off for 14 s, or stopped that long with a full buffer, reconnects.
 
