@@ -25,6 +25,8 @@ const THREAD_RETRY_DELAY: Duration = Duration::from_millis(10);
 pub(super) enum Event {
     Signal(StopSignal),
     Exited(ExitCause),
+    /// The agent that started the shim has died.
+    Orphaned,
     /// No descendant is left, and the output is written.
     Drained,
 }
@@ -43,7 +45,9 @@ pub(super) struct EventSource {
     sigterm: SignalFd,
     /// Present from the start of the worker until it is reaped, when its id may be reused.
     pub worker_pid: Option<Pid>,
-    has_descendants: bool,
+    pub has_descendants: bool,
+    /// Present until [`Event::Orphaned`]. The parent death signal must be `SIGCHLD`.
+    pub agent_pid: Option<Pid>,
     output: PipeReader,
     /// The thread of the relay writes its [`RelayEnd`] to the socket, and stops at its end of file.
     relay: Arc<Mutex<(Relay, UnixStream)>>,
@@ -61,6 +65,7 @@ impl EventSource {
             sigterm: SignalFd::with_flags(&Signal::SIGTERM.into(), flags)?,
             worker_pid: None,
             has_descendants: true,
+            agent_pid: None,
             output: relay.pipe.try_clone()?,
             relay_state: if relay.is_withholding() { RelayState::Due } else { RelayState::Idle },
             relay: Arc::new(Mutex::new((relay, thread_socket))),
@@ -83,6 +88,9 @@ impl EventSource {
         loop {
             if let Some(cause) = self.reap_descendants() {
                 return Some(Event::Exited(cause));
+            }
+            if self.agent_pid.take_if(|pid| process::getppid() != Some(*pid)).is_some() {
+                return Some(Event::Orphaned);
             }
             let mut remaining = timeout.checked_sub(start_time.elapsed())?;
             if !self.start_relay_if_due() {

@@ -4,21 +4,21 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::fd::OwnedFd;
 use std::path::Path;
-use std::process::Stdio;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::io::{Errno, retry_on_intr};
+use rustix::process::{Pid, WaitOptions, waitpid};
 use serde::de::DeserializeOwned;
 use tokio::io::Interest;
 use tokio::net::unix::pipe;
-use tokio::process::Command;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::job::{ExitCause, environment};
 
-use super::{CAUSE_KEY, EAGER_COMMIT_VARIABLE, SHIM_SUBCOMMAND, TAIL_KEY};
+use super::spawn::spawn_process;
+use super::{CAUSE_KEY, TAIL_KEY};
 use crate::core::{StopSignal, WorkerExit};
 use crate::directory::{DataDirectory, WorkerMetadata, list_workers};
 use crate::error::AgentError;
@@ -32,9 +32,11 @@ pub struct ShimHandle {
     record: Option<File>,
     /// `None` if the shim had exited when this was opened.
     fifo: Option<OwnedFd>,
+    /// `None` if an earlier agent started the shim.
+    child: Option<Pid>,
 }
 
-/// Records the worker of `metadata`, and starts its shim, which tokio reaps. This blocks.
+/// Records the worker of `metadata`, and starts its shim. This blocks.
 pub fn spawn_shim(
     directory: &DataDirectory,
     metadata: &WorkerMetadata,
@@ -50,13 +52,9 @@ pub fn spawn_shim(
     };
     let (record, fifo, handle) = create_files()
         .map_err(|error| format!("cannot record the worker in {:?}: {error}", directory.path()))?;
-    // This path works even after an upgrade has replaced the executable.
-    let mut command = Command::new("/proc/self/exe");
-    command.env(EAGER_COMMIT_VARIABLE, "0");
-    command.arg0("tuplelog").arg(SHIM_SUBCOMMAND);
-    command.env_remove(environment::READ_ONLY_REPLAY).env_remove(environment::STANDBY_FILE);
-    command.stdin(fifo).stdout(record).stderr(Stdio::null()).process_group(0);
-    command.spawn().map(|_| handle).map_err(|error| format!("cannot start a process: {error}"))
+    let pid = spawn_process(&fifo, &record)
+        .map_err(|error| format!("cannot start a process: {error}"))?;
+    Ok(ShimHandle { child: Some(pid), ..handle })
 }
 
 /// Opens a new FIFO for reading and writing, so that its reader never sees the end of the file.
@@ -81,7 +79,7 @@ impl ShimHandle {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             result => Some(result?),
         };
-        Ok(Self { record, fifo: open_fifo(&directory.get_fifo_path(process))? })
+        Ok(Self { record, fifo: open_fifo(&directory.get_fifo_path(process))?, child: None })
     }
 
     /// Opens the files of a shim that an earlier agent started.
@@ -103,8 +101,11 @@ impl ShimHandle {
         }
     }
 
-    /// Returns what the shim, which has exited, appended to its record. This blocks.
+    /// Reaps the shim, which has exited, and returns what it appended to its record. This blocks.
     pub fn collect_exit(self) -> WorkerExit {
+        if let Some(pid) = self.child {
+            let _ = retry_on_intr(|| waitpid(Some(pid), WaitOptions::empty()));
+        }
         let mut bytes = Vec::new();
         let _ = self.record.map(|mut record| record.read_to_end(&mut bytes));
         let record = String::from_utf8_lossy(&bytes);

@@ -16,6 +16,7 @@ mod events;
 mod handle;
 mod relay;
 mod renewals;
+mod spawn;
 mod withheld;
 mod worker;
 
@@ -26,7 +27,7 @@ use std::time::{Duration, Instant};
 use std::{process, thread};
 
 use nix::sys::signal::SigSet;
-use rustix::process::{Pid, getpid, getppid};
+use rustix::process::{getpid, getppid};
 use tuplelog_protocol::job::ExitCause;
 
 use self::events::{Event, EventSource, wait_until_readable};
@@ -62,6 +63,8 @@ pub fn run_shim() -> io::Result<()> {
     let agent_pid = getppid();
     // Slurm and systemd signal every process of a job. The worker gets its own copy.
     SigSet::all().thread_set_mask()?;
+    // It also arrives when only the thread of the agent that started the shim has ended.
+    rustix::process::set_parent_process_death_signal(Some(Signal::CHILD))?;
     rustix::thread::set_name(c"tuplelog-shim")?;
     rustix::process::set_child_subreaper(Some(getpid()))?;
     let mut record = File::from(io::stdout().as_fd().try_clone_to_owned()?);
@@ -73,7 +76,8 @@ pub fn run_shim() -> io::Result<()> {
     let start_worker = || worker::start_worker(&metadata, &record, tail.clone());
     let cause = match run_with_watchdog(&record, start_worker) {
         Ok(Ok((worker, mut events))) => {
-            let cause = wait_for_worker(&worker, &mut events, &metadata, agent_pid);
+            events.agent_pid = agent_pid;
+            let cause = wait_for_worker(&worker, &mut events, &metadata);
             kill_descendants(&mut events);
             cause
         }
@@ -119,14 +123,11 @@ fn wait_for_worker(
     worker: &ProcessHandle,
     events: &mut EventSource,
     metadata: &WorkerMetadata,
-    agent_pid: Option<Pid>,
 ) -> ExitCause {
-    let (mut is_terminated, mut is_renewing) = (false, false);
+    let (mut is_terminated, mut needs_renewals) = (false, false);
     loop {
-        if !is_renewing && getppid() != agent_pid {
-            is_renewing = renewals::start_renewals(metadata).is_ok();
-        }
-        let timeout = if is_renewing { Duration::MAX } else { renewals::RENEWAL_INTERVAL };
+        needs_renewals = needs_renewals && renewals::start_renewals(metadata).is_err();
+        let timeout = if needs_renewals { renewals::RENEWAL_INTERVAL } else { Duration::MAX };
         let Some(event) = events.wait_for_event(timeout) else { continue };
         match event {
             Event::Signal(StopSignal::Kill) => worker.send_signal(Signal::KILL),
@@ -139,6 +140,7 @@ fn wait_for_worker(
                 return ExitCause::Signal(libc::SIGTERM);
             }
             Event::Exited(cause) => return cause,
+            Event::Orphaned => needs_renewals = true,
             Event::Drained => unreachable!("the worker is running"),
         }
     }
@@ -149,9 +151,12 @@ fn kill_descendants(events: &mut EventSource) {
     let start_time = Instant::now();
     while !matches!(events.wait_for_event(SCAN_INTERVAL), Some(Event::Drained)) {
         let elapsed = start_time.elapsed();
-        list_descendants()
-            .filter(|process| elapsed >= FILTER_TIMEOUT || !is_reading_pipe(process.pid()))
-            .for_each(|process| process.send_signal(Signal::KILL));
+        // A scan reads every process of the machine, and mostly only the output is left.
+        if events.has_descendants {
+            list_descendants()
+                .filter(|process| elapsed >= FILTER_TIMEOUT || !is_reading_pipe(process.pid()))
+                .for_each(|process| process.send_signal(Signal::KILL));
+        }
         if elapsed >= CLEANUP_TIMEOUT {
             return;
         }

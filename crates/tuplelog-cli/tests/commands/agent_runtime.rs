@@ -5,7 +5,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::{fs, io};
 
-use rustix::process::{Pid, kill_process};
+use rustix::process::{Pid, getsid, kill_process};
 use tuplelog_admin::Admin;
 use tuplelog_local::Signal;
 use tuplelog_protocol::inspect::ProcessFilter;
@@ -213,6 +213,19 @@ fn full_data_directory_is_a_fault_of_the_machine() {
         matches!(&cause, ExitCause::MachineFault(text) if text.contains("No space")),
         "{cause:?}"
     );
+}
+
+/// A session is the unit among which Linux shares a saturated processor.
+#[test]
+fn shim_leads_a_session_of_its_own_and_is_reaped() {
+    let cluster = TestCluster::start(1);
+    let mut job = spawn_script(&cluster, "echo $PPID; while [ ! -e stop ]; do sleep 0.01; done");
+    let shim = read_pid(&mut job);
+    assert_eq!(getsid(Some(shim)), Ok(shim));
+
+    fs::write(cluster.0.directory().join("stop"), "").unwrap();
+    job.expect_exit(0);
+    assert_eq!(getsid(Some(shim)), Err(rustix::io::Errno::SRCH));
 }
 
 /// 6,400 workers must fit a `pid_max` of 32,768, with their agents and some threads that come and go.

@@ -1,0 +1,46 @@
+//! Starts the process of a shim, in a session of its own.
+//!
+//! Linux shares the processors equally among sessions (autogroups). On a saturated machine, a shim
+//! in the session of its agent would start on a fraction of one share, and delay the agent too.
+//! `std::process::Command` can create a session only by `fork`, which stalls every thread of the agent.
+
+use std::ffi::{CString, OsString};
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStringExt;
+use std::{env, io};
+
+use nix::spawn::{PosixSpawnAttr, PosixSpawnFileActions, PosixSpawnFlags, posix_spawn};
+use rustix::process::Pid;
+use tuplelog_protocol::job::environment;
+
+use super::{EAGER_COMMIT_VARIABLE, SHIM_SUBCOMMAND};
+
+/// Starts a shim with `fifo` as its standard input and `record` as its standard output. The caller
+/// must reap it.
+pub(super) fn spawn_process(fifo: &File, record: &File) -> io::Result<Pid> {
+    let null = File::options().write(true).open("/dev/null")?;
+    let mut actions = PosixSpawnFileActions::init()?;
+    for (descriptor, file) in (0..).zip([fifo, record, &null]) {
+        actions.add_dup2(file.as_raw_fd(), descriptor)?;
+    }
+    let mut attributes = PosixSpawnAttr::init()?;
+    attributes.set_flags(PosixSpawnFlags::from_bits_retain(libc::POSIX_SPAWN_SETSID.into()))?;
+    let arguments = [c"tuplelog".into(), CString::new(SHIM_SUBCOMMAND)?];
+    // This path works even after an upgrade has replaced the executable.
+    let pid = posix_spawn("/proc/self/exe", &actions, &attributes, &arguments, &list_variables()?)?;
+    Pid::from_raw(pid.as_raw()).ok_or_else(|| io::ErrorKind::InvalidData.into())
+}
+
+fn list_variables() -> io::Result<Vec<CString>> {
+    let removed_names =
+        [environment::READ_ONLY_REPLAY, environment::STANDBY_FILE, EAGER_COMMIT_VARIABLE];
+    let format_variable = |(name, value): (OsString, OsString)| {
+        Ok(CString::new([name.into_vec(), value.into_vec()].join(&b'='))?)
+    };
+    env::vars_os()
+        .filter(|(name, _)| !removed_names.iter().any(|removed| name == removed))
+        .chain([(EAGER_COMMIT_VARIABLE.into(), "0".into())])
+        .map(format_variable)
+        .collect()
+}
