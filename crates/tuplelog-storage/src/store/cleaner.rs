@@ -52,7 +52,8 @@ impl LogStore {
             if let Some(extents) = store.check_job_result(result)
                 && store.move_payload(shard, slot, extents[0])
             {
-                store.require_snapshot(shard);
+                store.get_replica_mut(shard).snapshot.has_unsaved_repair = true;
+                store.request_snapshot(shard);
                 store.replace_recovery_file(slot.extent.location.file);
             }
         });

@@ -33,8 +33,10 @@ pub(super) struct SnapshotProgress {
     work_bytes: u64,
     /// The table differs from the saved one even at the same index.
     pub has_moved_payloads: bool,
-    /// A save has failed, a repair is not durable yet, or recovery would read a damaged file. The
-    /// next snapshot is whole, because a failed save has consumed its changes.
+    /// A payload has been repaired since the start of the last save. An increment makes that durable.
+    pub has_unsaved_repair: bool,
+    /// A save has failed, or recovery would read a damaged file. The next snapshot is whole, because
+    /// a failed save has consumed its changes.
     pub is_save_required: bool,
     is_requested: bool,
     /// The file and the kind of the save in progress.
@@ -110,6 +112,7 @@ impl LogStore {
         let progress = &mut self.get_replica_mut(shard).snapshot;
         (progress.save, progress.work_bytes) = (Some((file, kind)), 0);
         (progress.has_moved_payloads, progress.is_save_required) = (false, false);
+        progress.has_unsaved_repair = false;
     }
 
     /// Writes a snapshot file in the background, and passes `None` to `finish` if that fails.
@@ -207,7 +210,7 @@ impl LogStore {
         for shard in self.replicas.keys().copied().collect::<Vec<_>>() {
             let progress = &mut self.get_replica_mut(shard).snapshot;
             progress.is_requested = false;
-            if progress.is_save_required {
+            if progress.is_save_required || progress.has_unsaved_repair {
                 self.request_snapshot(shard);
             }
             self.request_snapshot_if_log_is_long(shard);

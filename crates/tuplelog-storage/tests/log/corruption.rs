@@ -102,6 +102,51 @@ fn scrub_reports_a_corrupt_payload_and_its_repair_survives_a_restart() {
 }
 
 #[test]
+fn repairs_write_in_proportion_to_their_number_and_survive_a_restart() {
+    const PAYLOAD_COUNT: u64 = 20_000;
+    let options = Options { segment_bytes: 16 << 20, ..Options::tiny() };
+    let mut driver = Driver::create_with(fs::MemoryFileSystem::new(1), options.clone());
+    (0..PAYLOAD_COUNT).for_each(|_| _ = driver.put_payload(SHARD, 100));
+    driver.save_snapshot(SHARD);
+    driver.run_until_idle();
+    let mut driver = Driver::open(driver.file_system, options, 1).unwrap();
+    driver.run_until_idle();
+    let ids = (1..=100).map(PayloadId);
+    ids.clone().for_each(|id| corrupt_payload(&driver, id));
+    let earlier_bytes = driver.file_system.get_transferred_bytes();
+
+    for id in ids.clone() {
+        assert!(driver.store.repair_payload(SHARD, id, generate_bytes(id.0, 100)));
+        driver.run_until_idle();
+    }
+
+    let (repair_bytes, table_bytes) =
+        (driver.file_system.get_transferred_bytes() - earlier_bytes, 24 * PAYLOAD_COUNT);
+    assert!(repair_bytes < 10 * table_bytes, "{repair_bytes}");
+    let mut driver = driver.restart().unwrap();
+    ids.for_each(|id| assert_eq!(driver.read_payload(SHARD, id), Ok(generate_bytes(id.0, 100))));
+}
+
+#[test]
+fn repair_during_the_save_of_a_snapshot_survives_a_restart() {
+    let mut driver = put_synced_payloads(20);
+    driver.save_snapshot(SHARD);
+    driver.run_jobs();
+    let (mut driver, id) = (driver.restart().unwrap(), PayloadId(7));
+    corrupt_payload(&driver, id);
+    driver.put_payload(SHARD, 10);
+    driver.run_jobs();
+
+    assert!(driver.store.repair_payload(SHARD, id, generate_bytes(id.0, 1000)));
+    driver.save_snapshot(SHARD);
+    driver.run_until_idle();
+
+    driver.advance_one_second();
+    driver.run_until_idle();
+    assert_eq!(driver.restart().unwrap().read_payload(SHARD, id), Ok(generate_bytes(id.0, 1000)));
+}
+
+#[test]
 fn repair_in_the_last_segment_of_several_replicas_survives_a_restart() {
     let mut driver = Driver::create();
     driver.store.create_replica(OTHER_SHARD, ReplicaId(2), Bytes::new());
