@@ -13,6 +13,23 @@ rejected: a torn rewrite would damage a frame that may have been acknowledged. I
 
 **Test.** `frame_whose_sync_failed_is_not_recovered_from_the_page_cache`, on a model of that cache.
 
-**Still open.** On the real device the restart now fails earlier (5 of 5 runs): its read of the log gets `EIO`, although the device
-fails only one write. The server exits with its files intact. Why the read fails, and whether a reboot helps, was not examined.
-[`failed_sync_takes_shard_down.py`](../../tools/known_issues/failed_sync_takes_shard_down.py) shows it, and is expected to fail.
+## The restart then failed on the real device
+
+A model that tested that fix found that the restart got `EIO` from its read of the log (5 of 5 runs), although the device fails only
+one write. If that hit a majority, the shard was down.
+
+**Cause.** A probe read each block of the segment (Linux 7.3, ext4, preallocated file). `filefrag` showed the block of the failed write as
+`delalloc`, without a location. It was readable from the cache. After `POSIX_FADV_DONTNEED` that block, and no other, returned `EIO`,
+also after `syncfs`, until the file system was mounted again. So the first fix had exposed it.
+
+**Fix.** The writer notes the location of a frame whose write or sync has failed in the rollback marker, which needs no working
+disk. If the read of the last segment fails and the marker names a frame in it, recovery reads up to that frame, and seals the log there.
+
+**Rejected.** Ending the log at any unreadable block after the mark of the marker: a marker on disk lags after a power loss, so a
+transient error could drop acknowledged frames. Truncating the segment after the failure: a successor may have recovered the frame whole.
+
+**What remains.** A server that is killed during the failing sync notes nothing, and needs that new mount.
+
+**Cost.** 8 bytes of the marker that were zero.
+
+**Test.** `log_opens_although_the_frame_whose_sync_failed_is_unreadable`. The script on a real ext4 passed with one server and with three.

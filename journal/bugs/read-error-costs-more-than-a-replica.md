@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | A leader that could not read a committed entry kept its shards silent for good. | Only a wrong checksum was a fault. Other errors were retried without limit. | After three failed reads a replica with peers stops. It is reopened, and replaced if it fails again. |
-| One bad sector in a snapshot kept a server from starting. | Recovery took every read error for a failure of the whole log. | None; see below. |
+| One bad sector in a snapshot kept a server from starting. | Recovery took every read error for a failure of the whole log. | The log opens without that replica; see below. |
 | An interrupted `fallocate` stopped two servers. | `EINTR` was passed on as a failure of the disk. | The call is repeated, for segments and for the ballast. |
 
 Retiring the replica after a failed read was rejected. A shared file system fails for all replicas at once, and a
@@ -15,10 +15,29 @@ retirement is final, while a stopped replica keeps its files until a majority ha
 above. A model that tested the fix started three servers during a read outage of 5 s. Each retired its replicas, and the
 shards were lost for good although no byte was damaged. The change was undone.
 
-**Still open.** A bad sector in a file that recovery reads makes the server exit at each start, with all its files intact.
-While the other servers serve every shard, an operator can start it with an empty directory. A fix has to open the log with
-that replica stopped and its files kept, until a majority has replaced it.
-[`unreadable_snapshot_stops_server.py`](../../tools/known_issues/unreadable_snapshot_stops_server.py) shows it, and is expected to fail.
+**Fix of the start.** A replica whose snapshot or earlier segment cannot be read is *unreadable*: a retirement without the tombstone.
+Each manifest repeats its entry unchanged, all files stay pinned, and a job reads them again. If that succeeds, the replica starts.
+If the others remove it first, its files are freed. It differs from a retired replica because it may vote again:
 
-**Tests.** `replica_that_cannot_read_its_committed_entries_is_replaced` and `read_error_fails_the_open_and_retires_no_replica`.
+- It syncs the marks that rebooted peers announce. A retired replica counts as informed without that, and silence would block every
+  shard after a power loss, which is when a bad sector is most often found.
+- Its log does not become trusted, and its server writes no stop record, or an old copy that became readable would skip its verification.
+
+The first version reported it as failed at once. In 7 of 450 seeds the simulator then saw an intact replica given up for one injected
+error. It is now reported after two more failed reads, about 3 s.
+
+**Rejected.** Giving up the whole store once each of its shards has another leader, as for an old copy. The status is seconds old, so two
+servers of one shard could both do so in one outage.
+
+**Cost.** While a replica is unreadable, its log frees no file from before the start.
+
+**Still open.** A bad sector in the *last* segment hides the manifest, and maybe a vote of any replica of that log. The server exits with its
+files intact, which is the crash of one server, and is rebuilt elsewhere or from an empty directory.
+
+**Tests.** `replica_that_cannot_read_its_committed_entries_is_replaced`,
+`unreadable_replica_keeps_its_files_and_returns_when_they_are_readable`, `removal_of_an_unreadable_replica_frees_its_files`,
+`read_error_in_the_last_segment_or_of_a_sole_replica_fails_the_open_and_retires_no_replica`,
+`unreadable_snapshots_of_different_shards_on_every_node_cost_only_those_replicas`,
+`read_outage_of_a_majority_loses_nothing_and_ends_without_a_restart` and `old_disk_that_becomes_readable_is_still_verified`. Three real
+servers that started in a read outage of 12 s, with and without markers, were healthy 3 to 4 s after its end.
 The interrupted call has no test in the suites; it was checked with `strace -e inject`.

@@ -1,17 +1,18 @@
 //! The errors of this crate.
 
+use std::sync::Arc;
 use std::{fmt, io};
 
 use crate::format::{FORMAT_VERSION, FormatError};
 use crate::types::LogMark;
 
 /// A file system operation that failed.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[error("cannot {operation} {file_name}: {cause}")]
 pub struct IoError {
     operation: Operation,
     file_name: String,
-    cause: io::Error,
+    cause: Arc<io::Error>,
 }
 
 impl IoError {
@@ -50,7 +51,11 @@ pub(crate) enum Operation {
 impl Operation {
     /// Returns a function for `map_err` that attributes an error to this operation on `file`.
     pub(crate) fn on(self, file: impl fmt::Display) -> impl FnOnce(io::Error) -> IoError {
-        move |cause| IoError { operation: self, file_name: file.to_string(), cause }
+        move |cause| IoError {
+            operation: self,
+            file_name: file.to_string(),
+            cause: Arc::new(cause),
+        }
     }
 }
 
@@ -69,7 +74,7 @@ impl Corruption {
 }
 
 /// Why a log cannot be opened.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum OpenError {
     /// Synced data is damaged or missing. The log was not modified.
     #[error(transparent)]
@@ -105,16 +110,6 @@ pub enum OpenError {
 }
 
 impl OpenError {
-    /// Moves a corruption into the inner result, because it need not affect the whole log.
-    pub(crate) fn separate_corruption<T>(
-        result: Result<T, Self>,
-    ) -> Result<Result<T, Corruption>, Self> {
-        match result {
-            Err(Self::Corrupt(corruption)) => Ok(Err(corruption)),
-            result => result.map(Ok),
-        }
-    }
-
     pub(crate) fn from_format_error(file: impl fmt::Display, error: FormatError) -> Self {
         match error {
             FormatError::Invalid => {

@@ -123,7 +123,7 @@ pub enum Trust {
 pub struct Recovered {
     /// The verdict of the rollback marker.
     pub trust: Trust,
-    /// The replicas that are not retired, in shard order.
+    /// The replicas that are neither retired nor unreadable, in shard order.
     pub replicas: Vec<RecoveredReplica>,
 }
 
@@ -138,7 +138,7 @@ pub enum DataLoss {
     Rollback,
 }
 
-/// A replica that has lost data, and waits for its removal.
+/// A replica that has lost data or cannot read it, and waits for its removal.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RetiredReplica {
     /// The id that it was created with.
@@ -152,6 +152,8 @@ pub struct RetiredReplica {
     pub last_index: Option<LogIndex>,
     /// Its last known lazy record.
     pub lazy_record: Bytes,
+    /// Whether reads of its files fail. It has lost nothing, and [`Event::ReplicaReadable`] may follow.
+    pub is_unreadable: bool,
 }
 
 /// The entries of a retired replica after its stored commit index. No other replica may have them.
@@ -263,6 +265,8 @@ pub enum Event {
     },
     /// The result of `reload_replica`. A save of the snapshot that was under way interrupts it.
     ReplicaReloaded(ShardId, Result<Box<RecoveredReplica>, ReadError>),
+    /// The files of an unreadable replica have been read. The caller may call `resume_replica`.
+    ReplicaReadable(Box<RecoveredReplica>),
     /// A sync or a log write failed. Nothing becomes durable any more; the server must stop.
     Failed(IoError),
 }

@@ -205,8 +205,14 @@ impl FrameWriter {
         let blocks = self.buffer.get_slice(frame.get_padded_length());
         let id = FrameId { salt: self.salt, location: frame.location, mark };
         encode_frame(id, &frame.records, blocks);
-        head.write_at(offset.into(), blocks).map_err(Operation::Write.on(file))?;
-        head.sync().map_err(Operation::Sync.on(file))
+        let result = (head.write_at(offset.into(), blocks).map_err(Operation::Write.on(file)))
+            .and_then(|()| head.sync().map_err(Operation::Sync.on(file)));
+        // A write that found no space is repeated, and a marker on disk may then lag behind it.
+        if result.as_ref().is_err_and(|error| !error.is_out_of_space()) {
+            self.rollback_marker.failed_frame = Some(frame.location);
+            self.rollback_marker.write(file_system);
+        }
+        result
     }
 }
 

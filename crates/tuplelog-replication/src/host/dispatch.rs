@@ -104,6 +104,8 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             return;
         }
         let tail = retired.as_ref().and_then(|_| store.get_salvaged_tail(message.shard));
+        let evidence = (retired.as_ref())
+            .and_then(|own| PeerMarks::decode(&own.lazy_record).ok()?.get_highest_mark(from));
         let mut response = match (self.replicas.get(&message.shard), &retired) {
             (Some(replica), _) => {
                 let mut response = replica.build_check_response(store, from, boot_id);
@@ -111,9 +113,12 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
                 response.needs_announcement &= replica.get_id() == message.to;
                 response
             }
-            (None, Some(RetiredReplica { term, last_index, lazy_record, .. })) => CheckResponse {
+            (None, Some(RetiredReplica { term, last_index, is_unreadable, .. })) => CheckResponse {
                 boot_id,
-                evidence: PeerMarks::decode(lazy_record).unwrap_or_default().get_highest_mark(from),
+                evidence,
+                // It may vote again.
+                needs_announcement: *is_unreadable
+                    && evidence.is_none_or(|mark| mark.boot_id != boot_id),
                 term: term.0,
                 position: match (tail, last_index) {
                     (Some(tail), _) => get_tail_end(tail),
@@ -156,6 +161,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         // Without a map, an old disk could lack a replica that it once had.
         if self.context.resources.trust == Trust::RollbackMarkerMissing
             && self.has_cluster_map
+            && !self.context.resources.store.has_unreadable_replica()
             && self.replicas.values().all(|replica| replica.is_admitted())
         {
             self.context.resources.store.confirm_trust();
@@ -255,6 +261,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
                 replica.handle_import_failed(&mut context.resources);
             }),
             StoreEvent::ReplicaReloaded(shard, result) => self.handle_reloaded(shard, result),
+            StoreEvent::ReplicaReadable(stored) => self.decode_replica(*stored),
             StoreEvent::PayloadCorrupt { shard, payload } => {
                 self.notify_replica(shard, |replica, _| replica.handle_payload_corrupt(payload));
             }

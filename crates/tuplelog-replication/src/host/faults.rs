@@ -43,8 +43,8 @@ impl FaultHistory {
 }
 
 impl<M: StateMachine, T> ReplicaHost<M, T> {
-    /// Lists the replicas that should be replaced: the retired ones, and those that have stopped
-    /// again after they were reopened.
+    /// Lists the replicas that should be replaced: the retired and the unreadable ones, and those that
+    /// have stopped again after they were reopened.
     pub fn list_failed_replicas(&self) -> Vec<(ShardId, ReplicaId)> {
         let repeated = self.fault_histories.iter().filter(|(_, history)| history.fault_count > 1);
         let stopped = repeated.filter_map(|(shard, _)| {
@@ -52,6 +52,12 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             Some((*shard, replica.get_id()))
         });
         self.context.resources.store.list_retired_replicas().chain(stopped).collect()
+    }
+
+    /// Returns whether a replica is stopped or unreadable. It has no status, but may run again.
+    pub fn has_stopped_replica(&self) -> bool {
+        self.context.resources.store.has_unreadable_replica()
+            || self.replicas.values().any(|replica| replica.is_stopped())
     }
 
     pub(super) fn handle_fault(&mut self, shard: ShardId, fault: ReplicaFault) {
@@ -114,7 +120,6 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         }
     }
 
-    /// Decodes the state in the background, because that takes time in proportion to its size.
     pub(super) fn handle_reloaded(
         &mut self,
         shard: ShardId,
@@ -132,16 +137,21 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
                 return;
             }
         };
-        let id = stored.replica;
+        self.decode_replica(*stored);
+    }
+
+    /// Decodes the state in the background, because that takes time in proportion to its size.
+    pub(super) fn decode_replica(&mut self, stored: RecoveredReplica) {
+        let (shard, id) = (stored.shard, stored.replica);
         let decode = move || {
-            let saved = catch_panic(|| SavedReplica::<M>::decode(*stored));
+            let saved = catch_panic(|| SavedReplica::<M>::decode(stored));
             let saved = saved.and_then(|saved| Ok(Box::new(saved?) as _));
             Ok(Computed::Reloaded { replica: id, saved })
         };
         self.context.resources.computations.push_back((shard, Box::new(decode)));
     }
 
-    /// Replaces the stopped replica `id`, unless it has been removed meanwhile.
+    /// Replaces the stopped or unreadable replica `id`, unless it has been removed meanwhile.
     pub(super) fn reopen_replica(
         &mut self,
         shard: ShardId,
@@ -149,7 +159,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         saved: Result<SavedReplica<M>, ReplicaFault>,
     ) {
         let Some(replica) = self.replicas.get_mut(&shard).filter(|own| own.get_id() == id) else {
-            return;
+            return self.resume_unreadable_replica(shard, id, saved);
         };
         match saved {
             Ok(saved) => {

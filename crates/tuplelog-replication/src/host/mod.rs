@@ -5,6 +5,7 @@ mod faults;
 mod query;
 #[cfg(test)]
 mod tests;
+mod unreadable;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Instant;
@@ -51,6 +52,8 @@ pub struct ReplicaHost<M: StateMachine, T> {
     /// The verdict of the rollback marker when the log was opened.
     opening_trust: Trust,
     fault_histories: BTreeMap<ShardId, FaultHistory>,
+    /// The newest placement of each shard whose replica has been unreadable.
+    unreadable_placements: BTreeMap<ShardId, ShardPlacement>,
     next_tick_time: Instant,
 }
 
@@ -123,6 +126,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             has_cluster_map: false,
             opening_trust: recovered.trust,
             fault_histories: BTreeMap::new(),
+            unreadable_placements: BTreeMap::new(),
             next_tick_time,
         })
     }
@@ -143,6 +147,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         let mut has_created_replica = false;
         for placement in placements {
             self.remove_replica_if_unlisted(placement);
+            self.keep_placement_if_unreadable(placement);
             has_created_replica |= self.create_replica_if_listed(placement);
             if has_lost_tail {
                 self.retire_replica(placement.shard, DataLoss::Tail);
@@ -174,7 +179,8 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         if from.replica == message.to || from.replica == INVALID_REPLICA {
             return;
         }
-        if let Body::CheckRequest(stage, _) = message.body {
+        if let Body::CheckRequest(stage, contained_evidence) = message.body {
+            self.announce_to_unreadable_replica(from, &message, stage, contained_evidence);
             self.answer_check_request(from, &message, stage);
         }
         self.update_replica(message.shard, |replica, context| {

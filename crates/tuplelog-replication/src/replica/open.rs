@@ -37,7 +37,7 @@ pub(crate) struct SavedReplica<M> {
     address: Address,
     creation: Creation,
     snapshot: Option<(SnapshotHeader, M)>,
-    marks: PeerMarks,
+    pub marks: PeerMarks,
 }
 
 impl<M: StateMachine> SavedReplica<M> {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::verification::{LossDeclaration, LossScope};
 use tuplelog_storage::FileSystem;
 use tuplelog_storage::fs::MemoryFileSystem;
@@ -78,16 +79,118 @@ fn replica_that_is_created_after_a_corruption_survives_its_discovery() {
     assert!(simulation.nodes[3].failure.is_none() && simulation.nodes[3].failed_shards.is_empty());
 }
 
-/// Flips a bit in each snapshot of `shard` on `node`. The state contains the ids of its commands.
-fn corrupt_snapshots(simulation: &Simulation, node: usize, shard: usize) {
+/// Lists the snapshots of `shard` on `node`, each with an offset in its state. The state contains the
+/// ids of its commands.
+fn find_snapshots(simulation: &Simulation, node: usize, shard: usize) -> Vec<(String, usize)> {
     let history = tuplelog_protocol::codec::encode(&simulation.histories[shard][..8]);
     let (disk, pattern) = (&simulation.nodes[node].disk, &history[1..]);
-    for name in list_files(disk, ".snapshot") {
-        disk.edit_file(&name, |content| {
-            let offset = content.windows(pattern.len()).position(|window| window == pattern);
-            offset.into_iter().for_each(|offset| content[offset] ^= 1);
-        });
+    let find_pattern =
+        |content: &mut [u8]| content.windows(pattern.len()).position(|window| window == pattern);
+    let names = list_files(disk, ".snapshot").into_iter();
+    names
+        .filter_map(|name| disk.edit_file(&name, find_pattern).map(|offset| (name, offset)))
+        .collect()
+}
+
+/// Flips a bit in each snapshot of `shard` on `node`.
+fn corrupt_snapshots(simulation: &Simulation, node: usize, shard: usize) {
+    for (name, offset) in find_snapshots(simulation, node, shard) {
+        simulation.nodes[node].disk.edit_file(&name, |content| content[offset] ^= 1);
     }
+}
+
+/// Returns the names of the snapshots.
+fn make_snapshots_unreadable(simulation: &Simulation, node: usize, shard: usize) -> Vec<String> {
+    let names =
+        Vec::from_iter(find_snapshots(simulation, node, shard).into_iter().map(|(name, _)| name));
+    names.iter().for_each(|name| simulation.nodes[node].disk.make_unreadable(name));
+    names
+}
+
+fn stop_node(simulation: &mut Simulation, node: usize, is_rebooted: bool) {
+    match is_rebooted {
+        true => simulation.cut_power(node),
+        false => simulation.kill_node(node),
+    }
+}
+
+#[test]
+fn unreadable_snapshots_of_different_shards_on_every_node_cost_only_those_replicas() {
+    for seed in 1..9 {
+        let mut simulation = Simulation::new(seed, 3, &[&[0, 1, 2], &[1, 2, 0], &[2, 0, 1]]);
+        simulation.run_for(3_000);
+        for node in 0..3 {
+            stop_node(&mut simulation, node, seed > 2);
+            make_snapshots_unreadable(&simulation, node, node);
+            simulation.start_node(node);
+        }
+        simulation
+            .run_until(10_000, |this| this.nodes.iter().all(|node| !node.failed_shards.is_empty()));
+        simulation.run_for(1_000);
+        simulation.verify_convergence();
+        for node in 0..3 {
+            assert_eq!(simulation.nodes[node].failed_shards, BTreeSet::from([node as u32]));
+            assert_eq!(simulation.controller.list_stores(node).len(), 3);
+        }
+    }
+}
+
+#[test]
+fn read_outage_of_a_majority_loses_nothing_and_ends_without_a_restart() {
+    for seed in 0..16 {
+        let (failing_count, is_rebooted) = (2 + seed as usize % 2, seed % 4 > 1);
+        let mut simulation = Simulation::new(seed, 4, &[&[0, 1, 2], &[0, 1, 2]]);
+        simulation.run_for(3_000);
+        (0..3).for_each(|node| stop_node(&mut simulation, node, is_rebooted));
+        let names = Vec::from_iter(
+            (0..failing_count).map(|node| make_snapshots_unreadable(&simulation, node, 0)),
+        );
+        let length = simulation.histories[1].len();
+        (0..3).for_each(|node| simulation.start_node(node));
+        simulation.run_for(5_000);
+        assert_eq!(simulation.find_leader(0), None);
+        assert!(simulation.histories[1].len() > length);
+
+        for (node, names) in names.iter().enumerate() {
+            // A majority that has returned may have removed the replica.
+            let disk = &simulation.nodes[node].disk;
+            let remaining = list_files(disk, ".snapshot").into_iter();
+            remaining
+                .filter(|name| names.contains(name))
+                .for_each(|name| disk.make_readable(&name));
+            simulation.run_for(1_000 * (seed / 4));
+        }
+
+        simulation.verify_convergence();
+    }
+}
+
+#[test]
+fn replica_with_an_unreadable_snapshot_supplies_the_entries_that_an_old_disk_has_forgotten() {
+    let mut simulation = Simulation::new(1, 3, &[&[0, 1, 2]]);
+    restore_old_disk_of_last_quorum(&mut simulation);
+    make_snapshots_unreadable(&simulation, 0, 0);
+    (0..3).for_each(|node| simulation.start_node(node));
+    simulation.verify_convergence();
+}
+
+#[test]
+fn old_disk_that_becomes_readable_is_still_verified() {
+    let mut simulation = Simulation::new(1, 3, &[&[0, 1, 2]]);
+    restore_old_disk_of_last_quorum(&mut simulation);
+    let names = make_snapshots_unreadable(&simulation, 1, 0);
+    (1..3).for_each(|node| simulation.start_node(node));
+    simulation.run_for(3_000);
+
+    names.iter().for_each(|name| simulation.nodes[1].disk.make_readable(name));
+
+    for _ in 0..300 {
+        simulation.run_for(50);
+        assert_eq!(simulation.find_leader(0), None);
+    }
+    assert!(simulation.get_host(1).get_unverified_state(ShardId::tuple(0)).is_some());
+    simulation.start_node(0);
+    simulation.verify_convergence();
 }
 
 #[test]
@@ -104,10 +207,7 @@ fn corrupt_snapshots_of_different_shards_on_every_node_lose_nothing() {
         }
         for node in 0..3 {
             // An entry that only a retired leader has looks like one that an old disk has forgotten.
-            match is_rebooted {
-                true => simulation.cut_power(node),
-                false => simulation.kill_node(node),
-            }
+            stop_node(&mut simulation, node, is_rebooted);
             corrupt_snapshots(&simulation, node, node);
             simulation.start_node(node);
         }

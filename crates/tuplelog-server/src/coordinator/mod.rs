@@ -137,7 +137,9 @@ impl Coordinator {
             }
             ServerRequest::HasJoined => {
                 let has_replica = |report: &EngineReport| {
-                    !report.replicas.is_empty() || !report.failed_replicas.is_empty()
+                    !report.replicas.is_empty()
+                        || !report.failed_replicas.is_empty()
+                        || report.has_stopped_replica
                 };
                 Response::HasJoined(
                     !self.map.placements.is_empty() || self.reports.values().any(has_replica),
@@ -201,7 +203,9 @@ impl Coordinator {
     /// Returns whether `engine` has reported that none of its replicas waits for a verification.
     pub fn is_verified(&self, engine: EngineId) -> bool {
         let report = self.reports.get(&engine);
-        report.is_some_and(|report| report.verification.unverified_replicas.is_empty())
+        report.is_some_and(|report| {
+            report.verification.unverified_replicas.is_empty() && !report.has_stopped_replica
+        })
     }
 
     fn is_leader_overdue(&self, now: Instant, timeout: Duration) -> bool {

@@ -95,6 +95,8 @@ pub struct EngineReport {
     pub replicas: Vec<ReplicaStatus>,
     /// The replicas that do not run and should be replaced.
     pub failed_replicas: Vec<(ShardId, ReplicaId)>,
+    /// Whether a replica does not run now, but may run again. `verification` omits it.
+    pub has_stopped_replica: bool,
     /// What its replicas wait for if the log has no rollback marker.
     pub verification: VerificationReport,
     /// The background work of the tuple or chunk shards that it leads.

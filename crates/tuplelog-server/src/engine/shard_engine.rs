@@ -251,6 +251,7 @@ impl<S: Service> ShardEngine<S> {
             engine: self.id,
             replicas,
             failed_replicas: host.list_failed_replicas(),
+            has_stopped_replica: host.has_stopped_replica(),
             verification: VerificationReport {
                 is_latest_copy: false,
                 unverified_replicas: host.list_unverified_replicas(),

@@ -34,11 +34,17 @@ pub(crate) struct Manifest {
     pub segment_ends: BTreeMap<FileId, u32>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ReplicaManifest {
     pub state: ReplicaState,
     /// The segments of the entries after the snapshot, in index order.
     pub runs: Vec<Run>,
+}
+
+impl ReplicaManifest {
+    pub(crate) fn get_last_index(&self) -> LogIndex {
+        self.runs.last().map_or(self.state.get_snapshot_index(), |run| run.last_index)
+    }
 }
 
 /// Consecutive entries in one segment.

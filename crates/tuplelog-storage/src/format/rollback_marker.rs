@@ -4,7 +4,9 @@
 
 use bytes::{Buf, BufMut};
 
-use super::{ENVELOPE_BYTES, FormatError, get_mark, open_envelope, put_mark, seal_envelope};
+use super::{
+    ENVELOPE_BYTES, FileId, FormatError, Location, get_mark, open_envelope, put_mark, seal_envelope,
+};
 use crate::fs::FileSystem;
 use crate::types::{LogMark, Trust};
 
@@ -19,6 +21,8 @@ pub(crate) struct RollbackMarker {
     /// log.
     pub boot_id: u64,
     pub trust: Trust,
+    /// The frame after `mark`, if its write or sync has failed. It was never acknowledged.
+    pub failed_frame: Option<Location>,
 }
 
 impl RollbackMarker {
@@ -43,6 +47,9 @@ impl RollbackMarker {
             put_mark(output, self.mark);
             output.put_u64_le(self.boot_id);
             output.put_u8(u8::from(self.trust == Trust::Trusted));
+            let Location { file, offset } = self.failed_frame.unwrap_or_default();
+            output.put_u32_le(file.0);
+            output.put_u32_le(offset);
         });
         file_system.write_rollback_marker((self.generation % 2) as usize * ENVELOPE_BYTES, &slot);
     }
@@ -53,6 +60,12 @@ impl RollbackMarker {
             mark: get_mark(&mut input),
             boot_id: input.get_u64_le(),
             trust: if input.get_u8() == 1 { Trust::Trusted } else { Trust::RollbackMarkerMissing },
+            // Segment numbers start at 1.
+            failed_frame: Some(Location {
+                file: FileId(input.get_u32_le()),
+                offset: input.get_u32_le(),
+            })
+            .filter(|frame| frame.file != FileId(0)),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! A deterministic file system in memory, with injected faults.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -26,6 +26,8 @@ pub enum Fault {
     SyncError,
     /// The same, but its writes stay readable until a crash or [`File::drop_cached_pages`].
     BufferedSyncError,
+    /// The same, and after [`File::drop_cached_pages`] their blocks are unreadable until a crash.
+    UnreadableSyncError,
     /// The operation and all later ones fail, until [`MemoryFileSystem::crash`] or
     /// [`MemoryFileSystem::clear_fault`].
     Halt,
@@ -72,6 +74,8 @@ struct Inode {
     /// The same for the sectors whose sync has failed, which no later sync writes.
     failed_sectors: BTreeMap<usize, [u8; SECTOR_BYTES]>,
     is_unreadable: bool,
+    /// The offsets of the sectors that [`Fault::UnreadableSyncError`] has hit.
+    unreadable_sectors: BTreeSet<usize>,
 }
 
 impl Inode {
@@ -180,6 +184,7 @@ impl MemoryFileSystem {
         let rng = &mut machine.rng;
         for inode in machine.disk.inodes.values_mut() {
             inode.lose_failed_writes();
+            inode.unreadable_sectors.clear();
             let loss_probability = [0.0, 0.05, 0.5, 1.0][rng.usize(..4)];
             inode.lose_writes(|| rng.f64() < loss_probability);
         }
@@ -412,11 +417,13 @@ impl File for MemoryFile {
         assert_aligned(offset, buffer);
         let mut machine = self.file_system.begin_operation()?;
         machine.transferred_bytes += buffer.len() as u64;
-        let Inode { content, is_unreadable, .. } = machine.disk.get_inode(self.number)?;
-        if *is_unreadable {
+        let inode = machine.disk.get_inode(self.number)?;
+        let range = offset as usize..offset as usize + buffer.len();
+        let is_uncached = |sector| !inode.failed_sectors.contains_key(sector);
+        if inode.is_unreadable || inode.unreadable_sectors.range(range.clone()).any(is_uncached) {
             return Err(rustix::io::Errno::IO.into());
         }
-        let source = content.get(offset as usize..offset as usize + buffer.len());
+        let source = inode.content.get(range);
         buffer.copy_from_slice(source.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }
@@ -442,8 +449,12 @@ impl File for MemoryFile {
     fn sync(&self) -> io::Result<()> {
         let mut machine = self.file_system.begin_operation()?;
         let is_failing = machine.take_due_fault(Fault::SyncError);
-        let is_buffered = machine.take_due_fault(Fault::BufferedSyncError);
+        let is_unreadable = machine.take_due_fault(Fault::UnreadableSyncError);
+        let is_buffered = is_unreadable || machine.take_due_fault(Fault::BufferedSyncError);
         let inode = machine.disk.get_inode(self.number)?;
+        if is_unreadable {
+            inode.unreadable_sectors.extend(inode.synced_sectors.keys());
+        }
         if is_buffered {
             inode.failed_sectors.append(&mut inode.synced_sectors);
         }

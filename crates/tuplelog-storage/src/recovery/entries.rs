@@ -16,7 +16,8 @@ struct LogBuilder {
     log: EntryLog,
     /// The last entry before each invalid frame, which may have replaced it.
     unconfirmed_entries: Vec<(LogIndex, Location)>,
-    corruption: Option<Corruption>,
+    /// The first corruption or read error that has cost the replica an entry.
+    error: Option<OpenError>,
 }
 
 impl LogBuilder {
@@ -25,7 +26,7 @@ impl LogBuilder {
             Some(snapshot) => EntryLog::new(snapshot.index, snapshot.term),
             None => EntryLog::default(),
         };
-        Self { log, unconfirmed_entries: Vec::new(), corruption: None }
+        Self { log, unconfirmed_entries: Vec::new(), error: None }
     }
 
     /// Of two entries with one index, the later counts.
@@ -53,25 +54,24 @@ impl LogBuilder {
 
     /// The leader of a term never replaces its own entries. So an entry is still part of the log if
     /// its successor has the same term, or if it is the last and its term is `current_term`.
-    fn finish(self, current_term: Term) -> Result<EntryLog, Corruption> {
-        let Self { log, unconfirmed_entries, corruption } = self;
+    fn finish(self, current_term: Term) -> Result<EntryLog, OpenError> {
+        let Self { log, unconfirmed_entries, error } = self;
         let is_confirmed = |index: LogIndex| {
             log.get_term(index) == Some(log.get_term(index.next()).unwrap_or(current_term))
         };
         let unconfirmed = unconfirmed_entries.into_iter().find(|(index, _)| !is_confirmed(*index));
-        match corruption.or(unconfirmed.map(|(_, frame)| report_invalid_frame(frame))) {
-            Some(corruption) => Err(corruption),
-            None => Ok(log),
-        }
+        error
+            .or(unconfirmed.map(|(_, frame)| report_invalid_frame(frame).into()))
+            .map_or(Ok(log), Err)
     }
 }
 
 impl Recovery<'_> {
-    /// Returns the log of each replica in `manifest`, or the damage that it has suffered.
+    /// Returns the log of each replica in `manifest`, or why it is incomplete.
     pub(crate) fn read_entry_logs(
         &mut self,
         manifest: &Manifest,
-    ) -> Result<BTreeMap<ShardId, Result<EntryLog, Corruption>>, OpenError> {
+    ) -> Result<BTreeMap<ShardId, Result<EntryLog, OpenError>>, OpenError> {
         let replicas = manifest.replicas.iter();
         let mut builders: BTreeMap<ShardId, LogBuilder> =
             replicas.map(|(shard, replica)| (*shard, LogBuilder::new(replica))).collect();
@@ -84,13 +84,14 @@ impl Recovery<'_> {
                 Some((*shard, (*run, builder)))
             };
             let mut runs = builders.iter_mut().filter_map(find_run).collect();
-            let result = self.index_segment(segment, frames_end, &mut runs);
-            let corruption = OpenError::separate_corruption(result)?.err();
+            let error = match self.index_segment(segment, frames_end, &mut runs) {
+                Err(error @ OpenError::UnsupportedVersion { .. }) => return Err(error),
+                result => result.err(),
+            };
             for (shard, (run, builder)) in runs {
-                if builder.log.get_last_index() != run.last_index && builder.corruption.is_none() {
+                if builder.log.get_last_index() != run.last_index && builder.error.is_none() {
                     let reason = format!("{shard} lacks entries up to {}", run.last_index);
-                    builder.corruption =
-                        corruption.clone().or(Some(Corruption::new(segment, reason)));
+                    builder.error = error.clone().or(Some(Corruption::new(segment, reason).into()));
                 }
             }
         }

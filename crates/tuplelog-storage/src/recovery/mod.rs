@@ -73,7 +73,7 @@ impl<'a> Recovery<'a> {
     fn read_prefix(&self, file: FileId, length: u64) -> Result<Bytes, OpenError> {
         self.require_length(file, length)?;
         // `EIO` is no `Corruption`: a shared file system can return it to all replicas and then
-        // recover, and a retirement is final.
+        // recover, and only a retirement is final.
         let content = read_range(self.file_system, file, 0, length as usize);
         Ok(content.map_err(Operation::Read.on(file))?)
     }

@@ -33,8 +33,7 @@ impl Recovery<'_> {
     pub(crate) fn read_tail(&mut self) -> Result<(LogTail, RollbackMarker), OpenError> {
         let rollback_marker = RollbackMarker::read(self.file_system)
             .map_err(|error| OpenError::from_format_error("the rollback marker", error))?;
-        let mut tail =
-            self.replay_last_segment(rollback_marker.map(|rollback_marker| rollback_marker.mark))?;
+        let mut tail = self.replay_last_segment(rollback_marker)?;
         let last_mark = tail.manifest.boots.get_last_mark();
         let trust = match rollback_marker {
             _ if tail.corruption.is_some() => Trust::RollbackMarkerMissing,
@@ -60,18 +59,27 @@ impl Recovery<'_> {
         let generation = rollback_marker.map_or(0, |rollback_marker| rollback_marker.generation);
         Ok((
             tail,
-            RollbackMarker { generation, mark: last_mark, boot_id: last_mark.boot_id, trust },
+            RollbackMarker {
+                generation,
+                mark: last_mark,
+                boot_id: last_mark.boot_id,
+                trust,
+                failed_frame: None,
+            },
         ))
     }
 
-    fn replay_last_segment(&mut self, marker_mark: Option<LogMark>) -> Result<LogTail, OpenError> {
+    fn replay_last_segment(
+        &mut self,
+        marker: Option<RollbackMarker>,
+    ) -> Result<LogTail, OpenError> {
         let files = self.files.iter().rev().map(|(file, _)| file);
         // A segment is created only once its predecessor is synced, so at most one is torn.
         let segments: Vec<_> =
             files.filter(|file| file.kind() == FileKind::Segment).take(2).collect();
         let mut empty_tail = LogTail::default();
         for segment in segments {
-            let mut tail = self.replay_segment(segment, marker_mark)?;
+            let mut tail = self.replay_segment(segment, marker)?;
             tail.synced_invalid_frame =
                 tail.synced_invalid_frame.or(empty_tail.synced_invalid_frame);
             if tail.last_frame.is_some() || tail.corruption.is_some() {
@@ -92,7 +100,7 @@ impl Recovery<'_> {
     fn replay_segment(
         &mut self,
         segment: FileId,
-        marker_mark: Option<LogMark>,
+        marker: Option<RollbackMarker>,
     ) -> Result<LogTail, OpenError> {
         let length = self.require_length(segment, 0)?;
         (self.file_system.open_file(&segment.to_string()))
@@ -100,7 +108,15 @@ impl Recovery<'_> {
             .map_err(Operation::Sync.on(segment))?;
         let sealed_end = self.sealed_end.filter(|end| end.file == segment);
         let length = sealed_end.map_or(length, |end| length.min(end.offset.into()));
-        let mut reader = self.open_segment(segment, length - length % BLOCK_BYTES as u64)?;
+        let length = length - length % BLOCK_BYTES as u64;
+        let failed_frame = marker.and_then(|marker| marker.failed_frame);
+        let mut reader = match (self.open_segment(segment, length), failed_frame) {
+            // On ext4, reads of a block whose writeback has failed return `EIO` until the next mount.
+            (Err(OpenError::Io(_)), Some(frame)) if frame.file == segment => {
+                self.open_segment(segment, length.min(frame.offset.into()))?
+            }
+            (reader, _) => reader?,
+        };
         let mut tail = LogTail::default();
         tail.replay_frames(&mut reader)?;
         while reader.has_later_frame() {
@@ -111,7 +127,7 @@ impl Recovery<'_> {
             }
             tail.replay_frames(&mut reader)?;
         }
-        let is_synced = marker_mark.is_some_and(|mark| reader.is_at_damaged_frame(mark));
+        let is_synced = marker.is_some_and(|marker| reader.is_at_damaged_frame(marker.mark));
         tail.synced_invalid_frame = is_synced.then_some(reader.position);
         for ReplicaManifest { state, runs } in tail.manifest.replicas.values_mut() {
             runs.retain(|run| run.last_index > state.get_snapshot_index());

@@ -273,6 +273,7 @@ impl LogStore {
                 .replicas
                 .insert(*shard, ReplicaManifest { state: replica.state.clone(), runs });
         }
+        self.unreadable.iter().for_each(|(shard, own)| own.add_to_manifest(*shard, &mut manifest));
         manifest
     }
 }

@@ -18,6 +18,7 @@ mod scrub;
 mod snapshots;
 mod space;
 mod transfer;
+mod unreadable;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -38,6 +39,7 @@ use self::retirement::Retirement;
 use self::scrub::Scrub;
 use self::space::Space;
 use self::transfer::Transfer;
+use self::unreadable::UnreadableReplica;
 use crate::cache::Cache;
 use crate::error::IoError;
 use crate::files::FileSet;
@@ -60,6 +62,7 @@ pub struct LogStore {
     replicas: BTreeMap<ShardId, Replica>,
     tombstones: BTreeMap<ShardId, ReplicaId>,
     retirement: Retirement,
+    unreadable: BTreeMap<ShardId, UnreadableReplica>,
     transfers: BTreeMap<TransferId, Transfer>,
     files: FileSet,
     cache: Cache,
@@ -119,6 +122,7 @@ impl LogStore {
         self.commit.is_out_of_space = false;
         self.reclaim.resume();
         self.retry_removals();
+        self.retry_unreadable_replicas();
         self.write_lazy_records();
         self.repeat_snapshot_requests();
         self.flush_rollback_marker();

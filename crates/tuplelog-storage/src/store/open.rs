@@ -6,6 +6,7 @@ use std::sync::Arc;
 use tuplelog_protocol::ids::ShardId;
 
 use super::retirement::{LOST_TAIL_MARKER, build_retired_state, salvage_tail};
+use super::unreadable::UnreadableReplica;
 use super::{
     Cleaner, Commit, FileIndex, LogStore, Reclaim, RecoveryScrub, Removals, Replica, Retirement,
     Scrub, Space,
@@ -44,7 +45,7 @@ impl LogStore {
         // The changes of a successor must not be reported as damage.
         ownership.check()?;
         let (tail, mut rollback_marker, loaded) = result?;
-        let LoadedReplicas { replicas, recovered, retired, salvaged_tails } = loaded;
+        let LoadedReplicas { replicas, recovered, retired, unreadable, salvaged_tails } = loaded;
 
         // Every check has passed; only from here on is the log modified.
         let Recovery { mut files, damaged_segments, .. } = recovery;
@@ -82,6 +83,7 @@ impl LogStore {
             replicas,
             tombstones,
             retirement: Retirement { salvaged_tails, ..Retirement::default() },
+            unreadable,
             transfers: BTreeMap::new(),
             files,
             cache: Cache::default(),
@@ -93,7 +95,10 @@ impl LogStore {
             has_failed: false,
         };
         retired.into_iter().for_each(|(shard, state)| store.add_retired_replica(shard, state));
-        if store.has_lost_tail() || !store.retirement.states.is_empty() {
+        if store.has_lost_tail()
+            || !store.retirement.states.is_empty()
+            || store.has_unreadable_replica()
+        {
             store.pin_all_files();
         }
         let usage = store.take_usage();
@@ -115,6 +120,7 @@ struct LoadedReplicas {
     replicas: BTreeMap<ShardId, Replica>,
     recovered: Vec<RecoveredReplica>,
     retired: Vec<(ShardId, ReplicaState)>,
+    unreadable: BTreeMap<ShardId, UnreadableReplica>,
     salvaged_tails: BTreeMap<ShardId, SalvagedTail>,
 }
 
@@ -138,9 +144,8 @@ fn load_replicas(
         replicas.extract_if(.., |shard, own| tombstones.get(shard) >= Some(&own.state.replica));
     let retired = retired.map(|(shard, replica)| (shard, replica.state)).collect();
     let mut loaded = LoadedReplicas { retired, ..LoadedReplicas::default() };
-    let retire_replica = |ReplicaManifest { state, runs }: &ReplicaManifest, loss| {
-        let last_index = runs.last().map_or(state.get_snapshot_index(), |run| run.last_index);
-        build_retired_state(state.clone(), last_index, loss)
+    let retire_replica = |replica: &ReplicaManifest, loss| {
+        build_retired_state(replica.state.clone(), replica.get_last_index(), loss)
     };
     if tombstones.contains_key(&LOST_TAIL_MARKER) {
         for (shard, replica) in std::mem::take(replicas) {
@@ -158,26 +163,32 @@ fn load_replicas(
     for (shard, result, salvaged_tail) in results {
         let manifest = &manifests[&shard];
         loaded.salvaged_tails.extend(salvaged_tail);
-        match OpenError::separate_corruption(result)? {
+        match result {
             Ok((replica, snapshot)) => {
                 loaded.recovered.push(replica.describe(shard, snapshot));
                 loaded.replicas.insert(shard, replica);
             }
-            Err(corruption) => {
+            Err(OpenError::Corrupt(corruption)) => {
                 check_policy(&corruption)?;
                 tracing::error!(%shard, %corruption, "retiring a replica");
                 loaded.retired.push((shard, retire_replica(manifest, DataLoss::Content)));
             }
+            Err(OpenError::Io(error)) if options.corruption_policy != CorruptionPolicy::Fail => {
+                tracing::error!(%shard, %error, "a replica is unreadable; keeping its files and retrying");
+                let replica = UnreadableReplica::new(manifest.clone(), &tail.manifest.segment_ends);
+                loaded.unreadable.insert(shard, replica);
+            }
+            Err(error) => return Err(error),
         }
     }
     Ok(loaded)
 }
 
 /// Passes the end of `log` to `keep_tail` if only the snapshot cannot be loaded.
-fn load_replica(
+pub(super) fn load_replica(
     recovery: &Recovery<'_>,
     mut state: ReplicaState,
-    log: Result<EntryLog, Corruption>,
+    log: Result<EntryLog, OpenError>,
     keep_tail: impl FnOnce(SalvagedTail),
 ) -> Result<(Replica, Option<Snapshot>), OpenError> {
     let log = log?;

@@ -81,7 +81,7 @@ impl LogStore {
         metadata: Bytes,
     ) -> WriteTicket {
         assert!(
-            !self.replicas.contains_key(&shard) && !self.retirement.states.contains_key(&shard),
+            !self.replicas.contains_key(&shard) && self.get_retired_replica(shard).is_none(),
             "the log already has a replica of {shard}"
         );
         let state = ReplicaState { replica, ..ReplicaState::default() };
@@ -121,6 +121,7 @@ impl LogStore {
             self.drop_replica(shard);
         }
         self.retirement.states.retain(|other, state| *other != shard || state.replica > replica);
+        self.unreadable.retain(|other, own| *other != shard || own.get_id() > replica);
         self.write_change(&Change::Remove(shard, replica))
     }
 

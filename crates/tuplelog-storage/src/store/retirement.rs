@@ -9,6 +9,7 @@ use tuplelog_protocol::ids::{LogIndex, ReplicaId, ShardId, ShardKind};
 
 use super::LogStore;
 use super::entries::read_records;
+use super::unreadable::UnreadableReplica;
 use crate::entry_log::EntryLog;
 use crate::files::FileState;
 use crate::format::record::{ReplicaManifest, ReplicaState};
@@ -25,9 +26,10 @@ pub(super) struct Retirement {
     pub states: BTreeMap<ShardId, ReplicaState>,
     /// The files that existed when damage was last found. A damaged replica cannot list its own.
     pub pinned_files: BTreeSet<FileId>,
-    /// The tails of the replicas that this open retired although their entries are intact.
+    /// The tails of the replicas that this open retired, or could not read, although their entries
+    /// are intact.
     pub salvaged_tails: BTreeMap<ShardId, SalvagedTail>,
-    /// The write of the newest retirement of this open.
+    /// The write of the newest retirement of this open, or of the record of an unreadable replica.
     pub last_ticket: Option<WriteTicket>,
 }
 
@@ -99,20 +101,29 @@ impl LogStore {
         self.retirement.last_ticket <= Some(self.get_durable_ticket())
     }
 
-    /// Returns what remains of the replica of `shard`, if it is retired.
+    /// Returns what remains of the replica of `shard`, if it is retired or unreadable.
     pub fn get_retired_replica(&self, shard: ShardId) -> Option<RetiredReplica> {
-        self.retirement.states.get(&shard).map(|state| RetiredReplica {
+        let unreadable = self.unreadable.get(&shard).map(UnreadableReplica::build_retired_state);
+        let state = self.retirement.states.get(&shard).or(unreadable.as_ref());
+        state.map(|state| RetiredReplica {
             replica: state.replica,
             metadata: state.metadata.clone().into(),
             term: state.hard_state.term,
             last_index: Some(state.hard_state.commit).filter(|index| *index != UNKNOWN_LAST_INDEX),
             lazy_record: state.lazy_record.clone().into(),
+            is_unreadable: unreadable.is_some(),
         })
     }
 
-    /// Lists the retired replicas that have not been removed.
+    /// Lists the replicas that wait for their removal: the retired ones, and those that stay unreadable.
     pub fn list_retired_replicas(&self) -> impl Iterator<Item = (ShardId, ReplicaId)> {
-        self.retirement.states.iter().map(|(shard, state)| (*shard, state.replica))
+        let unreadable = self.unreadable.iter().filter(|(_, own)| own.needs_replacement());
+        let unreadable = unreadable.map(|(shard, own)| (*shard, own.get_id()));
+        self.retirement
+            .states
+            .iter()
+            .map(|(shard, state)| (*shard, state.replica))
+            .chain(unreadable)
     }
 
     /// Returns whether damage has destroyed the end of the log, which may have had replicas of which
@@ -131,8 +142,9 @@ impl LogStore {
     /// first creates and retires the replicas that the log should have had.
     pub fn release_retired_files(&mut self) {
         let Retirement { states, salvaged_tails, .. } = &mut self.retirement;
-        salvaged_tails.retain(|shard, _| states.contains_key(shard));
-        if self.retirement.states.is_empty() {
+        salvaged_tails
+            .retain(|shard, _| states.contains_key(shard) || self.unreadable.contains_key(shard));
+        if self.retirement.states.is_empty() && self.unreadable.is_empty() {
             self.retirement.pinned_files.clear();
         }
     }

@@ -206,17 +206,88 @@ proptest! {
     }
 }
 
+/// Returns a log whose first snapshot and first segment only `SHARD` needs, and its payloads.
+fn create_log_with_snapshot_and_entry() -> (Driver, [PayloadId; 2]) {
+    let mut driver = create_log();
+    let saved_payload = driver.put_payload(SHARD, 100);
+    driver.save_snapshot(SHARD);
+    driver.save_snapshot(OTHER_SHARD);
+    let logged_payload = driver.put_payload(SHARD, 100);
+    driver.run_jobs();
+    (reopen_log(&driver), [saved_payload, logged_payload])
+}
+
+fn write_garbage(driver: &mut Driver) {
+    for _ in 0..40 {
+        let payload = driver.put_payload(OTHER_SHARD, 20_000);
+        driver.store.release_payload(OTHER_SHARD, payload);
+        driver.advance_one_second();
+        driver.run_until_idle();
+    }
+}
+
 #[test]
-fn read_error_fails_the_open_and_retires_no_replica() {
-    for suffix in [".snapshot", ".log"] {
-        let mut driver = create_log();
-        write_entry(&mut driver, SHARD, 1, 1, 1);
-        driver.save_snapshot(SHARD);
-        driver.run_jobs();
+fn unreadable_replica_keeps_its_files_and_returns_when_they_are_readable() {
+    for (suffix, is_restarted) in
+        [(".snapshot", false), (".log", false), (".snapshot", true), (".log", true)]
+    {
+        let (mut driver, [saved_payload, logged_payload]) = create_log_with_snapshot_and_entry();
+        let name = list_files(&driver.file_system, suffix).remove(0);
+        driver.file_system.make_unreadable(&name);
+        for _restart in 0..2 {
+            driver = reopen_log(&driver);
+            assert_eq!(list_retired_shards(&driver), []);
+            driver.store.release_retired_files();
+            write_garbage(&mut driver);
+            assert_eq!(list_retired_shards(&driver), [SHARD]);
+            assert_eq!(driver.store.get_tombstone(SHARD), None);
+        }
+        driver.store.write_record_of_unreadable_replica(SHARD, "record".into());
+
+        driver.file_system.make_readable(&name);
+
+        write_garbage(&mut driver);
+        if !is_restarted {
+            assert!(driver.events.iter().any(|event| matches!(event, Event::ReplicaReadable(_))));
+            assert_eq!(driver.store.resume_replica(SHARD, ReplicaId(1)).unwrap(), "record");
+            write_garbage(&mut driver);
+        }
+        driver = reopen_log(&driver);
+        assert_eq!(driver.recovered.replicas.len(), 2);
+        assert_eq!(driver.recovered.replicas[0].lazy_record, "record");
+        assert_eq!(
+            driver.read_payload(SHARD, saved_payload),
+            Ok(generate_bytes(saved_payload.0, 100))
+        );
+        let entries = driver.read_log(SHARD, LogIndex(logged_payload.0)).unwrap();
+        assert_eq!(entries[0].data, generate_bytes(logged_payload.0, 100));
+    }
+}
+
+#[test]
+fn removal_of_an_unreadable_replica_frees_its_files() {
+    let (driver, _) = create_log_with_snapshot_and_entry();
+    let name = list_files(&driver.file_system, ".snapshot").remove(0);
+    driver.file_system.make_unreadable(&name);
+    let mut driver = reopen_log(&driver);
+
+    driver.store.remove_replica(SHARD, ReplicaId(1));
+    driver.store.release_retired_files();
+
+    write_garbage(&mut driver);
+    assert!(!list_files(&driver.file_system, ".snapshot").contains(&name));
+    assert_eq!(reopen_log(&driver).store.get_retired_replica(SHARD), None);
+}
+
+#[test]
+fn read_error_in_the_last_segment_or_of_a_sole_replica_fails_the_open_and_retires_no_replica() {
+    for (suffix, corruption_policy) in
+        [(".snapshot", CorruptionPolicy::Fail), (".log", CorruptionPolicy::RetireReplicas)]
+    {
+        let (driver, _) = create_log_with_snapshot_and_entry();
         let names = list_files(&driver.file_system, suffix);
         names.iter().for_each(|name| driver.file_system.make_unreadable(name));
-        let options =
-            Options { corruption_policy: CorruptionPolicy::RetireReplicas, ..Options::tiny() };
+        let options = Options { corruption_policy, ..Options::tiny() };
 
         let result = Driver::open(driver.file_system.clone(), options, 7);
 
@@ -225,6 +296,27 @@ fn read_error_fails_the_open_and_retires_no_replica() {
         let driver = reopen_log(&driver);
         assert_eq!(list_retired_shards(&driver), []);
         assert_eq!(driver.recovered.replicas.len(), 2);
+    }
+}
+
+#[test]
+fn log_opens_although_the_frame_whose_sync_failed_is_unreadable() {
+    // The long entry starts a segment.
+    for length in [100, 1 << 20] {
+        let mut driver = reopen_log(&create_log());
+        let payload = driver.put_payload(SHARD, 100);
+        driver.run_jobs();
+        driver.file_system.inject_fault(fs::Fault::UnreadableSyncError, 0);
+        driver.put_payload(SHARD, length);
+        driver.run_jobs();
+        assert!(driver.events.iter().any(|event| matches!(event, Event::Failed(_))));
+
+        for _restart in 0..2 {
+            driver = reopen_log(&driver);
+            assert_eq!(driver.recovered.trust, Trust::Trusted);
+            assert_eq!(list_retired_shards(&driver), []);
+            assert_eq!(driver.store.get_last_index(SHARD), LogIndex(payload.0));
+        }
     }
 }
 
