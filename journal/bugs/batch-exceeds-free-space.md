@@ -5,9 +5,18 @@
 **How it showed.** Under a quota of 256 MiB with 150 MB live, one `put_many` of 120 MB delivered none of its 4,000 tuples in 60 s
 (2 of 2 runs). 0.2.0 drains it in 18 s.
 
-**Suspected cause.** [The fix for partial batches](put-many-partial-on-one-shard.md) stores the whole batch before one entry
-publishes it.
+**Cause.** [The fix for partial batches](put-many-partial-on-one-shard.md) stores the whole batch before one entry publishes it.
 
-**Open.** That is the price of atomicity, but a batch that cannot fit could fail with an error instead of blocking.
+**No fix can drain it.** The manual promises that the batch is atomic and durable. So when its first tuple is taken, all 120 MB are on the disks, beside 150 MB that nobody
+takes. That is 270 MB, and the quota is 268. 0.2.0 drained it only by breaking the promise.
 
-**Test.** [`batch_exceeds_free_space.py`](../../tools/known_issues/batch_exceeds_free_space.py), expected to fail.
+**What changed.** A batch that exceeds the quota or the memory limit of an empty server fails before it has any effect on that shard, with its size and the option to raise.
+That check saw one step of 4,096 tuples at a time, and now sees the whole batch. A batch that could fit, and does not now, waits. Its warning and the error at its deadline have both sizes, and
+say that it is stored whole.
+
+**Rejected.** An error for a batch that waits. No server can tell live tuples that nobody will take from those of a slow consumer, so that would fail the producers of a job
+that only has a backlog. `deadline` bounds the wait for a program that knows better.
+
+**Still open.** The limit for the error is the quota less a quarter of the write reserve. A batch just under that can never fit either, and only waits.
+
+**Tests.** `batch_that_exceeds_the_limits_of_its_shard_is_refused_before_any_effect` and `put_that_exceeds_the_free_space_waits_with_both_sizes`.

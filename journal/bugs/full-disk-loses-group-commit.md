@@ -13,7 +13,7 @@ in sequence. Group commit was gone: 32 concurrent checkpoints needed 64 syncs, o
 segment is no longer than its contents.
 
 **Wrong guesses.** [Earlier ones](checkpoint-room-deadlock.md) were a bypassed server, followers that need snapshots because the log keeps no tail, and a busy cause that
-the router loses. None of these was changed. With the same delay and this fix alone, no process waited 5 s for an answer.
+the router loses. None of these was changed. With the same delay and this fix alone, the test passed, and no process waited 5 s for an answer (one run each).
 
 **Cost.** None known. No format changed: a first frame could always be longer than its segment.
 

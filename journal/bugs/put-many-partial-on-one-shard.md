@@ -9,9 +9,9 @@
 **Fix.** The tuples of a shard beyond 4 MiB are stored as chunks first, so that one entry still publishes them all. A batch of more than 4,096 tuples is split
 between shards. The split decides the sequence numbers and hashes of a log, so only spaces of control format 4 get the new one.
 
-**Still open.** More than 4,096 tuples for one shard are split, and so are batches in spaces of earlier releases. The complete fix stages the parts on the shard
-and publishes them with the last, which needs new state in its snapshots; it was not tried. Refusing such a batch would break programs that load their input with it.
-[`large_put_many_is_partial.py`](../../tools/known_issues/large_put_many_is_partial.py) shows it, and is expected to fail.
+More than 4,096 tuples for one shard needed [another fix](long-batch-is-partial.md).
+
+**Still open.** Batches in spaces from before 0.3.0 are split.
 
 **Cost.** Each tuple beyond the 4 MiB costs a chunk to store and to fetch. A batch of more than 4,096 tuples reaches fewer shards at a time. Neither was measured.
 

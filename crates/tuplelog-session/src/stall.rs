@@ -240,5 +240,15 @@ fn find_longest_stall(
     });
     let miss = executor.and_then(|executor| executor.fetcher.get_oldest_miss());
     let miss = miss.map(|(shard, since)| (since, shard, StallCause::MissingPayload));
-    stalls.chain(miss).min_by_key(|(since, shard, _)| (*since, *shard))
+    let (since, shard, cause) =
+        stalls.chain(miss).min_by_key(|(since, shard, _)| (*since, *shard))?;
+    // The chunks of a put have waited longest, but the refusal of its permit has the figures.
+    let mut causes = context.list_stalls().filter_map(|(_, stall, _)| stall.cause);
+    let detail = match cause {
+        StallCause::Busy(BusyCause::Full | BusyCause::NeedsPermit) => {
+            causes.find(|cause| matches!(cause, BusyCause::NoPutRoom { .. }))
+        }
+        _ => None,
+    };
+    Some((since, shard, detail.map_or(cause, StallCause::Busy)))
 }

@@ -70,6 +70,13 @@ fn logs_of_release_0_3_apply_as_released() {
 }
 
 #[test]
+fn tuple_logs_of_format_5_apply_as_written() {
+    let logs = include_bytes!("../testdata/format-5/tuple.bin");
+    replay_logs::<TupleState>(logs);
+    restore_increments(logs, include_bytes!("../testdata/format-5/tuple-increments.bin"));
+}
+
+#[test]
 fn tuple_increments_of_releases_restore_the_state_of_their_log() {
     restore_increments(
         include_bytes!("../testdata/format-3/tuple.bin"),

@@ -415,4 +415,18 @@ pub enum BusyCause {
          {room_bytes} bytes that are left; delete a space, raise --disk-quota, or add servers"
     )]
     NoCheckpointRoom { length: u64, room_bytes: u64 },
+    #[error(
+        "the servers are out of disk: a put is stored whole before its tuples can be taken, and its \
+         remaining {length} bytes do not fit into the {room_bytes} bytes that are left; take other \
+         tuples, put smaller batches, raise --disk-quota, or add servers"
+    )]
+    NoPutRoom { length: u64, room_bytes: u64 },
+    #[error(
+        "the shard is out of memory: a batch is stored whole before its tuples can be taken, and its \
+         remaining {length} bytes do not fit into the {room_bytes} bytes that are left; take other \
+         tuples, put smaller batches, or raise --memory-limit"
+    )]
+    NoBatchMemory { length: u64, room_bytes: u64 },
+    #[error("the job of this worker is suspended; resume it")]
+    JobSuspended,
 }

@@ -173,8 +173,8 @@ impl TupleState {
     }
 
     /// Returns the id that the payload of `tuple` has, if the tuple has one.
-    pub fn get_payload_id(tuple: TupleId) -> PayloadId {
-        PayloadId(tuple.0)
+    pub fn get_payload_id(&self, tuple: TupleId) -> PayloadId {
+        self.store.payload_ids.get_payload_id(tuple)
     }
 
     /// Returns the length of the payload of `tuple`, if this shard stores one.

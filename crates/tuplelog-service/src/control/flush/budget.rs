@@ -138,7 +138,15 @@ impl Budget {
             Pressure::Depleted => self.has_overdue_room(length, reserved_bytes, now),
         };
         if !has_room {
-            return Err(Refusal::Busy(BusyCause::Full));
+            let room_bytes = room.durable_bytes;
+            // Checkpoints alone are unlikely to make room for such a put.
+            let is_large = length > room_bytes.max(CHUNK_BYTES as u64);
+            let cause = if is_large {
+                BusyCause::NoPutRoom { length, room_bytes }
+            } else {
+                BusyCause::Full
+            };
+            return Err(Refusal::Busy(cause));
         }
         self.add_grant(process, Some(sequence), length, now);
         Ok(())
