@@ -6,10 +6,25 @@
 resume, the job was `finished` with a part of its 200 steps, and `job attach` exited with 0. At first `suspend` had ended only its
 thread. With that fixed, a thread died with `Divergence`, with the same result.
 
-**Suspected cause.** The main thread finishes the worker's own process, and an exit after that counts as a success whatever its
-further handles have done. By reading, 0.2.0 does the same when a thread raises.
+**Cause.** An exception ends only its thread. The main thread then finished the worker's own process, and an exit with 0 after that
+counted as a success whatever the further handles had done.
 
-**Open.** A program can avoid it by passing the exceptions of its threads to the main thread, as `concurrent.futures` does.
+**Fix.** Two checks, because only the client knows in time, and only the control shard knows every handle.
 
-**Test.** [`failed_thread_finishes_job.py`](../../tools/known_issues/failed_thread_finishes_job.py), expected to fail. Its thread raises
-directly, because the `Divergence` does not occur in every run.
+- The client remembers each further handle that an exception, a panic or a fatal error has closed, until it is opened again
+  (`closed_handles.rs`). The `finish` of the worker's own process then fails before it is sent. The log is intact, so the next worker
+  completes the work, or the job fails and can be resumed.
+- At the exit of a finished worker, the control shard looks for an unfinished handle, and records `ExitCause::UnfinishedHandle`. That
+  covers a thread without `with`, a child process, a thread that dies after the `finish`, and one that dies before it has opened its
+  handle again. `run` exits with 1. Shell commands do not count, nor do names that a later worker has replaced by new ones.
+
+**Rejected, by reasoning.** Refusing `finish` on the control shard while any handle is unfinished would put a correct program into a crash
+loop if it finishes its handles in another order. Exempting a handle that was closed explicitly misses `finally: handle.close()`, and the
+manual calls a close a crash. Exempting one whose thread lives at the `finish` misses a thread that dies just after it.
+
+**Cost.** Control format 5. A program that never finishes a handle, as in a daemon thread, now makes `run` exit with 1, with its results
+intact. The second check only reports: nothing restarts a finished process. It does not see a handle that a hold has given up on.
+
+**Tests.** `worker_whose_thread_panics_is_restarted`, `job_with_an_unfinished_handle_exits_with_1`,
+`test_exception_in_a_thread_restarts_its_worker`, `exit_code_0_after_finish_is_a_failure_if_a_handle_is_unfinished` and
+`handle_of_an_earlier_worker_is_a_late_failure_unless_a_new_name_replaces_it`.

@@ -5,11 +5,22 @@
 **How it showed.** A worker finished its own process, and worked through a further handle. It took a task that was put after `job
 suspend` had returned. 0.2.0 does so too.
 
-**Suspected cause.** `stop_job` leaves the worker of a finished process assigned, so that it can write its results. It therefore
-stays current, and its handles are not revoked.
+**Cause.** `stop_job` leaves the worker of a finished process assigned, so that it can write its results. It therefore stays current,
+and its handles were not revoked.
 
-**Open.** The next incarnation of that handle would get the task, but nothing starts the worker of a finished process again.
+**No right suspension exists.** `finish` frees the log of the worker's own process, so a second worker fails in its first `open`.
+Revoking the handle would turn a suspension into the loss of its remaining work.
 
-**Test.**
-[`handle_of_finished_owner_outlives_suspension.py`](../../tools/known_issues/handle_of_finished_owner_outlives_suspension.py),
-expected to fail.
+**Fix.** The job is never reported as suspended while such a handle is unfinished. The suspension awaits it, which covers a worker that
+only finishes its handles in another order. If it is still unfinished at the end, the job returns to `running` with no worker stopped, and
+`job suspend` fails with the name of the handle. A handle that such a worker opens in a suspended job waits for the resume. Shell
+commands are exempt, like any outside client.
+
+**Rejected, by reasoning.** Refusing the command at its start would fail at random for a job whose workers are just ending, and would
+flush no checkpoint before the end of an allocation.
+
+**Cost.** Control format 5. A job cannot be suspended while it has such a worker. A job that fails still leaves that worker running, and
+so does a suspension after the worker has been silent for the lease.
+
+**Tests.** `suspension_is_abandoned_while_a_finished_owner_has_a_handle`, `finished_owner_opens_no_handle_while_its_job_is_suspended` and
+`suspension_fails_while_a_finished_worker_uses_a_further_handle`.

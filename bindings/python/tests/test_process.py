@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from conftest import Opener, run_command
+from conftest import Opener, run_command, run_job
 
 import tuplelog
 from tuplelog import ANY, Process
@@ -155,3 +155,18 @@ def test_example_survives_its_killed_worker(monkeypatch: pytest.MonkeyPatch) -> 
     assert sorted(output.splitlines()) == [
         f"[worker-{rank}] total 4950, incarnation {2 if rank == 0 else 1}" for rank in range(4)
     ]
+
+
+def test_exception_in_a_thread_restarts_its_worker(job_cluster: Path, space: str) -> None:
+    program = """
+import threading, tuplelog
+def compute():
+    with tuplelog.open(name="tile") as handle:
+        assert handle.incarnation > 1
+        print("computed")
+with tuplelog.open():
+    thread = threading.Thread(target=compute)
+    thread.start()
+    thread.join()
+"""
+    assert "computed" in run_job(job_cluster, space, "--", sys.executable, "-c", program)

@@ -95,7 +95,13 @@ impl JobMonitor {
     /// cancel.
     pub async fn follow_job(&mut self) -> anyhow::Result<JobSummary> {
         let (admin, next_event) = (self.admin.clone(), Rc::clone(&self.next_event));
+        let state = Cell::new(JobState::Running);
         let stopped = wait_until_stopped(&admin, self.job, async |job| {
+            if (state.replace(job.state), job.state) == (JobState::Suspending, JobState::Running)
+                && let Err(error) = check_job_can_stop(&admin, job.id).await
+            {
+                print_notice!("tuplelog: {error}");
+            }
             if job.event_count > next_event.get() {
                 let events = admin.list_job_events(job.id, next_event.get()).await?;
                 next_event.set(events.last().map_or(job.event_count, |(number, _)| number + 1));
@@ -219,6 +225,21 @@ pub async fn wait_until_stopped(
         finished_peers.check_job(admin, &job).await?;
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Fails with the cause if job `id` has a handle for which the cluster abandons a suspension.
+pub async fn check_job_can_stop(admin: &Admin, id: JobId) -> anyhow::Result<()> {
+    let processes = admin.list_processes(ProcessFilter::Unfinished).await?;
+    let is_unstoppable = |row: &&ProcessSummary| {
+        row.owner.is_some_and(|owner| owner.job == id && owner.prevents_suspension)
+    };
+    let Some(ProcessSummary { name, .. }) = processes.iter().find(is_unstoppable) else {
+        return Ok(());
+    };
+    anyhow::bail!(
+        "job {id} was not suspended, and continues: the worker of the handle {name:?} has finished \
+         its own process, so no resume could restart it; wait until that handle has finished"
+    )
 }
 
 /// Awaits a control request, and tells the user if that takes long.

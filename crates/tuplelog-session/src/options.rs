@@ -50,6 +50,8 @@ pub struct SessionOptions {
     pub copy_target: Option<CopyTarget>,
     /// Whether the driver can reach an agent, which finds peer checkpoints and confirms a `finish`.
     pub has_agent: bool,
+    /// Whether this worker has closed the process itself, so that the open is no recovery from a crash.
+    pub is_reopened: bool,
     /// Present if that agent also keeps peer checkpoints.
     pub peer_checkpoints: Option<PeerCheckpointConfig>,
     /// How long the worker has run before this open, which each recovery repeats.
@@ -88,6 +90,7 @@ impl SessionOptions {
             worker: None,
             copy_target: None,
             has_agent: false,
+            is_reopened: false,
             peer_checkpoints: None,
             time_since_launch: Duration::ZERO,
             location: WorkerLocation::default(),

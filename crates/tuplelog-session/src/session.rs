@@ -203,6 +203,11 @@ impl Session {
         self.failure.as_ref()
     }
 
+    /// Returns whether its `finish` has completed.
+    pub fn is_finished(&self) -> bool {
+        self.get_stage() == Stage::Finished
+    }
+
     /// Declares whether the program computes during the outstanding call, or waits for it. A replay
     /// repeats the computation, so that time counts toward the next checkpoint, and toward the
     /// progress timeout.

@@ -15,7 +15,7 @@ use crate::fork::ProcessLocal;
 use crate::options::{GroupPosition, WorkerEnvironment};
 use crate::restart_file::{RestartFileReader, RestartFiles};
 use crate::session_driver::{Progress, SessionDriver};
-use crate::{ArgumentError, CheckpointBuffer, Error, Result};
+use crate::{ArgumentError, CheckpointBuffer, Error, Result, closed_handles};
 
 /// One incarnation of a logical process, for tokio. [`OpenOptions::open_async`] returns it.
 ///
@@ -59,20 +59,28 @@ impl fmt::Debug for AsyncProcess {
     }
 }
 
+impl Drop for AsyncProcess {
+    fn drop(&mut self) {
+        self.record_close(std::thread::panicking());
+    }
+}
+
 impl AsyncProcess {
     pub(crate) async fn open(
         dialer: Dialer,
-        options: SessionOptions,
+        mut options: SessionOptions,
         WorkerEnvironment { group_position, agent_socket }: WorkerEnvironment,
     ) -> Result<Self> {
         let (space, name) = (options.space.clone(), options.name.clone());
         let is_writable = options.mode != OpenMode::ReadOnlyReplay && options.standby.is_none();
+        options.is_reopened = closed_handles::is_closed(&options);
         let driver =
             SessionDriver::start(dialer, agent_socket, Session::new(options, Instant::now())?);
         let restored_checkpoint =
             driver.run(|_| Ok(()), |_, progress| progress.opened.take()).await?;
         let (id, incarnation) = {
             let state = driver.lock();
+            closed_handles::record_open(state.session());
             (state.session().process_id(), state.session().incarnation())
         };
         let identity =
@@ -92,6 +100,11 @@ impl AsyncProcess {
         if let Some(withdrawal) = self.finish_withdrawal() {
             withdrawal.await;
         }
+    }
+
+    /// Tells the `finish` of the worker's own process whether this handle has crashed.
+    pub(crate) fn record_close(&self, is_unwinding: bool) {
+        self.inspect_session(|session| closed_handles::record_close(session, is_unwinding));
     }
 
     pub(crate) fn finish_withdrawal(&self) -> Option<impl Future<Output = ()> + Send + use<>> {
@@ -120,7 +133,14 @@ impl AsyncProcess {
         call: Call,
         convert: impl FnOnce(CallOutput) -> Option<T>,
     ) -> Result<T> {
-        let start = |session: &mut Session| session.start_call(Instant::now(), call);
+        let start = |session: &mut Session| {
+            if call == Call::Finish
+                && let Err(error) = closed_handles::check_finish(session)
+            {
+                session.fail(error);
+            }
+            session.start_call(Instant::now(), call)
+        };
         let output = self.driver.get()?.run(start, |_, progress| progress.output.take()).await?;
         Ok(convert(output).expect("a session completes each call with the documented output"))
     }

@@ -41,6 +41,7 @@ mod async_process;
 mod background_thread;
 mod calls;
 mod checkpoint_buffer;
+mod closed_handles;
 #[doc(hidden)]
 pub mod collectives;
 mod fork;

@@ -73,6 +73,12 @@ impl Process {
         self.process.fail_session(Error::Interrupted);
     }
 
+    /// Does what a drop during a panic does. A binding calls it before an exception closes the handle.
+    #[doc(hidden)]
+    pub fn record_exception(&self) {
+        self.process.record_close(true);
+    }
+
     /// Returns [`Error::Forked`] in the child of a `fork`.
     #[doc(hidden)]
     pub fn check_fork(&self) -> Result<()> {

@@ -16,7 +16,9 @@ use tuplelog_transport::config_value::parse_duration;
 use crate::GlobalOptions;
 use crate::job_branch::branch_job;
 use crate::job_events::build_rows;
-use crate::job_monitor::{JobMonitor, JobRow, wait_until_stopped, warn_if_slow};
+use crate::job_monitor::{
+    JobMonitor, JobRow, check_job_can_stop, wait_until_stopped, warn_if_slow,
+};
 use crate::job_reference::JobReference;
 use crate::job_update::JobUpdate;
 use crate::output_directory::{find_job_directory, find_newest_default_directory};
@@ -117,6 +119,9 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             let stopped = wait_until_stopped(&admin, job.id, async |current| {
                 let is_active = matches!(current.state, JobState::Running | JobState::Suspending);
                 let is_resumed = is_active && current.revision != job.revision;
+                if is_resumed {
+                    check_job_can_stop(&admin, job.id).await?;
+                }
                 ensure!(!is_resumed, "job {} has been resumed by another command", job.id);
                 Ok(())
             });

@@ -97,3 +97,68 @@ fn replay_that_only_a_further_handle_completes_fails() {
 
     assert!(expect_exit(output, 1).1.contains("before the end of the log"));
 }
+
+/// Joins a thread with the handle `tile`, which panics in its first incarnation. With `DROP`, it
+/// returns without a `finish` instead.
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_worker_with_failing_thread() {
+    let mut process = tuplelog::open().unwrap();
+    let compute = || {
+        let mut tile = OpenOptions::new().name("tile").open().unwrap();
+        if std::env::var_os("DROP").is_none() {
+            assert!(tile.incarnation().0 > 1, "the thread fails");
+            tile.put(tuple!["result"]).unwrap();
+            tile.finish().unwrap();
+        }
+    };
+    let _ = std::thread::spawn(compute).join();
+    process.finish().unwrap();
+}
+
+/// Finishes its own process, and takes one task through the further handle `tile`.
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_finished_worker() {
+    tuplelog::open().unwrap().finish().unwrap();
+    let mut tile = OpenOptions::new().name("tile").open().unwrap();
+    tile.put(tuple!["opened"]).unwrap();
+    tile.take(&template!["task"]).unwrap();
+    tile.finish().unwrap();
+}
+
+fn start_worker(cluster: &TestCluster, options: &str, name: &str) -> Background {
+    let mut command = cluster.build_command(&format!("run --space test {options} --"));
+    command.arg(std::env::current_exe().unwrap());
+    Background::spawn(command.args(["--exact", &format!("handles::{name}"), "--ignored"]))
+}
+
+#[test]
+fn worker_whose_thread_panics_is_restarted() {
+    let cluster = TestCluster::start(1);
+    start_worker(&cluster, "", "run_worker_with_failing_thread").expect_exit(0);
+
+    let result = cluster.open_process("observer").try_take(&template!["result"]);
+    assert_eq!(result, Ok(Some(tuple!["result"])));
+}
+
+#[test]
+fn job_with_an_unfinished_handle_exits_with_1() {
+    let cluster = TestCluster::start(1);
+    start_worker(&cluster, "--env DROP=1", "run_worker_with_failing_thread").expect_exit(1);
+
+    assert!(cluster.expect_exit("job attach test", 1).1.contains("handle \"tile\" is unfinished"));
+}
+
+#[test]
+fn suspension_fails_while_a_finished_worker_uses_a_further_handle() {
+    let cluster = TestCluster::start(1);
+    let job = start_worker(&cluster, "", "run_finished_worker");
+    let mut observer = cluster.open_process("observer");
+    observer.read(&template!["opened"]).unwrap();
+
+    assert!(cluster.expect_exit("job suspend test --timeout 0s", 1).1.contains("handle \"tile\""));
+
+    observer.put(tuple!["task"]).unwrap();
+    job.expect_exit(0);
+}

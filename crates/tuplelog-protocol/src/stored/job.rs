@@ -113,6 +113,8 @@ pub enum ExitCause {
     ProgressTimeout(Duration),
     /// Its further handle of this name waited for the hold of its job, ahead of its replay (R26).
     BlockedReplay(String),
+    /// It exited with 0 after its `finish`, and left its further handle of this name unfinished.
+    UnfinishedHandle(String),
 }
 
 impl ExitCause {
@@ -126,7 +128,7 @@ impl ExitCause {
             Self::Signal(signal) => EXTERNAL_SIGNALS.contains(&signal),
             Self::Code(code) => EXTERNAL_SIGNALS.contains(&code.wrapping_sub(SHELL_SIGNAL_BASE)),
             Self::LaunchFailed(_) | Self::MachineFault(_) | Self::ProgressTimeout(_) => false,
-            Self::BlockedReplay(_) => false,
+            Self::BlockedReplay(_) | Self::UnfinishedHandle(_) => false,
             Self::Unknown => true,
         }
     }
@@ -146,6 +148,10 @@ impl fmt::Display for ExitCause {
                 formatter,
                 "Divergence: its handle {name:?} has a new call before the worker has repeated its \
                  logs; resume the old program, or allow that call with --accept-divergence"
+            ),
+            Self::UnfinishedHandle(name) => write!(
+                formatter,
+                "its handle {name:?} is unfinished, so work may be missing; call `finish` on every handle"
             ),
             Self::Unknown => formatter.write_str("its agent did not see the exit status"),
         }

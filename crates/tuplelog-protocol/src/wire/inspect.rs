@@ -190,6 +190,8 @@ pub struct OwnerSummary {
     pub is_replaced: bool,
     /// Whether it has finished and has no worker, so that none will open the handle again.
     pub has_ended: bool,
+    /// Whether it has finished while its worker goes on, so that the job cannot be suspended.
+    pub prevents_suspension: bool,
 }
 
 /// A question to the leader of a tuple or chunk shard. A quorum confirms the answer.

@@ -21,6 +21,9 @@ use crate::recovery::gather::{Gather, GatheredLog};
 
 /// How long the agent may be silent or not running before the durable checkpoint is used.
 const AGENT_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long it may be down if the worker has closed the process itself. Such a worker is a survivor,
+/// and may reopen a name at every step.
+const REOPEN_AGENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The delay before an agent that was not running is asked again.
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 
@@ -98,7 +101,12 @@ impl Restore {
         let Some(Step::AwaitingCopy { timeout_at, repeat_at }) = &mut self.step else { return };
         match event {
             AgentEvent::Restored(copy) => self.handle_copy(context, fetcher, copy),
-            AgentEvent::Disconnected => *repeat_at = Some(context.now + RECONNECT_DELAY),
+            AgentEvent::Disconnected => {
+                if context.options.is_reopened {
+                    *timeout_at = (*timeout_at).min(context.now + REOPEN_AGENT_TIMEOUT);
+                }
+                *repeat_at = Some(context.now + RECONNECT_DELAY);
+            }
             AgentEvent::Searching => *timeout_at = context.now + AGENT_TIMEOUT,
             _ => {}
         }

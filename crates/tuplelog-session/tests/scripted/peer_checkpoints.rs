@@ -360,3 +360,16 @@ fn recovery_waits_for_an_agent_that_restarts_and_for_a_download_that_advances() 
         assert_eq!(script.take_events(), [Event::Opened { restored_checkpoint: None }]);
     }
 }
+
+#[test]
+fn reopen_waits_only_briefly_for_an_agent_that_is_down() {
+    let options = SessionOptions { is_reopened: true, ..create_peer_options(Duration::ZERO) };
+    let mut script = Script::start(options, create_opened(2));
+    for _ in 0..2 {
+        assert!(matches!(script.session.poll_agent_request(), Some(AgentRequest::Restore(_))));
+        script.session.handle_agent_event(script.now, AgentEvent::Disconnected);
+        script.advance_time(Duration::from_secs(1));
+    }
+    script.answer_fences(|_| Gathered::default());
+    assert_eq!(script.take_events(), [Event::Opened { restored_checkpoint: None }]);
+}

@@ -161,9 +161,11 @@ impl ControlState {
                 self.requeue_process(id);
                 return None;
             }
+            let worker = AssignmentId { process: id, epoch };
+            let late_failure = self.classify_late_exit(worker, (cause, output_tail));
             self.record_start(id);
             self.finish_process(id);
-            self.retire_process(id, self.filter_late_failure((cause, output_tail)));
+            self.retire_process(id, late_failure);
             return None;
         };
         self.record_interruption(id, InterruptionCause::Exit(cause.clone()));

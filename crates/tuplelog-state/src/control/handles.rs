@@ -3,10 +3,11 @@
 //! Every handle belongs to the assignment of its worker. It is a sign of life and of progress of that
 //! worker, a suspension awaits it, and it can change nothing here once the assignment has ended.
 
-use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId};
+use tuplelog_protocol::control::Open;
+use tuplelog_protocol::ids::{AssignmentEpoch, Incarnation, JobId, ProcessId};
 use tuplelog_protocol::inspect::{OwnerSummary, ProcessState};
 use tuplelog_protocol::job::{AssignmentId, JobState, is_shell_process_name};
-use tuplelog_protocol::message::Refusal;
+use tuplelog_protocol::message::{BusyCause, Refusal};
 
 use super::{ControlState, Process};
 
@@ -95,6 +96,38 @@ impl ControlState {
             || (self.has_awaited_logs(owner) && new_name_epoch != Some(epoch))
     }
 
+    /// Returns the name of a further handle that the finished `owner` leaves unfinished, by the rules of
+    /// [`Self::has_unfinished_handle`]. `new_name_epoch` is its last assignment that has created a name.
+    pub(super) fn find_unfinished_handle(
+        &self,
+        owner: ProcessId,
+        new_name_epoch: Option<AssignmentEpoch>,
+    ) -> Option<&str> {
+        (self.iter_further_handles(owner))
+            .find(|(_, it)| !is_shell_process_name(&it.name) && it.worker_epoch >= new_name_epoch)
+            .map(|(_, handle)| &*handle.name)
+    }
+
+    /// Returns whether the worker of the further handle `id` has finished its own process. No later
+    /// worker could continue that handle, so nothing but a cancellation may stop it.
+    pub fn is_handle_of_finished_owner(&self, id: ProcessId) -> bool {
+        self.get_owner(id).is_some_and(|owner| self.tables.processes[&owner].is_finished())
+            && self
+                .get_process(id)
+                .is_some_and(|handle| !handle.is_finished() && !is_shell_process_name(&handle.name))
+    }
+
+    /// Makes the open of a further handle wait while the job of its worker is suspended. Only a worker
+    /// that has finished its own process runs then.
+    pub(super) fn check_job_is_not_suspended(&self, open: &Open) -> Result<(), Refusal> {
+        let job = open.worker.and_then(|owner| self.get_owner_job(owner));
+        let is_suspended = job.and_then(|job| self.get_job_state(job)) == Some(JobState::Suspended);
+        if is_suspended && open.assignment.is_none() && !is_shell_process_name(&open.name) {
+            return Err(Refusal::Busy(BusyCause::JobSuspended));
+        }
+        Ok(())
+    }
+
     /// Notes whether the further handle `id`, which a worker has just opened, has a new name.
     pub(super) fn record_handle_name(&mut self, id: ProcessId) {
         let handle = &self.tables.processes[&id];
@@ -144,6 +177,7 @@ impl ControlState {
             job: self.get_owner_job(owner)?,
             is_replaced: self.check_opener(id).is_err(),
             has_ended: self.get_process(owner).is_none(),
+            prevents_suspension: self.is_handle_of_finished_owner(id),
         })
     }
 }

@@ -280,13 +280,7 @@ impl ControlState {
                 let state = if state == Finished { "has finished" } else { "was cancelled" };
                 return Err(Refusal::Invalid(format!("cannot resume job {job}: it {state}")));
             }
-            // The other processes have not stopped, so there is nothing to hold back.
-            (_, Suspending) if is_resume => {
-                let states = [ProcessState::Failed, ProcessState::Suspended];
-                let mut stopped = self.list_processes_in(job, &states);
-                stopped.retain(|id| self.tables.processes[id].agent.is_none());
-                self.resume_job(job, stopped);
-            }
+            (_, Suspending) if is_resume => self.resume_suspending_job(job),
             (_, Suspended | Failed) if is_resume => {
                 self.resume_job(job, self.tables.jobs.list_remaining(job));
                 match (change, self.format) {
@@ -385,6 +379,14 @@ impl ControlState {
             let process = self.tables.processes.get_mut(&id).expect("a listed process exists");
             process.stopped_incarnation = process.incarnation;
         }
+    }
+
+    /// The other processes have not stopped, so there is nothing to hold back.
+    pub(super) fn resume_suspending_job(&mut self, job: JobId) {
+        let states = [ProcessState::Failed, ProcessState::Suspended];
+        let mut stopped = self.list_processes_in(job, &states);
+        stopped.retain(|id| self.tables.processes[id].agent.is_none());
+        self.resume_job(job, stopped);
     }
 
     fn resume_job(&mut self, job: JobId, stopped_processes: Vec<ProcessId>) {

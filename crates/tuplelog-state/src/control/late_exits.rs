@@ -9,12 +9,31 @@ use super::failures::Failure;
 
 impl ControlState {
     /// Returns `exit` if it is a failure for a process that needs no further worker.
-    pub(super) fn filter_late_failure(&self, exit: Failure) -> Option<Failure> {
+    fn filter_late_failure(&self, exit: Failure) -> Option<Failure> {
         match exit.0 {
             ExitCause::Code(0) => None,
             ExitCause::Unknown if self.format < 4 => None,
             _ => Some(exit),
         }
+    }
+
+    /// Like [`Self::filter_late_failure`], for the reported `exit` of `worker`. A thread that dies does
+    /// not change the exit code, so an unfinished handle is a failure too.
+    pub(super) fn classify_late_exit(
+        &self,
+        worker: AssignmentId,
+        exit: Failure,
+    ) -> Option<Failure> {
+        // The record of a retired process no longer shows which earlier names it would reopen.
+        let owner = self.get_process(worker.process);
+        let new_name_epoch = owner.map_or(Some(worker.epoch), |owner| owner.new_name_epoch);
+        if self.format >= 5
+            && exit.0 == ExitCause::Code(0)
+            && let Some(name) = self.find_unfinished_handle(worker.process, new_name_epoch)
+        {
+            return Some((ExitCause::UnfinishedHandle(name.to_owned()), exit.1));
+        }
+        self.filter_late_failure(exit)
     }
 
     /// Retires a finished process whose agent is lost, so that its job can end. The worker may still run.
@@ -36,7 +55,7 @@ impl ControlState {
     pub(super) fn record_late_exit(&mut self, worker: AssignmentId, exit: Failure) {
         let Some((agent, _)) = self.tables.agents.finishing_workers.remove(&worker) else { return };
         self.tables.agents.advance_list_version(agent);
-        let failure = self.filter_late_failure(exit).map(Box::new);
+        let failure = self.classify_late_exit(worker, exit).map(Box::new);
         if let Some(process) = self.tables.finished.get_mut(worker.process) {
             process.late_failure = failure;
         }

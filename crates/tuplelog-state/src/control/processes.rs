@@ -292,6 +292,9 @@ impl ControlState {
             let current = existing.and_then(|id| self.get_process(id)).map(Process::incarnation);
             return Err(Refusal::Fenced { current: current.unwrap_or_default() });
         }
+        if self.format >= 5 {
+            self.check_job_is_not_suspended(&open)?;
+        }
         let id = match existing {
             Some(id) => id,
             // An assignment names a process that existed, so its space has been deleted.

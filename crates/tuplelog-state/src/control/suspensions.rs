@@ -28,6 +28,9 @@ impl ControlState {
         let is_unchanged =
             !verification.is_complete() && (verification.is_after_resume || !awaits_restarts);
         if awaited.is_empty() || is_unchanged || !format_3_hold.is_empty() {
+            awaited = self.list_unstoppable_handles(job);
+        }
+        if awaited.is_empty() {
             return self.complete_suspension(job);
         }
         self.set_job_state(job, JobState::Suspending);
@@ -53,9 +56,25 @@ impl ControlState {
         let Some(job) = job else { return };
         let Some(suspension) = self.tables.jobs.suspensions.get_mut(&job) else { return };
         suspension.awaited.remove(&process);
-        if suspension.awaited.is_empty() {
-            self.complete_suspension(job);
+        if !suspension.awaited.is_empty() {
+            return;
         }
+        let handles = self.list_unstoppable_handles(job);
+        if handles.is_empty() {
+            return self.complete_suspension(job);
+        }
+        self.tables.jobs.suspensions.entry(job).and_modify(|it| it.awaited.extend(handles));
+    }
+
+    /// Lists the handles that must finish before `job` is suspended. A job that fails waits for none.
+    fn list_unstoppable_handles(&self, job: JobId) -> Vec<ProcessId> {
+        if self.format < 5 || !self.list_processes_in(job, &[ProcessState::Failed]).is_empty() {
+            return Vec::new();
+        }
+        let is_unstoppable = |&id: &ProcessId| {
+            self.is_handle_of_finished_owner(id) && self.get_supervising_job(id) == Some(job)
+        };
+        self.unfinished_processes().map(|(id, _)| id).filter(is_unstoppable).collect()
     }
 
     /// Returns whether the worker of process `id` has called `suspend`, and its job is suspending.
@@ -94,9 +113,15 @@ impl ControlState {
 
     pub(super) fn end_suspension(&mut self, job: JobId, revision: u64) {
         let is_due = |job: &Job| job.state == JobState::Suspending && job.revision == revision;
-        if self.tables.jobs.get(job).is_ok_and(is_due) {
-            self.complete_suspension(job);
+        if !self.tables.jobs.get(job).is_ok_and(is_due) {
+            return;
         }
+        if self.list_unstoppable_handles(job).is_empty() {
+            return self.complete_suspension(job);
+        }
+        // Stopping such a handle would lose its work, so the job runs on.
+        self.resume_suspending_job(job);
+        self.tables.jobs.get_mut(job).expect("the job is due").revision += 1;
     }
 
     fn complete_suspension(&mut self, job: JobId) {

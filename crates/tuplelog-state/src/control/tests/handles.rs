@@ -199,3 +199,83 @@ fn unopened_process_that_exits_with_0_in_a_hold_runs_again_after_it() {
     assert_eq!(state.exit_worker(&unopened, ExitCause::Code(0)), None);
     assert_eq!(state.get_job().finished_count, 1);
 }
+
+/// Returns a job whose only worker has finished its own process, and has opened the handle `tile`.
+fn start_finished_owner() -> (ControlState, Assignment, ProcessId) {
+    let (mut state, mut workers) = start_job(1, 1);
+    let worker = workers.remove(0);
+    state.open_worker(&worker).unwrap();
+    state.request_finish(worker.process, 1).unwrap();
+    let tile = state.open_handle(&worker, "tile").unwrap().process;
+    state.open_handle(&worker, &format_shell_process_name(1)).unwrap();
+    (state, worker, tile)
+}
+
+#[test]
+fn exit_code_0_after_finish_is_a_failure_if_a_handle_is_unfinished() {
+    for (is_finished, is_agent_lost) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let (mut state, worker, tile) = start_finished_owner();
+        if is_agent_lost {
+            state.lose_agent(1);
+        }
+        if is_finished {
+            state.request_finish(tile, 1).unwrap();
+        }
+
+        state.exit_worker(&worker, ExitCause::Code(0));
+
+        let cause = state.get_summary(worker.process).last_failure.map(|(cause, _)| cause);
+        assert_eq!(cause, (!is_finished).then(|| ExitCause::UnfinishedHandle("tile".into())));
+    }
+}
+
+#[test]
+fn handle_of_an_earlier_worker_is_a_late_failure_unless_a_new_name_replaces_it() {
+    for has_new_name in [false, true] {
+        let (mut state, workers) = start_job(1, 1);
+        state.open_handle(&workers[0], "first").unwrap();
+        let second = state.exit_worker(&workers[0], ExitCause::Signal(9)).unwrap();
+        if has_new_name {
+            let handle = state.open_handle(&second, "second").unwrap();
+            state.request_finish(handle.process, 1).unwrap();
+        }
+        let third = state.exit_worker(&second, ExitCause::Signal(9)).unwrap();
+        state.open_worker(&third).unwrap();
+        state.request_finish(third.process, 1).unwrap();
+
+        state.exit_worker(&third, ExitCause::Code(0));
+
+        assert_eq!(state.get_summary(third.process).last_failure.is_none(), has_new_name);
+    }
+}
+
+#[test]
+fn suspension_is_abandoned_while_a_finished_owner_has_a_handle() {
+    let (mut state, _, tile) = start_finished_owner();
+    state.change_first_job(SUSPEND).unwrap();
+    state.commit_manifest(tile, build_manifest(1, 1, 1)).unwrap();
+    state.assert_invariants();
+    assert_eq!(state.get_job().state, JobState::Suspending);
+
+    state.run_command(ControlCommand::EndSuspension { job: JOB, revision: 1 }).unwrap();
+
+    state.assert_invariants();
+    assert_eq!((state.get_job().state, state.get_job().revision), (JobState::Running, 2));
+    assert!(state.get_summary(tile).owner.unwrap().prevents_suspension);
+}
+
+#[test]
+fn finished_owner_opens_no_handle_while_its_job_is_suspended() {
+    let (mut state, worker, tile) = start_finished_owner();
+    state.change_first_job(SUSPEND).unwrap();
+    state.request_finish(tile, 1).unwrap();
+    state.run_command(ControlCommand::EndSuspension { job: JOB, revision: 1 }).unwrap();
+    assert_eq!(state.get_job().state, JobState::Suspended);
+
+    assert!(matches!(state.open_handle(&worker, "late"), Err(Refusal::Busy(_))));
+    state.open_handle(&worker, &format_shell_process_name(2)).unwrap();
+
+    state.change_first_job(JobChange::Resume).unwrap();
+    state.open_handle(&worker, "late").unwrap();
+}
