@@ -5,10 +5,16 @@
 **How it showed.** The agent was killed while its worker computed between `close` and `open`. After 10 s a second worker started
 (3 of 3 runs). 0.2.0 does so too.
 
-**Suspected cause.** The renewals of the shim count only while the process is starting. After a `close` it stays open, and no
-handle renews.
+**Cause.** [The renewals of the shim](unopened-worker-of-dead-agent.md) counted only until the first `open`, so that they would not keep a
+stopped worker. After a `close` the process stays open on the control shard, and no handle renews. A shim also renewed only after the death
+of its agent, so the pause of an agent restarted every worker without a handle.
 
-**Open.** The manual calls a close without a finish a crash, but with a live agent that worker is not restarted.
+**Fix.** The renewals of a shim count for the whole assignment. The shim itself omits them while any of its descendants is stopped. It also
+starts them when it finds its agent stopped, whether that is its parent or the listener on the socket of the machine.
 
-**Test.** [`dead_agent_restarts_closed_worker.py`](../../tools/known_issues/dead_agent_restarts_closed_worker.py), expected to
-fail.
+**Cost.** Nothing signals the stop of a parent, so each shim reads one file in `/proc` every 3 s. With a lease under about 6 s that can be
+too late. While its agent is down, a shim scans `/proc` once a second. An agent that hangs without being stopped is not noticed. A shim
+sends no heartbeats, so with `--standby` a standby can still start for a closed worker.
+
+**Tests.** `closed_worker_of_a_dead_agent_stays_while_its_shim_renews` and
+`worker_without_a_handle_outlasts_the_pause_of_its_agent_until_it_stops_too`.

@@ -5,8 +5,13 @@
 **How it showed.** A worker put progress tuples through a second handle that has no state. `job suspend` took 60 s instead of 2 s.
 That fix caused this.
 
-**Suspected cause.** A suspension awaits every further handle, and this one is never idle.
+**Cause.** A suspension awaited every further handle until it had saved a checkpoint or was idle, and this one does neither.
 
-**Open.** The program can avoid it by saving an empty checkpoint on that handle when one is due.
+**Fix.** A renewal says whether the handle has restored or saved a checkpoint, or has asked whether one is due. One that has done none of
+these is awaited for only 2 s after the last progress of the suspension, provided that the worker's own process has a checkpoint. Without
+that condition, a thread of a worker whose main thread only joins would lose its first checkpoint whenever its first step is long.
 
-**Test.** [`further_handle_delays_suspension.py`](../../tools/known_issues/further_handle_delays_suspension.py), expected to fail.
+**Cost.** Wire version 6. The script now suspends in 4 s. A handle that has yet to ask for the first time, beside an owner with
+checkpoints, is stopped without one, and replays from its start.
+
+**Test.** `suspension_does_not_wait_for_a_busy_handle_without_checkpoints`.

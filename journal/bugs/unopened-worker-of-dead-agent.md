@@ -17,4 +17,6 @@ unknown byte for a request to terminate.
 **Cost.** Each shim wakes once a second. One whose agent has died keeps a further thread. An agent that is *paused*
 for the lease still loses its unopened workers, since its socket looks alive.
 
+[A later fix](dead-agent-restarts-closed-worker.md) covers a paused agent, and a worker that has closed its handle.
+
 **Test.** `worker_that_has_not_opened_its_process_outlives_its_agent`.

@@ -22,6 +22,8 @@ pub struct ProcessStat {
     pub session: RawPid,
     /// Whether it is a zombie. The main thread can be one while other threads still hold its files.
     pub has_exited: bool,
+    /// Whether a signal or a debugger has stopped it.
+    pub is_stopped: bool,
 }
 
 impl ProcessStat {
@@ -36,6 +38,7 @@ impl ProcessStat {
             parent: get_field(4)?.parse().ok()?,
             session: get_field(6)?.parse().ok()?,
             has_exited: matches!((get_field(3)?, get_field(20)?), ("Z" | "X", "0" | "1")),
+            is_stopped: matches!(get_field(3)?, "T" | "t"),
         })
     }
 
@@ -44,6 +47,11 @@ impl ProcessStat {
         let text = read_if_present(Path::new(&format!("/proc/{pid}/stat")))?;
         Ok(text.as_deref().and_then(Self::parse))
     }
+}
+
+/// Returns whether the process `pid` exists and is stopped.
+pub fn is_process_stopped(pid: RawPid) -> bool {
+    matches!(ProcessStat::read(pid), Ok(Some(process)) if process.is_stopped)
 }
 
 pub fn list_processes() -> Vec<ProcessStat> {

@@ -217,6 +217,7 @@ impl Process {
         data: Bytes,
         durability: Durability,
     ) -> Result<Option<CheckpointId>, Error> {
+        context.uses_checkpoints.set(true);
         self.supervision.handle_call_end(context);
         // No checkpoint may precede the report of the frontier (R19). The next one is due after it.
         if self.is_promoting_in_background() {
@@ -249,6 +250,7 @@ impl Process {
     }
 
     pub fn is_checkpoint_due(&self, context: &Context, now: Instant) -> bool {
+        context.uses_checkpoints.set(true);
         if self.stage != Stage::Idle || context.options.mode == OpenMode::ReadOnlyReplay {
             return false;
         }
@@ -544,6 +546,7 @@ impl Process {
                 Some(data)
             }
         };
+        *context.uses_checkpoints.get_mut() |= restored_checkpoint.is_some();
         let length = restored_checkpoint.as_ref().map_or(0, Bytes::len);
         self.executor.statistics.checkpoint_bytes = length as u64;
         self.report_frontier(context, &log);
@@ -558,6 +561,7 @@ impl Process {
             replay_bytes: log.measure_match_bytes(),
             restore_point: log.restore_point.sequence,
             restored: self.restored,
+            trailing_miss_count: log.count_trailing_misses(),
         };
         report_progress(context, progress, Purpose::FrontierReport);
     }

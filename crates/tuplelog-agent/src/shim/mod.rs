@@ -9,7 +9,8 @@
 //! there, and gets `POLLERR` when the shim has exited. Its standard output is the record.
 //!
 //! Each thread counts against `pid_max`, so it has a second one only while a shared file system could
-//! hang the first: during the start of the worker, and while it copies output. Once its agent has died,
+//! hang the first: during the start of the worker, and while it copies output. Once its agent has died
+//! or stopped,
 //! another one [renews the lease](renewals).
 
 mod events;
@@ -27,7 +28,7 @@ use std::time::{Duration, Instant};
 use std::{process, thread};
 
 use nix::sys::signal::SigSet;
-use rustix::process::{getpid, getppid};
+use rustix::process::{RawPid, getpid, getppid};
 use tuplelog_protocol::job::ExitCause;
 
 use self::events::{Event, EventSource, wait_until_readable};
@@ -37,7 +38,7 @@ use self::relay::OutputTail;
 use crate::core::StopSignal;
 use crate::directory::WorkerMetadata;
 use crate::process::{ProcessHandle, ProcessRecord, Signal};
-use crate::procfs::{is_reading_pipe, list_process_trees};
+use crate::procfs::{is_process_stopped, is_reading_pipe, list_process_trees};
 
 /// The hidden subcommand under which the executable of an agent must call [`run_shim`].
 pub const SHIM_SUBCOMMAND: &str = "shim";
@@ -124,11 +125,17 @@ fn wait_for_worker(
     events: &mut EventSource,
     metadata: &WorkerMetadata,
 ) -> ExitCause {
-    let (mut is_terminated, mut needs_renewals) = (false, false);
+    let (mut is_terminated, mut needs_renewals, mut is_renewing) = (false, false, false);
     loop {
-        needs_renewals = needs_renewals && renewals::start_renewals(metadata).is_err();
-        let timeout = if needs_renewals { renewals::RENEWAL_INTERVAL } else { Duration::MAX };
-        let Some(event) = events.wait_for_event(timeout) else { continue };
+        if needs_renewals && !is_renewing {
+            is_renewing = renewals::start_renewals(metadata, worker.pid() as RawPid).is_ok();
+        }
+        let timeout = if is_renewing { Duration::MAX } else { renewals::AGENT_CHECK_INTERVAL };
+        let Some(event) = events.wait_for_event(timeout) else {
+            needs_renewals |=
+                events.agent_pid.is_some_and(|it| is_process_stopped(it.as_raw_pid()));
+            continue;
+        };
         match event {
             Event::Signal(StopSignal::Kill) => worker.send_signal(Signal::KILL),
             Event::Signal(StopSignal::Terminate) => {

@@ -162,3 +162,26 @@ fn suspension_fails_while_a_finished_worker_uses_a_further_handle() {
     observer.put(tuple!["task"]).unwrap();
     job.expect_exit(0);
 }
+
+/// Polls through the further handle `monitor` beyond its log, and then crashes.
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_polling_worker() {
+    let mut process = tuplelog::open().unwrap();
+    let mut monitor = OpenOptions::new().name("monitor").open().unwrap();
+    for _ in 0..monitor.incarnation().0 {
+        monitor.try_read(&template!["stop"]).unwrap();
+    }
+    // A crash loop would end here, with exit code 0.
+    assert!(monitor.incarnation().0 > 10, "the step always fails");
+    monitor.finish().unwrap();
+    process.finish().unwrap();
+}
+
+#[test]
+fn crash_loop_fails_its_job_although_a_further_handle_polls() {
+    let cluster = TestCluster::start(1);
+    start_worker(&cluster, "--max-failures 2", "run_polling_worker").expect_exit(1);
+
+    assert_eq!(cluster.get_json("job list")[0]["state"], "failed");
+}

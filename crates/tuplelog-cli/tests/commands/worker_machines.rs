@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use tuplelog_admin::status::StatusReport;
-use tuplelog_local::{LocalOptions, Signal};
+use tuplelog_local::{LocalCluster, LocalError, LocalOptions, Signal};
 
 use crate::backlog::wait_for_status;
 use crate::health::{
@@ -245,20 +245,33 @@ fn healed_machine_takes_the_processes_that_have_no_other_slot() {
 
 #[test]
 fn worker_that_has_not_opened_its_process_outlives_its_agent() {
+    check_worker_outlives_agent(LocalCluster::kill_node, Signal::KILL);
+}
+
+#[test]
+fn worker_without_a_handle_outlasts_the_pause_of_its_agent_until_it_stops_too() {
+    check_worker_outlives_agent(LocalCluster::pause_node, Signal::STOP);
+}
+
+/// Applies `stop_agent` to the agent of a worker, and after the lease sends `signal` to that worker.
+fn check_worker_outlives_agent(
+    stop_agent: fn(&LocalCluster, &str) -> Result<(), LocalError>,
+    signal: Signal,
+) {
     let cluster = TestCluster::start(2);
     cluster.expect_exit("run --detach --space test -n 1 -- sleep 600", 0);
     let (agent, worker) = wait_until("the worker starts", || {
         let find_worker = |agent| Some((agent, cluster.0.list_workers(agent).unwrap().pop()?));
         ["agent-0", "agent-1"].into_iter().find_map(find_worker)
     });
-    cluster.0.kill_node(agent).unwrap();
+    stop_agent(&cluster.0, agent).unwrap();
     let is_down =
         |status: &StatusReport| status.agents.iter().any(|row| row.name == agent && !row.up);
     wait_for_status(&cluster, "the lease of the agent has expired", is_down);
     thread::sleep(LEASE / 2);
     assert_eq!(count_processes(&wait_for_status(&cluster, "status answers", is_down), agent), 1);
 
-    worker.handle.send_signal(Signal::KILL);
+    worker.handle.send_signal(signal);
     wait_for_status(&cluster, "the process has moved", |status| {
         is_down(status) && count_processes(status, agent) == 0
     });

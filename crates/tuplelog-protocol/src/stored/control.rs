@@ -115,6 +115,9 @@ pub enum RecoveryProgress {
         /// The id and the digest of that checkpoint.
         #[serde(with = "AddedIn::<3>")]
         restored: Option<(CheckpointId, Digest)>,
+        /// The number of calls at the end of the log that have looked for a tuple and found none.
+        #[serde(with = "AddedIn::<5>")]
+        trailing_miss_count: u64,
     },
     /// The replay has reached the frontier call.
     Live,

@@ -121,11 +121,13 @@ impl ControlService {
 }
 
 /// Returns whether the worker of `id` may have work that the end of its assignment would roll back.
-/// That of a held job has done nothing new, and the hold must know that it lacks a slot (R26).
+/// One that has started in a hold has done nothing new, and the hold must know that it lacks a slot (R26).
 fn needs_successor(state: &ControlState, id: ProcessId) -> bool {
     state.get_process(id).is_some_and(|process| {
         (process.is_open() || process.is_starting())
-            && process.job().is_some_and(|job| state.get_held_revision(job).is_none())
+            && process.job().is_some_and(|job| {
+                state.get_held_revision(job).is_none() || state.has_worker_from_before_hold(id)
+            })
     })
 }
 
@@ -219,7 +221,8 @@ impl Leases<'_> {
         let inherited = self.usage.get_inherited(LeaseHolder::Process(id, process.incarnation()));
         let is_expired =
             self.measure_process_silence(id) >= get_remaining_lease(self.lease, inherited);
-        (is_expired && process.get_standby().is_none() || process.is_finished())
+        let has_ended = process.is_finished() && !self.state.has_unstoppable_handle(id);
+        (is_expired && process.get_standby().is_none() || has_ended)
             .then_some((id, process.epoch()))
     }
 

@@ -37,6 +37,8 @@ struct FurtherCall {
 
 #[derive(Default)]
 pub(super) struct ProgressMonitor {
+    /// When any further handle last began or ended a call, by the process that its worker was assigned.
+    further_call_times: FxHashMap<ProcessId, (AssignmentEpoch, Uptime)>,
     /// By the process that the worker was assigned.
     further_calls: FxHashMap<ProcessId, FurtherCall>,
     observations: FxHashMap<ProcessId, Observation>,
@@ -78,6 +80,9 @@ impl ProgressMonitor {
             && let Some((epoch, _)) = get_worker(state, owner)
         {
             let time_since_call = activity.time_since_call;
+            let called_at = now.saturating_sub(activity.time_in_call.max(time_since_call));
+            let last = self.further_call_times.entry(owner).or_default();
+            *last = (epoch, if activity.is_opening { Uptime::ZERO } else { called_at }).max(*last);
             let call = FurtherCall { epoch, reported_at: now, time_since_call };
             let newest = self.further_calls.entry(owner).or_insert(call);
             if newest.epoch != epoch
@@ -106,6 +111,26 @@ impl ProgressMonitor {
             self.observations.get(&id).filter(|row| get_worker(state, id) == Some(row.worker))?;
         let activity = row.activity.as_ref()?;
         Some(row.time.saturating_sub(activity.time_in_call.max(activity.time_since_call)))
+    }
+
+    /// Returns whether the worker of `id` has further handles, and any of its handles has begun or ended
+    /// a call within the lease. The stall of one handle then says nothing about the worker.
+    pub fn has_active_handle(&self, state: &ControlState, id: ProcessId, now: Uptime) -> bool {
+        self.further_call_times.get(&id).is_some_and(|&(epoch, called_at)| {
+            let activity = self.observations.get(&id).and_then(|row| row.activity.as_ref());
+            let is_opening = activity.is_some_and(|activity| activity.is_opening);
+            let own_called_at = self.get_last_call_time(state, id).filter(|_| !is_opening);
+            let called_at = called_at.max(own_called_at.unwrap_or_default());
+            get_worker(state, id).is_some_and(|worker| worker.0 == epoch)
+                && Some(now - called_at) < get_lease(state)
+        })
+    }
+
+    /// Returns whether the current incarnation of process `id` has reported that it uses no checkpoints.
+    pub fn is_stateless(&self, state: &ControlState, id: ProcessId) -> bool {
+        let row =
+            self.observations.get(&id).filter(|row| get_worker(state, id) == Some(row.worker));
+        row.and_then(|row| row.activity.as_ref()).is_some_and(|it| !it.uses_checkpoints)
     }
 
     /// Returns for how long the worker of `id` had been in one call when it last reported.
@@ -171,6 +196,8 @@ impl ProgressMonitor {
         self.observations.retain(|&id, row| get_worker(state, id) == Some(row.worker));
         self.further_calls
             .retain(|&id, call| get_worker(state, id).is_some_and(|it| it.0 == call.epoch));
+        self.further_call_times
+            .retain(|&id, call| get_worker(state, id).is_some_and(|it| it.0 == call.0));
         // A stopped worker reports nothing. A shorter silence may be a few lost renewals.
         let measure_idle_time = |reported: Duration, reported_at: Uptime| {
             let silence = Some(now - reported_at).filter(|silence| *silence >= lease);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tuplelog_protocol::ids::{JobId, ProcessId};
-use tuplelog_state::control::ControlState;
+use tuplelog_state::control::{ControlState, Process};
 
 use super::clock::Uptime;
 use super::flush::FlushAdmission;
@@ -93,7 +93,13 @@ impl Suspensions {
                     && workers.is_silent_after(id, progress.started_at, lease, now);
                 // The scheduler would have used a free slot by now.
                 let lacks_slot = is_pending(&id) && now - progress.pending_changed_at >= IDLE_TIME;
+                // The state of the worker is in another handle, and this one would never save any.
+                let is_auxiliary = now - progress.last_progress_at >= IDLE_TIME
+                    && workers.is_stateless(state, id)
+                    && (state.get_owner(id).and_then(|owner| state.get_process(owner)))
+                        .is_some_and(Process::has_checkpoint);
                 is_dropped
+                    || is_auxiliary
                     || lacks_slot
                     || (!process.is_cooperative()
                         && workers.is_idle_after(state, id, progress.last_progress_at, IDLE_TIME))

@@ -39,6 +39,16 @@ impl GatheredLog {
         self.rows.values().map(|row| row.sequence).fold(self.restore_point.sequence, Sequence::max)
     }
 
+    /// Counts the calls at the end of the log that have determinants, and no match in any.
+    pub fn count_trailing_misses(&self) -> u64 {
+        let mut has_match = BTreeMap::<_, bool>::new();
+        for (_, determinant) in &self.determinants {
+            *has_match.entry(determinant.sequence.0).or_default() |= determinant.match_count > 0;
+        }
+        let calls = (self.restore_point.sequence.0 + 1..=self.get_frontier().0).rev();
+        calls.take_while(|sequence| has_match.get(sequence) == Some(&false)).count() as u64
+    }
+
     /// Returns the encoded length of the matches, counting only the first page of each determinant.
     pub fn measure_match_bytes(&self) -> u64 {
         let matches = self.determinants.iter().flat_map(|(_, determinant)| &determinant.matches);

@@ -88,8 +88,7 @@ impl FailureCounter {
         frontier: Sequence,
         restored: Option<(CheckpointId, Digest)>,
     ) -> bool {
-        let ((id, digest), (old_id, old_digest)) = (restored.unzip(), self.restored.unzip());
-        let has_progressed = frontier > self.frontier || (id > old_id && digest != old_digest);
+        let has_progressed = frontier > self.frontier || self.is_new_state(restored);
         (self.frontier, self.restored) = (self.frontier.max(frontier), self.restored.max(restored));
         if has_progressed {
             self.settled_weight = 0;
@@ -97,6 +96,12 @@ impl FailureCounter {
         }
         self.settle_weight();
         has_progressed
+    }
+
+    /// Returns whether `restored` is newer than every restored checkpoint, and has other contents.
+    pub fn is_new_state(&self, restored: Option<(CheckpointId, Digest)>) -> bool {
+        let ((id, digest), (old_id, old_digest)) = (restored.unzip(), self.restored.unzip());
+        id > old_id && digest != old_digest
     }
 
     /// Returns whether `restored` is the newest checkpoint that an incarnation has restored.

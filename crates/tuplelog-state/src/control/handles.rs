@@ -110,11 +110,16 @@ impl ControlState {
 
     /// Returns whether the worker of the further handle `id` has finished its own process. No later
     /// worker could continue that handle, so nothing but a cancellation may stop it.
-    pub fn is_handle_of_finished_owner(&self, id: ProcessId) -> bool {
+    pub(super) fn is_handle_of_finished_owner(&self, id: ProcessId) -> bool {
         self.get_owner(id).is_some_and(|owner| self.tables.processes[&owner].is_finished())
             && self
                 .get_process(id)
                 .is_some_and(|handle| !handle.is_finished() && !is_shell_process_name(&handle.name))
+    }
+
+    /// Returns whether [`Self::is_handle_of_finished_owner`] holds for a further handle of `owner`.
+    pub fn has_unstoppable_handle(&self, owner: ProcessId) -> bool {
+        self.iter_further_handles(owner).any(|(id, _)| self.is_handle_of_finished_owner(id))
     }
 
     /// Makes the open of a further handle wait while the job of its worker is suspended. Only a worker

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tuplelog_protocol::event::InterruptionCause;
 use tuplelog_protocol::ids::{JobId, ProcessId};
 
 use super::ControlState;
@@ -21,6 +22,11 @@ impl ControlState {
         let mut verified = self.tables.jobs.list_remaining(job);
         verified.retain(|&id| self.has_usable_slot(id));
         for (borrower, evicted) in borrowers.into_iter().zip(verified) {
+            // The lease of a borrower that still has an agent has expired.
+            if self.tables.processes[&borrower].agent.is_some() {
+                self.record_interruption(borrower, InterruptionCause::LeaseExpiry);
+                self.displace_process(borrower);
+            }
             self.transfer_slot(evicted, borrower);
             let loans = &mut self.get_verification_mut(job).loans;
             let lender = loans.lenders.remove(&evicted).unwrap_or(evicted);

@@ -119,6 +119,11 @@ impl Process {
         self.job
     }
 
+    /// Returns whether it has committed a checkpoint.
+    pub fn has_checkpoint(&self) -> bool {
+        self.checkpoint.is_some()
+    }
+
     /// Returns the length of the last committed checkpoint, or 0.
     pub fn get_checkpoint_length(&self) -> u64 {
         self.checkpoint.map_or(0, |manifest| manifest.length)

@@ -57,7 +57,13 @@ impl ControlState {
             }
             RecoveryProgress::Waiting => {}
             RecoveryProgress::Cooperative => process.asking_incarnation = incarnation,
-            RecoveryProgress::Replaying { frontier, restore_point, restored, .. } => {
+            RecoveryProgress::Replaying {
+                frontier,
+                restore_point,
+                restored,
+                trailing_miss_count,
+                ..
+            } => {
                 process.lineage.record_frontier(frontier, restore_point);
                 process.last_format_2_call.get_or_insert(frontier);
                 // A report that arrives after the exit says nothing about that exit.
@@ -65,7 +71,15 @@ impl ControlState {
                 if is_new && format >= 4 && process.failures.has_restored(restored) {
                     process.lineage.remove_repeated_replay();
                 }
-                if is_new && process.failures.record_frontier(frontier, restored) {
+                // A handle that only polls advances in every worker, wherever that crashes.
+                let first_miss = Sequence(frontier.0.saturating_sub(trailing_miss_count)).next();
+                let has_only_missed = trailing_miss_count > 0
+                    && first_miss <= restore_point.max(process.failures.frontier).next()
+                    && !process.failures.is_new_state(restored);
+                if is_new
+                    && process.failures.record_frontier(frontier, restored)
+                    && !has_only_missed
+                {
                     self.credit_owner_with_progress(id);
                 }
             }
@@ -111,7 +125,7 @@ impl ControlState {
         id: ProcessId,
         manifest: CheckpointManifest,
     ) -> Result<bool, Refusal> {
-        let mark = manifest.mark;
+        let (mark, format) = (manifest.mark, self.format);
         let process = self.get_incarnation(id, mark.id.incarnation)?;
         if let Some(current) = process.checkpoint {
             if current == manifest {
@@ -121,13 +135,14 @@ impl ControlState {
                 return Err(Refusal::StaleSequence { current: current.mark.sequence });
             }
         }
-        process.checkpoint = Some(manifest);
+        let is_same_state = (process.checkpoint.replace(manifest))
+            .is_some_and(|previous| format >= 5 && previous.digest == manifest.digest);
         // A restored checkpoint, or one of the replay, leaves calls of earlier incarnations in the log.
         if mark.sequence >= process.get_reported_frontier() {
             process.accepted_incarnation.take_if(|accepted| *accepted < mark.id.incarnation);
         }
         process.mark_live();
-        if process.failures.record_progress(mark.sequence) {
+        if process.failures.record_progress(mark.sequence) && !is_same_state {
             self.credit_owner_with_progress(id);
         }
         self.tables.feed.publish_checkpoint(id, mark);

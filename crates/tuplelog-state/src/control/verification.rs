@@ -245,6 +245,33 @@ impl ControlState {
             && self.check_opener(id).is_ok()
     }
 
+    /// Returns whether the assigned worker of `member` was live when the hold of its job began. It may
+    /// only be cut off, and have work that no log holds.
+    pub fn has_worker_from_before_hold(&self, member: ProcessId) -> bool {
+        let Some((_, job)) = self.get_member(member) else { return false };
+        let Some(verification) = self.get_verification(job) else { return false };
+        let logs = verification.workers.get(&member).into_iter().flat_map(|worker| &worker.logs);
+        let is_survivor = |(id, incarnation): (&ProcessId, &Incarnation)| {
+            !verification.unconfirmed.contains(id) && self.is_survivor(*id, *incarnation)
+        };
+        let is_reopened = |(&id, &incarnation): (&ProcessId, &Incarnation)| {
+            self.get_process(id).is_some_and(|process| process.incarnation > incarnation)
+        };
+        !self.is_replaying_member(member)
+            && logs.clone().any(is_survivor)
+            && !logs.clone().any(is_reopened)
+    }
+
+    /// Returns whether such a worker is on a lost agent. It keeps its assignment for want of a slot.
+    fn has_lost_worker(&self, member: ProcessId) -> bool {
+        let process = &self.tables.processes[&member];
+        self.format >= 5
+            && process.standby_agent.is_none()
+            && !self.is_stopping(member)
+            && process.agent.is_some_and(|id| self.tables.agents.is_lost(id))
+            && self.has_worker_from_before_hold(member)
+    }
+
     /// Ends a hold that a running worker has outlived, because that worker never checks its log. If it
     /// has checked its log in this hold, only that log is awaited no longer.
     pub(super) fn report_survivor(&mut self, id: ProcessId, incarnation: Incarnation) {
@@ -394,7 +421,8 @@ impl ControlState {
             return;
         }
         // A paused worker sends no renewal, and must not lose its slot.
-        let mut logs = verification.workers.values().flat_map(|worker| &worker.logs);
+        let workers = verification.workers.iter().filter(|(id, _)| !self.has_lost_worker(**id));
+        let mut logs = workers.flat_map(|(_, worker)| &worker.logs);
         if logs.any(|(id, &incarnation)| {
             !verification.unconfirmed.contains(id) && self.is_survivor(*id, incarnation)
         }) {
@@ -402,7 +430,7 @@ impl ControlState {
         }
         let mut waiting_members = Vec::new();
         for member in verification.workers.into_keys() {
-            if self.tables.agents.is_waiting(job, member) {
+            if self.tables.agents.is_waiting(job, member) || self.has_lost_worker(member) {
                 waiting_members.push(member);
             } else if self.tables.processes[&member].agent.is_some() {
                 self.abandon_unopened_children(member);

@@ -126,10 +126,7 @@ impl Evidence {
                 }
             }
             LeaseHolder::Shim(process, epoch) => {
-                if state
-                    .get_process(process)
-                    .is_some_and(|row| row.epoch() == epoch && row.is_starting())
-                {
+                if state.get_process(process).is_some_and(|row| row.epoch() == epoch) {
                     self.processes.record_message(process, Duration::ZERO, now);
                 }
             }

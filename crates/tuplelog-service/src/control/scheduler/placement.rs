@@ -58,10 +58,13 @@ impl<'a> Planner<'a> {
     pub fn place_all_processes(mut self) -> Vec<ProcessPlacement> {
         let (state, health) = (self.state, &self.service.health);
         self.place_waiting_jobs();
+        let now = self.service.clock.now();
+        let mut stalled = health.list_stalled_processes(state, now);
+        stalled.retain(|&id| !self.service.progress.has_active_handle(state, id, now));
         let processes: BTreeSet<_> = (state.agents().values())
             .filter(|agent| agent.is_draining)
             .flat_map(|agent| agent.processes())
-            .chain(health.list_stalled_processes(state, self.service.clock.now()))
+            .chain(stalled)
             .filter(|&id| state.get_process(id).is_some_and(|process| !process.is_finished()))
             .filter(|&id| self.service.expired_processes.get_expired_epoch(state, id).is_none())
             .collect();

@@ -1,14 +1,17 @@
 //! The renewals of further handles count for their workers.
 
+use tuplelog_protocol::call::CheckpointMark;
+use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::WorkerActivity;
 use tuplelog_protocol::control::JobChange;
+use tuplelog_protocol::ids::{CheckpointId, Digest, Sequence};
 use tuplelog_protocol::job::JobState;
 
 use super::*;
 
 /// Starts a worker on agent 0 that opens only a further handle, and returns both.
 fn start_worker(progress_timeout: Option<Duration>) -> (Harness, Assignment, LeaseHolder) {
-    let mut harness = Harness::start(1);
+    let mut harness = Harness { has_network: true, ..Harness::start(3) };
     (0..3).for_each(|agent| harness.start_agent(agent));
     let spec = JobSpec { progress_timeout, ..build_job(1) };
     harness.call_control(ControlRequest::SubmitJob { token: 1, spec });
@@ -28,17 +31,26 @@ fn is_assigned(harness: &Harness, worker: &Assignment) -> bool {
 
 /// Renews the lease of `holder`, and runs for 2 s.
 fn report_idle_time(harness: &mut Harness, holder: LeaseHolder, seconds: u64) {
-    let activity = WorkerActivity {
+    report_activity(harness, holder, build_activity(seconds));
+    harness.run_for_seconds(2.0);
+}
+
+fn build_activity(seconds: u64) -> WorkerActivity {
+    WorkerActivity {
         time_since_call: Duration::from_secs(seconds),
         location: Default::default(),
         time_in_call: Duration::ZERO,
+        is_opening: false,
         is_stoppable: false,
+        uses_checkpoints: true,
         time_usage: Default::default(),
-    };
+    }
+}
+
+fn report_activity(harness: &mut Harness, holder: LeaseHolder, activity: WorkerActivity) {
     let heartbeat = harness.build_heartbeat(harness.live_servers.values().next().unwrap().clone());
     let heartbeat = ServerHeartbeat { renewals: vec![(holder, Some(activity))], ..heartbeat };
     harness.call_control(ControlRequest::ServerHeartbeat(heartbeat));
-    harness.run_for_seconds(2.0);
 }
 
 #[test]
@@ -96,6 +108,71 @@ fn suspension_waits_one_lease_for_a_dropped_handle() {
 
     for (seconds, expected) in [(9.0, JobState::Suspending), (2.0, JobState::Suspended)] {
         harness.run_for_seconds(seconds);
+        assert_eq!(harness.leader.state.get_job_state(worker.job), Some(expected));
+    }
+}
+
+#[test]
+fn stalled_worker_moves_only_when_none_of_its_handles_makes_calls() {
+    for is_own_handle_active in [false, true] {
+        let (mut harness, worker, tile) = start_worker(None);
+        let own = harness.open_process(&worker.name, Some(worker.epoch));
+        let own = LeaseHolder::Process(own.process, own.incarnation);
+        let (active, stalled) = if is_own_handle_active { (own, tile) } else { (tile, own) };
+        harness.break_links(0, 1..3);
+        harness.stall_workers(0, 60);
+        for (is_opening, round_count) in [(false, 30), (true, 7)] {
+            for _ in 0..round_count {
+                let time_in_call = Duration::from_secs(60);
+                let activity = WorkerActivity { time_in_call, ..build_activity(0) };
+                report_activity(&mut harness, stalled, activity);
+                let activity = WorkerActivity { is_opening, ..build_activity(0) };
+                report_activity(&mut harness, active, activity);
+                harness.run_for_seconds(2.0);
+            }
+            assert_eq!(is_assigned(&harness, &worker), !is_opening);
+        }
+    }
+}
+
+#[test]
+fn finished_worker_of_a_dead_agent_keeps_its_slot_while_its_further_handle_renews() {
+    let (mut harness, worker, tile) = start_worker(None);
+    let Opened { process, incarnation, .. } =
+        harness.open_process(&worker.name, Some(worker.epoch));
+    harness.call(ControlRequest::Finish { process, incarnation }).unwrap();
+    harness.live_holders.insert(tile);
+    harness.live_holders.remove(&LeaseHolder::Agent(AgentId(0)));
+    harness.run_for_seconds(60.0);
+    assert_eq!(harness.leader.state.get_job_state(worker.job), Some(JobState::Running));
+
+    harness.live_holders.remove(&tile);
+    harness.run_for_seconds(12.0);
+    assert_eq!(harness.leader.state.get_job_state(worker.job), Some(JobState::Finished));
+}
+
+#[test]
+fn suspension_does_not_wait_for_a_busy_handle_without_checkpoints() {
+    for (uses_checkpoints, expected) in [(false, JobState::Suspended), (true, JobState::Suspending)]
+    {
+        let (mut harness, worker, tile) = start_worker(None);
+        let Opened { process, incarnation, .. } =
+            harness.open_process(&worker.name, Some(worker.epoch));
+        let change = JobChange::Suspend { timeout: Duration::from_secs(600) };
+        harness.call_control(ControlRequest::ChangeJob { job: worker.job, revision: 0, change });
+        let id = CheckpointId { incarnation, counter: 1 };
+        let mark = CheckpointMark { id, sequence: Sequence(1) };
+        let digest = Digest([0; 16]);
+        let manifest =
+            CheckpointManifest { mark, call_hash: Default::default(), length: 1, digest };
+        harness.call(ControlRequest::CommitCheckpoint { process, manifest }).unwrap();
+
+        for _ in 0..3 {
+            let activity = WorkerActivity { uses_checkpoints, ..build_activity(0) };
+            report_activity(&mut harness, tile, activity);
+            harness.run_for_seconds(2.0);
+        }
+
         assert_eq!(harness.leader.state.get_job_state(worker.job), Some(expected));
     }
 }

@@ -131,7 +131,7 @@ impl Harness {
     }
 
     /// Makes the current workers of `agent` report that their calls have been stalled for `seconds`.
-    fn stall_workers(&mut self, agent: u64, seconds: u64) {
+    pub(super) fn stall_workers(&mut self, agent: u64, seconds: u64) {
         let workers = self.list_assignments(agent).into_iter().map(|row| row.get_id());
         self.network
             .client_reports

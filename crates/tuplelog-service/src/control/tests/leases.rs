@@ -1,4 +1,4 @@
-use tuplelog_protocol::control::JobChange;
+use tuplelog_protocol::control::{JobChange, RecoveryProgress};
 use tuplelog_protocol::job::JobState;
 
 use super::*;
@@ -222,4 +222,65 @@ fn suspension_ends_at_timeout_also_under_new_leader() {
     assert_eq!(harness.leader.state.list_jobs()[0].state, JobState::Suspending);
     harness.run_for_seconds(0.3);
     assert_eq!(harness.leader.state.list_jobs()[0].state, JobState::Suspended);
+}
+
+#[test]
+fn closed_worker_of_a_dead_agent_stays_while_its_shim_renews() {
+    let mut harness = start_job(3);
+    let Assignment { process, epoch, .. } = harness.list_assignments(0).remove(0);
+    kill_machine(&mut harness, 0);
+    harness.live_holders.insert(LeaseHolder::Shim(process, epoch));
+    harness.run_for_seconds(60.0);
+
+    assert_eq!(harness.leader.state.get_assigned_agent(process, epoch), Some(AgentId(0)));
+}
+
+/// Cuts off the only machine of a job of 8 for `seconds`, and then starts an agent with one slot.
+/// Returns once the successor in that slot has replayed its log, and waits for the hold.
+fn start_hold_with_one_slot(seconds: f64) -> Harness {
+    let mut harness = start_job(1);
+    kill_machine(&mut harness, 0);
+    harness.run_for_seconds(seconds);
+    let agent = AgentDescriptor { slot_count: 1, spare_slot_count: 0, ..build_agent(1) };
+    harness.call_control(ControlRequest::PollAssignments { agent, known_version: None });
+    harness.live_holders.insert(LeaseHolder::Agent(AgentId(1)));
+    harness.run_for_seconds(22.0);
+    let Assignment { process, epoch, name, job, .. } = harness.list_assignments(1).remove(0);
+    let (expected_incarnation, incarnation) = (Incarnation(1), Incarnation(2));
+    let open = build_open(&name, Some(epoch));
+    let open = Open { expected_incarnation, worker: Some(process), token: 2, ..open };
+    harness.call_control(ControlRequest::Open(open, GUARD));
+    let progress = RecoveryProgress::Live;
+    harness.call(ControlRequest::ReportRecovery { process, incarnation, progress }).unwrap();
+    harness.send(ControlRequest::AwaitVerification(process, incarnation));
+    assert!(harness.leader.state.get_held_revision(job).is_some());
+    harness
+}
+
+#[test]
+fn hold_ends_no_assignment_whose_successor_has_no_slot() {
+    let mut harness = start_hold_with_one_slot(1.0);
+    harness.run_for_seconds(60.0);
+
+    assert_eq!(harness.list_assignments(0).len(), 7);
+    harness.live_holders.extend(
+        (harness.list_assignments(0).iter())
+            .map(|it| LeaseHolder::Process(it.process, Incarnation(1))),
+    );
+    harness.start_agent(0);
+    harness.run_for_seconds(30.0);
+    assert_eq!(count_moved_processes(&harness), 1);
+    assert_eq!(harness.leader.state.get_held_revision(JobId(1)), None);
+}
+
+#[test]
+fn hold_after_an_outage_lends_its_slot_to_a_process_of_a_lost_agent() {
+    let mut harness = start_hold_with_one_slot(60.0);
+    let lender = harness.list_assignments(1)[0].process;
+    harness.run_for_seconds(31.0);
+
+    harness.leader.state.assert_invariants();
+    assert_eq!(harness.list_assignments(0).len(), 6);
+    assert_ne!(harness.list_assignments(1)[0].process, lender);
+    assert!(harness.leader.state.get_held_revision(JobId(1)).is_some());
 }

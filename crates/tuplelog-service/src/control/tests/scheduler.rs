@@ -70,6 +70,7 @@ impl Harness {
         if let Some(frontier) = frontier.map(Sequence) {
             let (process, incarnation) = (worker.process, worker.incarnation.next());
             let progress = RecoveryProgress::Replaying {
+                trailing_miss_count: 0,
                 frontier,
                 replay_bytes: 0,
                 restore_point: Default::default(),
@@ -303,7 +304,9 @@ fn failing_process_without_a_free_slot_fails_its_job_once_the_others_are_blocked
             location,
             time_since_call,
             time_in_call,
+            is_opening: false,
             is_stoppable: false,
+            uses_checkpoints: true,
             time_usage,
         });
         let renewals = vec![(LeaseHolder::Process(opened.process, opened.incarnation), activity)];
@@ -448,7 +451,9 @@ fn progress_timeout_fails_a_worker_that_reports_its_hang_although_its_agent_is_d
         location: Default::default(),
         time_since_call: Duration::from_secs(5),
         time_in_call: Duration::ZERO,
+        is_opening: false,
         is_stoppable: false,
+        uses_checkpoints: true,
         time_usage: Default::default(),
     };
     let heartbeat = harness.build_heartbeat(harness.live_servers[&StoreId(0)].clone());

@@ -279,3 +279,33 @@ fn finished_owner_opens_no_handle_while_its_job_is_suspended() {
     state.change_first_job(JobChange::Resume).unwrap();
     state.open_handle(&worker, "late").unwrap();
 }
+
+#[test]
+fn polls_of_a_further_handle_do_not_reset_the_failures_of_its_worker() {
+    let (mut state, mut workers) = start_job(1, 1);
+    let mut worker = workers.remove(0);
+    state.open_handle(&worker, "monitor").unwrap();
+    // Calls 1 and 31 are puts.
+    for (frontier, miss_count, expected_count) in [(10, 9, 0), (20, 19, 1), (30, 29, 2), (40, 9, 0)]
+    {
+        worker = state.exit_worker(&worker, ExitCause::Code(1)).unwrap();
+        let monitor = state.open_handle(&worker, "monitor").unwrap();
+        state.report_misses(&monitor, frontier, miss_count);
+        assert_eq!(state.count_crashes(worker.process), expected_count);
+    }
+}
+
+#[test]
+fn checkpoint_of_a_further_handle_resets_failures_only_with_new_contents() {
+    let (mut state, mut workers) = start_job(1, 1);
+    let mut worker = workers.remove(0);
+    state.open_handle(&worker, "monitor").unwrap();
+    for (incarnation, contents, expected_count) in [(2, 1, 0), (3, 1, 1), (4, 1, 2), (5, 2, 0)] {
+        worker = state.exit_worker(&worker, ExitCause::Code(1)).unwrap();
+        let monitor = state.open_handle(&worker, "monitor").unwrap().process;
+        let manifest = build_manifest(incarnation, 1, incarnation);
+        let manifest = CheckpointManifest { digest: Digest([contents; 16]), ..manifest };
+        state.commit_manifest(monitor, manifest).unwrap();
+        assert_eq!(state.count_crashes(worker.process), expected_count);
+    }
+}

@@ -69,6 +69,7 @@ fn draw_worker_command(
         }
         14..20 => {
             let empty_log = RecoveryProgress::Replaying {
+                trailing_miss_count: 0,
                 frontier: manifest.mark.sequence,
                 replay_bytes: 0,
                 restore_point: manifest.mark.sequence,

@@ -12,8 +12,13 @@ fn author_of_the_restored_checkpoint_outlasts_any_number_of_crashes_in_the_repla
         let Opened { process, incarnation, lineage, .. } = state.open_next("worker", None).unwrap();
         assert!(lineage.contains(token, Sequence(5)), "incarnation {incarnation}");
         let (frontier, restore_point) = (Sequence(9), Sequence(5));
-        let progress =
-            RecoveryProgress::Replaying { frontier, replay_bytes: 0, restore_point, restored };
+        let progress = RecoveryProgress::Replaying {
+            trailing_miss_count: 0,
+            frontier,
+            replay_bytes: 0,
+            restore_point,
+            restored,
+        };
         state
             .run_command(ControlCommand::ReportRecovery { process, incarnation, progress })
             .unwrap();

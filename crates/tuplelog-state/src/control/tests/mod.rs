@@ -168,8 +168,13 @@ impl ControlState {
     }
 
     fn report_frontier(&mut self, opened: &Opened, frontier: u64) {
+        self.report_misses(opened, frontier, 0);
+    }
+
+    fn report_misses(&mut self, opened: &Opened, frontier: u64, trailing_miss_count: u64) {
         let Opened { process, incarnation, .. } = *opened;
         let progress = RecoveryProgress::Replaying {
+            trailing_miss_count,
             frontier: Sequence(frontier),
             replay_bytes: 0,
             restore_point: Default::default(),

@@ -58,6 +58,7 @@ fn build_command((kind, first, second, third): (u8, u64, u64, u64)) -> ControlCo
         }),
         16 => {
             let progress = RecoveryProgress::Replaying {
+                trailing_miss_count: 0,
                 frontier: Sequence(third),
                 replay_bytes: 0,
                 restore_point: Default::default(),
