@@ -24,8 +24,8 @@ and other cleaners check none. Trusting only the worker's own user id: a worker 
 of its cluster file counts too.
 
 **Cost.** Four descriptors, two more for each worker, and about 13 calls of `stat` each second. The FIFO of a running
-shim cannot be linked again. So if the directory is deleted outright and the agent then crashes, its successor restarts
-those workers. If another user takes the path after such a deletion, that machine starts no worker.
+shim cannot be linked again. So if the directory was deleted outright and the agent then crashed, its successor
+restarted those workers, until [a later fix](agent-forgets-unlinked-workers.md). If another user takes the path after such a deletion, that machine starts no worker.
 
 **Tests.** `cleanup_of_the_data_directory_stops_no_recovery_and_hides_no_exit`; in `tuplelog-agent`,
 `deleted_directory_is_restored_and_locked_against_cleaners` and

@@ -54,6 +54,9 @@ pub struct WorkerMetadata {
     /// For a standby, the file that exists until it is promoted. Its output is withheld meanwhile.
     #[serde(default)]
     pub standby_path: Option<PathBuf>,
+    /// The agent that started the worker. Records up to release 0.3.0 lack it.
+    #[serde(default)]
+    pub agent: Option<AgentId>,
 }
 
 impl WorkerMetadata {

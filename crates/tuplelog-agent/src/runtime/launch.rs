@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::job::{Assignment, Launch, environment};
 
 use crate::directory::{DataDirectory, WorkerMetadata};
@@ -17,6 +18,7 @@ const UNBUFFERED_OUTPUT_VARIABLES: [(&str, &str); 2] =
 /// What all workers of one agent have in common.
 #[derive(Debug)]
 pub struct Launcher {
+    pub agent: AgentId,
     pub directory: Arc<DataDirectory>,
     pub client_file: PathBuf,
     pub cluster_id: String,
@@ -53,6 +55,7 @@ impl Launcher {
             output_path,
             launch,
             standby_path,
+            agent: Some(self.agent),
         }
     }
 

@@ -43,13 +43,17 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
     let cluster_file = ClusterFile::load_for_role(cluster_file, Role::Agent)?;
     let directory = Arc::new(DataDirectory::lock(&options.data_dir)?);
     let descriptor = options.build_descriptor(&directory)?;
-    let records = list_workers(&options.data_dir)?;
+    let mut records = list_workers(&options.data_dir)?;
+    let unlinked_shims = ShimHandle::adopt_unlinked_shims(descriptor.id);
+    records
+        .retain(|it| unlinked_shims.iter().all(|(other, _)| other.process != it.metadata.process));
     let client_file = cluster_file.get_client_file_path();
     let agent_cluster_id = cluster_file.cluster_id().to_owned();
     let dialer = Dialer::new(cluster_file, options.source_ip);
     let store_options = options.build_store_options(&descriptor);
     let mut store = StoreRuntime::start(dialer.clone(), descriptor.id, &directory, store_options)?;
     let launcher = Launcher {
+        agent: descriptor.id,
         directory,
         client_file,
         cluster_id: agent_cluster_id,
@@ -66,6 +70,7 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
         tokio::spawn(warn_until_discovery(dialer.clone()));
         tokio::spawn(maintain_directory(Arc::clone(&launcher.directory)));
         let workers = (records.iter().map(|record| &record.metadata))
+            .chain(unlinked_shims.iter().map(|(metadata, _)| metadata))
             .map(|worker| (worker.get_assignment_id(), worker.placement_token));
         let (config, seed) = (AgentConfig::default(), fastrand::u64(..));
         let agent = Agent::new(Instant::now(), config, descriptor, workers, seed);
@@ -81,6 +86,9 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
                 (runtime.launcher.directory.clone(), record.metadata.process);
             let adopt_shim = async move { Ok(ShimHandle::adopt_shim(&directory, process).await) };
             runtime.watch_worker(record.metadata, adopt_shim);
+        }
+        for (metadata, shim) in unlinked_shims {
+            runtime.watch_worker(metadata, async move { Ok(shim) });
         }
         runtime.run_event_loop().await
     })

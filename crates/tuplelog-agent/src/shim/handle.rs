@@ -1,24 +1,25 @@
 //! The agent's side of a shim. It works the same for a shim that an earlier agent started.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, Read, Seek};
 use std::os::fd::OwnedFd;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::io::{Errno, retry_on_intr};
-use rustix::process::{Pid, WaitOptions, waitpid};
+use rustix::process::{Pid, WaitOptions, geteuid, waitpid};
 use serde::de::DeserializeOwned;
 use tokio::io::Interest;
 use tokio::net::unix::pipe;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tuplelog_protocol::ids::ProcessId;
+use tuplelog_protocol::ids::{AgentId, ProcessId};
 use tuplelog_protocol::job::{ExitCause, environment};
 
 use super::spawn::spawn_process;
-use super::{CAUSE_KEY, TAIL_KEY};
+use super::{CAUSE_KEY, SHIM_NAME, TAIL_KEY};
 use crate::core::{StopSignal, WorkerExit};
 use crate::directory::{DataDirectory, WorkerMetadata, list_workers};
 use crate::error::AgentError;
@@ -85,6 +86,33 @@ impl ShimHandle {
     /// Opens the files of a shim that an earlier agent started.
     pub async fn adopt_shim(directory: &DataDirectory, process: ProcessId) -> Self {
         retry_until_open(|| Self::open(directory, process)).await
+    }
+
+    /// Opens the files of the running shims of `agent` whose record or FIFO has been deleted. A shim has
+    /// both open, as its standard output and input.
+    pub fn adopt_unlinked_shims(agent: AgentId) -> Vec<(WorkerMetadata, Self)> {
+        let adopt_shim = |directory: &Path| {
+            let is_shim =
+                fs::read(directory.join("comm")).ok()?.trim_ascii_end() == SHIM_NAME.to_bytes();
+            if !is_shim || directory.metadata().ok()?.uid() != geteuid().as_raw() {
+                return None;
+            }
+            let paths @ [fifo_path, record_path] = &["fd/0", "fd/1"].map(|it| directory.join(it));
+            // The text of the link needs no answer from the file system of another agent.
+            let is_unlinked = |path: &PathBuf| {
+                fs::read_link(path).is_ok_and(|it| it.to_string_lossy().ends_with(" (deleted)"))
+            };
+            paths.iter().any(is_unlinked).then_some(())?;
+            let mut record = File::open(record_path).ok()?;
+            let text = io::read_to_string(&record).ok()?;
+            let metadata = ProcessRecord::<WorkerMetadata>::parse(&text).ok()??.metadata;
+            (metadata.agent == Some(agent)).then_some(())?;
+            record.rewind().ok()?;
+            let fifo = open_fifo(fifo_path).ok()?;
+            Some((metadata, Self { record: Some(record), fifo, child: None }))
+        };
+        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+        entries.filter_map(|entry| adopt_shim(&entry.path())).collect()
     }
 
     /// Passes `signals` to the shim, until it has exited.

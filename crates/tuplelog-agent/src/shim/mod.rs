@@ -21,6 +21,7 @@ mod spawn;
 mod withheld;
 mod worker;
 
+use std::ffi::CStr;
 use std::fs::File;
 use std::io::{self, Seek, Write};
 use std::os::fd::AsFd;
@@ -42,6 +43,9 @@ use crate::procfs::{is_process_stopped, is_reading_pipe, list_process_trees};
 
 /// The hidden subcommand under which the executable of an agent must call [`run_shim`].
 pub const SHIM_SUBCOMMAND: &str = "shim";
+
+/// The name of its process.
+const SHIM_NAME: &CStr = c"tuplelog-shim";
 
 /// The prefixes of the lines of JSON that a shim appends to the record.
 const CAUSE_KEY: &str = "cause=";
@@ -66,7 +70,7 @@ pub fn run_shim() -> io::Result<()> {
     SigSet::all().thread_set_mask()?;
     // It also arrives when only the thread of the agent that started the shim has ended.
     rustix::process::set_parent_process_death_signal(Some(Signal::CHILD))?;
-    rustix::thread::set_name(c"tuplelog-shim")?;
+    rustix::thread::set_name(SHIM_NAME)?;
     rustix::process::set_child_subreaper(Some(getpid()))?;
     let mut record = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     record.rewind()?;

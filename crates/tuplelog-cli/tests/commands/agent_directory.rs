@@ -69,3 +69,27 @@ fn job_outlasts_the_absence_of_its_program_and_of_its_working_directory() {
         job.expect_exit(0);
     }
 }
+
+#[test]
+fn agent_adopts_a_worker_whose_files_were_deleted() {
+    let cluster = TestCluster::start(1);
+    let directory = cluster.0.get_node("agent-0").unwrap().data_dir.clone();
+    let mut command = cluster.build_command("run --space test -- sh -c");
+    let job = Background::spawn(command.arg(r#""$@"; exit 7"#).args(get_worker_arguments()));
+    assert_eq!(cluster.add_term(0, -5), -5);
+    let id = fs::read(directory.join("id")).unwrap();
+    delete_files(&directory);
+    wait_until("the id is back", || fs::read(directory.join("id")).ok().filter(|it| *it == id));
+
+    cluster.0.kill_node("agent-0").unwrap();
+    cluster.expect_exit(&format!("local start --dir {}", cluster.0.directory().display()), 0);
+    wait_until("the agent has its assignments", || {
+        let log = fs::read_to_string(cluster.0.get_log_path("agent-0")).unwrap();
+        (log.matches("supervising a worker").count() == 2).then_some(())
+    });
+    cluster.finish_workers(1);
+
+    let (_, stderr) = job.expect_exit(1);
+    assert!(stderr.contains("after it had called finish: exit code 7"), "{stderr}");
+    assert_eq!(cluster.get_json("process inspect worker-0")["incarnation"], 1);
+}
