@@ -1,7 +1,9 @@
 //! Finding stores and connecting to them.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr};
+use std::io;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -14,6 +16,7 @@ use tuplelog_protocol::ids::{AgentId, StoreId};
 use tuplelog_protocol::message::{Channel, Role};
 
 use crate::address_book::AddressBook;
+use crate::blocking_lookup::BlockingLookups;
 use crate::cluster_file::ClusterFile;
 use crate::connection::Connection;
 use crate::error::{ConnectError, ConnectionError};
@@ -28,6 +31,9 @@ const TCP_CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 /// A resolution that ended less than this long ago is not repeated.
 const MIN_RESOLUTION_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a resolution waits for the seeds once the rendezvous directory has named a store, and
+/// the reverse.
+const SECOND_SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The delay before the next seed is asked while the previous one has not answered.
 const SEED_STAGGER: Duration = Duration::from_millis(100);
 
@@ -44,13 +50,23 @@ struct Shared {
     refusals: Mutex<BTreeMap<StoreId, usize>>,
     /// When the last resolution ended. It is locked during one, so that callers share it.
     resolved_at: tokio::sync::Mutex<Option<Instant>>,
+    host_lookups: BlockingLookups<String, SocketAddr>,
+    directory_reads: BlockingLookups<PathBuf, rendezvous::Entry>,
 }
 
 impl Dialer {
     /// Creates a dialer whose connections come from `source_ip`, or from any local address.
     pub fn new(cluster: ClusterFile, source_ip: Option<IpAddr>) -> Self {
-        let (book, refusals, resolved_at) = Default::default();
-        Self(Arc::new(Shared { cluster, source_ip, book, refusals, resolved_at }))
+        let (book, refusals, resolved_at, host_lookups, directory_reads) = Default::default();
+        Self(Arc::new(Shared {
+            cluster,
+            source_ip,
+            book,
+            refusals,
+            resolved_at,
+            host_lookups,
+            directory_reads,
+        }))
     }
 
     /// The cluster file.
@@ -155,7 +171,7 @@ impl Dialer {
         announcement: Option<(StoreId, SocketAddr)>,
     ) -> Result<(), ConnectError> {
         let mut result = Err(ConnectError::Timeout);
-        for address in tokio::net::lookup_host(host_and_port).await? {
+        for address in self.look_up_host(host_and_port).await? {
             result = self.exchange_hello(address, &Hello::Discover { announcement }).await;
             if !matches!(result, Err(ConnectError::Connection(_) | ConnectError::Timeout)) {
                 break;
@@ -167,30 +183,53 @@ impl Dialer {
         Ok(())
     }
 
+    async fn look_up_host(&self, host_and_port: &str) -> io::Result<Vec<SocketAddr>> {
+        if let Ok(address) = host_and_port.parse() {
+            return Ok(vec![address]);
+        }
+        let look_up = |name: String| Ok(name.to_socket_addrs()?.collect());
+        self.0.host_lookups.run_lookup(&host_and_port.to_owned(), look_up).await
+    }
+
     async fn resolve_addresses(&self) -> Result<(), ConnectError> {
         let mut resolved_at = self.0.resolved_at.lock().await;
         if resolved_at.is_none_or(|time| time.elapsed() >= MIN_RESOLUTION_INTERVAL) {
-            let (from_directory, from_seeds) =
-                tokio::join!(self.read_rendezvous(), self.query_seeds());
+            let (from_directory, from_seeds) = (self.read_rendezvous(), self.query_seeds());
+            tokio::pin!(from_directory, from_seeds);
+            let result = tokio::select! {
+                first = &mut from_directory => Self::await_second_source(first, from_seeds).await,
+                first = &mut from_seeds => Self::await_second_source(first, from_directory).await,
+            };
             // While any store of this cluster is known, another cluster is only a stale address.
             if self.book().list_stores().is_empty() {
-                from_directory.and(from_seeds)?;
+                result?;
             }
             *resolved_at = Some(Instant::now());
         }
         Ok(())
     }
 
-    /// Fails if the directory has entries of another cluster.
-    async fn read_rendezvous(&self) -> Result<(), ConnectError> {
-        let Some(directory) = self.cluster().get_rendezvous_directory() else { return Ok(()) };
-        let path = directory.clone();
-        let entries = tokio::task::spawn_blocking(move || rendezvous::read_entries(&path)).await;
-        let entries = entries.unwrap_or_else(|cause| Err(cause.into())).unwrap_or_else(|cause| {
+    /// Waits for `second`, with a timeout if `first` says that the other source has named a store.
+    async fn await_second_source(
+        first: Result<bool, ConnectError>,
+        second: impl Future<Output = Result<bool, ConnectError>>,
+    ) -> Result<bool, ConnectError> {
+        match first {
+            Ok(true) => timeout(SECOND_SOURCE_TIMEOUT, second).await.unwrap_or(first),
+            _ => first.and(second.await),
+        }
+    }
+
+    /// Returns whether the directory names a store. Fails if it has entries of another cluster.
+    async fn read_rendezvous(&self) -> Result<bool, ConnectError> {
+        let Some(directory) = self.cluster().get_rendezvous_directory() else { return Ok(false) };
+        let read_entries = |path: PathBuf| rendezvous::read_entries(&path);
+        let entries = self.0.directory_reads.run_lookup(&directory, read_entries).await;
+        let entries = entries.unwrap_or_else(|cause| {
             tracing::debug!(?directory, %cause, "cannot read the rendezvous directory");
             Vec::new()
         });
-        let mut result = Ok(());
+        let mut result = Ok(!entries.is_empty());
         for entry in entries {
             if entry.cluster_id == self.cluster().credentials.authority_id {
                 self.book().set_address(entry.store, entry.address);
@@ -202,13 +241,13 @@ impl Dialer {
         result
     }
 
-    /// Asks the seeds, and then the known servers, until one answers. Fails if a server rejects the
-    /// credential, or if most seeds belong to another cluster.
-    async fn query_seeds(&self) -> Result<(), ConnectError> {
+    /// Asks the seeds, and then the known servers, until one answers. Returns whether one did. Fails
+    /// if a server rejects the credential, or if most seeds belong to another cluster.
+    async fn query_seeds(&self) -> Result<bool, ConnectError> {
         let mut targets = self.cluster().seeds().to_vec();
         let seed_count = targets.len();
         if seed_count == 0 {
-            return Ok(());
+            return Ok(false);
         }
         fastrand::shuffle(&mut targets);
         targets.extend(self.book().list_addresses().iter().map(|(_, address)| address.to_string()));
@@ -223,7 +262,7 @@ impl Dialer {
             match result {
                 Err(ConnectError::OtherCluster) => foreign_count += 1,
                 Err(cause) if !cause.is_permanent() => tracing::debug!(%cause, "a seed failed"),
-                result => return result,
+                result => return result.map(|()| true),
             }
         }
         if 2 * foreign_count > seed_count {
@@ -231,7 +270,7 @@ impl Dialer {
                 format!("{foreign_count} of {seed_count} seeds have another cluster authority");
             return Err(ConnectError::Authentication(cause));
         }
-        Ok(())
+        Ok(false)
     }
 
     async fn exchange_hello(

@@ -14,6 +14,7 @@
 mod address_book;
 mod agent_verifier;
 mod backoff;
+mod blocking_lookup;
 mod broadcast;
 mod cluster_client;
 mod cluster_file;

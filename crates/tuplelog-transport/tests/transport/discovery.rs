@@ -1,5 +1,6 @@
 use std::fs;
 use std::net::SocketAddr;
+use std::process::Command;
 
 use tuplelog_protocol::ids::StoreId;
 use tuplelog_transport::{Backoff, ConnectError, Dialer};
@@ -104,4 +105,20 @@ async fn authority_of_another_cluster_is_an_authentication_error() {
         let result = dialer.discover_stores().await;
         assert!(matches!(result, Err(ConnectError::Authentication(_))), "{result:?}");
     }
+}
+
+#[tokio::test]
+async fn seeds_are_used_while_a_read_of_the_rendezvous_directory_blocks() {
+    let cluster = Cluster::create();
+    let server = cluster.start_server(STORE, 1);
+    cluster.use_only_seeds(&[server.address]);
+    let directory = cluster.get_path("blocked");
+    cluster
+        .edit_file("client.toml", |text| format!("rendezvous_directory = {directory:?}\n{text}"));
+    // The open of a FIFO without a writer blocks, like one on a file system that hangs.
+    fs::create_dir(&directory).unwrap();
+    let status = Command::new("mkfifo").arg(directory.join(STORE.to_string())).status();
+    assert!(status.unwrap().success());
+    let dialer = cluster.create_dialer("client");
+    assert_eq!(await_bounded(dialer.discover_stores()).await.unwrap(), [STORE]);
 }
