@@ -94,6 +94,19 @@ impl Routes {
         Self::choose_among(detector, now, &self.servers, self.server_rotation)
     }
 
+    /// Like [`Self::choose_server`], but returns `excluded` only if no other server is known.
+    pub fn choose_other_server(
+        &mut self,
+        detector: &FailureDetector,
+        now: Instant,
+        excluded: Option<StoreId>,
+    ) -> Option<StoreId> {
+        self.server_rotation = self.server_rotation.wrapping_add(1);
+        let mut others = self.servers.to_vec();
+        others.retain(|store| Some(*store) != excluded);
+        Self::choose_among(detector, now, &others, self.server_rotation).or(excluded)
+    }
+
     fn choose_among(
         detector: &FailureDetector,
         now: Instant,

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::{LeaseHolder, Pressure, ShardRoute};
 use tuplelog_protocol::ids::{Incarnation, ProcessId, ShardId, StoreId, Term};
-use tuplelog_protocol::message::{Response, ServerMessage};
+use tuplelog_protocol::message::{Channel, Response, ServerMessage, ServerRequest};
 use tuplelog_router::{Endpoint, Router};
 
 /// Returns the most consecutive heartbeats that no healthy server gets, while 4 neighbours among 9
@@ -43,4 +43,29 @@ fn dead_servers_never_lose_two_heartbeats_in_a_row() {
 #[test]
 fn heartbeat_that_a_server_cannot_forward_is_repeated_at_once() {
     assert!((0..20).all(|seed| count_consecutive_losses(seed, Some(Response::NotForwarded)) == 0));
+}
+
+#[test]
+fn heartbeats_alternate_between_two_servers_while_a_third_is_suspected() {
+    for (seed, query_count) in (0..30).zip((0..3).cycle()) {
+        let (now, mut router) = (Instant::now(), Router::new(seed));
+        router.handle_servers(now, (0..3).map(StoreId).collect());
+        router.handle_disconnect(now, StoreId(1), Channel::Interactive);
+        let mut receivers = Vec::new();
+        for _ in 0..6 {
+            router.send_heartbeat(now, LeaseHolder::Process(ProcessId(1), Incarnation(1)));
+            while let Some(transmit) = router.poll_transmit() {
+                receivers.push(transmit.store);
+                let (id, pressure) = (transmit.message.id, Pressure::Normal);
+                let reply = ServerMessage::Reply { id, pressure, result: Ok(Response::Done) };
+                router.handle_message(now, transmit.store, reply);
+            }
+            // Other requests, such as renewals, advance the rotation too.
+            for _ in 0..query_count {
+                router.send_to_any_server(now, ServerRequest::GetRoutes(Vec::new()));
+            }
+            while router.poll_transmit().is_some() {}
+        }
+        assert!(receivers.is_sorted_by(|last, next| last != next), "seed {seed}: {receivers:?}");
+    }
 }

@@ -26,9 +26,9 @@ impl Router {
     pub fn send_heartbeat(&mut self, now: Instant, sender: LeaseHolder) {
         self.replace_unconfirmed_receiver();
         let [last, next] = self.heartbeats.receivers;
-        let mut choose_server = || self.routes.choose_server(&self.detector, now);
-        let next = (next.or_else(|| choose_server().filter(|store| Some(*store) != last)))
-            .or_else(choose_server);
+        // One receiver must not keep both turns: a deposed leader confirms until it notices that.
+        let next = (next.filter(|store| Some(*store) != last))
+            .or_else(|| self.routes.choose_other_server(&self.detector, now, last));
         (self.heartbeats.receivers, self.heartbeats.unconfirmed_sender) =
             ([next, last], Some(sender));
         if let Some(store) = next {

@@ -20,6 +20,10 @@ const BACKOFF: PenaltyConfig = PenaltyConfig {
     max_duration: Duration::from_secs(16),
 };
 
+/// A deposed leader answers liveness reports for up to two election timeouts, and until then the servers
+/// in its partition confirm heartbeats. Their senders reach a new leader within this time of its election.
+const MIN_PROMOTION_UPTIME: Duration = Duration::from_millis(1500);
+
 #[derive(Default)]
 pub(super) struct Standbys {
     /// The suspected machines, each with its processes whose standby has exited. Those wait for the
@@ -113,6 +117,7 @@ impl ControlService {
             }
         };
         is_silent
+            && now >= MIN_PROMOTION_UPTIME
             && !evidence.agents.is_heard_within(agent, timeout, now)
             && !evidence.processes.is_heard_within(standby.process, timeout, now)
     }

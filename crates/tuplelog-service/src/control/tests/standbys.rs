@@ -230,3 +230,15 @@ fn standby_is_promoted_only_while_the_leader_knows_its_original_to_be_silent() {
         assert_eq!(harness.call_control(request.clone()), ControlResponse::Promoted);
     }
 }
+
+#[test]
+fn standby_is_not_promoted_while_a_deposed_leader_may_receive_the_heartbeats() {
+    let mut harness = start_job(3, 1);
+    harness.disconnect_machine(0);
+    harness.run_with_reports(1.5);
+    let standby = harness.list_standbys()[0].1.get_id();
+    harness.change_leader();
+    harness.run_with_reports(1.3);
+    let request = ControlRequest::Promote(Promotion { standby, takeover: None });
+    assert_eq!(harness.call(request), Err(Refusal::Busy(BusyCause::OriginalAlive)));
+}
