@@ -8,9 +8,16 @@ kill it resumed in 74 s. `status` said that it met the deadline (3 of 3 runs).
 The first script now passes, presumably because a period is no longer skipped if the log is larger than the checkpoint, and its
 checkpoint was three numbers. The test therefore saves 1 MB, and then resumes after 72 s.
 
-**Suspected cause.** The schedule counts no time inside a call as replay time, and has no limit in wall time.
+**Cause.** The schedule counted no time inside a call as replay time, and had no limit in elapsed time.
 
-**Open.** No fix was tried. A checkpoint could be due once calls were made and the replay limit has passed in wall time. CPU time
-would miss GPUs and child programs.
+**Fix.** A checkpoint is also due when the estimated replay plus the time in calls since the last checkpoint reaches the limit. The
+worker of the script now resumes after 7 s. Two tests asserted that waiting makes nothing due, and were replaced.
 
-**Test.** [`overlapped_compute_not_counted.py`](../../tools/known_issues/overlapped_compute_not_counted.py), expected to fail.
+**Rejected.** CPU time misses GPUs and child programs. Counting waits in the estimate of `status` would list every process that is
+blocked in `take` for half a minute, which a session cannot tell from one that computes in a thread.
+
+**What remains.** So `status` still misses such a program if it ignores `is_checkpoint_due`, or if a single step exceeds the limit.
+
+**Cost.** A process that mostly waits saves about one checkpoint for each replay limit in which it completes a call.
+
+**Test.** `waits_make_a_checkpoint_due_because_another_thread_may_compute`.

@@ -49,6 +49,8 @@ const MIN_TRANSFER_BYTES_PER_SECOND: u64 = 5_000_000;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Usage {
     compute_time: Duration,
+    /// The time in completed waits, during which another thread of the program may have computed.
+    wait_time: Duration,
     call_count: u64,
     determinant_count: u64,
     retained_bytes: u64,
@@ -70,6 +72,7 @@ impl Sub for Usage {
     fn sub(self, earlier: Self) -> Self {
         Self {
             compute_time: self.compute_time.saturating_sub(earlier.compute_time),
+            wait_time: self.wait_time.saturating_sub(earlier.wait_time),
             call_count: self.call_count - earlier.call_count,
             determinant_count: self.determinant_count - earlier.determinant_count,
             retained_bytes: self.retained_bytes - earlier.retained_bytes,
@@ -143,12 +146,14 @@ impl CheckpointSchedule {
 
     pub fn start_computing(&mut self, now: Instant) {
         self.computing_since.get_or_insert(now);
-        if let (Some(period), Some(since)) = (&mut self.period, self.waiting_since.take()) {
+        let Some(since) = self.waiting_since.take() else { return };
+        self.usage.wait_time += now - since;
+        if let Some(period) = &mut self.period {
             period.record_wait(now - since);
         }
     }
 
-    /// Time spent in calls does not count, because a replay does not wait.
+    /// Time spent in calls is not part of the estimate, because a replay does not wait.
     pub fn stop_computing(&mut self, now: Instant) {
         self.usage = self.get_usage(now);
         self.start_time.record_step(self.usage.compute_time);
@@ -376,10 +381,12 @@ impl CheckpointSchedule {
                 || unsaved.retained_bytes > self.checkpoint_bytes;
             now >= period.ends_at() && is_worthwhile
         });
+        // No session sees the other threads, so only the elapsed time bounds what they have computed.
+        let max_replay_time = replay_time + unsaved.wait_time;
         // A newer checkpoint could not overtake that transfer, and would need another buffer (R27).
         let is_due = match self.period.as_ref().is_some_and(CheckpointPeriod::is_in_transfer) {
             true => replay_time >= self.get_replay_limit(),
-            false => has_period_ended || replay_time >= self.get_max_unsaved_time(),
+            false => has_period_ended || max_replay_time >= self.get_max_unsaved_time(),
         };
         is_due || self.is_near_determinant_limit(unsaved)
     }

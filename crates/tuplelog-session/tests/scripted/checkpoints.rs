@@ -166,7 +166,6 @@ fn compute_time_during_a_call_makes_a_checkpoint_due() {
     script.session.set_computing(script.now, true);
     script.advance_time(Duration::from_secs(20));
     script.session.set_computing(script.now, false);
-    script.advance_time(Duration::from_secs(100));
     complete_take(&mut script, 1);
     assert!(!is_due(&script));
     start_take(&mut script);
@@ -177,11 +176,23 @@ fn compute_time_during_a_call_makes_a_checkpoint_due() {
 }
 
 #[test]
-fn compute_time_makes_a_checkpoint_due_but_waiting_does_not() {
+fn waits_make_a_checkpoint_due_because_another_thread_may_compute() {
     let mut script = Script::open();
-    start_take(&mut script);
-    script.advance_time(Duration::from_secs(100));
-    complete_take(&mut script, 1);
+    for (seconds, expected) in [(20, false), (9, true)] {
+        start_take(&mut script);
+        script.advance_time(Duration::from_secs(seconds));
+        complete_take(&mut script, 1);
+        assert_eq!(is_due(&script), expected);
+    }
+    start_checkpoint(&mut script, "state");
+    commit_checkpoint(&mut script);
+    assert!(!is_due(&script));
+}
+
+#[test]
+fn compute_time_makes_a_checkpoint_due() {
+    let mut script = Script::open();
+    run_take(&mut script, 1);
     script.advance_time(Duration::from_secs(20));
     assert!(!is_due(&script));
     script.advance_time(Duration::from_secs(9));
