@@ -5,11 +5,14 @@
 **How it showed.** A replay waited for a checkpoint before its first call, made new calls, and was killed. The next incarnation
 restored step 1 instead of 100 (2 of 2 runs). 0.2.0 does so too.
 
-**Suspected cause.** `handle_frontier` adopts a checkpoint of the replay only if it has more calls than the restored one. Equal
-calls do not mean equal state.
+**Cause.** `handle_frontier` adopted a checkpoint of the replay only if it had more calls than the restored one. Equal calls do
+not mean equal state. [The earlier fix](waited-checkpoint-in-replay.md) missed this. A promotion dropped such a checkpoint too.
 
-**Open.** [The earlier fix](waited-checkpoint-in-replay.md) missed this. The checkpoint could also be adopted if the replay has
-waited for it.
+**Fix.** The last checkpoint of the replay is also adopted if the replay has waited for any. A promotion drops it only if the
+original has committed another meanwhile, which may be the newer one. Progress is counted by calls, so this commit hides no crash loop.
 
-**Test.** [`waited_checkpoint_without_call_lost.py`](../../tools/known_issues/waited_checkpoint_without_call_lost.py), expected to
-fail.
+**Rejected.** Adopting every such checkpoint. A program that saves at its start would flush an unchanged state in each recovery.
+
+**Cost.** One flush before the first new call returns.
+
+**Test.** `checkpoint_before_the_first_replayed_call_is_flushed_only_if_the_replay_waited_for_it`. The promotion has no test.

@@ -42,6 +42,8 @@ struct CheckpointUpload {
     digest: DigestBuilder,
     /// When to renew the admission, if the flush has one and has not sent its manifest.
     renew_at: Option<Instant>,
+    /// That of the rollback detector when the upload started.
+    discontinuity_count: u64,
 }
 
 impl CheckpointUpload {
@@ -57,6 +59,7 @@ impl CheckpointUpload {
             digest: DigestBuilder::default(),
             renew_at: (length > SMALL_CHECKPOINT_BYTES)
                 .then(|| context.now + FLUSH_RENEWAL_INTERVAL),
+            discontinuity_count: context.rollback_detector.discontinuity_count,
         }
     }
 
@@ -196,6 +199,22 @@ impl Flusher {
         self.flush.as_ref()?.upload.as_ref()?.renew_at
     }
 
+    /// Stores every chunk again if a restore of the servers may have lost some. The rollback detector
+    /// has cancelled the request of the upload.
+    pub fn restart_interrupted_upload(&mut self, context: &mut Context) {
+        if let Some(flush) = &mut self.flush
+            && let Some(upload) = &mut flush.upload
+            && upload.discontinuity_count != context.rollback_detector.discontinuity_count
+        {
+            // The manifest may have committed, and then no renewal may follow.
+            *upload = CheckpointUpload {
+                renew_at: upload.renew_at,
+                ..CheckpointUpload::new(context, &upload.checkpoint, self.chunk_shard_count)
+            };
+            upload.send_request(context, flush.due_at - context.now);
+        }
+    }
+
     /// Tells the control leader of the progress of the upload, if that is due.
     pub fn renew_admission(&mut self, context: &mut Context, newest: &SavedCheckpoint) {
         if let Some(flush) = &mut self.flush
@@ -259,11 +278,15 @@ impl Flusher {
             .get_or_insert_with(|| CheckpointUpload::new(context, newest, self.chunk_shard_count));
         match request {
             CheckpointRequest::Admission => {}
-            CheckpointRequest::Chunk => upload.record_stored_chunk(),
+            CheckpointRequest::Chunk => {
+                upload.record_stored_chunk();
+                context.record_checkpoint_chunk();
+            }
             CheckpointRequest::Commit => {
                 let result = (upload.checkpoint.clone(), context.now - flush.requested_at);
                 self.committed_length = result.0.data.len() as u64;
                 self.flush = None;
+                context.record_checkpoint_commit();
                 return Some(result);
             }
         }

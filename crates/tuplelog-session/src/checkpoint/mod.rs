@@ -15,7 +15,7 @@ pub(crate) mod start_time;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tuplelog_protocol::call::LastCall;
+use tuplelog_protocol::call::{CheckpointMark, LastCall};
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::Opened;
 use tuplelog_protocol::flush::MAX_FLUSH_DEADLINE;
@@ -73,6 +73,10 @@ pub(crate) struct Checkpointer {
     replayed: Option<ReplayedCheckpoint>,
     /// The last call that the restored checkpoint includes.
     restore_point: Sequence,
+    /// The durable checkpoint at the open.
+    opened_trim_point: CheckpointMark,
+    /// Whether the program has waited for a checkpoint before the frontier.
+    has_replay_waited: bool,
     /// The usage after each call of a standby, any of which may become the trim point.
     standby_usages: Vec<(Sequence, Usage)>,
     newest: Option<SavedCheckpoint>,
@@ -93,6 +97,7 @@ pub(crate) struct Checkpointer {
 impl Checkpointer {
     pub fn new(context: &mut Context, opened: &Opened) -> Self {
         let length = opened.checkpoint.map_or(0, |manifest| manifest.length);
+        let opened_trim_point = opened.checkpoint.map(|it| it.mark).unwrap_or_default();
         Self {
             schedule: CheckpointSchedule::new(context, opened),
             flusher: Flusher::new(opened.space.chunk_shard_count, length),
@@ -100,7 +105,9 @@ impl Checkpointer {
             sharing: context.options.peer_checkpoints.map(|_| PeerReplication::default()),
             restored: None,
             replayed: None,
-            restore_point: opened.checkpoint.map(|it| it.mark.sequence).unwrap_or_default(),
+            restore_point: opened_trim_point.sequence,
+            opened_trim_point,
+            has_replay_waited: false,
             standby_usages: Vec::new(),
             newest: None,
             part_counts: CallPartCounts::default(),
@@ -207,6 +214,7 @@ impl Checkpointer {
         if context.is_held {
             return;
         }
+        self.flusher.restart_interrupted_upload(context);
         if let Some(monitor) = &mut self.recovery_monitor {
             monitor.check_estimate(context, &self.schedule);
         }

@@ -18,7 +18,7 @@ use crate::checkpoint::{Checkpointer, Durability};
 use crate::context::Context;
 
 /// The state after a replayed call, which only this process has. It is stored at the frontier,
-/// unless the restored checkpoint has the same calls.
+/// unless the restored checkpoint has the same calls and the replay has waited for none.
 pub(super) struct ReplayedCheckpoint {
     pub is_shareable: bool,
     durability: Durability,
@@ -43,7 +43,9 @@ impl Checkpointer {
     pub fn handle_promotion(&mut self, opened: &Opened) {
         let trim_point = opened.checkpoint.map(|manifest| manifest.mark).unwrap_or_default();
         self.restored.take_if(|(copy, _)| copy.header.label.id < opened.min_peer_checkpoint);
-        self.replayed.take_if(|replayed| replayed.last_call.sequence <= trim_point.sequence);
+        if trim_point != self.opened_trim_point {
+            self.replayed.take_if(|replayed| replayed.last_call.sequence <= trim_point.sequence);
+        }
         let mut usages = std::mem::take(&mut self.standby_usages).into_iter();
         if let Some((_, usage)) = usages.rfind(|&(sequence, _)| sequence <= trim_point.sequence) {
             self.schedule.record_trim(usage);
@@ -68,6 +70,7 @@ impl Checkpointer {
         durability: Durability,
     ) {
         let is_shareable = self.is_replay_shareable(context, last_call.sequence);
+        self.has_replay_waited |= durability != Durability::Eventual;
         let (part_counts, usage) = (self.part_counts, self.schedule.get_usage(context.now));
         self.replayed = Some(ReplayedCheckpoint {
             is_shareable,
@@ -131,7 +134,10 @@ impl Checkpointer {
             monitor.record_checkpoint(newest.label.id, newest.usage);
         }
         self.recovery_monitor = Some(monitor);
-        let is_newer = |it: &ReplayedCheckpoint| it.last_call.sequence > self.restore_point;
+        // Equal calls do not mean equal state: the program may have computed since the restore.
+        let is_newer = |it: &ReplayedCheckpoint| {
+            self.has_replay_waited || it.last_call.sequence > self.restore_point
+        };
         if self.replayed.as_ref().is_some_and(is_newer) {
             self.adopt_replayed(context);
         } else if let Some((CheckpointCopy { header, data }, usage)) = self.restored.take() {

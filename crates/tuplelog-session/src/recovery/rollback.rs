@@ -5,6 +5,8 @@
 //! ended. So a write goes only to a verified connection, and a new one is verified in one of two ways:
 //! - a verified connection still answers, so its server has run all the time;
 //! - every shard that has acknowledged a part of the last call still has that part.
+//!
+//! The second way says nothing about the chunks of a flush in progress, so that flush starts again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -18,7 +20,7 @@ use tuplelog_protocol::message::{
 };
 use tuplelog_router::{Endpoint, Transmit};
 
-use crate::context::{Context, Purpose, expect_control, reject_response};
+use crate::context::{CheckpointRequest, Context, Purpose, expect_control, reject_response};
 use crate::error::Error;
 use crate::recovery::gather::GatheredLog;
 
@@ -55,6 +57,8 @@ pub(crate) struct RollbackDetector {
     deferred_writes: VecDeque<Transmit>,
     /// When the first of them was deferred.
     pub deferred_since: Option<Instant>,
+    /// The number of checks that could not exclude a restore from a backup that has the last call.
+    pub discontinuity_count: u64,
 }
 
 impl RollbackDetector {
@@ -91,6 +95,23 @@ impl Context {
         match call.determinant_counts.iter_mut().find(|(other, _)| *other == shard) {
             Some((_, known_count)) => *known_count = count.max(*known_count),
             None => call.determinant_counts.push((shard, count)),
+        }
+    }
+
+    /// A process without a call has only its open as a history, which its stored chunks make worth checking.
+    pub fn record_checkpoint_chunk(&mut self) {
+        let call = &mut self.rollback_detector.last_call;
+        if call.determinant_counts.is_empty() {
+            call.incarnation = self.incarnation;
+            call.determinant_counts.push((ShardId::CONTROL, 0));
+        }
+    }
+
+    /// Undoes [`Self::record_checkpoint_chunk`], so that a first call does not need the control shard.
+    pub fn record_checkpoint_commit(&mut self) {
+        let call = &mut self.rollback_detector.last_call;
+        if call.sequence == Sequence(0) {
+            call.determinant_counts.clear();
         }
     }
 
@@ -208,9 +229,20 @@ impl Context {
         }
         determinant_counts.swap_remove(index);
         if determinant_counts.is_empty() {
+            let detector = &mut self.rollback_detector;
+            if !detector.last_sender.is_some_and(|store| detector.is_verified(store)) {
+                detector.discontinuity_count += 1;
+                self.cancel_upload_requests();
+            }
             self.complete_rollback_check();
         }
         Ok(())
+    }
+
+    fn cancel_upload_requests(&mut self) {
+        use CheckpointRequest::{Chunk, Commit};
+
+        self.cancel(|purpose| matches!(purpose, Purpose::Checkpoint(Chunk | Commit)));
     }
 
     fn complete_rollback_check(&mut self) {
@@ -226,7 +258,11 @@ impl Context {
         loop {
             let detector = &mut self.rollback_detector;
             let released = detector.deferred_writes.pop_front_if(|_| detector.check.is_none());
+            let is_released = released.is_some();
             let transmit = released.or_else(|| self.router.poll_transmit())?;
+            if is_released && self.router.get_stall(transmit.message.id).is_none() {
+                continue;
+            }
             let has_no_history = detector.last_call.determinant_counts.is_empty();
             let connection = (transmit.store, transmit.channel);
             let is_verified = *detector.connections.entry(connection).or_insert(has_no_history);

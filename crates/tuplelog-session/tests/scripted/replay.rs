@@ -333,3 +333,16 @@ fn first_new_call_returns_once_a_checkpoint_that_the_replay_waited_for_is_durabl
     script.reply(&commit, Response::Done);
     script.take_output();
 }
+
+#[test]
+fn checkpoint_before_the_first_replayed_call_is_flushed_only_if_the_replay_waited_for_it() {
+    for durability in [Durability::Eventual, Durability::Immediate] {
+        let mut recording = Recording::new();
+        recording.run_call(take(), vec![inline(&tuple!["lock", 1])]);
+        let mut script = recording.recover();
+        script.session.start_checkpoint(script.now, "state".into(), durability).unwrap();
+        script.start_call(take());
+        let chunk_count = accept_chunks(&mut script).len();
+        assert_eq!(chunk_count, usize::from(durability == Durability::Immediate));
+    }
+}

@@ -9,8 +9,9 @@ use tuplelog_protocol::ids::{Incarnation, StoreId, Term};
 use tuplelog_protocol::message::{Channel, Request, Response, ServerMessage};
 use tuplelog_protocol::tuple::ANY;
 use tuplelog_protocol::{template, tuple};
-use tuplelog_session::{Call, Endpoint, Error};
+use tuplelog_session::{Call, Durability, Endpoint, Error, Event};
 
+use crate::payloads::accept_chunks;
 use crate::script::{Script, Sent, create_opened, create_options, create_take, inline};
 
 fn create_lock_take() -> Call {
@@ -134,4 +135,26 @@ fn new_connection_needs_no_shard_while_an_old_one_answers() {
     script.move_leader(&take);
     script.start_call(Call::Put(vec![tuple!["lock", 2]]));
     script.take_request().get_call();
+}
+
+#[test]
+fn flush_stores_its_chunks_again_if_the_backup_may_lack_them() {
+    for has_call in [true, false] {
+        let mut script = Script::open();
+        let response = match has_call {
+            true => Response::Gathered(run_take(&mut script).1),
+            false => ControlResponse::Opened(create_opened(1)).into(),
+        };
+        script.session.start_checkpoint(script.now, "state".into(), Durability::Eventual).unwrap();
+        let chunks = accept_chunks(&mut script);
+        let _lost_commit = script.take_request();
+        script.break_connection();
+        script.advance_time(Duration::from_secs(1));
+        let check = script.take_request();
+        script.reply(&check, response);
+        assert_eq!(accept_chunks(&mut script), chunks);
+        let commit = script.take_request();
+        script.reply(&commit, Response::Done);
+        assert!(matches!(script.session.poll_event(), Some(Event::CheckpointCommitted(_))));
+    }
 }
