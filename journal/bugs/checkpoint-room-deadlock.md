@@ -46,7 +46,7 @@ quota was not compared.
 
 **Still open.** A first checkpoint that is larger than the room that producers leave cannot be foreseen. With one consumer and a quota it
 ends in the error; with several, or without a quota, in the wait with its figures. Refused puts are still repeated in no order, so one of
-hundreds of producers can wait for minutes. A take that only polls makes no put of one chunk overdue.
+hundreds of producers can wait for minutes. A take that only polls [now counts as demand](poll-is-no-demand.md).
 
 **Tests.** `control::flush::tests` (floor, garbage, first flush), the draining tests, and the simulator class `Limits`.
 

@@ -325,6 +325,9 @@ impl Process {
             },
             Purpose::Step(request) => self.executor.handle_response(shard, request, response)?,
             Purpose::Join => self.executor.groups.handle_response(context, response)?,
+            Purpose::Watch { slot } if response == Response::Contended => {
+                self.executor.watches.handle_contention(slot, shard);
+            }
             Purpose::Watch { slot } => {
                 let Response::Hint { idle_taker_count } = response else {
                     return Err(reject_response(shard, "a hint"));

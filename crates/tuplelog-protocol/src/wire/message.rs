@@ -330,6 +330,9 @@ pub enum Response {
         /// The takers that the shard did not wake, because it had no match for them.
         idle_taker_count: u32,
     },
+    /// Other takes have long been handed every match of the watched template. Only a parked attempt
+    /// gets one.
+    Contended,
     /// The result of a probe.
     Probed(ProbeResult),
     /// The answer to `QueryDemand`.

@@ -7,12 +7,14 @@ use std::time::{Duration, Instant};
 
 use tuplelog_protocol::claim::{Demand, DemandQuery};
 use tuplelog_protocol::ids::{ProcessId, SpaceId};
-use tuplelog_protocol::key::TupleKey;
-use tuplelog_state::tuple::{QueueId, TupleState};
+use tuplelog_protocol::key::{TemplateKey, TupleKey};
+use tuplelog_state::tuple::{QueueId, TemplateMap, TupleState};
 
 const SHORT_QUEUE_BYTES: u64 = 128 << 10;
 /// How long a tuple whose chunks are uploading counts toward its queue, if its put does not arrive.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a poll that found no match counts as a blocked call. A refused put is repeated sooner.
+const POLL_DURATION: Duration = Duration::from_secs(5);
 /// With this many uploading tuples, every queue counts as long.
 const MAX_UPLOAD_COUNT: usize = 256;
 
@@ -29,6 +31,8 @@ struct Upload {
 pub(crate) struct DemandEstimator {
     /// Without these, every blocked producer would be told of the same gap in a queue.
     uploads: Vec<Upload>,
+    /// The templates of the recent polls that found no match on a full shard, and when they expire.
+    polls: TemplateMap<Instant>,
 }
 
 impl DemandEstimator {
@@ -43,6 +47,9 @@ impl DemandEstimator {
         is_watched: impl Fn(&TupleKey) -> bool,
     ) -> Demand {
         self.uploads.retain(|upload| now < upload.expires_at);
+        let is_polled = |template: &TemplateKey, expires_at: &Instant| {
+            now < *expires_at && state.find_oldest_match(space, template).is_none()
+        };
         let estimate = |key: &TupleKey| {
             let queue = QueueId::new(space, key.fields());
             let uploading_bytes: u64 = (self.uploads.iter())
@@ -51,7 +58,10 @@ impl DemandEstimator {
                 .sum();
             if uploading_bytes >= SHORT_QUEUE_BYTES || self.uploads.len() >= MAX_UPLOAD_COUNT {
                 Demand::Backlog
-            } else if state.has_waiter(space, key) || is_watched(key) {
+            } else if state.has_waiter(space, key)
+                || is_watched(key)
+                || self.polls.has_match(space, key, is_polled)
+            {
                 Demand::Awaited
             } else if state.get_queue_bytes(queue) + uploading_bytes < SHORT_QUEUE_BYTES {
                 Demand::ShortQueue
@@ -60,6 +70,15 @@ impl DemandEstimator {
             }
         };
         keys.map(estimate).max().unwrap_or_default()
+    }
+
+    /// Learns that a process has polled for `template` without a match.
+    pub fn record_missed_poll(&mut self, now: Instant, space: SpaceId, template: &TemplateKey) {
+        *self.polls.get_or_insert_with(space, template, || now) = now + POLL_DURATION;
+    }
+
+    pub fn remove_expired_polls(&mut self, now: Instant) {
+        self.polls.retain(|expires_at| now < *expires_at);
     }
 
     /// Counts the tuples of `query` toward their queues until [`Self::finish_upload`].

@@ -19,6 +19,7 @@ use tuplelog_protocol::call::{
     BatchSize, Call, DeterminantPosition, Operation, ProbeResult, Selector,
 };
 use tuplelog_protocol::claim::{Claim, PutPart};
+use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ProcessId, ShardKind};
 use tuplelog_protocol::inspect::{Inspection, Report, ShardActivity, ShardStatistics};
 use tuplelog_protocol::limits::{MAX_INLINE_BYTES, MAX_PAGE_LENGTH};
@@ -153,6 +154,10 @@ impl TupleService {
             return Ok(());
         };
         self.reads.admit_call(leader, origin, &call)?;
+        for tuple in call.operation.get_new_tuples() {
+            let invited = self.watches.invite_starved_takers(leader, call.header.space, &tuple.key);
+            self.parking.invited_processes.extend(invited);
+        }
         self.sampler.sample_call(&call);
         self.sampler.record_removed_bytes(leader.state().removed_bytes());
         self.timed_call.get_or_insert_with(|| (origin, leader.now()));
@@ -178,11 +183,18 @@ impl TupleService {
             Operation::Park(selector, attempt)
                 if leader.state().get_parked_attempt(header.process) == Some(*attempt) =>
             {
-                self.parking.grant_lease(leader.now(), header.process);
+                self.parking.grant_lease(leader.now(), header.process, *attempt);
                 let outcome = AwaitedOutcome::Attempt { index: selector.index, number: *attempt };
                 return self.waits.attach_origin(leader, origin, *header, outcome);
             }
-            Operation::Try(selector) => respond_with_determinant(selector.index),
+            Operation::Try(selector) => {
+                if leader.pressure() >= Pressure::Full
+                    && leader.state().has_no_match(header, selector.index)
+                {
+                    self.demand.record_missed_poll(leader.now(), header.space, &selector.template);
+                }
+                respond_with_determinant(selector.index)
+            }
             Operation::Record(_) => respond_with_determinant(0),
             Operation::Attempt(selector, _) | Operation::Park(selector, _) => {
                 let Selector { index, ref template, access, .. } = *selector;
@@ -375,6 +387,8 @@ impl Service for TupleService {
             self.watches.remove_finished(leader);
             self.withdrawals.remove_finished(leader.state());
             self.probes.remove_idle();
+            self.parking.invited_processes.clear();
+            self.demand.remove_expired_polls(now);
             if leader.state().limits() != leader.get_tuple_limits() {
                 leader.propose(TupleCommand::SetLimits(leader.get_tuple_limits()), None);
             }

@@ -5,8 +5,8 @@
 
 use std::time::{Duration, Instant};
 
-use rustc_hash::FxHashMap;
-use tuplelog_protocol::ids::ProcessId;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tuplelog_protocol::ids::{AttemptNumber, ProcessId};
 use tuplelog_state::tuple::TupleCommand;
 
 use super::TupleService;
@@ -14,19 +14,33 @@ use crate::Leader;
 
 /// After this long a parked attempt is a miss. The hint that it would save is cheap by comparison.
 const LEASE_DURATION: Duration = Duration::from_secs(1);
+/// The lease of an invited taker doubles with each attempt of its call, up to this many times. Behind
+/// many keyed takes it would otherwise never reach the front of a slow queue.
+const MAX_DOUBLING_COUNT: u64 = 16;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
 pub(super) struct ParkingLeases {
-    /// When each lease expires. A lease may outlast its attempt.
-    leases: FxHashMap<ProcessId, Instant>,
+    /// The attempt of each lease, and when that expires. A lease may outlast its attempt until the next sweep.
+    leases: FxHashMap<ProcessId, (AttemptNumber, Instant)>,
+    /// The takers that were recently told that their template is contended.
+    pub invited_processes: FxHashSet<ProcessId>,
     /// `None` if no attempt is parked.
     next_sweep_at: Option<Instant>,
 }
 
 impl ParkingLeases {
-    pub fn grant_lease(&mut self, now: Instant, process: ProcessId) {
-        self.leases.insert(process, now + LEASE_DURATION);
+    pub fn grant_lease(&mut self, now: Instant, process: ProcessId, attempt: AttemptNumber) {
+        let is_invited = self.invited_processes.remove(&process);
+        let doubling_count = if is_invited { attempt.0.saturating_sub(1) } else { 0 };
+        let mut lease =
+            (attempt, now + LEASE_DURATION * (1 << doubling_count.min(MAX_DOUBLING_COUNT)));
+        // A retransmission must not shorten it.
+        if let Some(&previous) = self.leases.get(&process).filter(|previous| previous.0 == attempt)
+        {
+            lease = lease.max(previous);
+        }
+        self.leases.insert(process, lease);
         self.next_sweep_at.get_or_insert(now + SWEEP_INTERVAL);
     }
 
@@ -40,7 +54,9 @@ impl ParkingLeases {
         if self.next_sweep_at.is_none_or(|next_sweep_at| now < next_sweep_at) {
             return;
         }
-        self.leases.retain(|_, expires_at| now < *expires_at);
+        self.leases.retain(|&process, (_, expires_at)| {
+            now < *expires_at && leader.state().get_parked_attempt(process).is_some()
+        });
         let parked_processes = leader.state().iter_parked_processes();
         let expired: Vec<_> =
             parked_processes.filter(|process| !self.leases.contains_key(process)).collect();

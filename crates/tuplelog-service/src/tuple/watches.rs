@@ -23,6 +23,8 @@ const MIN_ESCALATION_INTERVAL: Duration = Duration::from_millis(10);
 /// A woken taker needs a round trip and a commit, and may have another attempt to finish first.
 const ESCALATION_COMMIT_COUNT: u32 = 4;
 const MAX_ESCALATION_INTERVAL: Duration = Duration::from_millis(250);
+/// A template that has had no hint for this long gets one for a tuple that goes to a waiter.
+const CONTENTION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_FAN_OUT: usize = 256;
 const MAX_WATCH_COUNT: usize = 1 << 19;
 
@@ -37,15 +39,21 @@ struct Registration {
 }
 
 /// The watches that have the same template, in no particular order.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Group {
     takers: Vec<WatchId>,
     readers: Vec<WatchId>,
     /// Whether an [`Escalation`] is queued. If so the group stays, even without members.
     is_escalating: bool,
+    /// When the group was created, or last had a tuple to wake a taker for.
+    served_at: Instant,
 }
 
 impl Group {
+    fn new(now: Instant) -> Self {
+        Self { takers: Vec::new(), readers: Vec::new(), is_escalating: false, served_at: now }
+    }
+
     fn get_members(&mut self, access: Access) -> &mut Vec<WatchId> {
         match access {
             Access::Take => &mut self.takers,
@@ -119,7 +127,9 @@ impl Watches {
         if self.registrations.len() == MAX_WATCH_COUNT {
             return Err(Refusal::Busy(BusyCause::Overloaded));
         }
-        let group = self.groups.get_or_insert_with(watch.space, &watch.template, Group::default);
+        let group = self
+            .groups
+            .get_or_insert_with(watch.space, &watch.template, || Group::new(leader.now()));
         let members = group.get_members(watch.access);
         self.registrations.insert(id, Registration { watch, origin, member_index: members.len() });
         members.push(id);
@@ -144,7 +154,7 @@ impl Watches {
 
     /// Returns whether the tuple with `key` would be the only match of a watched template.
     pub fn is_awaited(&self, state: &TupleState, space: SpaceId, key: &TupleKey) -> bool {
-        let has_no_match = |template: &_| state.find_oldest_match(space, template).is_none();
+        let has_no_match = |template: &_, _: &_| state.find_oldest_match(space, template).is_none();
         self.groups.has_match(space, key, has_no_match)
     }
 
@@ -165,6 +175,7 @@ impl Watches {
     ) {
         let mut woken = Vec::new();
         for (template, group) in self.groups.iter_matching(space, key) {
+            group.served_at = leader.now();
             woken.extend_from_slice(&group.readers);
             woken.extend(self.random.choice(&group.takers));
             if group.takers.len() > 1 && !group.is_escalating {
@@ -179,6 +190,31 @@ impl Watches {
             }
         }
         woken.into_iter().for_each(|id| self.send_hint(leader, id));
+    }
+
+    /// Invites a taker to park, if its template gets no hints because waiters are handed the tuples.
+    /// `key` is that of a tuple that is about to be added. Returns the invited processes.
+    pub fn invite_starved_takers(
+        &mut self,
+        leader: &mut impl Leader<TupleService>,
+        space: SpaceId,
+        key: &TupleKey,
+    ) -> Vec<ProcessId> {
+        let mut invited = Vec::new();
+        for (_, group) in self.groups.iter_matching(space, key) {
+            if leader.now() >= group.served_at + CONTENTION_INTERVAL
+                && leader.state().has_taking_waiter(space, key)
+            {
+                group.served_at = leader.now();
+                invited.extend(self.random.choice(&group.takers));
+            }
+        }
+        for &id in &invited {
+            if let Some((origin, _)) = self.remove_watch(id) {
+                leader.reply(origin, Ok(Response::Contended));
+            }
+        }
+        invited.into_iter().map(|(process, _)| process).collect()
     }
 
     /// Wakes up to `taker_count` takers of `template`. The choice is random because an idle taker

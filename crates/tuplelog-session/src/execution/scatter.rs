@@ -103,6 +103,9 @@ impl Scatter {
 
     pub fn poll(&mut self, context: &mut Context, watches: &mut Watches) -> Option<ScatterResult> {
         self.has_expired |= self.expires_at.take_if(|time| *time <= context.now).is_some();
+        if matches!(self.attempt, AttemptState::Parked(_)) {
+            watches.ignore_contended_shards(context);
+        }
         let result = match std::mem::replace(&mut self.attempt, AttemptState::Pending) {
             AttemptState::Pending => return None,
             AttemptState::Parked(shard) if self.has_expired || watches.has_hint() => {
@@ -132,12 +135,20 @@ impl Scatter {
 
     fn search(&mut self, context: &mut Context, watches: &mut Watches) -> AttemptState {
         watches.watch_unhinted_shards(context);
-        let hinted_shard = watches.take_hint();
+        let (hinted_shard, is_contended) = watches.take_hint().unzip();
         // The first hint is likely to hit, which saves the probes. Later hints must not delay them,
         // or a taker that keeps losing races would never time out.
         let is_first_attempt = hinted_shard.is_some() && self.last_attempt == AttemptNumber(0);
         if self.has_expired && self.proof.pending_count == 0 && !is_first_attempt {
             self.proof.start_round(context, &self.selector.template);
+        }
+        if let Some(shard) =
+            hinted_shard.filter(|_| is_contended == Some(true) && !self.has_expired)
+        {
+            self.send_attempt(context, shard, Operation::Park);
+            watches.ignore_contended_shards(context);
+            watches.watch_unhinted_shards(context);
+            return AttemptState::Parked(shard);
         }
         // A put hands a parked attempt one tuple, which would defeat the batching of `take_many`.
         let is_single_take = self.selector.access == Access::Take && self.selector.max_count == 1;

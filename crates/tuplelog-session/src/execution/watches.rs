@@ -21,6 +21,8 @@ const PARKED_ATTEMPTS_PER_HINT: u32 = 16;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Hint {
     Absent,
+    /// Waiters get all its matches, so only a parked attempt can have one.
+    Contended,
     /// The shard had a match recently.
     Remembered,
     /// The shard woke this process rather than another taker, so it must attempt or decline.
@@ -173,16 +175,28 @@ impl Watches {
         }
     }
 
-    /// Uses up the hint that is next in the rotation, and returns its shard.
-    pub fn take_hint(&mut self) -> Option<ShardId> {
+    /// Uses up the hint that is next in the rotation. Returns its shard, and whether that is contended.
+    pub fn take_hint(&mut self) -> Option<(ShardId, bool)> {
         let slot = self.get_active_slot();
         let candidate_count = slot.candidates.len();
         let index = (slot.next_index..candidate_count)
             .chain(0..slot.next_index)
             .find(|&index| slot.candidates[index].hint != Hint::Absent)?;
         slot.next_index = (index + 1) % candidate_count;
-        slot.candidates[index].hint = Hint::Absent;
-        Some(slot.candidates[index].shard)
+        let hint = std::mem::replace(&mut slot.candidates[index].hint, Hint::Absent);
+        Some((slot.candidates[index].shard, hint == Hint::Contended))
+    }
+
+    /// Watches the contended shards again. To follow their hints would cost a parked attempt its
+    /// position in one queue for the end of another.
+    pub fn ignore_contended_shards(&mut self, context: &mut Context) {
+        let candidates = self.get_active_slot().candidates.iter_mut();
+        let mut contended =
+            candidates.filter(|candidate| candidate.hint == Hint::Contended).peekable();
+        if contended.peek().is_some() {
+            contended.for_each(|candidate| candidate.hint = Hint::Absent);
+            self.watch_unhinted_shards(context);
+        }
     }
 
     pub fn has_hint(&mut self) -> bool {
@@ -215,7 +229,14 @@ impl Watches {
         }
     }
 
-    /// Handles the response to a watch.
+    /// Handles `Contended` as the response to a watch.
+    pub fn handle_contention(&mut self, slot: usize, shard: ShardId) {
+        let candidate = self.slots[slot].get_candidate(shard);
+        candidate.is_watched = false;
+        candidate.hint = candidate.hint.max(Hint::Contended);
+    }
+
+    /// Handles a hint as the response to a watch.
     pub fn handle_hint(
         &mut self,
         context: &mut Context,

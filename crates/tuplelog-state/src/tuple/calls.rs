@@ -319,9 +319,17 @@ impl TupleState {
 
     /// Returns whether operation `index` of the call `header` has a determinant.
     pub fn has_determinant(&self, header: &CallHeader, index: u32) -> bool {
+        self.count_recorded_matches(header, index).is_some()
+    }
+
+    /// Returns whether the determinant of operation `index` of the call `header` is "no match".
+    pub fn has_no_match(&self, header: &CallHeader, index: u32) -> bool {
+        self.count_recorded_matches(header, index) == Some(0)
+    }
+
+    fn count_recorded_matches(&self, header: &CallHeader, index: u32) -> Option<u64> {
         let position = DeterminantPosition { sequence: header.sequence, index };
-        let session = self.sessions.get(header.process);
-        session.is_some_and(|session| session.data.determinants.get(position).is_some())
+        Some(self.sessions.get(header.process)?.data.determinants.get(position)?.match_count)
     }
 
     /// Returns whether operation `index` of `header`, which must be the last call of its process,

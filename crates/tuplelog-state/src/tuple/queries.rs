@@ -93,6 +93,11 @@ impl TupleState {
         self.waiters.has_recipient(space, key)
     }
 
+    /// Returns whether a blocked take would be handed the tuple with `key`.
+    pub fn has_taking_waiter(&self, space: SpaceId, key: &TupleKey) -> bool {
+        self.waiters.has_take(space, key)
+    }
+
     /// Returns whether the last call of `process` has a waiter.
     pub fn is_waiting(&self, process: ProcessId) -> bool {
         self.sessions.get(process).is_some_and(|session| {

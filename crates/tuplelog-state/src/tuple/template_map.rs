@@ -93,12 +93,12 @@ impl<V> TemplateMap<V> {
         &self,
         space: SpaceId,
         key: &TupleKey,
-        is_selected: impl Fn(&TemplateKey) -> bool,
+        is_selected: impl Fn(&TemplateKey, &V) -> bool,
     ) -> bool {
         self.spaces.get(&space).into_iter().flatten().any(|(shape, table)| {
             let hash = shape.hash_tuple(key.fields());
             hash.and_then(|hash| table.find(hash, |entry| entry.0.matches(key.fields())))
-                .is_some_and(|(template, _)| is_selected(template))
+                .is_some_and(|(template, value)| is_selected(template, value))
         })
     }
 

@@ -112,7 +112,11 @@ impl WaiterTable {
     }
 
     pub fn has_recipient(&self, space: SpaceId, key: &TupleKey) -> bool {
-        self.queues.has_match(space, key, |_| true)
+        self.queues.has_match(space, key, |_, _| true)
+    }
+
+    pub fn has_take(&self, space: SpaceId, key: &TupleKey) -> bool {
+        self.queues.has_match(space, key, |_, queues| !queues.takes.is_empty())
     }
 
     /// Returns the waiters to which a new tuple with `key` goes.

@@ -61,6 +61,23 @@ fn put_of_a_producer_into_a_short_queue_waits_only_from_critical_pressure() {
 }
 
 #[test]
+fn put_into_a_long_queue_is_admitted_once_a_consumer_polls_for_it() {
+    for tuple in list_backlog_tuples() {
+        let mut cluster = create_full_cluster(Pressure::Full);
+        let producer = start_new_process(&mut cluster, "producer", make_put(tuple.clone()));
+        let consumer = cluster.open_process("consumer");
+        let other_poll = make_try_take(make_exact_template(&make_item(-2)));
+        assert_eq!(cluster.run_call(consumer, other_poll), NO_MATCH);
+        assert!(!completes_within(&mut cluster, producer, 2));
+        assert_eq!(
+            cluster.run_call(consumer, make_try_take(make_exact_template(&tuple))),
+            NO_MATCH
+        );
+        assert!(completes_within(&mut cluster, producer, 1));
+    }
+}
+
+#[test]
 fn put_into_a_long_queue_is_admitted_once_a_take_waits_for_it() {
     for tuple in list_backlog_tuples() {
         let mut cluster = create_full_cluster(Pressure::Full);

@@ -248,3 +248,33 @@ fn takers_whose_replies_are_delayed_past_the_lease_all_get_a_task() {
         assert_eq!(count_tuples(&mut cluster), 40 - 24, "seed {seed}");
     }
 }
+
+#[test]
+fn scatter_taker_gets_a_task_although_keyed_takers_wait_for_each() {
+    for (max_count, put_interval_ms) in [(1, 50), (1, 3000), (5, 50)] {
+        let mut cluster = Cluster::default();
+        let (producer, scatter) =
+            (cluster.open_process("producer"), cluster.open_process("scatter"));
+        cluster.start_call(scatter, Call::TakeMany { template: task_template(), max_count });
+        let tasks = [make_task(&mut cluster, 0, 0), make_task(&mut cluster, 1, 0)];
+        let takers = Vec::from_iter((0..6).map(|rank| {
+            let taker = cluster.open_process(&format!("taker-{rank}"));
+            let take = make_take(make_exact_template(&tasks[rank % 2]));
+            cluster.start_call(taker, take.clone());
+            (taker, take)
+        }));
+
+        let has_task = tasks.iter().cycle().take(100).any(|task| {
+            (0..put_interval_ms / 50).for_each(|_| cluster.advance_time(Duration::from_millis(50)));
+            cluster.put_tuple(producer, task);
+            for (taker, take) in &takers {
+                if cluster.poll_output(*taker).is_some() {
+                    cluster.start_call(*taker, take.clone());
+                }
+            }
+            cluster.poll_output(scatter).map(Result::unwrap).is_some()
+        });
+
+        assert!(has_task, "with max_count {max_count} and a put every {put_interval_ms} ms");
+    }
+}
