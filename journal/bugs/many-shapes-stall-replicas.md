@@ -13,6 +13,12 @@ A repeated call already skips the selectors that have started, so apply is uncha
 
 **Cost.** Such a call takes a commit for each build step, and other calls can come between its parts, as they can between its shards.
 The call itself is now far slower: it had not ended after 340 s at a load of 50 to 100, nor after 1,400 s at about 200, though no other put took 10 s.
-With 40,000 tuples it ended, and the slowest other put took 0.9 s. A logged call that scans instead of building would shorten it.
+With 40,000 tuples it ended, and the slowest other put took 0.9 s.
 
-**Test.** `batch_of_many_shapes_makes_no_command_build_a_whole_index`.
+**The second fix.** A call with more shapes than a tag may have indexes, 256, would evict what it builds. Its selectors are now logged as `ScanCall` (tuple format 5), which builds no index.
+Each such command scans one queue, or one step of records. The call of 1,024 shapes on 500,000 tuples, which had not ended after 60 s, took 4 s; there each scan ends at the first record.
+Scanning for every call of over 32 shapes was rejected: a program that repeats such a call would never get its indexes.
+
+**Still slow.** A call of up to 256 new shapes builds each index once. On a queue of over 4 million tuples every call does, because one scan would stall the replicas.
+
+**Tests.** `batch_of_many_shapes_makes_no_command_build_a_whole_index` and `batch_with_more_shapes_than_a_tag_has_indexes_builds_none`.

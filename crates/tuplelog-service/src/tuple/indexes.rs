@@ -22,6 +22,8 @@ const MAX_DEFERRED_COUNT: usize = 1 << 14;
 /// A wait is deferred for the indexes of this many selectors at a time. A tag has room for more, so a
 /// batch of any shapes cannot evict its own indexes forever.
 const MAX_PREPARED_SELECTOR_COUNT: usize = 32;
+/// One command may scan the records of this many build steps. A longer queue is indexed instead.
+const MAX_SCANNED_STEP_COUNT: usize = 128;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// An index that has been unused for this many intervals is dropped if its queue is short, or if puts
 /// wait and this replica is short of memory.
@@ -112,6 +114,19 @@ impl IndexManager {
         origin: Origin,
         call: Call,
     ) -> Option<Call> {
+        if let Some(selectors) = select_scanned(leader.state(), &call) {
+            let is_first =
+                leader.state().sessions().check_call(&call.header) == Ok(Delivery::First);
+            let operation = match &call.operation {
+                Operation::PutAndWait(tuples, _) if is_first => {
+                    Operation::PutAndWait(tuples.clone(), selectors)
+                }
+                _ => Operation::Wait(selectors.into()),
+            };
+            leader.propose(TupleCommand::ScanCall(Call { header: call.header, operation }), None);
+            self.split_calls.push_back(Some((origin, Request::Call(call))));
+            return None;
+        }
         let state = leader.state();
         let mut record_count = 0;
         let excess =
@@ -198,6 +213,23 @@ fn list_unstarted<'a>(
         .filter(move |(_, selector)| !is_repeated || !state.is_started(header, selector.index))
 }
 
+/// Returns the next selectors of `call` to look up without a new index, if it has so many shapes that
+/// it would evict its own indexes. They scan one queue, or one step of records.
+fn select_scanned(state: &TupleState, call: &Call) -> Option<Vec<Selector>> {
+    let selectors = call.operation.get_selectors();
+    if selectors.len() <= MAX_PREPARED_SELECTOR_COUNT || !state.exceeds_index_limit(selectors) {
+        return None;
+    }
+    let step_length = state.limits().index_step_length;
+    let (mut record_count, mut max_count) = (0, step_length.saturating_mul(MAX_SCANNED_STEP_COUNT));
+    let scanned =
+        list_unstarted(state, call).map(|(_, selector)| selector).take_while(|selector| {
+            record_count += state.measure_index_build(call.header.space, &selector.template);
+            record_count <= std::mem::replace(&mut max_count, step_length)
+        });
+    Some(scanned.cloned().collect::<Vec<_>>()).filter(|scanned| !scanned.is_empty())
+}
+
 /// Returns the command that builds the next step of an index without which `request` would scan.
 fn find_missing_index(state: &TupleState, request: &Request) -> Option<TupleCommand> {
     let check_index = |space: SpaceId, template: &TemplateKey| {
@@ -205,6 +237,9 @@ fn find_missing_index(state: &TupleState, request: &Request) -> Option<TupleComm
             .then(|| TupleCommand::BuildIndex(space, template.clone()))
     };
     if let Some(call) = request.get_call() {
+        if select_scanned(state, call).is_some() {
+            return None;
+        }
         let mut selectors = list_unstarted(state, call).take(MAX_PREPARED_SELECTOR_COUNT);
         return selectors
             .find_map(|(_, selector)| check_index(call.header.space, &selector.template));

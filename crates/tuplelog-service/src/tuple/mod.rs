@@ -294,7 +294,10 @@ impl Service for TupleService {
         }
         unblocked.into_iter().for_each(|process| self.waits.handle_unblocked(leader, process));
         match &result {
-            Ok(TupleCommand::Call(Call { header, operation })) => {
+            Ok(
+                TupleCommand::Call(Call { header, operation })
+                | TupleCommand::ScanCall(Call { header, operation }),
+            ) => {
                 let own_keys = operation.get_new_tuples().iter().map(|tuple| &tuple.key);
                 for key in published_keys.iter().chain(own_keys) {
                     self.probes.handle_new_tuple(index, header.space, key);
@@ -324,7 +327,7 @@ impl Service for TupleService {
         self.collector.propose_if_needed(leader);
         // Of the commands without an origin, only the prefix of a call can be refused.
         if origin.is_none()
-            && matches!(result, Ok(TupleCommand::Call(_)) | Err(_))
+            && matches!(result, Ok(TupleCommand::Call(_) | TupleCommand::ScanCall(_)) | Err(_))
             && let Some((origin, request)) = self.indexes.take_split_call()
         {
             self.handle_request(leader, origin, request);

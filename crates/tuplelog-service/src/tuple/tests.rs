@@ -235,6 +235,25 @@ fn batch_of_many_shapes_makes_no_command_build_a_whole_index() {
 }
 
 #[test]
+fn batch_with_more_shapes_than_a_tag_has_indexes_builds_none() {
+    let mut shard = Shard::new();
+    shard.put_tuples(SPACE, "cell", 300);
+    let limits = TupleLimits { max_index_count: 64, ..LIMITS };
+    shard.replica.state.apply(TupleCommand::SetLimits(limits), &mut Vec::new());
+    let tuple = create_tuple("other");
+    let (key, body) = (TupleKey::from(&tuple), TupleBody::Inline(Payload(tuple.encode())));
+    let selectors = (0..128).map(|index| create_selector("cell", index, Access::Take));
+
+    let response = shard
+        .run_call(SPACE, Operation::PutAndWait(vec![NewTuple { key, body }], selectors.collect()));
+
+    let Response::Determinants(determinants) = response else { panic!("{response:?}") };
+    assert!(determinants.iter().map(|determinant| determinant.matches[0].tuple.0).eq(1..=128));
+    assert_eq!(shard.count_indexed_shapes("cell"), 0);
+    assert_eq!(shard.replica.state.get_statistics().tuple_count, 301 - 128);
+}
+
+#[test]
 fn deleted_space_is_freed_although_further_deletions_restart_the_sweep() {
     let mut shard = Shard::new();
     shard.put_tuples(SPACE, "cell", 300);

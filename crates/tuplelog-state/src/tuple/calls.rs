@@ -94,7 +94,7 @@ impl TupleState {
             Operation::Try(selector) if self.has_determinant(header, selector.index) => {}
             Operation::Try(selector) => {
                 // R11: a timeout may overtake its take, so it tries the template itself.
-                let matches = self.find_matches(header.space, selector);
+                let matches = self.find_matches(header.space, selector, effects);
                 self.complete_selector(header, selector, &matches, effects);
             }
             Operation::Attempt(selector, attempt) => {
@@ -217,7 +217,7 @@ impl TupleState {
         selector: &Selector,
         effects: &mut Effects,
     ) -> bool {
-        let matches = self.find_matches(header.space, selector);
+        let matches = self.find_matches(header.space, selector, effects);
         if !matches.is_empty() {
             self.complete_selector(header, selector, &matches, effects);
         }
@@ -269,11 +269,15 @@ impl TupleState {
         self.record_determinant(header.process, 0, tuple.as_slice(), effects);
     }
 
-    fn find_matches(&mut self, space: SpaceId, selector: &Selector) -> Matches {
+    fn find_matches(&mut self, space: SpaceId, selector: &Selector, effects: &Effects) -> Matches {
         // The leader has had the index built in steps. If this replica still lacks it, one whole
         // build costs less than a scan for each of the calls that follow.
-        let (store, limits) = (&self.store, &self.limits);
-        self.indexes.prepare_index(space, &selector.template, usize::MAX, store, limits);
+        if effects.builds_indexes {
+            let (store, limits) = (&self.store, &self.limits);
+            self.indexes.prepare_index(space, &selector.template, usize::MAX, store, limits);
+        } else {
+            self.visited_row_count += self.measure_index_build(space, &selector.template) as u64;
+        }
         let max_count = usize::try_from(selector.max_count).unwrap_or(usize::MAX);
         self.indexes.find_matches(space, &selector.template, &self.store).take(max_count).collect()
     }

@@ -83,6 +83,8 @@ pub enum TupleCommand {
     /// Removes the tuples of deleted spaces among a bounded number of records, from this one on. The
     /// output has the next record, or `None` at the end.
     SweepTuples(Option<TupleId>),
+    /// A `Call` that scans where it lacks an index, instead of building one.
+    ScanCall(Call),
 }
 
 /// The result of a [`TupleCommand`]. It holds no determinants: the leader reads those from the
@@ -137,6 +139,8 @@ struct Effects<'a> {
     payload_changes: &'a mut Vec<PayloadChange>,
     unblocked: SmallVec<[ProcessId; 2]>,
     published_keys: Vec<TupleKey>,
+    /// Whether a lookup builds the index that it lacks.
+    builds_indexes: bool,
 }
 
 impl TupleState {
@@ -146,7 +150,9 @@ impl TupleState {
         effects: &mut Effects<'_>,
     ) -> Result<(), Refusal> {
         match command {
-            TupleCommand::Call(call) => self.apply_call(call, effects)?,
+            TupleCommand::Call(call) | TupleCommand::ScanCall(call) => {
+                self.apply_call(call, effects)?
+            }
             TupleCommand::Fence(fence) => self.apply_fence(fence, effects)?,
             TupleCommand::ApplyFeed(update) => self.apply_feed(update, effects),
             TupleCommand::AcknowledgeReleases(end) => self.store.acknowledge_releases(*end),
@@ -194,8 +200,12 @@ impl StateMachine for TupleState {
         payload_changes: &mut Vec<PayloadChange>,
     ) -> TupleOutput {
         self.indexes.count_command(&self.store, &self.limits);
-        let mut effects =
-            Effects { payload_changes, unblocked: SmallVec::new(), published_keys: Vec::new() };
+        let mut effects = Effects {
+            payload_changes,
+            unblocked: SmallVec::new(),
+            published_keys: Vec::new(),
+            builds_indexes: !matches!(command, TupleCommand::ScanCall(_)),
+        };
         let result = self.apply_command(&mut command, &mut effects).map(|()| command);
         TupleOutput { result, unblocked: effects.unblocked, published_keys: effects.published_keys }
     }

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use tuplelog_protocol::call::{Determinant, DeterminantPosition, Gathered, Match};
+use tuplelog_protocol::call::{Determinant, DeterminantPosition, Gathered, Match, Selector};
 use tuplelog_protocol::chunk::ReleaseBatch;
 use tuplelog_protocol::ids::{AttemptNumber, PayloadId, ProcessId, SpaceId, TupleId};
 use tuplelog_protocol::inspect::{BlockedCall, SessionRetention, ShardStatistics};
@@ -11,6 +11,7 @@ use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 use tuplelog_protocol::message::Refusal;
 
 use super::determinants::{DeterminantLog, DeterminantSummary};
+use super::shape::Shape;
 use super::{QueueId, TupleLimits, TupleSession, TupleState};
 use crate::session::SessionTable;
 
@@ -43,6 +44,18 @@ impl TupleState {
     /// Returns the number of records that a call with `template` would make every replica index.
     pub fn measure_index_build(&self, space: SpaceId, template: &TemplateKey) -> usize {
         self.indexes.measure_build(space, template, &self.store, &self.limits)
+    }
+
+    /// Returns whether `selectors` have more shapes than a tag can have indexes.
+    pub fn exceeds_index_limit(&self, selectors: &[Selector]) -> bool {
+        let mut shapes: Vec<Shape> = Vec::new();
+        selectors.len() > self.limits.max_index_count
+            && selectors.iter().any(|Selector { template, .. }| {
+                if !shapes.iter().any(|shape| shape.is_shape_of(template)) {
+                    shapes.push(template.into());
+                }
+                shapes.len() > self.limits.max_index_count
+            })
     }
 
     /// Returns the number of commands that the shard has applied, by which indexes age.

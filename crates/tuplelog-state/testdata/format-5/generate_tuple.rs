@@ -109,7 +109,8 @@ fn draw_tuple_command(_: &TupleState, step: u64) -> TupleCommand {
         }
         _ => Operation::Put(tuples.into()),
     };
-    TupleCommand::Call(Call { header, operation })
+    let create_command = if draw(8) == 0 { TupleCommand::ScanCall } else { TupleCommand::Call };
+    create_command(Call { header, operation })
 }
 
 fn encode_snapshot(snapshot: Box<dyn StateSnapshot>) -> Payload {

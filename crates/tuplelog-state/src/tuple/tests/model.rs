@@ -35,7 +35,9 @@ impl Model {
     /// Applies `command`, and returns whether it was accepted.
     pub fn apply(&mut self, command: &TupleCommand) -> bool {
         match command {
-            TupleCommand::Call(call) => return self.apply_call(call),
+            TupleCommand::Call(call) | TupleCommand::ScanCall(call) => {
+                return self.apply_call(call);
+            }
             TupleCommand::Fence(fence) => {
                 if !self.accepts_incarnation(fence.process, fence.incarnation) {
                     return false;

@@ -70,6 +70,12 @@ impl Workload {
                 kept_count: self.random.usize(..3),
             }),
             98 => TupleCommand::SweepTuples(Some(self.random.u64(..50).into())),
+            99..105 => match self.start_call(rank) {
+                TupleCommand::Call(call) if call.operation.get_new_tuples().is_empty() => {
+                    TupleCommand::ScanCall(call)
+                }
+                command => command,
+            },
             _ => self.start_call(rank),
         };
         self.history.push(command.clone());
