@@ -1,8 +1,8 @@
 """On full disks, no put may wait much longer than its turn.
 
-100 producers put tuples of 1 MB under `--disk-quota 256MiB`. Once the disks are full, a consumer takes
-1,000 of them, which is 10 for each producer. No put may be overtaken by more than 500 others.
-With `control` the quota is 4 GiB.
+100 producers put tuples of 1 MB under `--disk-quota 256MiB`. Once the disks are full, a consumer
+takes 1,000 of them, which is 10 for each producer. No put may be overtaken by more than 500
+others. With `control` the quota is 4 GiB.
 """
 
 import itertools
