@@ -14,6 +14,7 @@ without gaps that shares with no other variable is restored with memory of its o
 **Rejected.** The results of calls stay views of a `bytearray`. NumPy computes in place in a large temporary that owns its memory, and may swap
 the operands for that, so the replay of an old log might get other bits. Those arrays are the same in every incarnation anyway.
 
-**Unchanged.** A variable comes back as its field type: a `bytearray` as `bytes`, an `IntEnum` as `int`. Released programs may rely on that.
+**Unchanged.** A variable comes back as its field type: a `bytearray` as `bytes`. Released programs may rely on that, and a write to it raises.
+[An enumerator is refused](python-restored-types.md).
 
 **Test.** `test_restored_array_has_the_layout_of_the_original` in `bindings/python/tests/test_views.py`.

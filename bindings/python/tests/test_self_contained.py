@@ -6,6 +6,7 @@ import ctypes
 import enum
 import io
 import pickle
+from pathlib import Path
 from typing import Any
 
 import numpy
@@ -88,6 +89,17 @@ def test_plain_buffer_of_any_type_is_a_checkpoint(open_process: Opener) -> None:
 def test_subclass_without_further_state_is_a_field(process: Process) -> None:
     process.put((numpy.str_("halo"), Side.NORTH, numpy.float64(0.5)))
     assert process.try_take(("halo", 1, 0.5)) == ("halo", 1, 0.5)
+
+
+def test_variable_that_would_be_restored_as_another_type_is_refused(
+    open_process: Opener, tmp_path: Path
+) -> None:
+    process, mapped = open_process("worker"), numpy.memmap(tmp_path / "out", "f8", "w+", shape=4)
+    process.checkpoint({"copy": mapped.copy(), "elements": numpy.asarray(mapped)}, wait=True)
+    for value in (Side.NORTH, mapped, mapped[1:]):
+        with pytest.raises(TypeError, match="would be restored"):
+            process.checkpoint({"state": value})
+    assert list(open_process("worker").restore_variables() or {}) == ["copy", "elements"]
 
 
 @pytest.mark.parametrize("base", [dict, collections.OrderedDict, collections.UserDict])

@@ -66,7 +66,7 @@ def test_column_of_a_mapped_file_is_restored_without_memory_for_its_gaps(
 def test_view_of_a_mapped_file_with_a_page_for_each_element_is_refused(
     process: Process, tmp_path: Path
 ) -> None:
-    table = numpy.memmap(tmp_path / "table", "f8", "w+", shape=(1 << 18, 1024))
+    table = numpy.asarray(numpy.memmap(tmp_path / "table", "f8", "w+", shape=(1 << 18, 1024)))
     with pytest.raises(ValueError, match="compute with a copy"):
         process.checkpoint({"column": table[:, 3]})
     process.checkpoint({"rows": table[: 1 << 12, 1:-1]})

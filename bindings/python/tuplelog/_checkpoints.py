@@ -1,5 +1,6 @@
 """Reads the buffers and arrays of a checkpoint in place."""
 
+import enum
 from collections.abc import Iterator
 from pickle import PickleBuffer
 from typing import Any, Final, TypeAlias
@@ -32,8 +33,20 @@ def describe_variable(value: Any) -> _Description | None:
 
     The dtype of a NumPy scalar affects later arithmetic, so it must not come back as a built-in
     number. It is a column-major array without dimensions. A 0-d `ndarray` is row-major.
+
+    Raise TypeError for a value that would behave differently after a restore.
     """
     numpy = get_imported_module("numpy")
+    if isinstance(value, enum.Enum):
+        raise TypeError(
+            f"a {type(value).__name__} would be restored as a plain value; "
+            "store its `value`, and convert that after the restore"
+        )
+    if numpy and isinstance(value, numpy.memmap) and value.mode in ("r+", "w+"):
+        raise TypeError(
+            "a writable memmap would be restored without its file; store numpy.asarray(value), "
+            "and copy that into the reopened file after the restore"
+        )
     if numpy and isinstance(value, numpy.ndarray):
         return describe_array(value)
     if numpy and isinstance(value, numpy.generic) and value.dtype.kind in "biufc":
