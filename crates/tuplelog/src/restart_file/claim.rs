@@ -5,9 +5,8 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs;
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, PoisonError};
 
 use tuplelog_protocol::ids::{Incarnation, ProcessId};
@@ -29,8 +28,12 @@ pub(super) struct Claimant {
 
 impl Claimant {
     pub fn new(incarnation: Option<(ProcessId, Incarnation)>) -> Self {
-        static NEXT_TOKEN: AtomicU64 = AtomicU64::new(0);
-        Self { token: NEXT_TOKEN.fetch_add(1, Ordering::Relaxed), incarnation }
+        let token = getrandom::u64().expect("the operating system provides random numbers");
+        Self { token, incarnation }
+    }
+
+    fn get_mark(self) -> [u8; 8] {
+        self.token.to_le_bytes()
     }
 
     /// A program that opens its process again need not close the fenced handle first.
@@ -70,28 +73,41 @@ impl DirectoryClaim {
 
     /// Locks the path again after [`Self::remove_lock_file`], or if the program has deleted the lock
     /// file, as one that empties its restart directory does.
-    /// Another lock file in its position shows that a restore may have happened since.
+    /// A lock file with the mark of another handle shows that a restore may have happened since. Any other
+    /// has only been moved or copied there, as by a program that swaps two directories.
     pub fn renew(&self) -> io::Result<()> {
         access_table(|table| {
-            let Some((_, lock)) = table.get_mut(&self.path) else { return Ok(()) };
+            let Some((_, lock)) = table.get(&self.path) else { return Ok(()) };
             let lock_path = get_lock_path(&self.path);
-            let is_own = match lock {
-                Some(lock) => lock.is_at(&lock_path),
-                None => fs::metadata(&lock_path).map(|_| false),
-            };
-            match is_own {
+            if lock.as_ref().is_some_and(|lock| lock.is_at(&lock_path).unwrap_or(false)) {
                 // A cleaner of temporary files deletes by age.
-                Ok(true) => drop(touch_file(&lock_path)),
-                Ok(false) => return Err(create_conflict_error()),
-                Err(_) => *lock = Some(lock_file(&self.path)?),
+                let _ = touch_file(&lock_path);
+                return Ok(());
             }
+            // The file may be locked under the path that it had before.
+            if let Ok(metadata) = fs::metadata(&lock_path) {
+                for (_, lock) in table.values_mut().filter(|(holder, _)| *holder == self.claimant) {
+                    lock.take_if(|lock| lock.is_file(&metadata));
+                }
+            }
+            let lock = lock_file(&self.path)?;
+            let mark = fs::read(&lock_path)?;
+            if !mark.is_empty() && mark != self.claimant.get_mark() {
+                return Err(create_conflict_error());
+            }
+            table.insert(self.path.clone(), (self.claimant, Some(lock)));
             Ok(())
         })
     }
 
-    /// A standby or a replay leaves its lock file behind, for [`Self::renew`] of the live incarnation.
-    pub fn record_restore(&mut self) {
+    /// A standby or a replay leaves its lock file behind, with its mark, for [`Self::renew`] of the live
+    /// incarnation.
+    pub fn record_restore(&mut self) -> io::Result<()> {
         self.keeps_lock_file = self.claimant.incarnation.is_none();
+        let mark = self.claimant.get_mark();
+        let _guard = defer_fork();
+        let mut file = FileLock::open_file(&get_lock_path(&self.path))?;
+        if self.keeps_lock_file { file.write_all(&mark) } else { file.set_len(0) }
     }
 
     /// Lets the program remove the directory. The claim still excludes the handles of this OS process,

@@ -4,7 +4,7 @@
 //! directory. So this is a lock of an open file description, which lasts until the last reference to
 //! that is gone. The only reference is a mapping: it needs no descriptor, and no child inherits it.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
@@ -14,7 +14,8 @@ use memmap2::{Advice, Mmap, MmapOptions};
 
 pub(super) struct FileLock {
     _mapping: Mmap,
-    inode: u64,
+    /// The device and the inode.
+    identity: (u64, u64),
 }
 
 impl FileLock {
@@ -38,11 +39,16 @@ impl FileLock {
         // SAFETY: the memory is never accessed.
         let mapping = unsafe { MmapOptions::new().len(1).map_copy_read_only(&file) }?;
         mapping.advise(Advice::DontFork)?;
-        Ok(Some(Self { _mapping: mapping, inode: file.metadata()?.ino() }))
+        let metadata = file.metadata()?;
+        Ok(Some(Self { _mapping: mapping, identity: (metadata.dev(), metadata.ino()) }))
     }
 
     /// Returns whether `path` names the locked file. Fails if it names none.
     pub fn is_at(&self, path: &Path) -> io::Result<bool> {
-        Ok(fs::metadata(path)?.ino() == self.inode)
+        Ok(self.is_file(&fs::metadata(path)?))
+    }
+
+    pub fn is_file(&self, metadata: &Metadata) -> bool {
+        self.identity == (metadata.dev(), metadata.ino())
     }
 }

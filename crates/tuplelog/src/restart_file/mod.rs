@@ -81,7 +81,7 @@ impl RestartFiles {
         let mut write_target = || -> io::Result<()> {
             let target = resolve_links(path, |parent| fs::create_dir_all(parent))?;
             self.claim_target(&target)?;
-            self.claims.back_mut().into_iter().for_each(DirectoryClaim::record_restore);
+            self.claims.back_mut().into_iter().try_for_each(DirectoryClaim::record_restore)?;
             let mut file = tempfile::NamedTempFile::new_in(target.parent().unwrap_or(&target))?;
             if let Ok(metadata) = fs::metadata(&target) {
                 file.as_file().set_permissions(metadata.permissions())?;

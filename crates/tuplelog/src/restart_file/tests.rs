@@ -78,8 +78,38 @@ fn old_directory_can_be_removed_and_a_restore_into_one_is_detected() {
     assert!(is_locked(&get_path(1, ""), "ocean"));
     assert!(RestartFiles::new(None).claim_path(&get_path(2, "ocean")).is_err());
     // A replay in another OS process leaves this file behind.
-    fs::write(get_path(2, ".ocean.tuplelog-lock"), "").unwrap();
+    fs::write(get_path(2, ".ocean.tuplelog-lock"), "its mark").unwrap();
     assert!(files.claim_path(&get_path(2, "ocean")).is_err());
+}
+
+#[test]
+fn directories_can_be_swapped() {
+    for names in [&["current"][..], &["current", "previous"]] {
+        let parent = tempfile::tempdir().unwrap();
+        let [current, previous, temporary] =
+            ["current", "previous", "temporary"].map(|name| parent.path().join(name));
+        let mut files = RestartFiles::new(None);
+        fs::create_dir(&previous).unwrap();
+        files.write_file(&current.join("state"), b"state").unwrap();
+        for _ in 0..3 {
+            for (from, to) in
+                [(&current, &temporary), (&previous, &current), (&temporary, &previous)]
+            {
+                fs::rename(from, to).unwrap();
+            }
+            for name in names {
+                files.claim_path(&parent.path().join(name).join("state")).unwrap();
+            }
+            assert!(is_locked(&current, "state"));
+        }
+    }
+}
+
+#[test]
+fn restore_of_a_replay_leaves_a_mark() {
+    let directory = tempfile::tempdir().unwrap();
+    RestartFiles::new(None).write_file(&directory.path().join("state"), b"state").unwrap();
+    assert_ne!(fs::read(directory.path().join(".state.tuplelog-lock")).unwrap(), []);
 }
 
 #[test]

@@ -1,0 +1,17 @@
+# A worker that swapped two restart directories was refused its own path
+
+**Found by** a model that tested the Python client, and did not write it.
+
+**How it showed.** A worker kept `current/` and `previous/`, and swapped their names before each checkpoint. The third
+`checkpoint_file` raised "another handle uses it", in every incarnation, so the job failed without a fault.
+
+**Cause.** [The detection of foreign restores](restart-file-lock-lapses.md) took any other lock file beside the path for the trace of a
+standby or a replay, also the handle's own earlier one.
+
+**Fix.** Such a restore writes the random token of its handle into the lock file, and only another handle's token is a conflict. A
+handle that finds one of its own locked files under a new path unlocks it first.
+
+**What remains.** The token of a promoted standby that has died stays in the directory that its successor does not restore into. That
+costs the successor one restart.
+
+**Tests.** `directories_can_be_swapped` and `restore_of_a_replay_leaves_a_mark`, in `restart_file::tests`.
