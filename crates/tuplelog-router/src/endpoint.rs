@@ -26,6 +26,9 @@ pub trait Endpoint {
     /// Handles a message from the server of `from`.
     fn handle_message(&mut self, now: Instant, from: StoreId, message: ServerMessage);
 
+    /// Learns that more bytes of a message have arrived, which is still incomplete.
+    fn handle_partial_message(&mut self, _now: Instant) {}
+
     /// Learns what a reply of `store` has revealed about the network, before that reply.
     fn handle_path_sample(&mut self, _now: Instant, _store: StoreId, _sample: PathSample) {}
 

@@ -366,6 +366,12 @@ impl Endpoint for Session {
         });
     }
 
+    fn handle_partial_message(&mut self, now: Instant) {
+        if let Some(process) = &mut self.process {
+            process.executor.fetcher.received_at = Some(now);
+        }
+    }
+
     fn handle_path_sample(&mut self, now: Instant, store: StoreId, sample: PathSample) {
         self.context.router.handle_path_sample(now, store, sample);
     }

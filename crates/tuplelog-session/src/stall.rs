@@ -209,6 +209,14 @@ fn list_awaited_requests(
                 let since = stall.since.max(deferred_since);
                 return Some((Stall { since, ..stall }, Some(deferred_since)));
             }
+            // These share a link, so one may wait behind the others. Their window is bounded, so the
+            // download stops if one of its shards does.
+            Purpose::Fetch(_) | Purpose::Gather => {
+                let received_at = executor.and_then(|executor| executor.fetcher.received_at);
+                let postpone = |since: Instant| since.max(received_at.unwrap_or(since));
+                let since = postpone(stall.since);
+                return Some((Stall { since, ..stall }, due_since.map(postpone)));
+            }
             _ => stall.since,
         };
         Some((Stall { since, ..stall }, due_since))

@@ -149,6 +149,11 @@ impl Connection {
         }
     }
 
+    /// Returns how many bytes of the next frame are still to come, if it has begun.
+    pub(crate) fn get_missing_bytes(&self) -> Option<usize> {
+        self.decoder.get_missing_bytes()
+    }
+
     /// Waits until every queued frame is written. Cancel-safe.
     pub async fn flush(&mut self) -> Result<(), ConnectionError> {
         poll_fn(|context| self.poll_flush(context)).await

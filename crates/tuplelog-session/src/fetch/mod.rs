@@ -98,6 +98,8 @@ impl Fetch {
 pub(crate) struct Fetcher {
     /// Whether the queued matches belong to a live take.
     pub is_taking: bool,
+    /// When a payload, or a part of a large message, last arrived.
+    pub received_at: Option<Instant>,
     backlog: VecDeque<Source>,
     window: VecDeque<Slot>,
     first_slot_number: u64,
@@ -243,6 +245,10 @@ impl Fetcher {
         fetch: Fetch,
         response: Response,
     ) -> Result<(), Error> {
+        if matches!(&response, Response::Payloads(payloads) if payloads.iter().any(Option::is_some))
+        {
+            self.received_at = Some(context.now);
+        }
         let missing_target = match (fetch.target, response) {
             (Target::Tuples(tuples), Response::Payloads(payloads)) if !payloads.is_empty() => {
                 self.store_tuples(context, shard, tuples, payloads)?

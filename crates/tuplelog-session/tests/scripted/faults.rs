@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use tuplelog_protocol::call::Gathered;
+use tuplelog_protocol::chunk::CheckpointManifest;
+use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
-use tuplelog_protocol::ids::{Incarnation, JobId};
+use tuplelog_protocol::ids::{Digest, Incarnation, JobId};
 use tuplelog_protocol::limits::CHUNK_BYTES;
 use tuplelog_protocol::message::{Refusal, Request, Response};
 use tuplelog_protocol::tuple::ANY;
@@ -218,6 +221,27 @@ fn deadline_applies_to_a_flush_only_while_the_program_waits_for_it() {
     script.reply_with_matches(&take, vec![inline(&tuple!["lock", 1])]);
     script.take_output();
     script.session.start_checkpoint(script.now, "state".into(), Durability::Immediate).unwrap();
+    script.advance_time(Duration::from_secs(4));
+    assert_eq!(script.take_events(), []);
+    script.advance_time(Duration::from_secs(2));
+    assert!(matches!(script.take_failure(), Error::Unavailable { .. }));
+}
+
+#[test]
+fn download_outlasts_the_deadline_only_while_bytes_arrive() {
+    let (mark, call_hash) = Default::default();
+    let (length, digest) = (3 * CHUNK_BYTES as u64, Digest([0; 16]));
+    let checkpoint = Some(CheckpointManifest { mark, call_hash, length, digest });
+    let opened = Opened { checkpoint, ..create_opened(2) };
+    let mut script = Script::start(create_options_with_deadline(), opened);
+    let fetches = script.take_matching(|request| matches!(request, Request::FetchChunk(_)));
+    script.answer_fences(|_| Gathered::default());
+    for _ in 0..5 {
+        script.advance_time(Duration::from_secs(4));
+        script.session.handle_partial_message(script.now);
+    }
+    script.advance_time(Duration::from_secs(4));
+    script.reply(&fetches[0], Response::Payloads(vec![Some(Payload(vec![0; CHUNK_BYTES].into()))]));
     script.advance_time(Duration::from_secs(4));
     assert_eq!(script.take_events(), []);
     script.advance_time(Duration::from_secs(2));

@@ -81,6 +81,12 @@ impl Link {
         matches!(self.state, State::Open(_))
     }
 
+    /// Returns how many bytes of the next message are still to come, if it has begun.
+    pub fn get_missing_bytes(&self) -> Option<usize> {
+        let State::Open(link) = &self.state else { return None };
+        link.connection.get_missing_bytes()
+    }
+
     /// Drops the connection and the queued messages. The next message opens a new one.
     pub fn close(&mut self) {
         self.messages.clear();

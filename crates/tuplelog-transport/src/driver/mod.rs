@@ -195,8 +195,12 @@ impl<E: Endpoint> Driver<E> {
     fn poll_link(&mut self, now: Instant, index: usize) {
         let link = &mut self.links[index];
         let (store, channel, was_open) = (link.store, link.channel, link.is_open());
+        let missing_bytes = link.get_missing_bytes();
         let handle_message = |message| self.endpoint.handle_message(now, store, message);
         let result = link.poll(now, &self.dialer, &mut self.datagrams, handle_message);
+        if link.get_missing_bytes().is_some_and(|bytes| Some(bytes) != missing_bytes) {
+            self.endpoint.handle_partial_message(now);
+        }
         if let Some(address) = link.poll_silent_address(now) {
             self.dialer.book().mark_failed(store, address);
             self.discovery
