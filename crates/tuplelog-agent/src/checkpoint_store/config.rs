@@ -48,6 +48,11 @@ pub struct StoreConfig {
     pub search_timeout: Duration,
     /// How long it waits for the holders if it already knows of some copy.
     pub improvement_timeout: Duration,
+    /// How long a download runs before its rate is judged.
+    pub download_sample_time: Duration,
+    /// A download that needs longer than this from then on misses the recovery deadline, so it gives way
+    /// to a faster source.
+    pub max_remaining_download_time: Duration,
 }
 
 impl StoreConfig {
@@ -73,6 +78,8 @@ impl StoreConfig {
             search_notification_interval: Duration::from_secs(2),
             search_timeout: Duration::from_secs(4),
             improvement_timeout: Duration::from_secs(1),
+            download_sample_time: Duration::from_secs(5),
+            max_remaining_download_time: Duration::from_secs(40),
         }
     }
 

@@ -212,6 +212,20 @@ impl<D: Clone> CheckpointStore<D> {
         self.advance_state(now);
     }
 
+    /// Learns that a [`StoreAction::Fetch`] has `received_bytes` of the copy of `header`, and returns
+    /// whether it should continue. Otherwise the caller ends it without a copy.
+    pub fn handle_fetch_progress(
+        &mut self,
+        now: Instant,
+        id: SearchId,
+        header: &CopyHeader,
+        received_bytes: u64,
+    ) -> bool {
+        self.context.now = now;
+        let search = self.searches.get_mut(&id).expect("a search outlives its fetch");
+        search.handle_progress(&mut self.context, header, received_bytes)
+    }
+
     /// Ends a [`StoreAction::Fetch`].
     pub fn handle_fetch_result(
         &mut self,

@@ -2,6 +2,9 @@
 //!
 //! While a holder that has reported a newer copy does not answer, the search asks the leader again.
 //! So it notices when that holder returns, moves to another address, or is lost.
+//!
+//! A download that would miss the recovery deadline gives way once to another copy that is at most one
+//! period older, and otherwise to the durable checkpoint, if that is faster even on the same link.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
@@ -9,7 +12,7 @@ use std::time::Instant;
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::ids::CheckpointId;
 use tuplelog_protocol::peer::{
-    AgentMessage, CheckpointCopy, CopyHeader, CopyLocation, CopyQuery, Holder,
+    AgentMessage, CheckpointCopy, CopyHeader, CopyLocation, CopyQuery, Holder, LogSize,
 };
 
 use super::context::Context;
@@ -22,7 +25,7 @@ const MAX_FETCH_COUNT: u32 = 2;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     Finding,
-    Fetching { started_at: Instant },
+    Fetching { started_at: Instant, holder: Holder },
     Ended,
 }
 
@@ -43,6 +46,9 @@ pub(super) struct Search {
     /// The copies on holders that have not been tried.
     candidates: BTreeSet<(CheckpointId, Holder)>,
     fetch_counts: BTreeMap<Holder, u32>,
+    /// The copy whose slow download gave way to another. It is tried again if that fails.
+    slow_candidate: Option<(CheckpointId, Holder)>,
+    is_durable_faster: bool,
 }
 
 impl Search {
@@ -70,6 +76,8 @@ impl Search {
             pending_finds: BTreeSet::new(),
             candidates: BTreeSet::new(),
             fetch_counts: BTreeMap::new(),
+            slow_candidate: None,
+            is_durable_faster: false,
         }
     }
 
@@ -96,7 +104,40 @@ impl Search {
         self.candidates.extend(header.map(|header| (header.label.id, holder)));
     }
 
-    pub fn handle_copy<D>(
+    /// Returns whether the download of `header` should continue after `received_bytes`.
+    pub fn handle_progress<D: Clone>(
+        &mut self,
+        context: &mut Context<D>,
+        header: &CopyHeader,
+        received_bytes: u64,
+    ) -> bool {
+        let Phase::Fetching { started_at, holder } = self.phase else { return false };
+        let elapsed = context.now - started_at;
+        let estimate_seconds =
+            |bytes: u64| elapsed.as_secs_f64() * bytes as f64 / received_bytes as f64;
+        let remaining_seconds = estimate_seconds(header.length.saturating_sub(received_bytes));
+        if elapsed < context.config.download_sample_time
+            || remaining_seconds <= context.config.max_remaining_download_time.as_secs_f64()
+        {
+            return true;
+        }
+        let id = header.label.id;
+        let previous_id = CheckpointId { counter: id.counter.saturating_sub(1), ..id };
+        self.candidates.retain(|(_, other)| *other != holder);
+        if self.slow_candidate.is_none() && self.find_best_id(context) >= Some(previous_id) {
+            self.slow_candidate = Some((id, holder));
+            self.fetch_counts.insert(holder, MAX_FETCH_COUNT);
+            return false;
+        }
+        let LogSize { replay_time, checkpoint_bytes, .. } = header.label.untrimmed_log;
+        if replay_time.as_secs_f64() + estimate_seconds(checkpoint_bytes) >= remaining_seconds {
+            return true;
+        }
+        self.is_durable_faster = true;
+        false
+    }
+
+    pub fn handle_copy<D: Clone>(
         &mut self,
         context: &mut Context<D>,
         now: Instant,
@@ -104,7 +145,14 @@ impl Search {
     ) {
         if copy.is_some() {
             self.end_search(context, copy);
-        } else if let Phase::Fetching { started_at } = self.phase {
+        } else if self.is_durable_faster {
+            self.candidates.clear();
+            self.take_best_copy(context);
+        } else if let Phase::Fetching { started_at, holder } = self.phase {
+            let is_untried = |(_, slow): &(_, Holder)| {
+                *slow != holder && self.fetch_counts[slow] == MAX_FETCH_COUNT
+            };
+            self.candidates.extend(self.slow_candidate.filter(is_untried));
             self.deadline += now - started_at;
             self.phase = Phase::Finding;
         }
@@ -178,7 +226,7 @@ impl Search {
                 let (search, query) = (self.id, self.query);
                 context.actions.push_back(StoreAction::Fetch { search, holder, query });
                 *self.fetch_counts.entry(holder).or_default() += 1;
-                self.phase = Phase::Fetching { started_at: context.now };
+                self.phase = Phase::Fetching { started_at: context.now, holder };
             }
             None => self.end_search(context, local),
         }

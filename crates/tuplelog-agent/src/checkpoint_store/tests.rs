@@ -351,3 +351,43 @@ fn search_ends_once_the_absent_holder_is_lost_or_after_its_timeout() {
         assert_eq!(take_messages(&mut store), [AgentMessage::Restored(None)]);
     }
 }
+
+/// Reports that the download of `header` has taken 5 s for `received_bytes`, and returns whether it continues.
+fn report_download(store: &mut Store, header: CopyHeader, received_bytes: u64) -> bool {
+    let (now, search) = (store.context.now + Duration::from_secs(5), store.last_search);
+    store.context.actions.clear();
+    let should_continue = store.handle_fetch_progress(now, search, &header, received_bytes);
+    if !should_continue {
+        store.handle_fetch_result(now, search, None);
+    }
+    should_continue
+}
+
+#[test]
+fn slow_download_gives_way_to_the_durable_checkpoint_only_if_that_is_faster() {
+    for (received_bytes, replay_seconds, checkpoint_bytes, expected) in
+        [(5, 20, 0, false), (20, 1, 0, true), (5, 300, 0, true), (5, 20, 100, true)]
+    {
+        let mut store = create_store();
+        start_search(&mut store, &[(1, 7), (2, 1), (3, 1)]);
+        let mut header = build_copy(1, 7, 1).header;
+        header.label.untrimmed_log.replay_time = Duration::from_secs(replay_seconds);
+        header.label.untrimmed_log.checkpoint_bytes = checkpoint_bytes;
+        assert_eq!(report_download(&mut store, header, received_bytes), expected);
+        assert_eq!(take_messages(&mut store).contains(&AgentMessage::Restored(None)), !expected);
+    }
+}
+
+#[test]
+fn slow_download_gives_way_once_to_the_other_holder_and_is_repeated_if_that_fails() {
+    let mut store = create_store();
+    let (search, query) = (start_search(&mut store, &[(1, 7), (2, 6), (3, 1)]), build_query());
+    let build_fetch = |holder| StoreAction::Fetch { search, holder: build_holder(holder), query };
+    let mut header = build_copy(1, 7, 1).header;
+    header.label.untrimmed_log.replay_time = Duration::from_secs(300);
+    assert!(!report_download(&mut store, header, 5));
+    assert!(store.context.actions.contains(&build_fetch(2)));
+    store.handle_fetch_result(store.context.now, search, None);
+    assert!(store.context.actions.contains(&build_fetch(1)));
+    assert!(report_download(&mut store, header, 5));
+}

@@ -20,6 +20,10 @@ pub struct LogSize {
     pub determinant_count: u64,
     /// What they count toward the retention limit.
     pub retained_bytes: u64,
+    /// The longest that its replay is expected to take.
+    pub replay_time: Duration,
+    /// The length of the durable checkpoint that it follows.
+    pub checkpoint_bytes: u64,
 }
 
 /// What one completed call has left in the log, at least.

@@ -178,7 +178,7 @@ impl Checkpointer {
             last_call: context.options.copy_target.map_or(last_call, |target| target.last_call),
             part_counts: self.part_counts,
             open_token: context.open_token,
-            untrimmed_log: self.schedule.measure_untrimmed_log(usage),
+            untrimmed_log: self.schedule.describe_untrimmed_log(usage),
             is_unchecked: !self.is_live(),
         };
         if let Some(monitor) = &mut self.recovery_monitor {
@@ -356,7 +356,12 @@ impl Checkpointer {
         };
         let id = committed.label.id;
         self.committed_counter = id.counter;
-        self.schedule.record_commit(context, committed.usage, flush_time);
+        self.schedule.record_commit(
+            context,
+            committed.usage,
+            committed.data.len() as u64,
+            flush_time,
+        );
         context.events.push_back(Event::CheckpointCommitted(id));
         if let Some(monitor) = &mut self.recovery_monitor {
             monitor.record_replication(context.now, id);

@@ -102,6 +102,10 @@ pub(crate) struct CheckpointSchedule {
     /// The usage that the last committed checkpoint covers. Retention counts from here (R18).
     committed_usage: Usage,
     committed_at: Instant,
+    /// The length of that checkpoint.
+    committed_bytes: u64,
+    /// The replay time between that checkpoint and the restored peer checkpoint, if that is newer.
+    restored_replay_time: Duration,
     /// How long the last flush took.
     flush_time: Duration,
     /// The length of the newest checkpoint.
@@ -131,6 +135,8 @@ impl CheckpointSchedule {
             started_usage: Usage::default(),
             committed_usage: Usage::default(),
             committed_at: now,
+            committed_bytes: checkpoint_bytes,
+            restored_replay_time: Duration::ZERO,
             flush_time: Duration::ZERO,
             checkpoint_bytes,
             due_fraction: MAX_DUE_FRACTION,
@@ -139,6 +145,7 @@ impl CheckpointSchedule {
         schedule.record_commit(
             context,
             Usage::default(),
+            checkpoint_bytes,
             schedule.fetch_rate.estimate_time(checkpoint_bytes),
         );
         schedule
@@ -183,7 +190,9 @@ impl CheckpointSchedule {
 
     /// Counts the log before the restored peer checkpoint of `header`, and returns that usage.
     pub fn record_restore(&mut self, header: &CopyHeader) -> Usage {
-        let LogSize { determinant_count, retained_bytes } = header.label.untrimmed_log;
+        let LogSize { determinant_count, retained_bytes, replay_time, .. } =
+            header.label.untrimmed_log;
+        self.restored_replay_time = replay_time;
         self.usage = Usage { determinant_count, retained_bytes, ..Usage::default() };
         self.started_usage = self.usage;
         self.checkpoint_bytes = header.length;
@@ -239,7 +248,14 @@ impl CheckpointSchedule {
         self.update_period();
     }
 
-    pub fn record_commit(&mut self, context: &mut Context, usage: Usage, flush_time: Duration) {
+    pub fn record_commit(
+        &mut self,
+        context: &mut Context,
+        usage: Usage,
+        length: u64,
+        flush_time: Duration,
+    ) {
+        (self.committed_bytes, self.restored_replay_time) = (length, Duration::ZERO);
         self.committed_usage = usage;
         self.committed_at = context.now;
         self.flush_time = flush_time;
@@ -288,7 +304,17 @@ impl CheckpointSchedule {
     /// Returns the size of the log between the last committed checkpoint and `usage`.
     pub fn measure_untrimmed_log(&self, usage: Usage) -> LogSize {
         let Usage { determinant_count, retained_bytes, .. } = usage - self.committed_usage;
-        LogSize { determinant_count, retained_bytes }
+        LogSize { determinant_count, retained_bytes, ..LogSize::default() }
+    }
+
+    /// Like [`Self::measure_untrimmed_log`], with what a recovery from that checkpoint would take.
+    pub fn describe_untrimmed_log(&self, usage: Usage) -> LogSize {
+        let untrimmed = usage - self.committed_usage;
+        let replay_time = self.restored_replay_time
+            + untrimmed.estimate_replay_time(&self.fetch_rate)
+            + untrimmed.wait_time;
+        let checkpoint_bytes = self.committed_bytes;
+        LogSize { replay_time, checkpoint_bytes, ..self.measure_untrimmed_log(usage) }
     }
 
     pub fn get_retention_limit_bytes(&self) -> u64 {

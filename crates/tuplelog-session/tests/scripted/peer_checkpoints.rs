@@ -373,3 +373,15 @@ fn reopen_waits_only_briefly_for_an_agent_that_is_down() {
     script.answer_fences(|_| Gathered::default());
     assert_eq!(script.take_events(), [Event::Opened { restored_checkpoint: None }]);
 }
+
+#[test]
+fn label_has_the_replay_time_since_the_durable_checkpoint() {
+    let mut script = open_with_agent();
+    script.advance_time(Duration::from_secs(3));
+    run_put(&mut script, 1000);
+    start_checkpoint(&mut script);
+    let Some(AgentRequest::Save { label, .. }) = script.session.poll_agent_request() else {
+        panic!("expected a save");
+    };
+    assert_eq!(label.untrimmed_log.replay_time.as_secs(), 4);
+}

@@ -69,11 +69,13 @@ impl HolderClient {
         Ok(header)
     }
 
+    /// Asks `should_continue` after each piece, with the bytes that have arrived.
     pub async fn fetch_copy(
         &self,
         holder: Holder,
         query: CopyQuery,
         cache: &BufferCache,
+        should_continue: impl Fn(&CopyHeader, u64) -> bool,
     ) -> Result<Option<CheckpointCopy<SharedBytes>>, TransferError> {
         let (mut connection, Some(header)) = self.send_find(holder, query).await? else {
             return Ok(None);
@@ -82,8 +84,13 @@ impl HolderClient {
         let length = header.length as usize;
         let requests = ((0..length).step_by(PIECE_BYTES))
             .map(|offset| (HolderRequest::Read, PIECE_BYTES.min(length - offset)));
+        let mut received_bytes = 0;
         let append_piece = |response| match response {
-            HolderResponse::Data(Payload(piece)) => writer.append_piece(&piece),
+            HolderResponse::Data(Payload(piece)) => {
+                writer.append_piece(&piece)?;
+                received_bytes += piece.len() as u64;
+                should_continue(&header, received_bytes).then_some(()).ok_or(TransferError::TooSlow)
+            }
             _ => Err(TransferError::UnexpectedMessage),
         };
         self.exchange_pieces(&mut connection, Transfer::Fetch, requests, append_piece).await?;

@@ -218,7 +218,13 @@ impl StoreTasks {
                 store.update(|store, now| store.handle_find_result(now, search, holder, header));
             }
             StoreAction::Fetch { search, holder, query } => {
-                let copy = client.fetch_copy(holder, query, &cache).await.unwrap_or_else(|cause| {
+                let should_continue = |header: &_, received_bytes| {
+                    store.update(|store, now| {
+                        store.handle_fetch_progress(now, search, header, received_bytes)
+                    })
+                };
+                let result = client.fetch_copy(holder, query, &cache, should_continue).await;
+                let copy = result.unwrap_or_else(|cause| {
                     warn!(address = %holder.address, %cause, "cannot download a checkpoint");
                     None
                 });
@@ -245,6 +251,8 @@ enum TransferError {
     Full,
     #[error("the copy does not match its digest")]
     Corrupt,
+    #[error("it would miss the recovery deadline, so another checkpoint is used")]
+    TooSlow,
     #[error("the other agent sent an unexpected message")]
     UnexpectedMessage,
 }
