@@ -12,11 +12,17 @@ file `lock` of a data directory was readable, and whoever can open a file can ho
 **Fix.** They get mode 0755 at most, and `lock` 0600. A cluster or data directory in which any user can replace files
 is refused.
 
+A second reading found two gaps. A *parent* with mode 0777 lets any user rename the directory and put another in its place. And a
+directory with mode 1777 was accepted, although any user can add a `store.json` or a fence to it. Both are now refused, before anything is
+created. A parent below a directory with mode 0700 is accepted, since no other user reaches it. So are `/tmp` as a parent, and `/dev/shm`
+as `--rollback-marker-dir`.
+
 **Rejected.** Changing the mode of an existing directory: `--data-dir` or `--dir` may name one that has other uses.
 Refusing an existing directory that its group can write: with a group for each user, as on RHEL, that is every
-directory.
+directory. Project directories are shared with a group on purpose too, so a group that can write stays trusted.
 
-**Cost.** A directory with mode 0777 needs `chmod o-w` before the upgrade.
+**Cost.** A directory with mode 0777 or 1777, or a parent with mode 0777, needs `chmod o-w` before the upgrade.
 
-**Tests.** `directory_that_any_user_can_write_is_refused` in `tuplelog-transport`, and
+**Tests.** `directory_that_any_user_can_write_is_refused`, `directory_that_any_user_can_rename_is_refused_before_it_is_created` and
+`directory_in_which_any_user_can_create_files_is_refused_unless_it_may_be_shared` in `tuplelog-transport`, and
 `no_umask_lets_another_user_write_to_a_cluster_directory`.

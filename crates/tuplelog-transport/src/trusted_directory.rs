@@ -8,17 +8,23 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
 
 const WORLD_WRITABLE: u32 = 0o002;
+const SEARCHABLE_BY_OTHERS: u32 = 0o011;
 const STICKY: u32 = 0o1000;
 
 /// Creates `path` and its missing parents with `mode`, less the umask, and returns the canonical path.
 ///
 /// Fails if another user owns a component of `path` that is in a world-writable directory, such as
 /// `/tmp`. Any user can create that component first, and then replace everything below it.
-/// Also fails if any user can replace the files of an existing `path`, unless `mode` allows that.
 ///
-/// Both errors have the kind `PermissionDenied` and no OS error code.
+/// Unless `mode` is world-writable, it also fails if any user can rename a component of `path`, or
+/// create files in it. The sticky bit in `mode` accepts the latter for a directory such as `/tmp`.
+///
+/// These errors have the kind `PermissionDenied` and no OS error code.
 pub fn create_trusted_directory(path: &Path, mode: u32) -> io::Result<PathBuf> {
     let absolute_path = std::path::absolute(path)?;
+    if mode & WORLD_WRITABLE == 0 {
+        check_permissions(&absolute_path, mode)?;
+    }
     let creation = fs::DirBuilder::new().recursive(true).mode(mode).create(&absolute_path);
     // A check before the creation would race with the other user, who may also have made it fail.
     let is_checked = |path: &&Path| creation.is_ok() || path.symlink_metadata().is_ok();
@@ -26,15 +32,29 @@ pub fn create_trusted_directory(path: &Path, mode: u32) -> io::Result<PathBuf> {
     creation?;
     let canonical_path = absolute_path.canonicalize()?;
     canonical_path.ancestors().try_for_each(check_owner)?;
-    let actual_mode = canonical_path.metadata()?.mode();
-    if actual_mode & !mode & WORLD_WRITABLE != 0 && actual_mode & STICKY == 0 {
-        let message = format!(
-            "any user can replace the files in {canonical_path:?}; run `chmod o-w` on it, or choose \
-             another directory"
-        );
-        return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
-    }
     Ok(canonical_path)
+}
+
+/// Checks the existing part of the absolute `path`, with and without its links resolved.
+fn check_permissions(path: &Path, mode: u32) -> io::Result<()> {
+    let get_mode = |path: &Path| Some(path.metadata().ok()?.mode());
+    let is_renamable = |mode| mode & (WORLD_WRITABLE | STICKY) == WORLD_WRITABLE;
+    let is_refused =
+        |own_mode: u32| own_mode & WORLD_WRITABLE != 0 && own_mode & mode & STICKY == 0;
+    let is_reachable = |directory: &Path| {
+        directory.ancestors().filter_map(get_mode).all(|mode| mode & SEARCHABLE_BY_OTHERS != 0)
+    };
+    let existing = path.ancestors().filter_map(|ancestor| ancestor.canonicalize().ok());
+    let open_ancestor = (existing
+        .flat_map(|it| Vec::from_iter(it.ancestors().map(Path::to_owned))))
+    .find(|directory| get_mode(directory).is_some_and(is_renamable) && is_reachable(directory));
+    let own = get_mode(path).is_some_and(is_refused).then(|| path.to_owned());
+    let Some(directory) = own.or(open_ancestor) else { return Ok(()) };
+    let message = format!(
+        "any user can replace or add files in {directory:?}; run `chmod o-w` on it, or choose \
+         another directory than {path:?}"
+    );
+    Err(io::Error::new(io::ErrorKind::PermissionDenied, message))
 }
 
 /// Sets the times of `path` to the present, so that no cleaner of temporary files deletes it for its age.
@@ -81,6 +101,35 @@ mod tests {
         for (mode, expected) in [(0o755, true), (0o775, true), (0o777, false), (0o1777, false)] {
             let metadata = create_parent(mode).path().metadata().unwrap();
             assert_eq!(is_owner_trusted(other_id, &metadata), expected, "{mode:o}");
+        }
+    }
+
+    #[test]
+    fn directory_that_any_user_can_rename_is_refused_before_it_is_created() {
+        for (outer_mode, mode, is_accepted) in [
+            (0o755, 0o777, false),
+            (0o755, 0o1777, true),
+            (0o755, 0o775, true),
+            (0o700, 0o777, true),
+        ] {
+            let outer = create_parent(outer_mode);
+            let (shared, link) = (outer.path().join("shared"), outer.path().join("link"));
+            fs::create_dir_all(shared.join("own")).unwrap();
+            fs::set_permissions(&shared, fs::Permissions::from_mode(mode)).unwrap();
+            symlink("shared/own", &link).unwrap();
+            for path in [shared.join("data"), shared.join("own/data"), link.join("a/b")] {
+                let result = create_trusted_directory(&path, 0o700);
+                assert_eq!((result.is_ok(), path.exists()), (is_accepted, is_accepted), "{path:?}");
+            }
+            create_trusted_directory(&shared.join("output"), 0o777).unwrap();
+        }
+    }
+
+    #[test]
+    fn directory_in_which_any_user_can_create_files_is_refused_unless_it_may_be_shared() {
+        let directory = create_parent(0o1777);
+        for (mode, is_accepted) in [(0o700, false), (0o755, false), (0o1700, true), (0o777, true)] {
+            assert_eq!(create_trusted_directory(directory.path(), mode).is_ok(), is_accepted);
         }
     }
 

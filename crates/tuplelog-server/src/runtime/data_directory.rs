@@ -6,6 +6,7 @@
 //! store.json             the identity of the current store
 //! store-ID/cluster-id    the cluster of the store, in case `store.json` is damaged
 //! store-ID/uncommitted   exists until `store.json` names the store
+//! store-ID/started       the number of starts, with `replica_count` 1
 //! store-ID/stopped       the token of the last clean stop
 //! store-ID/ENGINE/       one log; other ids are retired stores that the cluster still lists
 //! ```
@@ -273,7 +274,10 @@ fn open_rollback_markers(config: &ServerConfig, data_path: &Path) -> Result<Path
     let is_replicated = config.settings.replica_count > 1;
     let default_parent = Path::new(if is_replicated { MEMORY_PARENT } else { PERSISTENT_PARENT });
     let parent = match &config.rollback_marker_directory {
-        Some(requested_parent) => create_private_directory(requested_parent)?,
+        // It may be shared, as the default is.
+        Some(path) => {
+            create_trusted_directory(path, 0o1700).map_err(describe_io("create", path))?
+        }
         None => default_parent.to_owned(),
     };
     let is_in_memory =
