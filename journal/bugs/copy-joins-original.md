@@ -17,7 +17,7 @@ second test the source of a moved directory was started again and kept running, 
 
 - Before it opens its logs, a server dials its own store id, and exits if that keeps answering for 10 s.
 - `store.json` records the seed at whose address the store served. A server that listens elsewhere, while its cluster
-  file still lists that seed, exits.
+  file still lists that seed, exits, [unless the cluster serves without it](moved-seed-refused.md).
 - A new replica stays out of Raft until a majority of the voters has synced its mark, and it takes over their marks.
 - An announcement names the evidence that its sender has checked, and replaces only that. Without this compare-and-set,
   two copies that announce at once are both admitted, because each peer keeps the higher mark and answers both.
@@ -42,6 +42,10 @@ from two leaders. Counting the new replica toward the majority of its own announ
 **Cost.** A repair waits while the new replica cannot reach a majority of the voters, as with one dead server and one
 broken link. A start takes up to 3 s longer if the last address of the store is silent. Moving a seed needs an edit of
 its cluster file. `store.json` 4 and the check messages have new fields.
+
+The first version of `backup_that_is_restored_as_in_the_runbook_is_separate_from_the_running_original` passed without the steps of the
+runbook, because the original restarted on other ports. The copy now gets the addresses of the running original, and the test checks the
+effect of each step.
 
 **Tests.** `only_one_copy_of_a_store_admits_a_new_replica`, `replica_created_after_a_move_forms_no_majority_with_the_source`,
 `copy_of_a_running_server_is_refused`, `cluster_is_found_through_seeds_alone_even_when_one_is_down`, and

@@ -20,13 +20,19 @@ A majority of the initial servers: one rack can have most servers and a minority
 the fix ran one server before the founding and then emptied its directory, and the founder waited forever. An announcement
 now expires after 30 s. A running server repeats it, so one that is busy or cannot be dialed still prevents a founding.
 
-**What remains.** A cluster that has grown, loses the disks of at least `initial_server_count` servers including the first
+**A second reader** checked the claim that the rest cannot be detected, and found it false with a rendezvous directory, which survives the
+disks. Once the control shard no longer depends on its founder, its servers create `CLUSTER.founded` there, and no server takes the token
+while that file exists. A cluster of an earlier release gets the file at its next start.
+
+**What remains.** A cluster without that directory, or one that loses it too, loses the disks of at least `initial_server_count` servers including the first
 seed, gets its token back, and has no old server in reach for 10 s. The empty servers then have the files and the messages
 of a first start, which has to found a cluster. The manual says to delete the copies of the token.
+[`reinstalled_servers_found_second_cluster.py`](../../tools/known_issues/reinstalled_servers_found_second_cluster.py) shows it, and is expected to fail.
 
 **Cost.** The first start with seeds takes 10 s longer. Until all initial servers run there is no control shard, so the
 count of missing servers is in the server logs and not in `status`.
 
 **Tests.** `two_new_stores_with_a_restored_bootstrap_token_wait_for_the_other_initial_servers` and
 `restored_bootstrap_claim_is_dropped_once_the_control_shard_has_other_voters`, and for the expiry
-`cluster_is_founded_although_an_announced_server_is_gone`.
+`cluster_is_founded_although_an_announced_server_is_gone`. For the record,
+`new_stores_with_a_restored_bootstrap_token_found_no_second_cluster_in_one_rendezvous_directory`.

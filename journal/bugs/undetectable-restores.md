@@ -22,17 +22,43 @@ a clean stop, and then the option is not needed. They do not end the wait by the
 directory restores both. A counter that no restore reaches, such as that of a TPM, would break the argument, and tuplelog
 has none.
 
+A second reader checked this for clean stops, which that script makes. A, B and C stop, and B and the rendezvous directory are saved, as the
+runbook does. A and B start, acknowledge a take, and stop. The machine that has B and exports that directory is restored. B and C then have
+the files and the matching stop records of a run in which nothing happened after the first stop. One machine has failed in each run.
+Trusting the records would hand that tuple out twice, and
+`cleanly_stopped_majority_blocks_because_one_may_be_restored_with_the_rendezvous_directory` builds that run and requires the wait.
+
+No other protocol avoids it: {A, B} must serve without C, {B, C} would have to serve without A, and they share only B, whose whole state
+can be set back. The change time of a record would reveal `cp` and `tar`, but not a restored image. So the tuples survive the reboot, and
+they are available once A returns or the operator declares it lost.
+
 ## A resumed snapshot of a running machine, and a sole replica without its marker
 
 In run 2 above, let B be resumed with its memory instead. It then has its marker, and equals a B that was merely paused
 from time 1, with A dead. That run has a live majority and one failure, so it has to serve. Clocks do not separate the two,
 since a paused machine sees the same jump. A hypervisor's generation id would; it is not read. Once any peer that heard the
 later B answers, its evidence retires the resumed one.
+[`resumed_snapshot_serves_stale_data.py`](../../tools/known_issues/resumed_snapshot_serves_stale_data.py) restores the markers with the
+disk, and is expected to fail.
 
 A sole replica that is restored on another machine equals one that was moved there at the time of the copy, which has to
 serve. The argument fails if the store has stopped cleanly since the copy, and the rendezvous directory was not restored.
 Its stop record then differs, and the server now refuses to start
-(`unreplicated_server_without_markers_refuses_a_copy_from_before_its_last_clean_stop`). After a kill there is no record.
+(`unreplicated_server_without_markers_refuses_a_copy_from_before_its_last_clean_stop`).
+
+That argument had stopped too early, at "after a kill there is no record". A backup is made while the server is stopped, so whatever it
+lacks was written after a *start*, and a start can be recorded. A sole replica now counts its starts in its store and then in the rendezvous
+directory, and refuses a lower count
+(`killed_unreplicated_server_without_markers_refuses_a_copy_from_before_its_last_start`). That also refuses the original once its copy has
+run with that directory. The count rises only after the logs have opened, so a refused copy does not outdate the current directory. It costs four syncs at a start,
+and one more file to delete when going back to a backup in place.
+
+What remains is a copy made *while the server runs*, followed by a crash of the machine, and any cluster without that directory. Detecting
+the first would take a write to the shared directory for each commit.
+[`sole_replica_serves_live_copy.py`](../../tools/known_issues/sole_replica_serves_live_copy.py) shows it, and is expected to fail.
+
+A copy of one *replicated* server that starts in place of its original has no marker. It is verified like a moved one, and so serves
+nothing stale. Copies of all servers are a restore of a backup.
 
 ## A founder that was restored to its first replica
 

@@ -135,7 +135,7 @@ fn cluster_is_found_through_seeds_alone_even_when_one_is_down() {
 
     // A server that is not a seed starts first, and must leave the bootstrap to the first seed.
     let third = start_server("third", &format!("{network}.3"));
-    let (first, _second) = (start_server("first", &seeds[0]), start_server("second", &seeds[1]));
+    let (first, second) = (start_server("first", &seeds[0]), start_server("second", &seeds[1]));
     let _agent = Background::spawn(&mut build_machine_command(
         parent,
         "worker",
@@ -148,13 +148,25 @@ fn cluster_is_found_through_seeds_alone_even_when_one_is_down() {
 
     // The remaining seed has a majority only if it learns the new address.
     drop((first, third));
-    let _third = start_server("third", &format!("{network}.4"));
+    let third = start_server("third", &format!("{network}.4"));
 
     assert_eq!(get_json("tuple take --timeout 120 found int"), json!(["found", 1]));
 
-    // A copy of the seed must not reach the original cluster through the seeds.
-    let (_, error) = start_server("first", &format!("{network}.5")).expect_exit(1);
+    // A seed moves like any other server, while the cluster serves without it.
+    let first = start_server("first", &format!("{network}.5"));
+    wait_until_healthy();
+    get_json("tuple put moved");
+    // It is no seed any more, so it also starts when the majority needs it.
+    drop((first, third));
+    let _first = start_server("first", &format!("{network}.6"));
+    assert_eq!(get_json("tuple read --timeout 120 moved"), json!(["moved"]));
+
+    // A copy of a seed must not give the original cluster a majority.
+    drop(second);
+    let (_, error) = start_server("second", &format!("{network}.7")).expect_exit(1);
     assert!(error.contains("change `seeds`"), "{error}");
+    let _second = start_server("second", &seeds[1]);
+    assert_eq!(get_json("tuple take --timeout 120 moved"), json!(["moved"]));
 }
 
 /// The machines of a cluster whose only seed is host 1, without a shared directory.
@@ -255,6 +267,37 @@ fn new_store_with_a_restored_bootstrap_token_joins_the_existing_cluster() {
 
     assert_eq!(cluster.get_json("tuple read answer int")[1], 42);
     assert!(token_path.exists());
+}
+
+#[test]
+fn new_stores_with_a_restored_bootstrap_token_found_no_second_cluster_in_one_rendezvous_directory()
+{
+    let mut cluster = TestCluster::start(0);
+    let directory = cluster.0.directory().to_owned();
+    let find_record = || {
+        let mut paths =
+            fs::read_dir(directory.join("rendezvous")).unwrap().map(|it| it.unwrap().path());
+        paths.find(|path| path.extension().is_some_and(|extension| extension == "founded"))
+    };
+    let record_path = wait_until("the founding is recorded", find_record);
+    cluster.0.stop().unwrap();
+    let token_path = directory.join("bootstrap-token");
+    fs::write(&token_path, "").unwrap();
+
+    let log_paths = ["server-0", "server-1", "server-2"].map(|name| {
+        fs::remove_dir_all(&cluster.0.get_node(name).unwrap().data_dir).unwrap();
+        cluster.0.spawn_node(name).unwrap();
+        cluster.0.get_log_path(name)
+    });
+
+    wait_until("each server refuses the token", || {
+        assert!(token_path.exists());
+        let has_refused = |path| fs::read_to_string(path).unwrap().contains("founded before");
+        log_paths.iter().all(has_refused).then_some(())
+    });
+    cluster.0.stop().unwrap();
+    fs::remove_file(record_path).unwrap();
+    cluster.0.start_stopped_nodes().unwrap();
 }
 
 #[test]

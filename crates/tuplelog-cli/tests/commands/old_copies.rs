@@ -158,6 +158,30 @@ fn copy_of_a_cleanly_stopped_server_does_not_substitute_once_the_original_has_ru
     }
 }
 
+/// The two servers find exactly what they find if every server has only been stopped and rebooted.
+#[test]
+fn cleanly_stopped_majority_blocks_because_one_may_be_restored_with_the_rendezvous_directory() {
+    let mut cluster = stop_servers_in_turn();
+    let rendezvous = cluster.0.directory().join("rendezvous");
+    cluster.0.stop_node("server-1").unwrap();
+    copy_directory(&rendezvous, &rendezvous.with_extension("backup"));
+    spawn_servers(&mut cluster, &["server-0", "server-1"]);
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+    cluster.0.stop().unwrap();
+    restore_server(&cluster, "server-0");
+    restore_directory(&rendezvous.with_extension("backup"), &rendezvous);
+
+    reboot_without_second_server(&mut cluster);
+
+    let status = wait_for_status(&cluster, "the status names the cause", |status| {
+        status.problems.iter().any(|problem| problem.contains("start its server"))
+    });
+    assert!(!status.serving);
+    spawn_servers(&mut cluster, &["server-1"]);
+    let taken = open_process(&cluster, "second").try_take(&template!["item", ANY, ANY]).unwrap();
+    assert_eq!(taken, None);
+}
+
 #[test]
 fn rebooted_cluster_with_a_lost_log_tail_serves_once_the_damaged_replicas_are_declared_lost() {
     let mut cluster = start_with_items("");
@@ -380,6 +404,9 @@ fn unreplicated_server_refuses_an_old_copy_by_a_marker_that_survives_a_reboot() 
     cluster.0.start_stopped_nodes().unwrap();
     cluster.0.kill_all().unwrap();
     restore_server(&cluster, "server-0");
+    // Its start count would reveal the copy first.
+    fs::remove_dir_all(cluster.0.directory().join("rendezvous")).unwrap();
+    fs::create_dir(cluster.0.directory().join("rendezvous")).unwrap();
     assert_eq!(find_markers(&get_data_directory(&cluster, "server-0")), None);
 
     let error = cluster.0.start_stopped_nodes().unwrap_err().to_string();
@@ -409,15 +436,55 @@ fn unreplicated_server_without_markers_refuses_a_copy_from_before_its_last_clean
 }
 
 #[test]
+fn killed_unreplicated_server_without_markers_refuses_a_copy_from_before_its_last_start() {
+    let mut cluster =
+        TestCluster::start_with(LocalOptions { server_count: 1, ..Default::default() });
+    back_up_server(&cluster, "server-0");
+    cluster.0.start_stopped_nodes().unwrap();
+    put_items(&cluster, 0..ITEM_COUNT);
+    cluster.0.kill_all().unwrap();
+    let directory = get_data_directory(&cluster, "server-0");
+    copy_directory(&directory, &directory.with_extension("current"));
+    restore_server(&cluster, "server-0");
+    cluster.0.remove_rollback_markers("server-0").unwrap();
+
+    for _attempt in 0..2 {
+        let error = cluster.0.start_stopped_nodes().unwrap_err().to_string();
+        assert!(error.contains("the store has started later"), "{error}");
+    }
+
+    restore_directory(&directory.with_extension("current"), &directory);
+    cluster.0.start_stopped_nodes().unwrap();
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+}
+
+#[test]
 fn backup_that_is_restored_as_in_the_runbook_is_separate_from_the_running_original() {
     let mut original = start_with_items("");
     original.0.kill_all().unwrap();
     let directory = tempfile::tempdir().unwrap();
     copy_directory(original.0.directory(), directory.path());
     original.0.start_stopped_nodes().unwrap();
+    wait_until_healthy(&original);
+    // On fixed ports, the backup has the addresses of the running original.
+    let rendezvous = directory.path().join("rendezvous");
+    let copy_addresses = || {
+        fs::create_dir_all(&rendezvous).unwrap();
+        restore_directory(&original.0.directory().join("rendezvous"), &rendezvous)
+    };
+    copy_addresses();
+    let renewal = format!("credentials renew --dir {}", directory.path().display());
+    let (_, error) = original.expect_exit(&renewal, 1);
+    assert!(error.contains("delete its rendezvous directory"), "{error}");
 
-    fs::remove_dir_all(directory.path().join("rendezvous")).unwrap();
-    original.expect_exit(&format!("credentials renew --dir {}", directory.path().display()), 0);
+    fs::remove_dir_all(&rendezvous).unwrap();
+    original.expect_exit(&renewal, 0);
+    // The new credentials alone keep a client of the copy from the original.
+    copy_addresses();
+    let mut put = build_command("--cluster client.toml tuple put --space test stray");
+    let (_, error) = Background::spawn(put.current_dir(&directory)).expect_exit(1);
+    assert!(error.contains("another cluster authority"), "{error}");
+    fs::remove_dir_all(&rendezvous).unwrap();
     let options = LocalOptions::load(directory.path()).unwrap().unwrap();
     let copy = LocalCluster::start(Path::new(EXECUTABLE), directory.path(), &options).unwrap();
 

@@ -12,6 +12,8 @@ use tuplelog_protocol::message::{Response, ServerRequest};
 use tuplelog_storage::fs::ignore_not_found;
 use tuplelog_transport::{ClusterFile, Dialer, MAX_ANNOUNCEMENT_INTERVAL};
 
+use super::record_file::write_record_file;
+
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 const QUERY_INTERVAL: Duration = Duration::from_millis(50);
 const ANNOUNCEMENT_TIMEOUT: Duration = MAX_ANNOUNCEMENT_INTERVAL.saturating_mul(2);
@@ -39,6 +41,7 @@ pub(super) async fn claim_bootstrap_token(
     } else if token_path.try_exists()?
         && is_first_seed(cluster, address).await?
         && !is_founded_by_others(dialer, store, false).await
+        && !is_founding_recorded(cluster)?
     {
         ignore_not_found(fs::rename(&token_path, &claim_path))?;
     }
@@ -49,8 +52,37 @@ pub(super) async fn claim_bootstrap_token(
     Ok(has_claim)
 }
 
+/// Removes any claim of `store`, and records in the rendezvous directory that the cluster exists.
+pub(super) fn complete_founding(cluster: &ClusterFile, store: StoreId) {
+    // Only the bootstrap server has a claim to remove.
+    let _ = fs::remove_file(get_claim_path(cluster, store));
+    if let Some(path) = get_founding_record_path(cluster).filter(|path| !path.exists())
+        && let Err(cause) = write_record_file(&path, "")
+    {
+        tracing::warn!(%cause, "cannot create {path:?}");
+    }
+}
+
+fn get_founding_record_path(cluster: &ClusterFile) -> Option<PathBuf> {
+    Some(cluster.get_rendezvous_directory()?.join(format!("{}.founded", cluster.cluster_id())))
+}
+
+/// The servers that have the data may all be down, while enough others have lost their disks.
+fn is_founding_recorded(cluster: &ClusterFile) -> io::Result<bool> {
+    let Some(path) = get_founding_record_path(cluster) else { return Ok(false) };
+    let is_recorded = path.try_exists()?;
+    if is_recorded {
+        tracing::warn!(
+            "ignoring the bootstrap token: this cluster was founded before, as {path:?} records; \
+             start its other servers or, to begin again without their data, delete that file and \
+             restart this server"
+        );
+    }
+    Ok(is_recorded)
+}
+
 /// Returns the name that the token has while `store` claims it.
-pub(super) fn get_claim_path(cluster: &ClusterFile, store: StoreId) -> PathBuf {
+fn get_claim_path(cluster: &ClusterFile, store: StoreId) -> PathBuf {
     cluster.get_bootstrap_token_path().with_extension(store.to_string())
 }
 

@@ -17,7 +17,7 @@ use tuplelog_protocol::message::Channel;
 use tuplelog_router::Endpoint;
 use tuplelog_transport::{Dialer, Driver, Listener, Publication, StarvationMeter};
 
-use super::bootstrap::{claim_bootstrap_token, get_claim_path};
+use super::bootstrap::{claim_bootstrap_token, complete_founding};
 use super::data_directory::DataDirectory;
 use super::error::ServerError;
 use super::mailboxes::{CoordinatorMessage, EngineMessage, Mailboxes, NetworkMessage};
@@ -170,9 +170,8 @@ impl Coordination<'_> {
                 self.delete_replaced_stores(&map);
             }
             Delivery::Bootstrapped => {
-                // Only the bootstrap server has a claim to remove.
-                let claim_path = get_claim_path(self.dialer.cluster(), self.directory.store());
-                tokio::task::spawn_blocking(move || std::fs::remove_file(claim_path));
+                let (cluster, store) = (self.dialer.cluster().clone(), self.directory.store());
+                tokio::task::spawn_blocking(move || complete_founding(&cluster, store));
             }
         }
         Ok(())

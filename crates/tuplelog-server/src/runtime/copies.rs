@@ -25,8 +25,13 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Within this time, a predecessor in the same directory exits, or goes silent if its disk hangs.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(10);
+/// A moved seed waits this long for elections, and for the status.
+const MOVED_SEED_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Fails if `directory` is a copy of a running store, or of a seed that the cluster file still lists.
+/// Fails if `directory` is a copy of a running store, or may be a copy of a seed that its cluster needs.
+///
+/// A copy that keeps the `seeds` of its original joins the original cluster, as a moved server does.
+/// That costs only a rebuild of the original server, provided that every shard serves without it.
 pub(super) fn refuse_copy(
     cluster: &ClusterFile,
     config: &ServerConfig,
@@ -38,14 +43,17 @@ pub(super) fn refuse_copy(
     let seeds = run_future(compare_seeds(cluster, own_address))?;
     let own_seed = seeds.iter().find(|(_, is_own)| *is_own == Some(true)).map(|(seed, _)| *seed);
     let last_seed = seeds.iter().find(|(seed, _)| Some(*seed) == directory.get_seed());
-    if let (None, Some((seed, Some(false)))) = (own_seed, last_seed) {
+    let dialer = Dialer::new(cluster.clone(), Some(own_address.ip()));
+    if let (None, Some((seed, Some(false)))) = (own_seed, last_seed)
+        && !run_future(is_served_without(cluster, own_address, store))?
+    {
         return Err(refuse(format!(
-            "has served as the seed {seed}, which {:?} still lists, but --listen is {own_address}; \
-             a copy would join the original cluster, so change `seeds` in its cluster files first",
+            "has served as the seed {seed}, which {:?} still lists, but --listen is {own_address}, \
+             and the cluster does not serve without it; a copy would join the original cluster, so \
+             change `seeds` in its cluster files first",
             cluster.path()
         )));
     }
-    let dialer = Dialer::new(cluster.clone(), Some(own_address.ip()));
     if directory.is_committed()
         && let Some(address) = run_future(find_running_copy(&dialer, store))?
     {
@@ -55,10 +63,16 @@ pub(super) fn refuse_copy(
         )));
     }
     // A seed whose name did not resolve stays recorded.
-    if own_seed.is_some() || last_seed.is_none() {
+    if own_seed.is_some() || !matches!(last_seed, Some((_, None))) {
         directory.set_seed(own_seed.map(String::from))?;
     }
     Ok(())
+}
+
+/// Returns whether every shard of `store` has a leader without it, within [`MOVED_SEED_TIMEOUT`].
+async fn is_served_without(cluster: &ClusterFile, own_address: SocketAddr, store: StoreId) -> bool {
+    let client = ClusterClient::new(Dialer::new(cluster.clone(), Some(own_address.ip())));
+    timeout(MOVED_SEED_TIMEOUT, wait_for_other_leaders(client, store)).await.is_ok()
 }
 
 /// Returns whether each seed resolves to `address`, or `None` if it does not resolve.

@@ -28,7 +28,9 @@ mod metrics;
 mod options;
 mod pacing;
 mod peers;
+mod record_file;
 mod stall_gate;
+mod start_count;
 mod stop_record;
 mod thread_layout;
 mod threads;
@@ -60,6 +62,7 @@ use self::metrics::{Metrics, serve_metrics};
 use self::options::ServerConfig;
 pub use self::options::ServerOptions;
 use self::pacing::PacingConfig;
+use self::start_count::StartCount;
 use self::stop_record::StopRecord;
 use self::thread_layout::ThreadLayout;
 use self::threads::spawn_async_thread;
@@ -124,7 +127,9 @@ fn run_store(
     directory: &DataDirectory,
 ) -> Result<(), ServerError> {
     let stop_record = StopRecord::take(cluster, directory, config.settings.replica_count)?;
+    let start_count = StartCount::check(cluster, directory, config.settings.replica_count)?;
     let engines = open_engines(config, directory)?;
+    start_count.into_iter().for_each(StartCount::increment);
     if !directory.has_other_store()? {
         directory.commit_store()?;
     }

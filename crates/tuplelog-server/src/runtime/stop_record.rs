@@ -4,10 +4,10 @@
 //! The next server of that store removes the second before it acknowledges anything. So equal tokens
 //! mean that no server has run since, from this directory or from a copy. Both may have been restored
 //! from one backup, so this only backs an operator's `declare-lost`, and replaces no rollback marker.
-//! Different tokens show an old copy, which nothing else reveals for a sole replica on a new machine.
+//! Different tokens show an old copy, even one that was made while the server ran.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -15,6 +15,7 @@ use tuplelog_transport::ClusterFile;
 
 use super::data_directory::DataDirectory;
 use super::error::ServerError;
+use super::record_file::write_record_file;
 
 pub(super) struct StopRecord {
     store_path: PathBuf,
@@ -48,7 +49,8 @@ impl StopRecord {
             if !is_latest_copy && replica_count == 1 {
                 let problem = format!(
                     "is an old copy: the store has stopped later, as {path:?} records; put the \
-                     current directory back or, to continue from this copy, delete that file"
+                     current directory back or, to continue from this copy, delete that file and {:?}",
+                    path.with_extension("started")
                 );
                 return Err(ServerError::DataDirectory {
                     path: directory.get_store_path(),
@@ -77,11 +79,6 @@ impl StopRecord {
             return Ok(());
         };
         let token = format!("{:016x}\n", fastrand::u64(..));
-        [&self.store_path, path].into_iter().try_for_each(|path| {
-            let mut file = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
-            file.write_all(token.as_bytes())?;
-            file.as_file().sync_all()?;
-            Ok(file.persist(path).map(drop)?)
-        })
+        [&self.store_path, path].into_iter().try_for_each(|path| write_record_file(path, &token))
     }
 }
