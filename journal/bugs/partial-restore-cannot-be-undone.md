@@ -23,7 +23,17 @@ current one. The current one retires the others, and has no majority. Continuing
 [declare-lost-guards.md](declare-lost-guards.md) rejects, or old replicas that vote although they may have voted before. The
 manual no longer offers it: either all servers go back to one backup, or none.
 
+It cannot continue by itself either. The replica that retires the others has seen a later *mark* of them, but need not have their later
+*entries*: they may have acknowledged a put while it lagged. Then only the directories from before the restore have that put, and putting them back
+recovers it. Deleting a marker confirms nothing, because a reboot does the same. So a way out needs a new command with which the operator
+accepts that loss. It was not built: two of three disks are beyond the promises, and a forced membership can lose data where none is lost now.
+
 **Tests.** `restore_of_two_servers_of_five_can_be_undone`, `only_seed_is_rebuilt_after_it_has_lost_a_log` and
 `loss_of_two_identity_files_of_five_can_be_undone`.
 [`partial_restore_cannot_be_confirmed.py`](../../tools/known_issues/partial_restore_cannot_be_confirmed.py) shows the open part, and is
 expected to fail. Its first version passed whenever the shards that stayed down held none of its tuples.
+
+The second version passed once in CI, and once in 12 further runs. It stopped the cluster as soon as it was healthy, with no write after the copy.
+In 8 of those runs the retirements were counted by shard: in most shards the third replica had saved a later mark of only one of the two, so
+the other was admitted, correctly. If that holds for every shard, the cluster heals. The script now lets the servers run for 3 s; in 4 runs
+with that wait, 5 to 7 tuple and chunk shards lost both replicas.

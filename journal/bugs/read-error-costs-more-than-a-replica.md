@@ -33,6 +33,7 @@ servers of one shard could both do so in one outage.
 
 **Still open.** A bad sector in the *last* segment hides the manifest, and maybe a vote of any replica of that log. The server exits with its
 files intact, which is the crash of one server, and is rebuilt elsewhere or from an empty directory.
+[`unreadable_last_segment_stops_server.py`](../../tools/known_issues/unreadable_last_segment_stops_server.py) shows it, and is expected to fail.
 
 **Tests.** `replica_that_cannot_read_its_committed_entries_is_replaced`,
 `unreadable_replica_keeps_its_files_and_returns_when_they_are_readable`, `removal_of_an_unreadable_replica_frees_its_files`,
