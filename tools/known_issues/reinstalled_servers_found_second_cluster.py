@@ -1,7 +1,8 @@
 """Servers that are installed again from the files of `init` must not found a second cluster.
 
-A cluster with one seed and no shared directory has grown from three servers to four. The first three
-lose their disks and get the bootstrap token back, while the fourth is down. With `control`, it runs.
+A cluster with one seed and no shared directory has grown from three servers to four. The first
+three lose their disks and get the bootstrap token back, while the fourth is down. With `control`,
+it runs.
 """
 
 import re

@@ -1,4 +1,4 @@
-"""A server that returns to an earlier state, with its memory, must not serve a tuple that was taken.
+"""A server that returns to an earlier state, with its memory, must not serve a taken tuple.
 
 s2 is down. s0 is copied with its rollback markers, which a live snapshot of a virtual machine
 includes. s0 and s1 then commit a take. s1 fails, s0 returns to the copy, and s2 starts. `control`

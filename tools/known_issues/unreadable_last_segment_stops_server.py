@@ -1,6 +1,7 @@
 """One unreadable block in the last segment of one log must not stop the whole server.
 
-The block fails with EIO, as a bad sector does. `control` overwrites it with zeros. Needs a C compiler.
+The block fails with EIO, as a bad sector does. `control` overwrites it with zeros.
+Needs a C compiler.
 """
 
 import os
