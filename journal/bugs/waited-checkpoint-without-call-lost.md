@@ -8,10 +8,17 @@ restored step 1 instead of 100 (2 of 2 runs). 0.2.0 does so too.
 **Cause.** `handle_frontier` adopted a checkpoint of the replay only if it had more calls than the restored one. Equal calls do
 not mean equal state. [The earlier fix](waited-checkpoint-in-replay.md) missed this. A promotion dropped such a checkpoint too.
 
-**Fix.** The last checkpoint of the replay is also adopted if the replay has waited for any. A promotion drops it only if the
-original has committed another meanwhile, which may be the newer one. Progress is counted by calls, so this commit hides no crash loop.
+**Fix.** The last checkpoint of the replay is also flushed if the replay has waited for any, once the first new call has completed
+and before it returns. A promotion drops it only if the
+original has committed another meanwhile, which may be the newer one.
+
+**Failed attempt.** The first version flushed it at the frontier. But a restored checkpoint with new bytes counts as progress, so a program that
+saves a time stamp at its start and always crashes after its last logged call would have been restarted forever.
 
 **Rejected.** Adopting every such checkpoint. A program that saves at its start would flush an unchanged state in each recovery.
+
+**What remains.** A standby that is promoted while it lags the original in a computation without calls can commit an earlier state than the
+original did. The two have the same calls, so nothing orders them. That costs only computation.
 
 **Cost.** One flush before the first new call returns.
 

@@ -454,8 +454,12 @@ impl Process {
                 if self.executor.needs_promotion {
                     self.start_promotion(context, PromotionCause::Call);
                 }
-                self.has_unflushed_wait &=
-                    !self.has_reported_live || self.checkpointer.has_awaited_checkpoint();
+                if self.has_reported_live && self.held_output.is_some() {
+                    if !context.is_read_only() {
+                        self.checkpointer.handle_new_call(context);
+                    }
+                    self.has_unflushed_wait &= self.checkpointer.has_awaited_checkpoint();
+                }
                 let is_held = self.has_unflushed_wait && self.has_reported_live && !context.is_held;
                 self.held_output.take_if(|_| !is_held).map(Event::CallCompleted)
             }

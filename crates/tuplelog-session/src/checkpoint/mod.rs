@@ -75,7 +75,7 @@ pub(crate) struct Checkpointer {
     restore_point: Sequence,
     /// The durable checkpoint at the open.
     opened_trim_point: CheckpointMark,
-    /// Whether the program has waited for a checkpoint before the frontier.
+    /// Whether the program has waited for a checkpoint of the replay, whose flush is yet to be requested.
     has_replay_waited: bool,
     /// The usage after each call of a standby, any of which may become the trim point.
     standby_usages: Vec<(Sequence, Usage)>,

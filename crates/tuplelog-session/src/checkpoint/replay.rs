@@ -18,7 +18,7 @@ use crate::checkpoint::{Checkpointer, Durability};
 use crate::context::Context;
 
 /// The state after a replayed call, which only this process has. It is stored at the frontier,
-/// unless the restored checkpoint has the same calls and the replay has waited for none.
+/// unless the restored checkpoint has the same calls. See [`Checkpointer::handle_new_call`] for those.
 pub(super) struct ReplayedCheckpoint {
     pub is_shareable: bool,
     durability: Durability,
@@ -120,6 +120,18 @@ impl Checkpointer {
         self.urgent_counter = self.last_counter;
     }
 
+    /// Flushes a waited checkpoint that has the calls of the restored one, but may have a later state.
+    /// Before a new call has completed, its commit would make a process that always crashes look as if
+    /// it made progress.
+    pub fn handle_new_call(&mut self, context: &Context) {
+        if std::mem::take(&mut self.has_replay_waited) {
+            if self.replayed.is_some() {
+                self.adopt_replayed(context);
+            }
+            self.await_newest();
+        }
+    }
+
     /// Returns whether such a flush is in progress, or can start.
     pub fn has_awaited_checkpoint(&self) -> bool {
         self.is_awaited() && self.get_unflushed().is_some()
@@ -134,11 +146,9 @@ impl Checkpointer {
             monitor.record_checkpoint(newest.label.id, newest.usage);
         }
         self.recovery_monitor = Some(monitor);
-        // Equal calls do not mean equal state: the program may have computed since the restore.
-        let is_newer = |it: &ReplayedCheckpoint| {
-            self.has_replay_waited || it.last_call.sequence > self.restore_point
-        };
+        let is_newer = |it: &ReplayedCheckpoint| it.last_call.sequence > self.restore_point;
         if self.replayed.as_ref().is_some_and(is_newer) {
+            self.has_replay_waited = false;
             self.adopt_replayed(context);
         } else if let Some((CheckpointCopy { header, data }, usage)) = self.restored.take() {
             let checkpoint = self.add_checkpoint(context, header.label.last_call, data, usage);

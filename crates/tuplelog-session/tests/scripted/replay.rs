@@ -342,7 +342,17 @@ fn checkpoint_before_the_first_replayed_call_is_flushed_only_if_the_replay_waite
         let mut script = recording.recover();
         script.session.start_checkpoint(script.now, "state".into(), durability).unwrap();
         script.start_call(take());
-        let chunk_count = accept_chunks(&mut script).len();
-        assert_eq!(chunk_count, usize::from(durability == Durability::Immediate));
+        script.take_output();
+        script.start_call(put(1));
+        let part = script.take_request();
+        script.reply(&part, Response::Done);
+        if durability == Durability::Immediate {
+            assert_eq!(script.take_events(), []);
+            assert_eq!(accept_chunks(&mut script).len(), 1);
+            let commit = script.take_request();
+            script.reply(&commit, Response::Done);
+        }
+        script.take_output();
+        script.assert_no_request();
     }
 }
