@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tuplelog_protocol::call::{Access, CallHeader, NewTuple, TupleBody};
+use tuplelog_protocol::call::{Access, CallHeader, NewTuple, Probe, TupleBody};
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::control::FeedUpdate;
@@ -251,6 +251,30 @@ fn batch_with_more_shapes_than_a_tag_has_indexes_builds_none() {
     assert!(determinants.iter().map(|determinant| determinant.matches[0].tuple.0).eq(1..=128));
     assert_eq!(shard.count_indexed_shapes("cell"), 0);
     assert_eq!(shard.replica.state.get_statistics().tuple_count, 301 - 128);
+}
+
+#[test]
+fn tuple_that_its_own_call_takes_does_not_fail_a_probe() {
+    for (taken_tag, is_still_empty) in [("cell", true), ("other", false)] {
+        let mut shard = Shard::new();
+        let template = create_selector("cell", 0, Access::Read).template;
+        let empty_at = Some(shard.replica.applied_index());
+        let probe = Probe { space: SPACE, template, empty_at };
+        let answer_probe = |Shard { service, replica, .. }: &mut Shard| {
+            service.probes.answer_probe(&replica.state, replica.applied_index(), &probe)
+        };
+        answer_probe(&mut shard);
+        let tuples = ["other", "cell"].map(create_tuple).map(|tuple| NewTuple {
+            key: TupleKey::from(&tuple),
+            body: TupleBody::Inline(Payload(tuple.encode())),
+        });
+        let selectors = vec![create_selector(taken_tag, 0, Access::Take)];
+
+        shard.run_call(SPACE, Operation::PutAndWait(tuples.into(), selectors));
+        shard.run_call(SPACE, Operation::Try(create_selector("cell", 0, Access::Take)));
+
+        assert_eq!(answer_probe(&mut shard) == ProbeResult::StillEmpty, is_still_empty);
+    }
 }
 
 #[test]

@@ -88,8 +88,21 @@ impl TupleState {
             Operation::Wait(selectors) => self.start_selectors(header, selectors, effects),
             Operation::PutAndWait(tuples, selectors) => {
                 self.publish_staged_tuples(header, effects);
-                tuples.retain(|tuple| self.put_tuple(header.space, tuple, delivery, effects));
+                let mut ids = Matches::new();
+                tuples.retain(|tuple| {
+                    let is_live = self.put_tuple(header.space, tuple, delivery, effects);
+                    ids.extend(is_live.then(|| self.store.last_id()));
+                    is_live
+                });
                 self.start_selectors(header, selectors, effects);
+                // No other call can have seen a tuple that this one has taken again.
+                let mut records = ids.into_iter().map(|id| self.store.get(id));
+                tuples.retain(|_| {
+                    records
+                        .next()
+                        .flatten()
+                        .is_some_and(|record| record.get_live_key(header.space).is_some())
+                });
             }
             Operation::Try(selector) if self.has_determinant(header, selector.index) => {}
             Operation::Try(selector) => {

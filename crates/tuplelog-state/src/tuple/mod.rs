@@ -92,7 +92,8 @@ pub enum TupleCommand {
 #[derive(Debug, PartialEq, Eq)]
 pub struct TupleOutput {
     /// The command that was applied, or why it changed nothing. A put keeps only the tuples that
-    /// became matchable: not those of a duplicate, nor those that went straight to a waiting take.
+    /// became matchable: not those of a duplicate, nor those that went straight to a waiting take or
+    /// to one of the same call.
     pub result: Result<TupleCommand, Refusal>,
     /// The processes whose last waiter the command resolved or cancelled.
     pub unblocked: SmallVec<[ProcessId; 2]>,
