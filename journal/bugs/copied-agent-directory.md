@@ -22,3 +22,4 @@ the workers of the live agent.
 name are not recognized.
 
 **Test.** `copy_for_another_name_gets_a_new_id_and_no_records`, in `tuplelog-agent`.
+[`copied_agents_share_id.py`](../../tools/known_issues/copied_agents_share_id.py) shows the case of one name, and is expected to fail.
