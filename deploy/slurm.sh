@@ -31,16 +31,42 @@ readonly HEARTBEAT_INTERVAL_SECONDS=2
 readonly SHORT_HEARTBEAT_TIMEOUT_SECONDS=6
 # The script continues without the watchers or agents that have not started within this time.
 readonly REGISTRATION_TIMEOUT_SECONDS=30
+# The timeout of a ping of the Slurm controller, and the interval between those of the batch host.
+readonly PING_SECONDS=5
+# A superseded server or agent gets SIGKILL this long after SIGTERM.
+readonly STOP_TIMEOUT_SECONDS=20
+# Each start of a server is a step, and Slurm refuses all steps of a job beyond MaxStepCount. So the
+# interval between the starts of a server doubles up to this, until it runs for twice as long.
+readonly MAX_RESTART_INTERVAL_SECONDS=120
 
 declare -A rack_by_node exit_count_by_node agent_pid_by_node
-nodes=() server_nodes=() server_pids=()
+nodes=() server_nodes=() server_pids=() server_start_times=() restart_intervals=()
+is_removed_by_server=() last_status_time=0 suspension_pid='' is_client_attached=false
 watcher_step_pid='' client_pid='' are_agents_enabled=false next_step_time=0
 end_time='' suspension_seconds=0 next_query_time=0 is_suspension_requested=false
 job_id='' job_state='' process_count=0 finished_count=0 finishing_count=0 pending_count=0
 slot_wait_start_time=0 slot_wait_finished_count=-1 idle_count=0
 
 log_message() {
-    echo "slurm.sh: $(date +%FT%T) $*" >&2
+    echo "slurm.sh: $(date +%FT%T) $*" >&2 || true
+}
+
+# A record is the first line of a file. It is overwritten in place, which needs no free space.
+write_record() {
+    echo "$2" 1<>"$1"
+}
+
+read_record() {
+    head -n 1 "$1" 2>/dev/null || true
+}
+
+# Sets variable $1 to the path of an unlinked file in memory, which no full disk or quota affects.
+create_memory_file() {
+    local path descriptor
+    path=$(mktemp --tmpdir=/dev/shm)
+    exec {descriptor}<"$path"
+    rm "$path"
+    printf -v "$1" /dev/fd/%d "$descriptor"
 }
 
 exit_with_usage_error() {
@@ -66,7 +92,11 @@ query_allocation() {
     end_time=${BASH_REMATCH[1]}
     # Without a time limit, `squeue` prints a word.
     [[ $end_time == [0-9]* ]] || end_time=$((2 ** 62))
-    mapfile -t nodes <<<"$host_names"
+    mapfile -t nodes < <(echo "$host_names")
+}
+
+is_controller_reachable() {
+    [[ $(timeout "$PING_SECONDS" scontrol ping 2>/dev/null) == *" UP"* ]]
 }
 
 # The rack of a node is its leaf switch. A node without one is its own failure domain.
@@ -88,7 +118,7 @@ choose_server_node() {
     local -A count_by_node=() count_by_rack=()
     local index node rack is_move
     for index in "${!server_nodes[@]}"; do
-        ((index != $1)) || continue
+        if ((index == $1)) || ${is_removed_by_server[index]:-false}; then continue; fi
         node=${server_nodes[index]}
         rack=${rack_by_node[$node]}
         count_by_node[$node]=$((${count_by_node[$node]:-0} + 1))
@@ -121,35 +151,115 @@ run_in_network() {
     exec "${@:2}" "$1" "$address"
 }
 
+# Succeeds if the record in file $1 is no longer $2. An unreadable record supersedes nothing.
+is_record_superseded() {
+    local record
+    record=$(read_record "$1")
+    [[ $record && $record != "$2" ]]
+}
+
+# Replaces this shell with `run_in_network ${@:3}`, and stops that when the record in file $1 is no
+# longer $2. Slurm cannot end a step on a node without a network, but the file system may still work.
+run_until_superseded() {
+    local pid=$BASHPID deadline
+    {
+        until is_record_superseded "$1" "$2"; do
+            sleep "$HEARTBEAT_INTERVAL_SECONDS"
+            is_running "$pid" || exit
+        done
+        kill -TERM "$pid"
+        deadline=$((SECONDS + STOP_TIMEOUT_SECONDS))
+        while sleep 1 && is_running "$pid"; do
+            ((SECONDS < deadline)) || kill -KILL "$pid"
+        done
+    } &>/dev/null &
+    run_in_network "${@:3}"
+}
+
 # Prints a script for `bash -c` that calls function $1 on another node.
 print_node_script() {
-    declare -p REQUEUE_MARGIN_SECONDS HEARTBEAT_INTERVAL_SECONDS SHORT_HEARTBEAT_TIMEOUT_SECONDS
+    declare -p REQUEUE_MARGIN_SECONDS HEARTBEAT_INTERVAL_SECONDS SHORT_HEARTBEAT_TIMEOUT_SECONDS \
+        PING_SECONDS STOP_TIMEOUT_SECONDS
     declare -f log_message exit_with_usage_error get_slurm_job_id query_allocation run_in_network \
-        requeue_allocation watch_batch_host supervise_agent
+        is_running read_record is_record_superseded run_until_superseded is_controller_reachable \
+        read_heartbeat requeue_allocation watch_batch_host supervise_agent
     echo "$1 \"\$@\""
+}
+
+# The record of a server is "removed", or identifies its latest step and begins with the node.
+get_server_record_file() {
+    echo "$directory/slurm/server-$1"
+}
+
+load_server_records() {
+    local index record
+    for ((index = 0; index < server_count; index++)); do
+        record=$(read_record "$(get_server_record_file "$index")")
+        if [[ $record == removed ]]; then
+            is_removed_by_server[index]=true
+        elif [[ $record && " ${nodes[*]} " == *" ${record%% *} "* ]]; then
+            server_nodes[index]=${record%% *}
+        fi
+    done
 }
 
 # Starts every server that is not running, on a shared node if necessary: after a move, a replica
 # waits for all its peers.
 start_missing_servers() {
-    local index node
+    local index node record_file interval uptime
     for ((index = 0; index < server_count; index++)); do
         is_running "${server_pids[index]:-}" && continue
-        node=${server_nodes[index]:-}
-        if [[ $node ]]; then
-            exit_count_by_node[$node]=$((${exit_count_by_node[$node]:-0} + 1))
+        # A cluster that does not answer may be waiting for a server that was activated again.
+        if ${is_removed_by_server[index]:-false} &&
+            ((SECONDS - last_status_time < QUERY_INTERVAL_SECONDS + heartbeat_timeout_seconds)); then
+            continue
+        fi
+        if [[ ${server_pids[index]:-} ]]; then
+            interval=${restart_intervals[index]:-2} uptime=$((SECONDS - server_start_times[index]))
+            ((uptime >= interval)) || continue
             query_allocation || continue
+            node=${server_nodes[index]}
+            exit_count_by_node[$node]=$((${exit_count_by_node[$node]:-0} + 1))
+            ((uptime < 2 * MAX_RESTART_INTERVAL_SECONDS)) || interval=1
+            restart_intervals[index]=$((2 * interval < MAX_RESTART_INTERVAL_SECONDS ?
+                2 * interval : MAX_RESTART_INTERVAL_SECONDS))
         fi
         exit_if_superseded
         node=$(choose_server_node "$index")
         log_message "starting server-$index on $node in rack ${rack_by_node[$node]}"
+        # This stops an earlier step of the server, whose lock excludes the new one until then.
+        record_file=$(get_server_record_file "$index")
+        write_record "$record_file" "$node $allocation_id $SECONDS" || true
         start_step 1 --job-name="server-$index" --nodelist="$node" \
-            bash -c "$(print_node_script run_in_network)" slurm.sh --listen \
+            bash -c "$(print_node_script run_until_superseded)" slurm.sh \
+            "$record_file" "$(read_record "$record_file")" --listen \
             tuplelog server --cluster "$directory/server.toml" --name "server-$index" \
             --data-dir "$directory/servers/$index" --rack "${rack_by_node[$node]}" \
             "${server_options[@]}"
-        server_pids[index]=$!
-        server_nodes[index]=$node
+        server_pids[index]=$! server_nodes[index]=$node server_start_times[index]=$SECONDS
+    done
+}
+
+# Stops the servers that the JSON $1 of `status` lists as removed, and enables all others. A new store
+# may have the name of a removed one, so a server that is also a member, or that has no store, runs.
+update_removed_servers() {
+    local names rows index
+    rows=$(echo "$1" | sed -n '/^  "servers":/,/^  "removed_servers":/p')
+    # Without the control shard, the report lists no server.
+    [[ $rows == *'"name":'* ]] || return 0
+    names=$(echo "$1" | sed -n '/^  "removed_servers":/,/^  "agents":/p')
+    last_status_time=$SECONDS
+    exit_if_superseded
+    for ((index = 0; index < server_count; index++)); do
+        if [[ $names == *\"server-$index\"* && $rows != *\"server-$index\"* &&
+            -e $directory/servers/$index/store.json ]]; then
+            ${is_removed_by_server[index]:-false} || log_message "stopping the removed server-$index"
+            write_record "$(get_server_record_file "$index")" removed || continue
+            is_removed_by_server[index]=true
+            is_running "${server_pids[index]:-}" || unset 'server_pids[index]' 'server_nodes[index]'
+        else
+            is_removed_by_server[index]=false
+        fi
     done
 }
 
@@ -167,18 +277,32 @@ requeue_allocation() {
     done
 }
 
+# Prints "disconnected" if the writer of heartbeat file $1 cannot reach the Slurm controller, and
+# otherwise a text that changes with each heartbeat.
+read_heartbeat() {
+    local record
+    record=$(head -n 1 "$1") || return
+    if [[ $record == disconnected ]]; then echo "$record"; else echo "$record $(date -r "$1" +%s)"; fi
+}
+
 # Runs on each node. Under --no-kill an allocation can outlive its batch host, so this requeues it
 # when heartbeat file $1 has not changed for $2 seconds, or for less just before the time limit. It
-# counts reads instead of comparing clocks, so a stall of the file system counts once.
+# counts reads instead of comparing clocks, so a stall of the file system counts once. A batch host
+# that cannot reach the controller is silent too, unless this node cannot reach it either.
 watch_batch_host() {
     local heartbeat last_heartbeat='' silent_seconds=0 end_time=$((2 ** 62))
     echo "$SLURMD_NODENAME"
     while sleep "$HEARTBEAT_INTERVAL_SECONDS"; do
-        heartbeat=$(cat "$1") || continue
+        heartbeat=$(read_heartbeat "$1") || continue
         silent_seconds=$((silent_seconds + HEARTBEAT_INTERVAL_SECONDS))
         [[ $heartbeat == "$last_heartbeat" ]] || silent_seconds=0
         last_heartbeat=$heartbeat
         ((silent_seconds >= SHORT_HEARTBEAT_TIMEOUT_SECONDS)) || continue
+        if [[ $heartbeat == disconnected ]] &&
+            ((silent_seconds % SHORT_HEARTBEAT_TIMEOUT_SECONDS == 0)) && ! is_controller_reachable; then
+            silent_seconds=0
+            continue
+        fi
         ((silent_seconds % 30 != SHORT_HEARTBEAT_TIMEOUT_SECONDS)) || query_allocation
         if ((silent_seconds >= $2 || end_time - $(date +%s) <= REQUEUE_MARGIN_SECONDS)); then
             requeue_allocation
@@ -188,10 +312,10 @@ watch_batch_host() {
 }
 
 # Runs on each node. The agent restarts inside its task, because Slurm would kill the workers at the
-# end of the task.
+# end of the task. It ends when the record in file $1 is no longer $2.
 supervise_agent() {
-    while true; do
-        (run_in_network --source-ip tuplelog agent "$@")
+    until is_record_superseded "$1" "$2"; do
+        (run_until_superseded "$1" "$2" --source-ip tuplelog agent "${@:3}")
         log_message "the agent on $SLURMD_NODENAME exited with status $?; restarting it"
         sleep 2
     done
@@ -218,6 +342,7 @@ start_missing_steps() {
     script=$(print_node_script supervise_agent)
     for node in $(list_nodes_without_agent); do
         start_step 1 --job-name="agent-$node" --nodelist="$node" bash -c "$script" slurm.sh \
+            "$owner_file" "$owner_record" \
             --cluster "$directory/agent.toml" --data-dir "$directory/agents/$node" \
             --rack "${rack_by_node[$node]}" --slots "$slot_count" "${agent_options[@]}"
         agent_pid_by_node[$node]=$!
@@ -227,14 +352,14 @@ start_missing_steps() {
 start_watchers() {
     start_step "${#nodes[@]}" --job-name=watchers --no-kill --kill-on-bad-exit=0 --wait=0 \
         bash -c "$(print_node_script watch_batch_host)" slurm.sh \
-        "$state_directory/heartbeat" "$heartbeat_timeout_seconds" >"$state_directory/watchers"
+        "$heartbeat_file" "$heartbeat_timeout_seconds" >"$watcher_list_file"
     watcher_step_pid=$!
 }
 
 # Each watcher prints its node. Until one runs on another node, nothing notices the loss of this one.
 wait_for_watchers() {
     local deadline=$((SECONDS + REGISTRATION_TIMEOUT_SECONDS))
-    while ((SECONDS < deadline && $(wc -l <"$state_directory/watchers") < ${#nodes[@]})); do
+    while ((SECONDS < deadline && $(wc -l <"$watcher_list_file") < ${#nodes[@]})); do
         sleep 0.2
         start_missing_steps
     done
@@ -252,6 +377,7 @@ get_lock_generation() {
 # Sets `lock_descriptor` and `lock_generation`. Every child inherits the lock, so the next allocation
 # also waits for the clients and the steps. NFSv3 keeps the lock of a dead node, so a holder without
 # heartbeats is superseded by the next lock file, for which all waiting allocations then compete.
+# So is a holder that cannot reach the Slurm controller while this node can.
 # That is safe, because a server fences the earlier owner of its data directory.
 lock_directory() {
     local lock_file heartbeat last_heartbeat='' silent_seconds=0
@@ -263,13 +389,13 @@ lock_directory() {
         if flock --nonblock "$lock_descriptor" && has_lock; then return; fi
         exec {lock_descriptor}>&-
         [[ $last_heartbeat ]] || log_message "waiting for another allocation to release $lock_file"
-        heartbeat="$lock_generation $(cat "$directory/slurm/heartbeat")" || true
+        heartbeat="$lock_generation $(read_heartbeat "$directory/slurm/heartbeat")" || true
         [[ $heartbeat == "$last_heartbeat" ]] || silent_seconds=0
+        [[ $heartbeat != *disconnected ]] || is_controller_reachable || silent_seconds=0
         last_heartbeat=$heartbeat
         if ((silent_seconds >= heartbeat_timeout_seconds)); then
             log_message "the holder of $lock_file was silent for $silent_seconds s; taking over"
-            touch "$directory/slurm/lock.$((lock_generation + 1))"
-            continue
+            touch "$directory/slurm/lock.$((lock_generation + 1))" && continue
         fi
         start_missing_steps
         sleep "$HEARTBEAT_INTERVAL_SECONDS"
@@ -283,16 +409,47 @@ has_lock() {
 
 # Slurm may suspend an allocation for longer than the heartbeat timeout, and then resume it.
 exit_if_superseded() {
-    has_lock && return
+    has_lock && return 0
     log_message "another allocation has taken over $directory"
     exit "$SUSPENDED_STATUS"
 }
 
-write_heartbeats() {
+# A ping can block, so it does not run in the loop of the heartbeats.
+monitor_controller() {
     while is_running $$; do
-        date +%s >"$1" || true
+        if is_controller_reachable; then
+            write_record "$connection_file" connected || true
+            sleep "$PING_SECONDS"
+        else
+            write_record "$connection_file" disconnected || true
+            sleep 1
+        fi
+    done
+}
+
+# Writes heartbeats to file $1 while the command $2 succeeds. Without space, only its time changes.
+write_heartbeats() {
+    local record
+    while is_running $$ && "$2"; do
+        record=$(read_record "$connection_file")
+        [[ $record == disconnected ]] || record=$(date +%s)
+        write_record "$1" "$record" 2>/dev/null || touch "$1" || true
         sleep "$HEARTBEAT_INTERVAL_SECONDS"
     done
+}
+
+# The signal also ends a script that is retrying a request to the Slurm controller.
+write_lock_heartbeats() {
+    write_heartbeats "$directory/slurm/heartbeat" has_lock
+    if is_running $$; then kill -USR2 $$; fi
+}
+
+# Stops the agents that earlier allocations have left. Sets `owner_record`.
+record_ownership() {
+    # Another submission has run since, and may have suspended the job itself.
+    [[ $(read_record "$owner_file") == "$(get_slurm_job_id) "* ]] || forget_running_job
+    write_record "$owner_file" "$allocation_id" || true
+    owner_record=$(read_record "$owner_file")
 }
 
 # Creates the cluster with $1 servers, unless it exists. The allocation may end at any point, so the
@@ -320,11 +477,12 @@ initialize_cluster() {
 }
 
 # Updates `suspension_seconds`, rounded up. A new control leader has no estimate; the last one stays.
-query_suspension_seconds() {
-    local pattern='"suspension_seconds": *([0-9]+)'
-    if [[ $(timeout 5 "${client[@]}" status --json 2>/dev/null) =~ $pattern ]]; then
-        suspension_seconds=$((BASH_REMATCH[1] + 1))
-    fi
+# Also updates the set of removed servers.
+query_cluster_status() {
+    local pattern='"suspension_seconds": *([0-9]+)' report
+    report=$(timeout 5 "${client[@]}" status --json 2>/dev/null) || true
+    if [[ $report =~ $pattern ]]; then suspension_seconds=$((BASH_REMATCH[1] + 1)); fi
+    update_removed_servers "$report"
 }
 
 # Converts the JSON of jobs on standard input to one line for each, with the fields of `read_job`.
@@ -341,7 +499,8 @@ list_jobs() {
 # Updates `job_id`, `job_state` and the counts from line $1 of `parse_jobs`, unless that is empty.
 read_job() {
     [[ ! $1 ]] ||
-        read -r job_id job_state process_count finished_count finishing_count pending_count <<<"$1"
+        read -r job_id job_state process_count finished_count finishing_count pending_count \
+            < <(echo "$1")
 }
 
 # The job of `run` is the first to be active, because all others were suspended before it started.
@@ -353,10 +512,20 @@ query_job() {
 # not tell: `run` also suspends the job when a preemption sends it SIGTERM.
 record_foreign_stop() {
     if [[ $job_state == suspend* || $job_state == failed ]]; then
-        echo "$job_id" >"$stopped_job_file"
+        echo "$job_id" >"$stopped_job_file" || true
     else
         rm -f "$stopped_job_file"
     fi
+}
+
+# A lost batch host records no stop. So this file exists while neither the script nor a signal has
+# told `run` to suspend the job: if the next allocation finds it, any stop was foreign.
+record_running_job() {
+    [[ ! $job_id || -e $running_job_prefix$job_id ]] || touch "$running_job_prefix$job_id" || true
+}
+
+forget_running_job() {
+    rm -f "$running_job_prefix"*
 }
 
 # One pass of supervision. Sets `remaining_seconds`.
@@ -366,7 +535,7 @@ supervise_cluster() {
     sleep 2
     if ((SECONDS >= next_query_time)); then
         query_allocation || true
-        query_suspension_seconds
+        query_cluster_status
         next_query_time=$((SECONDS + QUERY_INTERVAL_SECONDS))
     fi
     exit_if_superseded
@@ -392,7 +561,17 @@ needs_lost_nodes() {
 # The client gets SIGKILL: after the SIGTERM of `scancel`, `run` would keep retrying a suspension, and
 # reach the servers of the next allocation. Slurm ends the steps.
 kill_client() {
-    if is_running "$client_pid"; then kill -KILL "$client_pid" || true; fi
+    local pid
+    for pid in "$client_pid" "$suspension_pid"; do
+        if is_running "$pid"; then kill -KILL "$pid" || true; fi
+    done
+}
+
+# The signal that ends the script may also have made `run` suspend the job.
+handle_exit() {
+    trap '' TERM
+    kill_client
+    if [[ $job_id ]] && has_lock; then forget_running_job; fi
 }
 
 # Runs the command $@ while it supervises the cluster, and exits if that fails or lasts too long.
@@ -412,11 +591,16 @@ run_before_job() {
 
 # Exits if the job stopped, but not by this script, and Slurm requeued before the script could exit.
 check_last_allocation() {
-    local jobs state
+    local jobs state id path
     until jobs=$(list_jobs); do sleep 1; done
-    [[ -s $stopped_job_file ]] || return 0
-    state=$(awk -v id="$(<"$stopped_job_file")" '$1 == id { print $2 }' <<<"$jobs")
-    rm "$stopped_job_file"
+    id=$(read_record "$stopped_job_file")
+    for path in "$running_job_prefix"*; do
+        [[ ! -e $path ]] || id=${path##*-}
+    done
+    [[ $id ]] || return 0
+    state=$(echo "$jobs" | awk -v id="$id" '$1 == id { print $2 }')
+    rm -f "$stopped_job_file"
+    forget_running_job
     [[ $state == suspend* || $state == failed ]] || return 0
     log_message "the job was $state when the last allocation ended; submit the script again to resume it"
     [[ $state == failed ]] && exit 1 || exit "$SUSPENDED_STATUS"
@@ -429,7 +613,7 @@ suspend_active_jobs() {
     check_last_allocation
     while true; do
         if jobs=$(list_jobs); then
-            id=$(awk '$2 ~ /^(running|suspending)$/ { print $1; exit }' <<<"$jobs")
+            id=$(echo "$jobs" | awk '$2 ~ /^(running|suspending)$/ && !n++ { print $1 }')
             [[ $id ]] || return 0
             log_message "suspending job $id, which an earlier allocation left active"
             "${client[@]}" job suspend --by id "$id" --timeout 0 >/dev/null && continue
@@ -438,11 +622,15 @@ suspend_active_jobs() {
     done
 }
 
+retry_command() {
+    until "$@"; do sleep 5; done
+}
+
 # Runs TUPLELOG_PREPARE_COMMAND once for each submission, while the servers run and no agent does.
 run_prepare_command() {
     [[ ${TUPLELOG_PREPARE_COMMAND:-} && ! -e $state_directory/prepared ]] || return 0
     run_before_job env TUPLELOG_CLUSTER="$directory/client.toml" bash -ec "$TUPLELOG_PREPARE_COMMAND"
-    touch "$state_directory/prepared"
+    touch "$state_directory/prepared" || run_before_job retry_command touch "$state_directory/prepared"
 }
 
 count_registered_agents() {
@@ -466,7 +654,36 @@ start_client() {
     # shellcheck disable=SC2069 # With --json, the output of the workers is on standard error.
     "${client[@]}" run --json --resume --suspend-timeout "$suspend_timeout_seconds" "$@" \
         2>&1 >"$outcome_file" &
-    client_pid=$!
+    client_pid=$! is_client_attached=false
+}
+
+# Succeeds while the client runs, and replaces one that a signal has killed, as the OOM killer does.
+# Otherwise sets `client_status`. Unlike `run --resume`, `job attach` cannot undo a suspension.
+supervise_client() {
+    is_running "$client_pid" && return
+    client_status=0
+    wait "$client_pid" || client_status=$?
+    # The client itself exits with 130 and 143, after SIGINT and SIGTERM.
+    ((client_status > 128 && client_status != 130 && client_status != 143)) || return 1
+    log_message "the client ended with status $client_status; restarting it"
+    query_job
+    if [[ $job_id ]]; then
+        # shellcheck disable=SC2069
+        "${client[@]}" job attach --json --by id "$job_id" 2>&1 >"$outcome_file" &
+        client_pid=$! is_client_attached=true
+    else
+        start_client "$@"
+    fi
+}
+
+# SIGTERM makes `run` suspend its job, but not `job attach`.
+request_suspension() {
+    if ! $is_client_attached; then
+        kill -TERM "$client_pid" || true
+    elif ! is_running "$suspension_pid"; then
+        "${client[@]}" job suspend --by id "$job_id" --timeout "$suspend_timeout_seconds" >/dev/null &
+        suspension_pid=$!
+    fi
 }
 
 # The worker of a finished process may be writing its results, and is never started again. Waits for
@@ -494,17 +711,19 @@ count_idle_allocations() {
     if [[ -s $file && $(tail -n +2 "$file") == "$progress" ]]; then
         idle_count=$(($(head -n 1 "$file") + 1))
     fi
-    printf '%s\n' "$idle_count" "$progress" >"$file"
+    printf '%s\n' "$idle_count" "$progress" >"$file" || true
 }
 
 # Runs the job, and supervises the cluster. Returns only if the job needs another allocation.
 run_job() {
-    local cause='' status=0
+    local cause=''
     start_client "$@"
     supervise_cluster
-    while is_running "$client_pid"; do
+    while supervise_client "$@"; do
         if [[ ! $cause ]]; then
             query_job
+            exit_if_superseded
+            record_running_job
             record_foreign_stop
         fi
         # A job that an operator suspends stays suspended, and one that fails is not resumed.
@@ -516,30 +735,32 @@ run_job() {
                 exit_if_superseded
                 log_message "suspending with $remaining_seconds s left ($cause);" \
                     "suspension_seconds is $suspension_seconds"
-                kill -TERM "$client_pid" || true
+                forget_running_job
+                request_suspension
                 [[ $cause != "time limit" ]] || count_idle_allocations
             fi
         elif [[ $cause ]] && ((remaining_seconds <= REQUEUE_MARGIN_SECONDS)); then
             log_message "the suspension is incomplete; processes will replay from their checkpoints"
             return
+        elif [[ $cause ]] && $is_client_attached; then
+            request_suspension
         fi
         supervise_cluster
     done
-    wait "$client_pid" || status=$?
     read_job "$(parse_jobs <"$outcome_file")"
-    if [[ $cause ]] && ((status == 1)) && [[ ! -s $outcome_file ]]; then
+    if [[ $cause ]] && ((client_status == 1)) && [[ ! -s $outcome_file ]]; then
         log_message "the suspension request failed; processes will replay from their checkpoints"
-    elif [[ ! $cause ]] || ((status != SUSPENDED_STATUS)); then
+    elif [[ ! $cause ]] || ((client_status != SUSPENDED_STATUS)); then
         record_foreign_stop
         wait_for_finishing_workers 0
         rm -f "$stopped_job_file"
-        exit "$status"
+        exit "$client_status"
     elif ((finished_count == process_count)); then
         log_message "every process has finished; waiting for the workers to exit"
+        kill_client
         start_client "$@"
-        while is_running "$client_pid"; do supervise_cluster; done
-        wait "$client_pid"
-        exit
+        while supervise_client "$@"; do supervise_cluster; done
+        exit "$client_status"
     fi
     wait_for_finishing_workers "$REQUEUE_MARGIN_SECONDS"
 }
@@ -554,7 +775,11 @@ done
 directory=$(realpath "$1")
 # What the allocations of one submission share.
 state_directory=$directory/slurm/job-$(get_slurm_job_id)
-outcome_file=$state_directory/outcome.json
+allocation_id="$(get_slurm_job_id) ${SLURM_RESTART_COUNT:-0} $(date +%s)"
+owner_file=$directory/slurm/owner
+# The batch host of an earlier allocation may still write its own.
+heartbeat_file=$state_directory/heartbeat-${SLURM_RESTART_COUNT:-0}
+running_job_prefix=$state_directory/running-job-
 stopped_job_file=$state_directory/stopped-job
 client=(tuplelog --cluster "$directory/client.toml")
 slot_count=${TUPLELOG_SLOT_COUNT:-$SLURM_CPUS_ON_NODE}
@@ -575,20 +800,28 @@ unset "${!SQUEUE_@}"
 (run_in_network --listen true)
 
 trap 'is_suspension_requested=true' USR1
-trap kill_client EXIT
+trap handle_exit EXIT
+# Without its own trap, a second SIGTERM would end the script inside the handler.
+trap 'handle_exit; exit 143' TERM
 
 # Slurm uses job ids again.
 ((${SLURM_RESTART_COUNT:-0} > 0)) || rm -rf "$state_directory"
 (umask 077 && mkdir -p "$directory/slurm" "$state_directory")
-touch "$state_directory/heartbeat"
-write_heartbeats "$state_directory/heartbeat" &
-until query_allocation; do sleep 5; done
+outcome_file='' watcher_list_file='' connection_file=''
+for name in outcome_file watcher_list_file connection_file; do create_memory_file "$name"; done
+rm -f "$state_directory"/heartbeat-*
+touch "$heartbeat_file" || true
+monitor_controller &
+write_heartbeats "$heartbeat_file" true &
+retry_command query_allocation
 start_watchers
 assign_racks
 wait_for_watchers
 
 lock_directory
-write_heartbeats "$directory/slurm/heartbeat" {lock_descriptor}>&- &
+trap exit_if_superseded USR2
+write_lock_heartbeats {lock_descriptor}>&- &
+record_ownership
 initialize_cluster "${TUPLELOG_SERVER_COUNT:-3}"
 
 # Every server of an earlier allocation starts again, even if TUPLELOG_SERVER_COUNT is now lower.
@@ -601,8 +834,9 @@ for (( ; server_count < minimum_server_count; server_count++)); do
     (umask 077 && mkdir -p "$directory/servers/$server_count")
 done
 
-start_time=$SECONDS
-until query_allocation; do sleep 5; done
+start_time=$SECONDS last_status_time=$SECONDS
+retry_command query_allocation
+load_server_records
 run_before_job suspend_active_jobs
 run_prepare_command
 start_agents

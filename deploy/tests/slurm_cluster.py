@@ -138,6 +138,13 @@ class SlurmCluster:
     def lose_node(self, node: str) -> None:
         """Kill `node`, and set it down without waiting for SlurmdTimeout."""
         self.kill_node(node)
+        self.set_node_down(node)
+
+    def disconnect_node(self, node: str) -> None:
+        """Cut the network link of `node`, which keeps the shared file system."""
+        run_shell(f"ip link set {node} down")
+
+    def set_node_down(self, node: str) -> None:
         run_command("scontrol", "update", f"NodeName={node}", "State=DOWN", "Reason=test")
 
 

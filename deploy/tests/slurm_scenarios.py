@@ -1,9 +1,11 @@
 """The scenarios of test_slurm.py. Usage, in private namespaces: slurm_scenarios.py NAME."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -15,6 +17,7 @@ from slurm_cluster import (
     read_output,
     request_requeue,
     run_command,
+    run_shell,
     submit_job,
     wait_for_end,
     wait_for_output,
@@ -24,6 +27,14 @@ from slurm_cluster import (
 )
 
 SCENARIOS: dict[str, Callable[[], None]] = {}
+# The scenarios of open bugs, which exit with KNOWN_BUG_STATUS while the bug shows.
+KNOWN_BUGS = ("batch_host_loss_before_first_step_requeues", "late_operator_suspension_is_kept")
+KNOWN_BUG_STATUS = 10
+THREE_SERVER_VARIABLES = {
+    "TUPLELOG_SERVER_COUNT": "3",
+    "TUPLELOG_INIT_OPTIONS": SHARD_OPTIONS,
+    "TUPLELOG_HEARTBEAT_TIMEOUT_SECONDS": "20",
+}
 
 # Every start of a worker appends "SPACE RANK HOST" to the file "starts".
 PROLOGUE = """
@@ -391,6 +402,204 @@ def interrupted_init_is_repeated() -> None:
     run_command("scontrol", "requeue", job_id)
     wait_for_requeue(job_id)
     complete_job(job_id)
+
+
+def list_commands(pattern: str) -> list[str]:
+    """Return the processes of all nodes whose command line matches `pattern`."""
+    lines = run_command("ps", "-eww", "-o", "pid=,args=").splitlines()
+    return [line for line in lines if re.match(rf" *\d+ \S*{pattern}", line)]
+
+
+def list_server_nodes(index: int) -> list[str]:
+    return re.findall(rf"starting server-{index} on (\w+)", read_output())
+
+
+@register_scenario
+def disconnected_node_releases_its_server_and_agent() -> None:
+    cluster = SlurmCluster(4)
+    job_id = start_job(PROGRAM, 3, "--nodes=3", **THREE_SERVER_VARIABLES)
+    (old_server,) = list_commands("tuplelog server .*--name server-1 ")
+    cluster.disconnect_node("node2")
+    cluster.set_node_down("node2")
+    wait_until(lambda: old_server not in list_commands("tuplelog server"))
+    request_requeue(job_id)
+    wait_for_output("resumed job")
+    wait_until(lambda: not list_commands("tuplelog agent .*agents/node2 "))
+    complete_job(job_id)
+
+
+@register_scenario
+def servers_keep_their_nodes_between_allocations() -> None:
+    SlurmCluster(4)
+    cancel_job(start_job(PROGRAM, 1, "--nodes=3", "--nodelist=node[1-3]", **THREE_SERVER_VARIABLES))
+    submit_job("--nodes=3", "--nodelist=node[2-4]", **THREE_SERVER_VARIABLES)
+    wait_for_output("resumed job")
+    assert [list_server_nodes(index)[-1] for index in range(3)] == ["node4", "node2", "node3"]
+
+
+@register_scenario
+def disconnected_batch_host_requeues_and_releases_directory() -> None:
+    cluster = SlurmCluster(4)
+    job_id = start_job(PROGRAM, 3, "--nodes=3", **THREE_SERVER_VARIABLES)
+    (old_client,) = list_commands("tuplelog --cluster .* run ")
+    cluster.disconnect_node("node1")
+    # The requeue does not depend on Slurm noticing the failure.
+    wait_for_requeue(job_id)
+    cluster.set_node_down("node1")
+    wait_for_output("resumed job")
+    wait_until(lambda: old_client not in list_commands("tuplelog"))
+    complete_job(job_id)
+
+
+@register_scenario
+def controller_outage_is_no_disconnection() -> None:
+    cluster = SlurmCluster(3)
+    wrap_command("scontrol", '[[ $1 != ping ]] || echo >>"pings-$SLURMD_NODENAME"')
+    job_id = start_job(PROGRAM, 1, "--nodes=2", TUPLELOG_HEARTBEAT_TIMEOUT_SECONDS="30")
+    submit_job(TUPLELOG_HEARTBEAT_TIMEOUT_SECONDS="30")
+    wait_for_output("waiting for another allocation")
+    cluster.controller.terminate()
+    cluster.controller.wait()
+    # The watcher pings once for each 6 s that it counts, so 6 pings exceed the timeout.
+    pings = Path("pings-node2")
+    wait_until(lambda: pings.exists() and len(pings.read_text()) >= 6)
+    cluster.start_controller()
+    wait_until(lambda: get_job(job_id).get("JobState"))
+    assert "taking over" not in read_output()
+    assert complete_job(job_id)["Restarts"] == "0"
+
+
+@register_scenario
+def full_output_file_system_does_not_end_chain() -> None:
+    run_shell("mkdir home && mount -t tmpfs -o size=1m tmpfs home && ln -s home/slurm.out .")
+    SlurmCluster(1)
+    job_id = start_job(PROGRAM, 1)
+    run_shell("! head -c 2M /dev/zero >>slurm.out")
+    request_requeue(job_id)
+    wait_for_requeue(job_id)
+    complete_job(job_id)
+
+
+@register_scenario
+def full_state_directory_does_not_end_chain() -> None:
+    # Only the files of the script are affected.
+    run_shell("mkdir -p cluster/slurm && mount -t tmpfs -o size=1m tmpfs cluster/slurm")
+    SlurmCluster(1)
+    job_id = start_job(PROGRAM, 1)
+    run_shell(
+        "find cluster/slurm -type f -exec truncate --size=0 {} + ;"
+        " ! head -c 2M /dev/zero >cluster/slurm/filler"
+    )
+    run_command("scontrol", "update", f"JobId={job_id}", "EndTime=now+70seconds")
+    wait_for_requeue(job_id)
+    complete_job(job_id)
+
+
+@register_scenario
+def operator_suspension_after_batch_host_loss_is_kept() -> None:
+    cluster = SlurmCluster(4)
+    # The watchers wait, so that the suspension precedes the requeue.
+    variables = THREE_SERVER_VARIABLES | {"TUPLELOG_HEARTBEAT_TIMEOUT_SECONDS": "3600"}
+    job_id = start_job(PROGRAM, 3, "--nodes=3", **variables)
+    wait_until(lambda: list(Path(f"cluster/slurm/job-{job_id}").glob("running-job-*")))
+    cluster.lose_node("node1")
+    assert query_cluster("job", "suspend", "ocean", "--timeout", "0")["state"] == "suspended"
+    run_command("scontrol", "requeue", job_id)
+    wait_for_requeue(job_id)
+    wait_until(lambda: "resumed job" in read_output() or "the job was suspended" in read_output())
+    assert "resumed job" not in read_output()
+    assert wait_for_end(job_id)["ExitCode"] == "75:0"
+
+
+@register_scenario
+def repeated_sigterm_does_not_interrupt_exit_handler() -> None:
+    SlurmCluster(1)
+    wrap_command("rm", "[[ $* != *running-job-[0-9]* ]] || kill -TERM $PPID $$")
+    job_id = start_job(PROGRAM, 1)
+    (record,) = wait_until(lambda: list(Path(f"cluster/slurm/job-{job_id}").glob("running-job-*")))
+    cancel_job(job_id)
+    assert not record.exists()
+
+
+@register_scenario
+def killed_client_is_replaced() -> None:
+    SlurmCluster(1)
+    job_id = start_job(PROGRAM, 1)
+    for restart_count in (1, 2):
+        clients = wait_until(lambda: list_commands("tuplelog --cluster .* (run|job attach) "))
+        run_shell(f"kill -KILL {clients[0].split()[0]}")
+        while read_output().count("the client ended") < restart_count:
+            assert get_job(job_id)["JobState"] == "RUNNING"
+            time.sleep(0.5)
+    assert len(list_starts()) == 1
+    request_requeue(job_id)
+    wait_for_requeue(job_id)
+    complete_job(job_id)
+
+
+@register_scenario
+def removed_server_runs_only_after_activation() -> None:
+    SlurmCluster(1)
+    variables = {"TUPLELOG_SERVER_COUNT": "2", "TUPLELOG_HEARTBEAT_TIMEOUT_SECONDS": "3600"}
+    cancel_job(start_job(PROGRAM, 1))
+    job_id = submit_job(**variables)
+    wait_for_output("resumed job")
+    wait_until(lambda: any(row["name"] == "server-1" for row in query_cluster("node", "list")))
+    query_cluster("node", "drain", "server-1", "--wait")
+    query_cluster("node", "remove", "server-1")
+    wait_until(lambda: not list_commands("tuplelog server .*--name server-1 "))
+    cancel_job(job_id)
+    job_id = submit_job(**variables)
+    wait_for_output("resumed job", 2)
+    assert len(list_server_nodes(1)) == 1
+    query_cluster("node", "activate", "server-1")
+    wait_until(lambda: len(list_server_nodes(1)) == 2)
+    complete_job(job_id)
+
+
+@register_scenario
+def failing_server_is_restarted_with_backoff() -> None:
+    SlurmCluster(1)
+    wrap_command("tuplelog", "[[ $1 != server ]] || exit 1")
+    write_job(PROGRAM, 1)
+    start_time = time.monotonic()
+    submit_job()
+    wait_for_output("starting server-0", 6)
+    # The intervals are at least 2, 4, 8, 16 and 32 s, on a clock of whole seconds.
+    assert time.monotonic() - start_time >= 61
+
+
+@register_scenario
+def batch_host_loss_before_first_step_requeues() -> None:
+    cluster = SlurmCluster(3)
+    wrap_command("srun", "[[ $SLURMD_NODENAME != node1 ]] || { touch blocked; sleep infinity; }")
+    write_job(PROGRAM, 1)
+    job_id = submit_job("--nodes=2")
+    wait_until(Path("blocked").exists)
+    cluster.lose_node("node1")
+    # Slurm decides when it sets the node down, and no process of the job is left to act later.
+    if get_job(job_id)["Restarts"] == "0":
+        sys.exit(KNOWN_BUG_STATUS)
+    complete_job(job_id)
+
+
+@register_scenario
+def late_operator_suspension_is_kept() -> None:
+    SlurmCluster(1)
+    job_id = start_job(COOPERATIVE_PROGRAM, 1, TUPLELOG_SUSPEND_TIMEOUT_SECONDS="3600")
+    wait_until(Path("cooperative").exists)
+    request_requeue(job_id)
+    wait_until(lambda: query_cluster("job", "list")[0]["state"] == "suspending")
+    # The script must not end the servers before the command has returned.
+    script = list_commands("bash /var/spool/job")
+    pids = " ".join(line.split()[0] for line in script)
+    run_shell(f"kill -STOP {pids} || true")
+    Path("stop").touch()
+    assert query_cluster("job", "suspend", "ocean")["state"] == "suspended"
+    run_shell(f"kill -CONT {pids} || true")
+    wait_until(lambda: "resumed job" in read_output() or get_job(job_id)["JobState"] == "FAILED")
+    if "resumed job" in read_output():
+        sys.exit(KNOWN_BUG_STATUS)
 
 
 if __name__ == "__main__":

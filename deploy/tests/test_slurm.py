@@ -45,7 +45,7 @@ def start_scenario(name: str, search_path: str) -> ScenarioRun:
 def runs(
     request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
 ) -> Iterator[dict[str, ScenarioRun]]:
-    for command in ("slurmctld", "slurmd", "sbatch", "munged", "ip", "setpriv", "unshare"):
+    for command in ("slurmctld", "slurmd", "sbatch", "munged", "ip", "ps", "setpriv", "unshare"):
         if not shutil.which(command, path=SEARCH_PATH):
             pytest.skip(f"{command} is not installed")
     if os.geteuid() != 0 or subprocess.run([*UNSHARE, "--time", "true"]).returncode != 0:
@@ -64,13 +64,32 @@ def runs(
     shutil.rmtree(binary_directory)
 
 
+class KnownBugError(Exception):
+    pass
+
+
+KNOWN_BUG_MARK = pytest.mark.xfail(
+    raises=KnownBugError, strict=True, reason="see Known issues in README.md"
+)
+
+
 @pytest.mark.timeout(TIMEOUT_SECONDS + 60)
-@pytest.mark.parametrize("name", slurm_scenarios.SCENARIOS)
+@pytest.mark.parametrize(
+    "name",
+    [
+        pytest.param(name, marks=[KNOWN_BUG_MARK] if name in slurm_scenarios.KNOWN_BUGS else [])
+        for name in slurm_scenarios.SCENARIOS
+    ],
+)
 def test_scenario(runs: dict[str, ScenarioRun], name: str) -> None:
     process, directory, deadline = runs[name]
     try:
-        assert process.wait(max(0, deadline - time.monotonic())) == 0
+        status = process.wait(max(0, deadline - time.monotonic()))
+        if status == slurm_scenarios.KNOWN_BUG_STATUS:
+            raise KnownBugError(name)
+        assert status == 0
     finally:
-        for path in sorted(directory.glob("*.out")):
+        # A link into a file system that the scenario mounted is dangling here.
+        for path in sorted(filter(Path.exists, directory.glob("*.out"))):
             lines = path.read_text(errors="replace").splitlines()
             print(path.name, *[line for line in lines if " INFO " not in line][-60:], sep="\n")

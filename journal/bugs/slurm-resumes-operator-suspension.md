@@ -18,6 +18,9 @@ the chain. `suspension_by_signal_of_preemption_is_resumed` shows that.
 **Not fixed.** A `job suspend` that comes after the script's own suspension has begun changes nothing in the cluster, so
 the script cannot see it.
 Neither does it see one that a preemption follows within one pass of 2 s.
+A second attempt looked for a trace that the script could read. The control shard records no event for a suspension of a
+job that is suspending or suspended, and does not raise its revision; at most it lowers the timeout. A fix needs such a
+record, and so a new control format. `late_operator_suspension_is_kept` shows the bug, as an expected failure.
 
 **Cost.** One `job list` every 2 s.
 
