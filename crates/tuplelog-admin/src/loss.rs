@@ -118,6 +118,10 @@ impl Admin {
             }
             let change = ServerChange::DeclareLost;
             self.request_control(ControlRequest::ChangeServer { store, change }).await?;
+            // Until then, the control shard would wait for the store again after a reboot.
+            if !is_running && has_control_replica(&cluster, store) {
+                return Err(LossError::StillAwaited { store, shard: ShardId::CONTROL });
+            }
         }
         Ok(())
     }
@@ -180,6 +184,13 @@ fn find_store(reports: &Reports, reference: &str) -> Result<StoreId, LossError> 
             Err(LossError::AmbiguousName { name: reference.into(), ids: ids.join(", ") })
         }
     }
+}
+
+fn has_control_replica(cluster: &ClusterStatus, store: StoreId) -> bool {
+    let placements = cluster.shards.iter().map(|shard| &shard.placement);
+    (placements.filter(|placement| placement.shard == ShardId::CONTROL))
+        .flat_map(|placement| placement.members.iter().chain(&placement.retiring))
+        .any(|member| member.store == store)
 }
 
 /// Returns a shard of the stopped `store` that does not serve without it. A member that is down, was

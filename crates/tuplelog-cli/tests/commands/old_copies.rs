@@ -115,6 +115,25 @@ fn moved_cluster_serves_once_its_missing_server_is_declared_lost() {
     take_items(&cluster, 2 * ITEM_COUNT, get_item_length);
 }
 
+#[test]
+fn rebooted_servers_do_not_wait_for_a_server_that_was_declared_lost_before() {
+    let mut cluster = start_with_items("");
+    wait_until_healthy(&cluster);
+    cluster.0.kill_node("server-1").unwrap();
+    wait_for_status(&cluster, "every shard has another leader", |status| {
+        status.serving && status.servers.iter().any(|server| !server.up && server.leader_count == 0)
+    });
+    cluster.expect_exit("node declare-lost server-1", 0);
+
+    cluster.0.kill_all().unwrap();
+    reboot_without_second_server(&mut cluster);
+
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+    spawn_servers(&mut cluster, &["server-1"]);
+    cluster.get_json("node activate server-1");
+    wait_until_healthy(&cluster);
+}
+
 /// Stops `server-2`, so that it misses elections, and then `server-0`, with a copy of its directory.
 fn stop_servers_in_turn() -> TestCluster {
     let cluster = start_with_items("");

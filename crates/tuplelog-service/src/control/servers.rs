@@ -190,7 +190,13 @@ impl ServerMonitor {
         }
         let mut servers = self.view_servers(cluster, health, now);
         for server in &mut servers {
-            server.failed_shards = self.select_failed_shards(cluster, server.descriptor.store, now);
+            let store = server.descriptor.store;
+            server.failed_shards = self.select_failed_shards(cluster, store, now);
+            // Replicas learn of a loss from the map. After a reboot the control shard can send none
+            // while it waits for the lost store itself, so it drops that one even without a spare.
+            if cluster.servers()[&store].state == ServerState::Lost && !health.is_up(store, now) {
+                server.failed_shards.push(ShardId::CONTROL);
+            }
         }
         self.loads.update_loads(now);
         let view_shard = |shard| ShardView {

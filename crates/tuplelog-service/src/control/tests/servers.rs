@@ -129,6 +129,25 @@ fn server_that_is_declared_lost_is_published_and_repaired_at_once() {
 }
 
 #[test]
+fn stopped_server_that_is_declared_lost_leaves_the_control_shard_without_a_spare_server() {
+    let mut harness = Harness::start(3);
+    let count_control_members =
+        |harness: &mut Harness| harness.get_status().shards[0].placement.members.len();
+    change_server(&mut harness, 2, ServerChange::DeclareLost).unwrap();
+    harness.run_for_seconds(5.0);
+    assert_eq!(count_control_members(&mut harness), 3);
+
+    harness.live_servers.remove(&StoreId(2));
+    harness.run_for_seconds(5.0);
+    assert_eq!((count_control_members(&mut harness), count_replicas(&harness, 2)), (2, 24));
+
+    harness.start_server(2, 2);
+    change_server(&mut harness, 2, ServerChange::Activate).unwrap();
+    harness.run_for_seconds(5.0);
+    assert!(count_replicas(&harness, 2) == 25 && is_fully_replicated(&mut harness));
+}
+
+#[test]
 fn only_a_server_without_heartbeats_is_reported_as_silent() {
     let mut harness = Harness::start(4);
     let list_silent_stores = |harness: &Harness| {
