@@ -10,13 +10,12 @@
 **No fix can drain it.** The manual promises that the batch is atomic and durable. So when its first tuple is taken, all 120 MB are on the disks, beside 150 MB that nobody
 takes. That is 270 MB, and the quota is 268. 0.2.0 drained it only by breaking the promise.
 
-**What changed.** A batch that exceeds the quota or the memory limit of an empty server fails before it has any effect on that shard, with its size and the option to raise.
-That check saw one step of 4,096 tuples at a time, and now sees the whole batch. A batch that could fit, and does not now, waits. Its warning and the error at its deadline have both sizes, and
-say that it is stored whole.
+**What changed.** A batch that exceeds the quota of an empty cluster already failed before any effect. One that could fit, and does not now, waits. Its warning and the error at its deadline
+now have both sizes, and say that it is stored whole.
 
 **Rejected.** An error for a batch that waits. No server can tell live tuples that nobody will take from those of a slow consumer, so that would fail the producers of a job
 that only has a backlog. `deadline` bounds the wait for a program that knows better.
 
 **Still open.** The limit for the error is the quota less a quarter of the write reserve. A batch just under that can never fit either, and only waits.
 
-**Tests.** `batch_that_exceeds_the_limits_of_its_shard_is_refused_before_any_effect` and `put_that_exceeds_the_free_space_waits_with_both_sizes`.
+**Tests.** `put_or_checkpoint_that_exceeds_the_quota_is_refused_with_the_cause` and `put_that_exceeds_the_free_space_waits_with_both_sizes`.

@@ -6,7 +6,7 @@
 
 **Cause.** A call has at most 4,096 tuples, and each call of a longer batch published its own.
 
-**Fix.** The client sends every part for a shard but the last as `Stage`. The shard retains the payloads and keeps the keys, and the next put of that process adds them
+**Open. A fix was built, in 011ef90, and undone.** In it, the client sends every part for a shard but the last as `Stage`. The shard retains the payloads and keeps the keys, and the next put of that process adds them
 before its own tuples. The steps, their sequence numbers and their hashes are those of 0.3.0, so old logs replay, even one that ends within such a batch.
 A tuple gets its id when it is published, so it is younger than every put that completed before. Its payload keeps the id of its staging, which a table of ranges records.
 
@@ -25,11 +25,20 @@ A tuple gets its id when it is published, so it is younger than every put that c
    eight batches of 58 MB were all partial in a quota of 256 MiB until the control leader's escape from deadlocks freed one.
 3. A batch that needs over 1/32 of the room on the disk also gets one permit for all its steps. The same eight drained in 10 s.
 
-**Cost.** Tuple format 5. The last part is one command, which stalls its engine on every replica: the slowest other put on that shard took 0.13 s at 100,000 tuples,
-0.53 s at a million and 3.7 s at 5 million (one run, dev profile, load 30). A batch [must fit whole](batch-exceeds-free-space.md), where consumers could take its first parts before.
-`status` does not show staged tuples, and each increment of a snapshot repeats their keys.
+It was atomic through 24 kills of the producer and 13 of servers. The last part is one command, which stalled its engine on every replica: the slowest other put on that shard took
+0.13 s at 100,000 tuples, 0.53 s at a million and 3.7 s at 5 million (one run, dev profile, load 30).
 
-**Still open.** Spaces from before 0.3.0 split as their release did: there a batch interleaves its shards, so no shard could be admitted alone.
-A permit assumes an even spread, so on a cluster of many servers two batches that each need most of one server's free disk can still block each other, until that gets room.
+**Why it was undone.** A model that tested it, and did not write it, found four regressions, each a wait without end.
 
-**Tests.** The scenarios of `batches.rs`, the model of the tuple shard, `concurrent_long_batches_drain_through_the_memory_limit` and `concurrent_long_batches_drain_through_the_disk_quota`.
+| Trigger | Cause | Second attempt |
+|---|---|---|
+| A stage puts a long batch behind the backlog that it consumes | The batch had to fit below `Critical`, and a backlog grows to `Full`. | Admission by its claim drained the case of memory, and 37 MB of a 256 MiB quota. 55 MB deadlocked: 52 were left. |
+| A producer is killed within its batch | The rest stayed reserved, and blocked the batches of an empty cluster. | A reservation that expires after 5 s passed. |
+| That producer resumes after others have filled the memory | It staged up to `Exhausted`, and stopped the puts that drain. | None. The two above make it more likely. |
+| The leader has a smaller disk than its followers | Admission used the leader's room, and a server is bypassed only once it is full. | None. |
+
+The first has no fix. An atomic batch must be stored whole, and the source has refilled the disk before any server knows of it. So for a batch of unbounded length, atomicity and the promise
+that a full cluster drains contradict each other. A partial batch is completed by its producer, while a deadlock needs an operator, so the old bug is the lesser one.
+What is left to try is a limit: a new call that is atomic and refuses a long batch, beside a `put_many` that promises atomicity for 4,096 tuples.
+
+**Test.** [`large_put_many_is_partial.py`](../../tools/known_issues/large_put_many_is_partial.py), expected to fail.

@@ -7,7 +7,7 @@ and for 1.5 s without the reads.
 
 **Cause.** Only log bytes triggered a snapshot, or ended a batch of apply. Such an entry has about 100 bytes, but pins every match.
 
-**Fix.** The tuple state counts the rows that apply visits: matches, steps of index builds and of sweeps, and published tuples. Each counts as 8 bytes of log. Once their sum
+**Fix.** The tuple state counts the rows that apply visits: matches, scans, and steps of index builds and of sweeps. Each counts as 8 bytes of log. Once their sum
 over the replicas of a log exceeds `snapshot_log_bytes`, which is 16 million rows, the replicas with the largest shares save snapshots. The limit is on the sum because one
 thread replays them all: a limit for each of 24 replicas would allow 24 times the work. The same count ends a batch of apply, so a follower that catches up yields to the others.
 

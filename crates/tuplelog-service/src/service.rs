@@ -4,9 +4,8 @@ use std::time::{Duration, Instant};
 
 use crate::control::ControlConfig;
 use bytes::Bytes;
-use tuplelog_protocol::call::BatchSize;
 use tuplelog_protocol::cluster::{Pressure, ServerDescriptor};
-use tuplelog_protocol::ids::{FeedVersion, LogIndex, PayloadId, ProcessId, StoreId};
+use tuplelog_protocol::ids::{FeedVersion, LogIndex, PayloadId, StoreId};
 use tuplelog_protocol::inspect::ShardStatistics;
 use tuplelog_protocol::message::{Refusal, Request, RequestId, Response};
 use tuplelog_state::StateMachine;
@@ -32,19 +31,6 @@ pub struct Backlog {
     pub feed_cursor: FeedVersion,
     /// Whether its outbox has chunks to release.
     pub has_releases: bool,
-}
-
-/// What a batch can occupy on a server.
-#[derive(Clone, Debug)]
-pub struct BatchRoom {
-    /// The memory that is left below `Critical`.
-    pub memory_bytes: u64,
-    /// The same if the server had no data.
-    pub max_memory_bytes: u64,
-    /// More than the disk quota can ever hold.
-    pub max_disk_bytes: u64,
-    /// [`Service::list_unfinished_batches`] of all replicas that share that memory.
-    pub unfinished_batches: Vec<(ProcessId, BatchSize)>,
 }
 
 /// What a service may do with the replica that it runs on.
@@ -83,16 +69,6 @@ pub trait Leader<S: Service> {
     /// Returns by how many bytes the state may grow before the memory of this replica is critical.
     fn get_memory_room_bytes(&self) -> u64 {
         u64::MAX
-    }
-
-    /// Returns what a batch can occupy on this server.
-    fn get_batch_room(&self) -> BatchRoom {
-        BatchRoom {
-            memory_bytes: u64::MAX,
-            max_memory_bytes: u64::MAX,
-            max_disk_bytes: u64::MAX,
-            unfinished_batches: Vec::new(),
-        }
     }
 
     /// Returns the limits that a tuple shard should have.
@@ -170,11 +146,6 @@ pub trait Service: Send + Sized + 'static {
     /// Returns the counters of the shard, in constant time, or `None` for the control shard.
     fn get_statistics(_state: &Self::Machine) -> Option<ShardStatistics> {
         None
-    }
-
-    /// Lists the processes that have staged tuples, each with the size of the rest of its batch.
-    fn list_unfinished_batches(_state: &Self::Machine) -> Vec<(ProcessId, BatchSize)> {
-        Vec::new()
     }
 
     /// Returns the registered servers, which only the control shard has.

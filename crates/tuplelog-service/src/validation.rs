@@ -25,7 +25,6 @@ pub(crate) fn refuse_wrong_shard(kind: ShardKind) -> Refusal {
 pub(crate) fn validate_call(Call { header, operation }: &Call) -> Result<(), Refusal> {
     match operation {
         Operation::Put(tuples) => validate_put(header, tuples),
-        Operation::Stage(tuples, _) => validate_put(header, tuples),
         Operation::Wait(selectors) => validate_wait(selectors),
         Operation::PutAndWait(tuples, selectors) => {
             validate_put(header, tuples)?;

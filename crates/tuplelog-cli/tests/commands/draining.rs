@@ -165,55 +165,6 @@ fn put_or_checkpoint_that_exceeds_the_quota_is_refused_with_the_cause() {
 }
 
 #[test]
-fn batch_that_exceeds_the_limits_of_its_shard_is_refused_before_any_effect() {
-    for (option, limit, tuple_count, payload_bytes) in [
-        ("--memory-limit", "16MiB", 300_000, 1),
-        ("--disk-quota", "256MiB", 300_000, 950),
-        ("--disk-quota", "256MiB", 10_000, 30_000),
-    ] {
-        let cluster = start_cluster(&format!("{option} {limit}"));
-        wait_for_status(&cluster, "the cluster is healthy", |status| status.healthy);
-        let items = vec![create_item(0, payload_bytes); tuple_count];
-        let message = open_process(&cluster, "producer").put_many(items).unwrap_err().to_string();
-        assert!(message.contains("can never fit") && message.contains(option), "{message}");
-        let template = template!["item", 0, FieldType::Bytes];
-        assert_eq!(open_process(&cluster, "reader").try_read(&template), Ok(None));
-    }
-}
-
-/// Producers put one batch each at the same time, to `key_count` keys, and a consumer takes them.
-fn drain_long_batches(arguments: &str, key_count: i64, tuple_count: usize, payload_bytes: usize) {
-    const PRODUCER_COUNT: usize = 8;
-    let cluster = start_cluster(arguments);
-    let mut consumer = open_process(&cluster, "consumer");
-    let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("test");
-    let threads = (0..PRODUCER_COUNT as i64).map(|index| {
-        let mut producer = options.clone().name(format!("producer-{index}")).open().unwrap();
-        let items = vec![create_item(index % key_count, payload_bytes); tuple_count];
-        thread::spawn(move || producer.put_many(items).unwrap())
-    });
-    let threads: Vec<_> = threads.collect();
-    let (template, mut taken_count) = (template!["item", FieldType::Int, FieldType::Bytes], 0);
-    while taken_count < PRODUCER_COUNT * tuple_count {
-        assert!(consumer.read_timeout(&template, TAKE_TIMEOUT).unwrap().is_some());
-        taken_count += consumer.take_many(&template, 10_000).unwrap().len();
-        consumer.checkpoint_and_wait(Bytes::new()).unwrap();
-    }
-    threads.into_iter().for_each(|thread| thread.join().unwrap());
-}
-
-#[test]
-fn concurrent_long_batches_drain_through_the_memory_limit() {
-    drain_long_batches("--memory-limit 16MiB", 1, 30_000, 1);
-    drain_long_batches("--memory-limit 16MiB", 8, 30_000, 1);
-}
-
-#[test]
-fn concurrent_long_batches_drain_through_the_disk_quota() {
-    drain_long_batches("--disk-quota 256MiB", 8, 60_000, 950);
-}
-
-#[test]
 fn put_that_exceeds_the_free_space_waits_with_both_sizes() {
     let cluster = start_cluster("--disk-quota 256MiB");
     let mut loader = open_process(&cluster, "loader");

@@ -62,37 +62,28 @@ pub enum Operation {
     /// A `Put` and then a `Wait` of the same call. They are one log record, because a shard that had
     /// applied the `Wait` alone would drop the `Put` as a repetition. The response is that of `Wait`.
     PutAndWait(Vec<NewTuple>, Vec<Selector>),
-    /// Stores the first tuples of a batch that is too long for one call, and gives the size of the
-    /// rest. Nothing matches them until the next `Put` or `PutAndWait` of the process adds them, before
-    /// its own. The response is `Done`.
-    Stage(Vec<NewTuple>, BatchSize),
 }
 
 impl Operation {
-    /// Returns the tuples that the operation carries.
+    /// Returns the tuples that the operation adds.
     pub fn get_new_tuples(&self) -> &[NewTuple] {
         match self {
             Self::Put(tuples) => tuples,
-            Self::PutAndWait(tuples, _) | Self::Stage(tuples, _) => tuples,
+            Self::PutAndWait(tuples, _) => tuples,
             _ => &[],
         }
     }
 
     /// Returns whether the operation stores tuples or a recorded value.
     pub fn adds_payload(&self) -> bool {
-        matches!(
-            self,
-            Self::Put(_) | Self::PutAndWait(..) | Self::Stage(..) | Self::Record(Some(_))
-        )
+        matches!(self, Self::Put(_) | Self::PutAndWait(..) | Self::Record(Some(_)))
     }
 
     /// Returns whether the response may wait for a tuple.
     pub fn may_block(&self) -> bool {
         match self {
             Self::Wait(_) | Self::PutAndWait(..) | Self::Park(..) => true,
-            Self::Put(_) | Self::Stage(..) | Self::Try(_) | Self::Attempt(..) | Self::Record(_) => {
-                false
-            }
+            Self::Put(_) | Self::Try(_) | Self::Attempt(..) | Self::Record(_) => false,
         }
     }
 
@@ -104,37 +95,7 @@ impl Operation {
             Self::Try(selector) | Self::Attempt(selector, _) | Self::Park(selector, _) => {
                 std::slice::from_ref(selector)
             }
-            Self::Put(_) | Self::Stage(..) | Self::Record(_) => &[],
-        }
-    }
-}
-
-/// The size of some tuples of a batch, by which it is admitted.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BatchSize {
-    /// The number of tuples.
-    pub tuple_count: u64,
-    /// The length of their keys.
-    pub key_bytes: u64,
-    /// The encoded length of those that the tuple shard stores.
-    pub inline_bytes: u64,
-    /// The encoded length of the others.
-    pub chunked_bytes: u64,
-}
-
-impl BatchSize {
-    /// Adds a tuple with `key` and an encoding of `length` bytes.
-    pub fn add_tuple(&mut self, key: &TupleKey, length: u64, is_chunked: bool) {
-        let bytes = if is_chunked { &mut self.chunked_bytes } else { &mut self.inline_bytes };
-        *bytes = bytes.saturating_add(length);
-        self.tuple_count = self.tuple_count.saturating_add(1);
-        self.key_bytes = self.key_bytes.saturating_add(key.as_bytes().len() as u64);
-    }
-
-    /// Adds `tuples`.
-    pub fn add_new_tuples(&mut self, tuples: &[NewTuple]) {
-        for NewTuple { key, body } in tuples {
-            self.add_tuple(key, body.get_length(), matches!(body, TupleBody::Chunked(_)));
+            Self::Put(_) | Self::Record(_) => &[],
         }
     }
 }

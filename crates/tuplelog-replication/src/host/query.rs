@@ -118,23 +118,15 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
     /// Returns each replica's share of the memory that is left below [`Pressure::Critical`] now. The
     /// pressure itself is as old as the last tick.
     pub fn get_memory_room_bytes(&self) -> u64 {
-        self.get_critical_memory_bytes().saturating_sub(self.estimate_memory_bytes())
+        let limit_bytes = self.context.resources.config.state_memory_limit_bytes;
+        let critical_bytes = (limit_bytes as f64 * CRITICAL_MEMORY_FRACTION) as u64;
+        critical_bytes.saturating_sub(self.estimate_memory_bytes())
             / self.replicas.len().max(1) as u64
-    }
-
-    /// Returns the memory of all replicas at which [`Pressure::Critical`] begins.
-    pub fn get_critical_memory_bytes(&self) -> u64 {
-        (self.context.resources.config.state_memory_limit_bytes as f64 * CRITICAL_MEMORY_FRACTION)
-            as u64
     }
 
     /// Estimates the memory that the states of all replicas occupy.
     pub fn estimate_memory_bytes(&self) -> u64 {
-        self.iter_states().map(M::estimate_memory_bytes).sum()
-    }
-
-    /// Iterates over the applied states of the replicas.
-    pub fn iter_states(&self) -> impl Iterator<Item = &M> {
-        self.replicas.values().filter_map(|replica| replica.get_state())
+        let states = self.replicas.values().filter_map(|replica| replica.get_state());
+        states.map(M::estimate_memory_bytes).sum()
     }
 }

@@ -7,7 +7,7 @@ use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardId, StoreId};
 use tuplelog_protocol::message::{Refusal, Request, Response, ServerMessage};
 use tuplelog_replication::ReplicaHost;
-use tuplelog_service::{BatchRoom, Leader, Origin, Service};
+use tuplelog_service::{Leader, Origin, Service};
 use tuplelog_state::StateMachine;
 use tuplelog_state::tuple::TupleLimits;
 
@@ -85,17 +85,6 @@ impl<S: Service> Leader<S> for LedShard<'_, S> {
 
     fn get_memory_room_bytes(&self) -> u64 {
         self.replicas.host.get_memory_room_bytes()
-    }
-
-    fn get_batch_room(&self) -> BatchRoom {
-        let host = &self.replicas.host;
-        let max_memory_bytes = host.get_critical_memory_bytes();
-        BatchRoom {
-            unfinished_batches: host.iter_states().flat_map(S::list_unfinished_batches).collect(),
-            memory_bytes: max_memory_bytes.saturating_sub(host.estimate_memory_bytes()),
-            max_memory_bytes,
-            max_disk_bytes: host.get_disk_usage().room.quota_bytes.unwrap_or(u64::MAX),
-        }
     }
 
     fn get_tuple_limits(&self) -> TupleLimits {

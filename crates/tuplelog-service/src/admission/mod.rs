@@ -14,7 +14,6 @@
 //! The control leader grants the permits of puts from the same budget as flushes. A put needs one
 //! to be admitted as overdue, and to store several chunks on a server that may fill meanwhile.
 
-mod batches;
 mod demand;
 mod reads;
 
@@ -22,7 +21,6 @@ use tuplelog_protocol::claim::Claim;
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::message::{BusyCause, Refusal};
 
-pub(crate) use self::batches::BatchAdmission;
 pub(crate) use self::demand::DemandEstimator;
 pub(crate) use self::reads::ReadAdmission;
 

@@ -2,7 +2,6 @@
 
 use tuplelog_protocol::call::Call;
 use tuplelog_protocol::claim::{Claim, Demand, DemandQuery};
-use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::ids::{ProcessId, SpaceId};
 use tuplelog_protocol::key::TupleKey;
 use tuplelog_protocol::message::{BusyCause, Refusal};
@@ -19,10 +18,7 @@ impl TupleService {
         mut claim: Claim,
     ) -> Result<(), Refusal> {
         let pressure = leader.pressure();
-        // Only the rest of its batch lets anybody take what a process has staged.
-        let continues_batch =
-            pressure < Pressure::Exhausted && leader.state().has_staged_tuples(header.process);
-        if !continues_batch && check_claim(pressure, u64::MAX, claim).is_err() {
+        if check_claim(pressure, u64::MAX, claim).is_err() {
             let keys = operation.get_new_tuples().iter().map(|tuple| &tuple.key);
             let demand = self.estimate_demand(leader, header.space, header.process, keys);
             claim.demand = claim.demand.max(demand);

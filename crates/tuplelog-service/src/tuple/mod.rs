@@ -15,12 +15,10 @@ mod withdrawals;
 
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::call::{
-    BatchSize, Call, DeterminantPosition, Operation, ProbeResult, Selector,
-};
+use tuplelog_protocol::call::{Call, DeterminantPosition, Operation, ProbeResult, Selector};
 use tuplelog_protocol::claim::{Claim, PutPart};
 use tuplelog_protocol::cluster::Pressure;
-use tuplelog_protocol::ids::{LogIndex, PayloadId, ProcessId, ShardKind};
+use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardKind};
 use tuplelog_protocol::inspect::{Inspection, Report, ShardActivity, ShardStatistics};
 use tuplelog_protocol::limits::{MAX_INLINE_BYTES, MAX_PAGE_LENGTH};
 use tuplelog_protocol::message::{Refusal, Request, Response};
@@ -35,7 +33,7 @@ use self::sampling::Sampler;
 use self::waits::{AwaitedOutcome, BlockedWaits};
 use self::watches::Watches;
 use self::withdrawals::Withdrawals;
-use crate::admission::{BatchAdmission, DemandEstimator, ReadAdmission};
+use crate::admission::{DemandEstimator, ReadAdmission};
 use crate::validation::{
     check_part_count, refuse_wrong_shard, validate_call, validate_revocation, validate_watch_slot,
 };
@@ -55,7 +53,6 @@ pub struct TupleService {
     sampler: Sampler,
     demand: DemandEstimator,
     reads: ReadAdmission,
-    batches: BatchAdmission,
     indexes: IndexManager,
     /// The call whose commit latency is being measured, and when it was proposed.
     timed_call: Option<(Origin, Instant)>,
@@ -148,7 +145,6 @@ impl TupleService {
         // The put of a repeated call is dropped, and its takes may be what drains a full shard.
         if delivery == Delivery::First && call.operation.adds_payload() {
             self.admit_put(leader, &call, claim)?;
-            self.batches.admit_call(leader, origin, &call, claim)?;
         }
         let Some(call) = self.indexes.split_if_unindexed(leader, origin, call) else {
             return Ok(());
@@ -173,7 +169,7 @@ impl TupleService {
                 .map(|response| response.expect("an applied call that cannot wait has an outcome"))
         };
         let result = match operation {
-            Operation::Put(_) | Operation::Stage(..) => Ok(Response::Done),
+            Operation::Put(_) => Ok(Response::Done),
             Operation::Wait(_) | Operation::PutAndWait(..) => {
                 let indexes =
                     operation.get_selectors().iter().map(|selector| selector.index).collect();
@@ -267,7 +263,6 @@ impl Service for TupleService {
             sampler: Sampler::new(now, random),
             demand: DemandEstimator::default(),
             reads: ReadAdmission::default(),
-            batches: BatchAdmission::default(),
             indexes: IndexManager::new(now),
             timed_call: None,
             collector: GarbageCollector::default(),
@@ -287,7 +282,7 @@ impl Service for TupleService {
         leader: &mut impl Leader<Self>,
         index: LogIndex,
         origin: Option<Origin>,
-        TupleOutput { result, unblocked, published_keys }: TupleOutput,
+        TupleOutput { result, unblocked }: TupleOutput,
     ) {
         if let Some((_, proposed_at)) = self.timed_call.take_if(|call| Some(call.0) == origin) {
             self.watches.record_commit_latency(leader.now() - proposed_at);
@@ -298,10 +293,9 @@ impl Service for TupleService {
                 TupleCommand::Call(Call { header, operation })
                 | TupleCommand::ScanCall(Call { header, operation }),
             ) => {
-                let own_keys = operation.get_new_tuples().iter().map(|tuple| &tuple.key);
-                for key in published_keys.iter().chain(own_keys) {
-                    self.probes.handle_new_tuple(index, header.space, key);
-                    self.watches.handle_new_tuple(leader, header.space, key);
+                for tuple in operation.get_new_tuples() {
+                    self.probes.handle_new_tuple(index, header.space, &tuple.key);
+                    self.watches.handle_new_tuple(leader, header.space, &tuple.key);
                 }
             }
             Ok(TupleCommand::Fence(fence)) => {
@@ -334,7 +328,6 @@ impl Service for TupleService {
         }
         if let Some(origin) = origin {
             self.reads.handle_applied(origin);
-            self.batches.handle_applied(origin);
             self.answer_command(leader, origin, result);
         }
     }
@@ -409,7 +402,7 @@ impl Service for TupleService {
         let payloads = tuples.iter().take(MAX_PAGE_LENGTH).map_while(|&tuple| {
             let length = state.get_payload_length(tuple);
             total_bytes += length.unwrap_or(0) as usize;
-            let payload = length.map(|_| state.get_payload_id(tuple));
+            let payload = length.map(|_| TupleState::get_payload_id(tuple));
             (total_bytes <= MAX_INLINE_BYTES).then_some(payload)
         });
         payloads.collect()
@@ -417,10 +410,6 @@ impl Service for TupleService {
 
     fn get_statistics(state: &TupleState) -> Option<ShardStatistics> {
         Some(state.get_statistics())
-    }
-
-    fn list_unfinished_batches(state: &TupleState) -> Vec<(ProcessId, BatchSize)> {
-        state.list_unfinished_batches()
     }
 
     fn get_backlog(state: &TupleState) -> Option<Backlog> {
@@ -432,9 +421,7 @@ impl Service for TupleService {
 /// Returns whether the repeated `call` is a put or a wait that needs no further log entry.
 fn is_applied(state: &TupleState, Call { header, operation }: &Call) -> bool {
     match operation {
-        // A program that has changed may end its batch with the call that was staged.
-        Operation::Put(_) => !state.has_staged_tuples(header.process),
-        Operation::Stage(..) => true,
+        Operation::Put(_) => true,
         // The waiters of an older incarnation are not those of this one.
         Operation::Wait(_) | Operation::PutAndWait(..) => {
             let row = state.sessions().get_row(header.process);

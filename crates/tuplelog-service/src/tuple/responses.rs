@@ -107,7 +107,7 @@ fn inline_payloads<'a>(
         if let MatchBody::Stored { length } = matched.body
             && let Some(remaining_bytes) = budget_bytes.checked_sub(length as usize)
             && let Some(bytes) =
-                leader.get_cached_payload(leader.state().get_payload_id(matched.tuple))
+                leader.get_cached_payload(TupleState::get_payload_id(matched.tuple))
         {
             matched.body = MatchBody::Inline(Payload(bytes));
             budget_bytes = remaining_bytes;

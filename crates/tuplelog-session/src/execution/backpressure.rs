@@ -24,16 +24,12 @@ const PERMIT_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 struct CurrentPut {
     length: u64,
-    /// The length of the rest of its batch, if it is staged.
-    later_bytes: u64,
     claim: Claim,
     first_refused_at: Option<Instant>,
     is_querying: bool,
     stored_bytes: u64,
     /// When its permit was last granted.
     permitted_at: Option<Instant>,
-    /// The call that identifies its permit. The steps of a staged batch share one.
-    permit_sequence: Option<Sequence>,
     /// Its unanswered request for a permit.
     permit_request: Option<PermitRequest>,
 }
@@ -67,22 +63,15 @@ impl Backpressure {
         self.credit_bytes += length as u64 + TAKE_BONUS_BYTES;
     }
 
-    pub fn start_put(&mut self, length: u64, later_bytes: u64) {
+    pub fn start_put(&mut self, length: u64) {
         let credit = match self.has_taken {
-            false if self.put.later_bytes > 0 => Credit::Partial,
             false => Credit::None,
             true if length > self.credit_bytes => Credit::Partial,
             true => Credit::Full,
         };
         self.credit_bytes = self.credit_bytes.saturating_sub(length);
         self.has_put_since_take = true;
-        let previous = std::mem::take(&mut self.put);
         self.start_step(length, credit);
-        self.put.later_bytes = later_bytes;
-        if previous.later_bytes > 0 {
-            self.put.permitted_at = previous.permitted_at;
-            self.put.permit_sequence = previous.permit_sequence;
-        }
     }
 
     /// The next checkpoint of the process frees a recorded value, so that is always covered.
@@ -98,9 +87,7 @@ impl Backpressure {
     }
 
     /// Learns the progress of the chunks. See [`Claim::unstored_bytes`].
-    pub fn record_upload(&mut self, stored_bytes: u64, unstored_bytes: u64, chunk_count: usize) {
-        let is_partial = unstored_bytes > 0 && (chunk_count > 1 || self.put.later_bytes > 0);
-        let unstored_bytes = if is_partial { unstored_bytes + self.put.later_bytes } else { 0 };
+    pub fn record_upload(&mut self, stored_bytes: u64, unstored_bytes: u64) {
         (self.put.stored_bytes, self.put.claim.unstored_bytes) = (stored_bytes, unstored_bytes);
         if stored_bytes > 0 && self.put.claim.credit == Credit::None {
             self.put.claim.credit = Credit::Partial;
@@ -135,8 +122,7 @@ impl Context {
     pub fn claim_space(&mut self, sequence: Sequence, uploading_tuples: &[(ShardId, NewTuple)]) {
         let put = &self.backpressure.put;
         // The backoff of a refused chunk can be longer than the router remembers the pressure.
-        let may_be_refused =
-            put.first_refused_at.is_some() || put.claim.unstored_bytes > 0 || put.later_bytes > 0;
+        let may_be_refused = put.first_refused_at.is_some() || put.claim.unstored_bytes > 0;
         if !may_be_refused && self.router.get_pressure(self.now) < Pressure::Full {
             return;
         }
@@ -157,16 +143,12 @@ impl Context {
         }
     }
 
-    /// Asks for a permit if one `is_needed`, and renews that of a put with parts left to store.
+    /// Asks for a permit if one `is_needed`, and renews that of a put with chunks left to store.
     fn update_permit_request(&mut self, sequence: Sequence, is_needed: bool) {
-        let put = &mut self.backpressure.put;
-        let (claim, sequence) =
-            (put.get_claim(self.now), *put.permit_sequence.get_or_insert(sequence));
+        let put = &self.backpressure.put;
+        let claim = put.get_claim(self.now);
         let is_due = match put.permitted_at.filter(|_| claim.has_permit) {
-            Some(time) => {
-                claim.unstored_bytes + put.later_bytes > 0
-                    && self.now >= time + PERMIT_RENEWAL_INTERVAL
-            }
+            Some(time) => claim.unstored_bytes > 0 && self.now >= time + PERMIT_RENEWAL_INTERVAL,
             None => is_needed,
         };
         // A put of one part needs a permit only as overdue, by a demand that its shard may know alone.
@@ -174,7 +156,7 @@ impl Context {
             0 => Pressure::Depleted,
             _ => Claim { has_permit: false, ..claim }.get_pressure_limit(),
         };
-        let length = put.length - put.stored_bytes + put.later_bytes;
+        let length = put.length - put.stored_bytes;
         let request = PermitRequest { process: self.process, sequence, length, pressure_limit };
         if !is_due {
             self.cancel_permit_request();

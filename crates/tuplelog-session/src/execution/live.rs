@@ -3,8 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::call::{
-    Batch, BatchSize, Call, CallHeader, Determinant, LastCall, NewTuple, Operation, Selector,
-    TupleBody,
+    Batch, Call, CallHeader, Determinant, LastCall, NewTuple, Operation, Selector, TupleBody,
 };
 use tuplelog_protocol::chunk::{ChunkedValue, DiscardChunks, PutOwner};
 use tuplelog_protocol::codec::Payload;
@@ -43,8 +42,6 @@ pub(crate) struct LiveStep {
     /// For the frontier call, the shards whose rows are at that call.
     reached_shards: Option<Vec<ShardId>>,
     phase: Option<Box<StepPhase>>,
-    /// Present if the step stages its tuples: the size of the rest of their batch.
-    later_size: Option<BatchSize>,
     pending_part_count: usize,
     /// Whether a permit has arrived since the last poll.
     has_new_permit: bool,
@@ -68,17 +65,12 @@ impl LiveStep {
             home_shard: space.get_home_shard(header.process),
             reached_shards,
             phase: None,
-            later_size: None,
             pending_part_count: 0,
             has_new_permit: false,
             determinants: Routed::new(),
         };
         match step {
             Step::Put(tuples) => {
-                live.start_put(context, space.chunk_shard_count, tuples, Routed::new())
-            }
-            Step::Stage(tuples, later_size) => {
-                live.later_size = Some(later_size);
                 live.start_put(context, space.chunk_shard_count, tuples, Routed::new())
             }
             Step::PutAndWait { tuples, selectors } => {
@@ -142,8 +134,7 @@ impl LiveStep {
         };
         let tuples: Routed<_> = (0..).zip(tuples).map(encode).collect();
         let length = tuples.iter().map(|(_, tuple)| tuple.body.get_length()).sum();
-        let later_bytes = self.later_size.map_or(0, |size| size.inline_bytes + size.chunked_bytes);
-        context.backpressure.start_put(length, later_bytes);
+        context.backpressure.start_put(length);
         if upload.is_complete() && self.pending_part_count == 0 {
             self.send_keyed_parts(context, tuples, selectors);
         } else {
@@ -203,10 +194,7 @@ impl LiveStep {
             let (tuples, selectors) =
                 (take_batch(&mut tuples, shard), take_batch(&mut selectors, shard));
             let operation = match (tuples.is_empty(), selectors.is_empty()) {
-                (_, true) => match self.later_size {
-                    Some(later_size) => Operation::Stage(tuples.into_vec(), later_size),
-                    None => Operation::Put(tuples),
-                },
+                (_, true) => Operation::Put(tuples),
                 (true, false) => Operation::Wait(selectors),
                 (false, false) => Operation::PutAndWait(tuples.into_vec(), selectors.into_vec()),
             };

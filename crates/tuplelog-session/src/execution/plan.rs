@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tuplelog_protocol::call::{Access, BatchSize, Selector};
+use tuplelog_protocol::call::{Access, Selector};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::key::{TemplateKey, TupleKey};
@@ -154,9 +154,6 @@ impl Planner {
         if !parts.is_empty() {
             steps.push_back(Step::Put(parts));
         }
-        if self.keeps_shards_whole && steps.len() > 1 {
-            stage_unfinished_shards(steps);
-        }
         Ok(())
     }
 
@@ -247,28 +244,6 @@ impl Planner {
         let template = TemplateKey::new(template, self.ignores_vector_order);
         let candidates = self.routing.route_template(&template);
         Ok((Selector { index: 0, template, access, max_count }, candidates))
-    }
-}
-
-/// Turns each put whose shard continues in the next step into a `Stage`. A shard with too many tuples
-/// for one step starts a new one, so such a put has no other shard.
-fn stage_unfinished_shards(steps: &mut VecDeque<Step>) {
-    // The first shard of the next step, and the size of its tuples from that step on.
-    let mut later: Option<(ShardId, BatchSize)> = None;
-    for step in steps.iter_mut().rev() {
-        let Step::Put(parts) = step else { return };
-        let shard = parts[0].0;
-        let later_size = later.filter(|(next, _)| *next == shard).map(|(_, size)| size);
-        let mut size = later_size.unwrap_or_default();
-        for (_, PlannedTuple { key, tuple, is_chunked }) in
-            parts.iter().take_while(|(own, _)| *own == shard)
-        {
-            size.add_tuple(key, codec::measure_encoded_length(tuple) as u64, *is_chunked);
-        }
-        later = Some((shard, size));
-        if let Some(later_size) = later_size {
-            *step = Step::Stage(std::mem::take(parts), later_size);
-        }
     }
 }
 

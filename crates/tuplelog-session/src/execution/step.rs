@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tuplelog_protocol::call::{Access, BatchSize, LastCall, Selector};
+use tuplelog_protocol::call::{Access, LastCall, Selector};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{CallHash, ShardId};
 use tuplelog_protocol::key::TupleKey;
@@ -25,8 +25,6 @@ pub(crate) struct PlannedTuple {
 
 pub(crate) enum Step {
     Put(Routed<PlannedTuple>),
-    /// A put to one shard, for which the batch has more tuples of this size. Its hash is that of a `Put`.
-    Stage(Routed<PlannedTuple>, BatchSize),
     /// Only a step with one selector has a timeout.
     Keyed {
         selectors: Routed<Selector>,
@@ -71,7 +69,7 @@ pub(crate) struct Expectation {
 impl Step {
     pub fn get_expectation(&self) -> Expectation {
         let (determinant_count, may_be_empty, max_match_count) = match self {
-            Self::Put(_) | Self::Stage(..) | Self::Spawn { .. } => (0, true, 0),
+            Self::Put(_) | Self::Spawn { .. } => (0, true, 0),
             Self::Keyed { selectors, timeout } => (selectors.len(), timeout.is_some(), u64::MAX),
             Self::PutAndWait { selectors, .. } => (selectors.len(), false, u64::MAX),
             Self::Scatter { timeout, .. } => (1, timeout.is_some(), u64::MAX),
@@ -96,7 +94,7 @@ impl Step {
     /// Iterates over the shards on which the step changes something that leaves no determinant.
     pub fn list_written_shards(&self) -> impl Iterator<Item = ShardId> {
         let tuples: &[_] = match self {
-            Self::Put(tuples) | Self::Stage(tuples, _) | Self::PutAndWait { tuples, .. } => tuples,
+            Self::Put(tuples) | Self::PutAndWait { tuples, .. } => tuples,
             _ => &[],
         };
         let control_shard = matches!(self, Self::Spawn { .. }).then_some(ShardId::CONTROL);
@@ -105,7 +103,7 @@ impl Step {
 
     fn count_put_shards(&self) -> usize {
         let (tuples, selectors) = match self {
-            Self::Put(tuples) | Self::Stage(tuples, _) => (tuples, &[][..]),
+            Self::Put(tuples) => (tuples, &[][..]),
             Self::PutAndWait { tuples, selectors } => (tuples, &selectors[..]),
             _ => return 0,
         };
@@ -132,8 +130,7 @@ impl Step {
             )
         } else {
             let hash = xxh3_64(buffer);
-            let has_tuples =
-                matches!(self, Self::Put(_) | Self::Stage(..) | Self::PutAndWait { .. });
+            let has_tuples = matches!(self, Self::Put(_) | Self::PutAndWait { .. });
             if has_tuples {
                 self.encode_arguments(buffer, append_structure);
             }
@@ -151,7 +148,7 @@ impl Step {
     ) {
         buffer.clear();
         match self {
-            Self::Put(tuples) | Self::Stage(tuples, _) => {
+            Self::Put(tuples) => {
                 buffer.push(b'p');
                 tuples.iter().for_each(|(_, planned)| append_tuple(buffer, planned));
             }

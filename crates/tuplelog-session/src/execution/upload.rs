@@ -44,11 +44,8 @@ impl Upload {
 
     /// Sends chunks in order while the window has room.
     pub fn fill_window(&mut self, context: &mut Context) {
-        context.backpressure.record_upload(
-            self.stored_bytes,
-            self.unstored_bytes,
-            self.chunk_count,
-        );
+        let unstored_bytes = if self.chunk_count > 1 { self.unstored_bytes } else { 0 };
+        context.backpressure.record_upload(self.stored_bytes, unstored_bytes);
         while self.unacknowledged_bytes < WINDOW_BYTES
             && let Some((shard, store)) = self.unsent.pop_front()
         {

@@ -9,10 +9,8 @@ use tuplelog_protocol::call::{
 };
 use tuplelog_protocol::codec::Payload;
 use tuplelog_protocol::ids::{AttemptNumber, ProcessId, SpaceId, TupleId};
-use tuplelog_protocol::key::TupleKey;
 use tuplelog_protocol::message::Refusal;
 
-use super::store::StoredBody;
 use super::waiters::{Waiter, WaiterTable};
 use super::{Effects, TupleSession, TupleState};
 use crate::session::Delivery;
@@ -78,16 +76,10 @@ impl TupleState {
         let previous_row_count = self.determinant_totals.row_count;
         match operation {
             Operation::Put(tuples) => {
-                self.publish_staged_tuples(header, effects);
                 tuples.retain(|tuple| self.put_tuple(header.space, tuple, delivery, effects));
-            }
-            Operation::Stage(tuples, _) if delivery == Delivery::Repeated => tuples.clear(),
-            Operation::Stage(tuples, later_size) => {
-                self.stage_tuples(header.process, mem::take(tuples), *later_size, effects)
             }
             Operation::Wait(selectors) => self.start_selectors(header, selectors, effects),
             Operation::PutAndWait(tuples, selectors) => {
-                self.publish_staged_tuples(header, effects);
                 let mut ids = Matches::new();
                 tuples.retain(|tuple| {
                     let is_live = self.put_tuple(header.space, tuple, delivery, effects);
@@ -173,7 +165,8 @@ impl TupleState {
         Ok(delivery)
     }
 
-    /// Adds `tuple` unless its put is repeated. Returns whether it becomes live.
+    /// Hands `tuple` to the waiting reads and the oldest waiting take, unless its put is repeated.
+    /// Returns whether it becomes live.
     fn put_tuple(
         &mut self,
         space: SpaceId,
@@ -184,22 +177,10 @@ impl TupleState {
         if delivery == Delivery::Repeated {
             return false;
         }
-        let body = self.store.retain_body(&tuple.body, effects.payload_changes);
-        self.add_tuple(space, &tuple.key, body, effects)
-    }
-
-    /// Hands a tuple to the waiting reads and the oldest waiting take. Returns whether it becomes live.
-    pub(super) fn add_tuple(
-        &mut self,
-        space: SpaceId,
-        key: &TupleKey,
-        body: StoredBody,
-        effects: &mut Effects<'_>,
-    ) -> bool {
         self.operation_count += 1;
-        let recipients = self.waiters.find_recipients(space, key);
-        let live_key = recipients.take.is_none().then_some(key);
-        let id = self.store.insert(space, live_key, body);
+        let recipients = self.waiters.find_recipients(space, &tuple.key);
+        let live_key = recipients.take.is_none().then_some(&tuple.key);
+        let id = self.store.insert(space, live_key, &tuple.body, effects.payload_changes);
         if let Some(key) = live_key {
             self.indexes.insert(space, id, key.fields());
         }
@@ -276,8 +257,12 @@ impl TupleState {
     /// Stores `value` as a tuple that is already removed, so that only its determinant keeps it.
     fn record_value(&mut self, header: &CallHeader, value: Option<Payload>, effects: &mut Effects) {
         let tuple = value.map(|value| {
-            let body = self.store.retain_body(&TupleBody::Inline(value), effects.payload_changes);
-            self.store.insert(header.space, None, body)
+            self.store.insert(
+                header.space,
+                None,
+                &TupleBody::Inline(value),
+                effects.payload_changes,
+            )
         });
         self.record_determinant(header.process, 0, tuple.as_slice(), effects);
     }

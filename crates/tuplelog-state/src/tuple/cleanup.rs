@@ -47,7 +47,6 @@ impl TupleState {
         }
         for (process, mut session) in self.sessions.apply_feed(update) {
             session.abandon_call(process, &mut self.waiters, effects);
-            self.discard_staged_tuples(process, effects);
             self.garbage.finished_logs.push_back(session.determinants);
         }
         for &(process, _) in &update.checkpoints {

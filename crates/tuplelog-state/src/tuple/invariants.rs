@@ -20,11 +20,6 @@ impl TupleState {
         assert_eq!(self.determinant_totals.determinant_count, determinant_count);
         assert_eq!(self.determinant_totals.row_count, row_count);
         self.store.assert_invariants(&pin_counts);
-        let has_session = |process: &_| self.sessions.get(*process).is_some();
-        assert!(
-            self.staged_batches.keys().all(has_session),
-            "a finished process has staged tuples"
-        );
     }
 
     pub(super) fn assert_waiters(&self) {

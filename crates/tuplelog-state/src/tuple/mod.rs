@@ -8,13 +8,11 @@ mod index_entries;
 mod index_table;
 mod invariants;
 mod limits;
-mod payload_ids;
 mod queries;
 mod queues;
 mod scope;
 mod shape;
 mod snapshots;
-mod staging;
 mod store;
 mod template_map;
 #[cfg(test)]
@@ -29,9 +27,8 @@ use smallvec::SmallVec;
 use tuplelog_protocol::call::{Call, Fence, Revocation};
 use tuplelog_protocol::codec::DecodeError;
 use tuplelog_protocol::control::FeedUpdate;
-use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{AttemptNumber, OutboxPosition, ProcessId, SpaceId, TupleId};
-use tuplelog_protocol::key::{TemplateKey, TupleKey};
+use tuplelog_protocol::key::TemplateKey;
 use tuplelog_protocol::message::Refusal;
 
 use self::cleanup::Garbage;
@@ -40,7 +37,6 @@ pub use self::index_table::IndexSelection;
 use self::index_table::IndexTable;
 pub use self::limits::{IndexEviction, TupleLimits};
 pub use self::queues::QueueId;
-use self::staging::StagedBatch;
 use self::store::TupleStore;
 pub use self::template_map::TemplateMap;
 use self::waiters::{WaiterId, WaiterTable};
@@ -97,8 +93,6 @@ pub struct TupleOutput {
     pub result: Result<TupleCommand, Refusal>,
     /// The processes whose last waiter the command resolved or cancelled.
     pub unblocked: SmallVec<[ProcessId; 2]>,
-    /// The keys of the staged tuples that became matchable.
-    pub published_keys: Vec<TupleKey>,
 }
 
 /// What a tuple shard keeps with each session row.
@@ -124,9 +118,6 @@ pub struct TupleState {
     determinant_totals: DeterminantTotals,
     operation_count: u64,
     attempt_count: u64,
-    /// They outlast an incarnation, because its successor continues the batch.
-    #[serde(with = "AddedIn::<5>")]
-    staged_batches: BTreeMap<ProcessId, StagedBatch>,
     /// A snapshot has them after the other fields, except in format 1.
     #[serde(skip)]
     limits: TupleLimits,
@@ -139,7 +130,6 @@ pub struct TupleState {
 struct Effects<'a> {
     payload_changes: &'a mut Vec<PayloadChange>,
     unblocked: SmallVec<[ProcessId; 2]>,
-    published_keys: Vec<TupleKey>,
     /// Whether a lookup builds the index that it lacks.
     builds_indexes: bool,
 }
@@ -204,11 +194,10 @@ impl StateMachine for TupleState {
         let mut effects = Effects {
             payload_changes,
             unblocked: SmallVec::new(),
-            published_keys: Vec::new(),
             builds_indexes: !matches!(command, TupleCommand::ScanCall(_)),
         };
         let result = self.apply_command(&mut command, &mut effects).map(|()| command);
-        TupleOutput { result, unblocked: effects.unblocked, published_keys: effects.published_keys }
+        TupleOutput { result, unblocked: effects.unblocked }
     }
 
     fn take_visited_row_count(&mut self) -> u64 {
@@ -242,7 +231,6 @@ impl StateMachine for TupleState {
 
     fn estimate_memory_bytes(&self) -> u64 {
         self.store.estimate_memory_bytes()
-            + self.staged_batches.values().map(StagedBatch::memory_bytes).sum::<u64>()
             + self.indexes.estimate_memory_bytes()
             + self.determinant_totals.estimate_memory_bytes()
             + self.sessions.len() as u64 * SESSION_BYTES

@@ -191,8 +191,8 @@ impl TupleState {
     }
 
     /// Returns the id that the payload of `tuple` has, if the tuple has one.
-    pub fn get_payload_id(&self, tuple: TupleId) -> PayloadId {
-        self.store.payload_ids.get_payload_id(tuple)
+    pub fn get_payload_id(tuple: TupleId) -> PayloadId {
+        PayloadId(tuple.0)
     }
 
     /// Returns the length of the payload of `tuple`, if this shard stores one.

@@ -4,9 +4,7 @@
 //! size depends on the traffic since the previous one, and not on the number of tuples.
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use tuplelog_protocol::codec::DecodeError;
-use tuplelog_protocol::format::with_format;
 use tuplelog_protocol::version::TUPLE_FORMAT_VERSION;
 
 use super::index_table::QueueIndexes;
@@ -30,7 +28,6 @@ impl TupleState {
             indexes: self.indexes.clone_definitions(&self.limits),
             waiters: self.waiters.clone_waiters(),
             garbage: self.garbage.clone(),
-            staged_batches: self.staged_batches.clone(),
             ..*self
         };
         let queue_indexes = state.indexes.queues.take();
@@ -64,23 +61,14 @@ impl TupleState {
 
     fn decode_without_derived_data(snapshot: &Bytes) -> Result<Self, DecodeError> {
         let (mut state, limits, queue_indexes): (Self, _, _) = match snapshot.first() {
-            Some(1) => (decode_old_snapshot(snapshot, 1)?, TupleLimits::INITIAL, None),
-            Some(2) => {
-                decode_old_snapshot(snapshot, 2).map(|(state, limits)| (state, limits, None))?
-            }
-            Some(&version @ (3 | 4)) => decode_old_snapshot(snapshot, version)?,
+            Some(1) => (decode_snapshot(snapshot, 1)?, TupleLimits::INITIAL, None),
+            Some(2) => decode_snapshot(snapshot, 2).map(|(state, limits)| (state, limits, None))?,
+            Some(&version @ (3 | 4)) => decode_snapshot(snapshot, version)?,
             _ => decode_snapshot(snapshot, TUPLE_FORMAT_VERSION)?,
         };
         (state.limits, state.indexes.queues) = (limits, queue_indexes);
         Ok(state)
     }
-}
-
-fn decode_old_snapshot<T: DeserializeOwned>(
-    snapshot: &Bytes,
-    version: u8,
-) -> Result<T, DecodeError> {
-    with_format(version, || decode_snapshot(snapshot, version))
 }
 
 /// Returns the changed rows of `increment`, and the snapshot after them.

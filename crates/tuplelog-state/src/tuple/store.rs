@@ -8,13 +8,12 @@ use tuplelog_collections::{DecodedIdMapChanges, IdMap, IdMapChanges, PagedMap};
 use tuplelog_protocol::call::{Match, MatchBody, TupleBody};
 use tuplelog_protocol::chunk::{ChunkedValue, ReleaseBatch};
 use tuplelog_protocol::codec::Payload;
-use tuplelog_protocol::format::AddedIn;
-use tuplelog_protocol::ids::{OutboxPosition, PayloadId, SpaceId, TupleId};
+use tuplelog_protocol::ids::{OutboxPosition, SpaceId, TupleId};
 use tuplelog_protocol::inspect::ShardStatistics;
 use tuplelog_protocol::key::{Fields, TupleKey};
 use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 
-use super::payload_ids::PayloadIds;
+use super::TupleState;
 use super::queues::{QueueId, Queues};
 use super::scope::Scope;
 use crate::PayloadChange;
@@ -74,7 +73,7 @@ pub(super) struct TupleRecord {
     space: SpaceId,
     /// `None` once the tuple is removed.
     key: Option<StoredKey>,
-    /// The length of its payload, or 0 if there is none.
+    /// The length of the payload whose id equals that of the tuple, or 0 if there is none.
     payload_length: u32,
     /// The number of determinants that name the tuple.
     pin_count: u32,
@@ -92,27 +91,6 @@ impl TupleRecord {
     }
 }
 
-/// Where the encoding of a tuple is, once its payload is retained.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum StoredBody {
-    /// The length of the payload, or 0 if there is none.
-    Payload(u32),
-    Chunked(Box<ChunkedValue>),
-}
-
-impl StoredBody {
-    fn retain(id: TupleId, body: &TupleBody, payload_changes: &mut Vec<PayloadChange>) -> Self {
-        match body {
-            TupleBody::Inline(Payload(bytes)) if bytes.is_empty() => Self::Payload(0),
-            TupleBody::Inline(Payload(bytes)) => {
-                payload_changes.push(PayloadChange::Retain(PayloadId(id.0), bytes.clone()));
-                Self::Payload(bytes.len() as u32)
-            }
-            TupleBody::Chunked(value) => Self::Chunked(value.clone()),
-        }
-    }
-}
-
 /// The tuples of every space, in order of age.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct TupleStore {
@@ -127,8 +105,6 @@ pub(super) struct TupleStore {
     live_bytes: u64,
     retained_bytes: u64,
     key_heap_bytes: u64,
-    #[serde(with = "AddedIn::<5>")]
-    pub payload_ids: PayloadIds,
     /// Everything that was added to `retained_bytes` since the store was loaded.
     #[serde(skip)]
     removed_bytes: u64,
@@ -173,7 +149,6 @@ impl TupleStore {
             chunked_values: IdMap::default(),
             outbox: self.outbox.clone(),
             live_counts: self.live_counts.clone(),
-            payload_ids: self.payload_ids.clone(),
             queues: Queues::default(),
             ..*self
         }
@@ -257,47 +232,25 @@ impl TupleStore {
         Match { tuple: id, body }
     }
 
-    /// Retains the payload of the tuple that [`Self::insert`] adds next.
-    pub fn retain_body(
-        &self,
-        body: &TupleBody,
-        payload_changes: &mut Vec<PayloadChange>,
-    ) -> StoredBody {
-        StoredBody::retain(self.last_id.next(), body, payload_changes)
-    }
-
-    /// Retains a payload under an id that no tuple gets.
-    pub fn stage_body(
-        &mut self,
-        body: &TupleBody,
-        payload_changes: &mut Vec<PayloadChange>,
-    ) -> StoredBody {
-        self.last_id = self.last_id.next();
-        StoredBody::retain(self.last_id, body, payload_changes)
-    }
-
-    /// Releases the payload `id` or the chunks, whichever `body` has.
-    pub fn release_body(
-        &mut self,
-        id: PayloadId,
-        body: &StoredBody,
-        payload_changes: &mut Vec<PayloadChange>,
-    ) {
-        match body {
-            StoredBody::Payload(0) => {}
-            StoredBody::Payload(_) => payload_changes.push(PayloadChange::Release(id)),
-            StoredBody::Chunked(value) => self.release_chunks(**value),
-        }
-    }
-
     /// Adds a tuple. Without a `key` it is already removed, and the caller must pin it.
-    pub fn insert(&mut self, space: SpaceId, key: Option<&TupleKey>, body: StoredBody) -> TupleId {
+    pub fn insert(
+        &mut self,
+        space: SpaceId,
+        key: Option<&TupleKey>,
+        body: &TupleBody,
+        payload_changes: &mut Vec<PayloadChange>,
+    ) -> TupleId {
         self.last_id = self.last_id.next();
         let id = self.last_id;
         let mut payload_length = 0;
         match body {
-            StoredBody::Payload(length) => payload_length = length,
-            StoredBody::Chunked(value) => drop(self.chunked_values.insert(id, *value)),
+            TupleBody::Inline(Payload(bytes)) if bytes.is_empty() => {}
+            TupleBody::Inline(Payload(bytes)) => {
+                payload_length = bytes.len() as u32;
+                payload_changes
+                    .push(PayloadChange::Retain(TupleState::get_payload_id(id), bytes.clone()));
+            }
+            TupleBody::Chunked(value) => drop(self.chunked_values.insert(id, **value)),
         }
         let key = key.map(|key| StoredKey::new(key.as_bytes()));
         let length = measure_tuple(&self.chunked_values, id, payload_length);
@@ -435,17 +388,12 @@ impl TupleStore {
 
     fn free(&mut self, id: TupleId, length: u64, payload_changes: &mut Vec<PayloadChange>) {
         self.retained_bytes -= length;
-        let payload_id = self.payload_ids.remove_tuple(id);
         if self.records.remove(id).is_some_and(|record| record.payload_length > 0) {
-            payload_changes.push(PayloadChange::Release(payload_id));
+            payload_changes.push(PayloadChange::Release(TupleState::get_payload_id(id)));
         } else if let Some(value) = self.chunked_values.remove(id) {
-            self.release_chunks(value);
+            self.outbox.insert(self.outbox_end, value);
+            self.outbox_end = self.outbox_end.next();
         }
-    }
-
-    fn release_chunks(&mut self, value: ChunkedValue) {
-        self.outbox.insert(self.outbox_end, value);
-        self.outbox_end = self.outbox_end.next();
     }
 }
 

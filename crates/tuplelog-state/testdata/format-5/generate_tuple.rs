@@ -73,7 +73,7 @@ fn draw_tuple_command(_: &TupleState, step: u64) -> TupleCommand {
     ]));
     let (access, max_count) = choose([(Access::Take, 1), (Access::Take, 1), (Access::Read, 1)]);
     let selector = Selector { index: 0, template: template.clone(), access, max_count };
-    let operation = match draw(29) {
+    let operation = match draw(25) {
         0 => return TupleCommand::Fence(draw_fence(step)),
         1 => return TupleCommand::ApplyFeed(draw_feed_update(step)),
         2 => return TupleCommand::AcknowledgeReleases(OutboxPosition(step / 100)),
@@ -102,11 +102,6 @@ fn draw_tuple_command(_: &TupleState, step: u64) -> TupleCommand {
         11 => Operation::Park(selector, draw_id(2)),
         12 => Operation::Record(choose([None, Some(Payload(tuple.encode()))])),
         13 => Operation::PutAndWait(tuples, vec![Selector { index: 1, ..selector }]),
-        25.. => {
-            let mut later_size = BatchSize::default();
-            later_size.add_tuple(&tuples[0].key, step, draw(2) == 0);
-            Operation::Stage(vec![tuples[0].clone(); 1 + draw(2) as usize], later_size)
-        }
         _ => Operation::Put(tuples.into()),
     };
     let create_command = if draw(8) == 0 { TupleCommand::ScanCall } else { TupleCommand::Call };

@@ -12,7 +12,6 @@ use tuplelog_protocol::value::{FieldType, Value};
 use tuplelog_protocol::{template, tuple};
 
 use crate::StateMachine;
-use crate::tuple::store::StoredBody;
 use crate::tuple::{TupleCommand, TupleLimits, TupleState};
 
 const SPACE: SpaceId = SpaceId(1);
@@ -24,7 +23,12 @@ fn measure_miss_ratio(limits: TupleLimits, shape_count: usize) -> f64 {
     state.apply(TupleCommand::SetLimits(limits), &mut Vec::new());
     let key = TupleKey::from(&Tuple(vec![Value::Int(0); FIELD_COUNT]));
     for _ in 0..=limits.max_scan_length {
-        state.store.insert(SPACE, Some(&key), StoredBody::Payload(0));
+        state.store.insert(
+            SPACE,
+            Some(&key),
+            &TupleBody::Inline(Payload::default()),
+            &mut Vec::new(),
+        );
     }
     let mut is_miss = |&use_number: &usize| {
         let create_field = |index: usize| match (use_number % shape_count) >> index & 1 {
@@ -56,7 +60,7 @@ fn records_that_are_not_live_in_the_space_add_few_steps_to_an_index_build() {
         let mut state = TupleState::default();
         state.apply(TupleCommand::SetLimits(TupleLimits::TINY), &mut Vec::new());
         for _ in 0..640 {
-            state.store.insert(space, key, StoredBody::Payload(0));
+            state.store.insert(space, key, &TupleBody::Inline(Payload::default()), &mut Vec::new());
         }
         (1..).find(|_| {
             state.apply(TupleCommand::BuildIndex(SPACE, template.clone()), &mut Vec::new());
@@ -78,8 +82,7 @@ fn create_partitioned_state(limits: TupleLimits) -> TupleState {
 
 fn put_tuple(state: &mut TupleState, tuple: &Tuple) -> TupleId {
     let (key, body) = (TupleKey::from(tuple), TupleBody::Inline(Payload::default()));
-    let body = state.store.retain_body(&body, &mut Vec::new());
-    let id = state.store.insert(SPACE, Some(&key), body);
+    let id = state.store.insert(SPACE, Some(&key), &body, &mut Vec::new());
     state.indexes.insert(SPACE, id, key.fields());
     id
 }

@@ -13,13 +13,10 @@ use tuplelog_protocol::call::{Call, DeterminantPosition, MatchBody, TupleBody};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{PayloadId, ProcessId, TupleId};
 use tuplelog_protocol::inspect::ShardStatistics;
-use tuplelog_protocol::key::TupleKey;
-use tuplelog_protocol::tuple::Tuple;
 
 use self::model::Model;
 use self::workload::Workload;
 use super::{TupleCommand, TupleLimits, TupleOutput, TupleState};
-use crate::session::Delivery;
 use crate::{PayloadChange, StateMachine, StateSnapshot};
 
 const COMMAND_COUNT: usize = 400;
@@ -27,7 +24,7 @@ const COMMAND_COUNT: usize = 400;
 /// A state, and the payloads that it has retained and not released.
 struct Replica {
     state: TupleState,
-    payloads: BTreeMap<PayloadId, Bytes>,
+    payloads: BTreeSet<PayloadId>,
     last_payload: PayloadId,
 }
 
@@ -35,7 +32,7 @@ impl Default for Replica {
     fn default() -> Self {
         let mut state = TupleState::default();
         state.apply(TupleCommand::SetLimits(TupleLimits::TINY), &mut Vec::new());
-        Self { state, payloads: BTreeMap::new(), last_payload: PayloadId::default() }
+        Self { state, payloads: BTreeSet::new(), last_payload: PayloadId::default() }
     }
 }
 
@@ -49,9 +46,9 @@ impl Replica {
                 PayloadChange::Retain(id, bytes) => {
                     assert!(*id > self.last_payload && !bytes.is_empty());
                     self.last_payload = *id;
-                    self.payloads.insert(*id, bytes.clone());
+                    self.payloads.insert(*id);
                 }
-                PayloadChange::Release(id) => assert!(self.payloads.remove(id).is_some()),
+                PayloadChange::Release(id) => assert!(self.payloads.remove(id)),
             }
         }
         (output, changes)
@@ -78,12 +75,8 @@ impl Replica {
         );
         for tuple in list_reachable_tuples(model) {
             match self.state.store.describe_match(tuple).body {
-                MatchBody::Stored { length } => {
-                    let payload = &self.payloads[&self.state.get_payload_id(tuple)];
-                    assert_eq!(payload.len(), length as usize);
-                    if let Some((.., key)) = model.tuples.iter().find(|live| live.0 == tuple) {
-                        assert_eq!(TupleKey::from(&Tuple::decode(payload).unwrap()), *key);
-                    }
+                MatchBody::Stored { .. } => {
+                    assert!(self.payloads.contains(&TupleState::get_payload_id(tuple)));
                 }
                 MatchBody::Chunked(_) => {}
                 MatchBody::Inline(_) => panic!("tuple {tuple} is reachable but was freed"),
@@ -196,13 +189,11 @@ proptest! {
         let (mut workload, mut replica) = (Workload::new(seed), Replica::default());
         let mut chunked_count = 0;
         for _ in 0..COMMAND_COUNT {
-            let command = workload.generate_command();
-            if let TupleCommand::Call(call) = &command
-                && replica.state.sessions.check_call(&call.header) == Ok(Delivery::First)
-            {
+            let (command, last_tuple) = (workload.generate_command(), replica.state.last_tuple_id());
+            replica.apply(&command);
+            if replica.state.last_tuple_id() > last_tuple {
                 chunked_count += count_chunked_tuples(&command);
             }
-            replica.apply(&command);
         }
         replica.apply(&workload.delete_all_spaces());
         while replica.state.has_garbage() {
@@ -213,7 +204,7 @@ proptest! {
         replica.apply(&TupleCommand::AcknowledgeReleases(releases.end));
         while replica.state.perform_maintenance() {}
 
-        assert_eq!(replica.payloads, BTreeMap::new());
+        assert_eq!(replica.payloads, BTreeSet::new());
         assert_eq!(replica.state.estimate_memory_bytes(), 0);
         let statistics = replica.state.get_statistics();
         let statistics = ShardStatistics { operation_count: 0, attempt_count: 0, ..statistics };

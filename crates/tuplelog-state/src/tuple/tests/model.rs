@@ -17,7 +17,6 @@ struct Row {
     call_hash: CallHash,
     attempt: AttemptNumber,
     checkpoint: Sequence,
-    staged_keys: Vec<TupleKey>,
 }
 
 #[derive(Debug, Default)]
@@ -104,16 +103,8 @@ impl Model {
             row.attempt = AttemptNumber(0);
             self.waiters.retain(|waiter| waiter.0 != process);
         }
-        let tuples = if is_first { operation.get_new_tuples() } else { &[] };
-        row.staged_keys.extend(tuples.iter().map(|tuple| tuple.key.clone()));
-        match operation {
-            Operation::Stage(..) => self.last_tuple.0 += tuples.len() as u64,
-            Operation::Put(_) | Operation::PutAndWait(..) => {
-                std::mem::take(&mut row.staged_keys)
-                    .iter()
-                    .for_each(|key| self.put_tuple(space, key));
-            }
-            _ => {}
+        if is_first {
+            operation.get_new_tuples().iter().for_each(|tuple| self.put_tuple(space, &tuple.key));
         }
         let row = self.rows.get_mut(&process).unwrap();
         match operation {

@@ -108,11 +108,7 @@ impl Workload {
         header.call_hash = CallHash(self.random.u64(..).to_le_bytes());
         let header = *header;
         let parts = 0..self.random.u32(1..4);
-        let operation = match self.random.u32(..15) {
-            13.. => Operation::Stage(
-                parts.map(|index| self.generate_tuple(&header, index)).collect(),
-                Default::default(),
-            ),
+        let operation = match self.random.u32(..13) {
             0..5 => {
                 Operation::Put(parts.map(|index| self.generate_tuple(&header, index)).collect())
             }
@@ -142,7 +138,6 @@ impl Workload {
                 let create = if self.random.bool() { Operation::Attempt } else { Operation::Park };
                 create(selector, AttemptNumber(self.random.u64(1..5)))
             }
-            Operation::Stage(tuples, _) if self.random.bool() => Operation::Put(tuples.into()),
             operation => operation,
         };
         if self.random.u32(..8) == 0 {

@@ -1,7 +1,6 @@
 //! Scripted interleavings of clients and shards. Each test reads as a transcript.
 
 mod admission;
-mod batches;
 mod divergence;
 mod flushes;
 mod groups;
