@@ -66,6 +66,10 @@ pub enum Event {
     Checkpoint(Checkpoint),
     /// The last checkpoint is known to be committed.
     CheckpointCommitted,
+    /// Another handle of the worker has completed a call that was no replay. That call is not checked.
+    FurtherCall,
+    /// The worker is about to kill itself.
+    Crash,
     /// The open or a call failed because the incarnation was replaced, or the process has finished.
     Fenced,
     /// The open or a call failed in any other way, with this message.
@@ -230,7 +234,7 @@ pub struct Fault {
     pub start_ns: u64,
     /// What was done, for people.
     pub descriptions: Vec<String>,
-    /// The processes whose workers were killed, each with the time of the kill.
+    /// The processes whose workers were killed, each with the time of the kill. An entry explains one restart.
     pub killed_processes: Vec<(String, u64)>,
     /// The machines that were dead or had faulty links. A worker there may be replaced, but only if it
     /// has completed no call for about `lease_ms`.

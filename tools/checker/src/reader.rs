@@ -113,6 +113,8 @@ impl Reader {
             | Event::PromotionCommitted
             | Event::Return(_)
             | Event::CheckpointCommitted
+            | Event::FurtherCall
+            | Event::Crash
             | Event::Fenced
             | Event::Error(_)
             | Event::Fault(_) => entry.time_ns.saturating_add(self.uncertainty_ns).min(NEVER - 1),

@@ -63,13 +63,23 @@ pub(crate) fn check_supervision(
     }
 }
 
+/// Each kill explains one restart, so the successor of a killed worker is a survivor like any other.
 fn check_restarts(process: &Process, faults: &[HealedFault], report: &mut Report) {
+    let mut kills = Vec::from_iter(faults.iter().flat_map(|(fault, end_ns)| {
+        let names = fault.killed_processes.iter().filter(|(name, _)| *name == process.name);
+        names.map(|_| (*end_ns, fault.start_ns))
+    }));
+    kills.sort_unstable();
     for [older, newer] in process.incarnations.array_windows() {
-        let was_killed = faults.iter().any(|(fault, end_ns)| {
-            (older.start_ns <= *end_ns && fault.start_ns <= newer.open_ns)
-                && fault.killed_processes.iter().any(|(name, _)| *name == process.name)
+        if older.has_crashed || was_stalled(process, older, newer, faults) {
+            continue;
+        }
+        let position = kills.iter().position(|&(end_ns, start_ns)| {
+            older.start_ns <= end_ns && start_ns <= newer.get_takeover_time()
         });
-        if !was_killed && !was_stalled(process, older, newer, faults) {
+        if let Some(position) = position {
+            kills.remove(position);
+        } else {
             let description = format!(
                 "incarnation {} of {:?} on {:?} was replaced at {} ns without a cause",
                 older.number, process.name, older.machine, newer.start_ns
@@ -79,8 +89,9 @@ fn check_restarts(process: &Process, faults: &[HealedFault], report: &mut Report
     }
 }
 
-/// Returns whether `older` went without a new call for long enough, while its machine had a fault and
-/// shortly before `newer` took over. A worker whose calls complete is a survivor, whatever its machine has.
+/// Returns whether `older` went without a new call of any handle for long enough, while its machine had a
+/// fault and shortly before `newer` took over. A worker whose calls complete is a survivor, whatever its
+/// machine has.
 fn was_stalled(
     process: &Process,
     older: &Incarnation,
@@ -92,9 +103,11 @@ fn was_stalled(
     };
     let takeover_ns = newer.get_takeover_time();
     let returns = older.iterate_calls().filter(is_new).map(|(.., return_ns)| return_ns);
+    let returns = returns.chain(older.further_call_times.iter().copied());
     let mut times = Vec::from_iter(
         [older.start_ns].into_iter().chain(returns.filter(|time| *time < takeover_ns)),
     );
+    times.sort_unstable();
     let min_end_ns = times[times.len() - 1].saturating_sub(RENEWAL_ALLOWANCE_NS);
     times.push(takeover_ns);
     let has_stall = |is_selected: &dyn Fn(&Fault) -> bool, get_min_ns: fn(&Fault) -> u64| {

@@ -277,6 +277,35 @@ fn worker_of_a_suspected_machine_may_be_replaced_only_after_a_stall_of_the_lease
 }
 
 #[test]
+fn call_of_a_further_handle_makes_a_stalled_worker_a_survivor() {
+    let check = |further_call_ms| {
+        let first = Worker::open("a").add_put([1, 2], 1);
+        let first = first.add_event(further_call_ms, Event::FurtherCall);
+        let second = Worker::reopen("a", 2, 11_000, None).add_put([11_000; 2], 1);
+        let suspected_machines = vec!["machine".into()];
+        let fault = Fault { suspected_machines, lease_ms: 9_000, ..Fault::default() };
+        let fault = Worker::default().add_event(12_000, Event::Fault(fault));
+        find_failures(&[first, fault, second.add_finish()])
+    };
+    assert_eq!((check(4_000), check(5_500)), (vec![], vec![Check::NoSurvivorRestart]));
+}
+
+#[test]
+fn kill_or_crash_explains_only_one_restart() {
+    let check = |kill_count, has_second_crashed| {
+        let first = Worker::open("a").add_put([1, 2], 1);
+        let second = Worker::reopen("a", 2, 100, None).add_put([100; 2], 1);
+        let second = if has_second_crashed { second.add_event(150, Event::Crash) } else { second };
+        let third = Worker::reopen("a", 3, 200, None).add_put([200; 2], 1);
+        let killed_processes = vec![("a".into(), 10); kill_count];
+        let fault = Event::Fault(Fault { killed_processes, ..Fault::default() });
+        find_failures(&[first, second, third.add_finish(), Worker::default().add_event(900, fault)])
+    };
+    assert_eq!(check(1, false), [Check::NoSurvivorRestart]);
+    assert_eq!((check(2, false), check(1, true)), (vec![], vec![]));
+}
+
+#[test]
 fn only_a_call_that_waits_for_a_tuple_may_be_slow() {
     let check = |wait| check_after_put(|a| a.add_fetch([30, 2000], create_read(wait), &[1]));
     assert_eq!((check(Wait::Forever), check(Wait::Never)), (vec![], vec![Check::BoundedDelay]));

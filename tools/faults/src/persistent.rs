@@ -116,10 +116,11 @@ impl Injector<'_> {
             match impairment {
                 // Every message arrives, and every call completes.
                 Impairment::Delay | Impairment::Stutter => {}
-                Impairment::CutLinks => record.suspected_machines.push(node.ip.to_string()),
-                Impairment::Loss(_) | Impairment::SmallMtu | Impairment::Throttle => {
-                    add_silent_machine(&mut record, node)
+                // Calls may stall, but a server hears the agent.
+                Impairment::CutLinks | Impairment::SmallMtu => {
+                    record.suspected_machines.push(node.ip.to_string())
                 }
+                Impairment::Loss(_) | Impairment::Throttle => add_silent_machine(&mut record, node),
             }
         }
         self.impair_nodes(&impairments, end)?;

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -15,6 +16,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::checkpoint_format::CheckpointFormat;
 use super::collectives::run_collective;
+use super::further_handle::{FurtherHandle, OwnActivity};
 
 const PROMOTION_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The tuples with this tag are small enough for the retention limit of the coupled job.
@@ -39,6 +41,7 @@ pub struct Client<'a> {
     /// What the history says so far.
     is_standby: bool,
     is_crash_requested: bool,
+    activity: Arc<OwnActivity>,
     pub state: State,
     /// A changed program has another one, and so puts other tuples.
     pub version: i64,
@@ -69,12 +72,25 @@ impl<'a> Client<'a> {
         if is_standby {
             watch_promotion(history.try_clone()?)?;
         }
-        Ok(Self { process, history, is_standby, is_crash_requested: false, state, version: 0 })
+        Ok(Self {
+            process,
+            history,
+            is_standby,
+            is_crash_requested: false,
+            activity: Arc::default(),
+            state,
+            version: 0,
+        })
     }
 
     /// Makes a standby crash soon after it invokes the call that promotes it.
     pub fn request_promotion_crash(&mut self) {
         self.is_crash_requested = self.is_standby;
+    }
+
+    pub fn start_further_handle(&self, options: OpenOptions) -> Result<FurtherHandle> {
+        let options = options.name(format!("{}.further", self.process.name()));
+        Ok(FurtherHandle::start(options, self.history.try_clone()?, self.activity.clone()))
     }
 
     pub fn get_group_position(&self) -> Result<(u32, u32)> {
@@ -154,8 +170,9 @@ impl<'a> Client<'a> {
         self.history.append_event(Event::Invoke(call))?;
         if self.is_crash_requested && !self.process.is_replaying() {
             self.is_crash_requested = false;
-            schedule_crash();
+            schedule_crash(self.history.try_clone()?);
         }
+        self.activity.record_call();
         let outcome = execute(&mut self.process)?;
         self.record_completion(Event::Return(outcome.clone()))?;
         self.state.call_count += 1;
@@ -222,10 +239,11 @@ fn watch_promotion(mut history: HistoryFile) -> Result<()> {
 }
 
 /// Kills this process after 0.1 to 51 ms, which spans the steps of a promotion at any load.
-fn schedule_crash() {
-    std::thread::spawn(|| {
+fn schedule_crash(mut history: HistoryFile) {
+    std::thread::spawn(move || {
         std::thread::sleep(Duration::from_micros(100 << fastrand::u32(..10)));
-        kill_process(getpid(), Signal::KILL)
+        history.append_event(Event::Crash)?;
+        anyhow::Ok(kill_process(getpid(), Signal::KILL)?)
     });
 }
 
