@@ -109,9 +109,7 @@ def run_campaign(
     history.failure_times, history.outages = injector.failure_times, injector.outages
     history.remaining_chunk_count, history.waiter_counts = chunk_count, waiter_counts
     history.final_status = status
-    for ip, silence in injector.silences:
-        history.add_silence(ip, silence)
-    # Only a schedule with standbys degrades a machine.
+    # Only a schedule with standbys silences or degrades a machine.
     for ip, impairment in injector.impairments:
         history.add_impairment(ip, impairment, MIN_STANDBY_STALL_SECONDS)
     return history, failures

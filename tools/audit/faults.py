@@ -48,9 +48,7 @@ class FaultInjector:
     def __init__(self, cluster: Cluster, history_directory: Path, seed: int) -> None:
         self.failure_times: dict[int, float] = {}
         self.outages: list[Interval] = []
-        #: The address of each machine that was silent for less than its lease, and when.
-        self.silences: list[tuple[str, Interval]] = []
-        #: The address of each machine that lost packets, and when.
+        #: The address of each machine that lost packets or was briefly silent, and when.
         self.impairments: list[tuple[str, Interval]] = []
         self._cluster, self._history_directory = cluster, history_directory
         self._random = random.Random(seed)
@@ -405,7 +403,7 @@ class FaultInjector:
         with drop_packets(f"ip saddr {agent.ip}", f"ip daddr {agent.ip}"):
             yield
         end_time = time.monotonic() + RECONNECTION_SECONDS
-        self.silences.append((agent.ip, Interval(start_time, end_time)))
+        self.impairments.append((agent.ip, Interval(start_time, end_time)))
 
     @contextlib.contextmanager
     def _replace_all_workers(self) -> Iterator[None]:

@@ -15,6 +15,8 @@ from typing import Any, NamedTuple
 
 Event = dict[str, Any]
 TAKE_METHODS = frozenset({"take", "try_take", "take_each", "put_and_take_each", "take_many"})
+#: A stalled call can still complete this long before the replacement of its worker takes effect.
+DECISION_SECONDS = 3
 
 
 class Item(NamedTuple):
@@ -92,6 +94,8 @@ class Worker:
     has_finished: bool = False
     #: It started as a standby, and is not known to have been promoted.
     is_standby: bool = False
+    #: When its calls returned, apart from replayed ones.
+    return_times: list[float] = field(default_factory=list)
 
 
 class Checkpoint(NamedTuple):
@@ -147,25 +151,23 @@ class History:
                 workers[worker.process].append(worker)
         return dict(workers)
 
-    def add_silence(self, ip: str, silence: Interval) -> None:
-        """A worker on `ip` has failed only if its successor started during `silence`."""
-        for workers in self.workers_by_process.values():
-            for old, new in pairwise(workers):
-                if old.ip == ip and silence.start_time < new.start_time < silence.end_time:
-                    known_time = self.failure_times.get(old.pid, math.inf)
-                    self.failure_times[old.pid] = min(known_time, silence.start_time)
-
     def add_impairment(self, ip: str, impairment: Interval, min_stall_seconds: float) -> None:
-        """Like `add_silence`, but only for a worker that completed no new call for that long."""
-        for process, workers in self.workers_by_process.items():
+        """A worker on `ip` has failed only if its successor started during `impairment`.
+
+        It must also have completed no new call for `min_stall_seconds`, just before that.
+        """
+        for workers in self.workers_by_process.values():
             for old, new in pairwise(workers):
                 if old.ip == ip and impairment.start_time < new.start_time < impairment.end_time:
                     # A standby runs beside the old worker until its promotion.
-                    end_time = min(max(new.start_time, new.open_time), impairment.end_time)
-                    returns = (call.end_time for call in self.calls if call.process == process)
-                    times = sorted(t for t in returns if impairment.start_time < t < end_time)
-                    gaps = pairwise([impairment.start_time, *times, end_time])
-                    if any(later - earlier >= min_stall_seconds for earlier, later in gaps):
+                    end_time = max(new.start_time, new.open_time)
+                    returns = [t for t in old.return_times if impairment.start_time < t < end_time]
+                    times = [impairment.start_time, *returns]
+                    if any(
+                        min(later, impairment.end_time) - earlier >= min_stall_seconds
+                        for earlier, later in pairwise([*times, end_time])
+                        if later >= times[-1] - DECISION_SECONDS
+                    ):
                         known_time = self.failure_times.get(old.pid, math.inf)
                         self.failure_times[old.pid] = min(known_time, impairment.start_time)
 
@@ -209,6 +211,8 @@ def build_history(logs: Iterable[list[Event]]) -> History:
                 case "return":
                     execution.end_time, execution.recorded_value = time, event["value"]
                     execution.received = [Item(*item) for item in event["received"]]
+                    if not execution.is_replay:
+                        worker.return_times.append(time)
                 case "checkpoint" | "commit":
                     commit_time = time if event["kind"] == "commit" else math.inf
                     history.checkpoints.append(

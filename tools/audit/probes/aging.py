@@ -5,10 +5,12 @@ import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
+from pathlib import Path
 from typing import Any
 
 import tuplelog
-from audit.cluster import Cluster, drop_packets, kill_processes, wait_until
+from audit.cluster import Cluster, Node, drop_packets, kill_processes, wait_until
 from audit.probes.space import MIB, SERVER_OPTIONS, Space, create_block, create_command
 
 #: Each start removes one line of the file, and dies that many seconds into `open`.
@@ -41,19 +43,30 @@ with tuplelog.open() as process:
         if process.is_checkpoint_due():
             process.checkpoint(b"%8d" % (step + 1) + bytes(8_000_000))
 """
+#: Each incarnation writes the time and the step of its open, and of the return of each call.
 RING_PROGRAM = """
-import time, tuplelog
+import sys, time, tuplelog
 with tuplelog.open() as process:
     step = int(process.restored_checkpoint or 0)
-    while not process.allreduce(process.try_read(("stop",)) is not None, "or"):
+    log = open(f"{sys.argv[1]}/{process.name}.{process.incarnation}", "w", buffering=1)
+    def record_time(result=None):
+        print(time.monotonic(), step, file=log)
+        return result
+    record_time()
+    while True:
+        is_stopped = record_time(process.try_read(("stop",))) is not None
+        if record_time(process.allreduce(is_stopped, "or")):
+            break
         edge = ("edge", step * 100 + (process.rank + 1) % process.size, bytes(8000))
-        process.put_and_take_each([edge], [("edge", step * 100 + process.rank, bytes)])
+        template = ("edge", step * 100 + process.rank, bytes)
+        record_time(process.put_and_take_each([edge], [template]))
         step += 1
         time.sleep(0.05)
         if process.is_checkpoint_due():
             process.checkpoint(b"%d" % step)
 """
 MOVE_LIMIT_SECONDS = 15
+LEASE_SECONDS = 10
 CLEANER_QUOTA_BYTES = 256 * MIB
 
 
@@ -119,42 +132,89 @@ def probe_retention_across_crashes(space: Space) -> None:
     assert "Error" not in (output := stop_job(space)), output
 
 
+def read_ring_log(path: Path) -> list[tuple[float, int]]:
+    rows = (line.split() for line in path.read_text().split("\n")[:-1])
+    return [(float(seconds), int(step)) for seconds, step in rows]
+
+
+def count_ring_steps(directory: Path) -> int:
+    return max((step for path in directory.iterdir() for _, step in read_ring_log(path)), default=0)
+
+
+def measure_last_stall(directory: Path, name: str, incarnation: int) -> float:
+    """Returns the longest time without a call that ended shortly before the next open."""
+    [(open_time, _), *_] = read_ring_log(directory / f"{name}.{incarnation + 1}")
+    log = read_ring_log(directory / f"{name}.{incarnation}")
+    times = [seconds for seconds, _ in log if seconds < open_time]
+    gaps = pairwise([*times, open_time])
+    return max(end - start for start, end in gaps if end >= times[-1] - LEASE_SECONDS / 2)
+
+
+def check_lossy_machine(
+    space: Space, directory: Path, agent: Node, loss: str, may_stall: bool
+) -> float:
+    """Returns the seconds until `status` names `agent`. Its workers restart only if `may_stall`."""
+    cluster, evicted = space.cluster, set[str]()
+
+    def is_named() -> bool:
+        status = cluster.get_status()
+        evicted.update(server["name"] for server in status["servers"] if server["eviction"])
+        return any(f"{agent.name} is blamed" in problem for problem in status["problems"])
+
+    before = list_processes(space)
+    assert any(row["agent"] == agent.name for row in before), f"{agent.name} has no worker"
+    with drop_packets(f"ip saddr {agent.ip} {loss}", f"ip daddr {agent.ip} {loss}"):
+        start_time = time.monotonic()
+        assert wait_until(is_named, 3 * MOVE_LIMIT_SECONDS), f"no blame of {agent.name} for {loss}"
+        blame_seconds = time.monotonic() - start_time
+        time.sleep(LEASE_SECONDS)
+        # The step in progress may have passed the machine already.
+        step_count = count_ring_steps(directory) + 2
+        has_progressed = wait_until(lambda: count_ring_steps(directory) >= step_count, 60)
+        assert has_progressed, f"the job made no step in 60 s with {loss} at {agent.name}"
+        is_named()
+    assert len(evicted) <= 1, f"{evicted} were evicted for {loss} at {agent.name}"
+    cluster.wait_until_healthy()
+    step_count = count_ring_steps(directory) + 2
+    assert wait_until(lambda: count_ring_steps(directory) >= step_count, 60)
+    for old, new in zip(before, list_processes(space), strict=True):
+        if new["incarnation"] != old["incarnation"]:
+            description = f"{old['name']} restarted for {loss} at {agent.name}"
+            assert may_stall, description
+            assert old["agent"] == agent.name, f"{description}, on another machine"
+            assert new["incarnation"] == old["incarnation"] + 1, f"{description}, repeatedly"
+            stall = measure_last_stall(directory, old["name"], old["incarnation"])
+            assert stall >= LEASE_SECONDS, f"{description}, after a stall of {stall:.1f} s"
+    return round(blame_seconds, 1)
+
+
 def probe_lossy_machine(space: Space) -> None:
     options = ["--servers", "5", "--agents", "5", "--racks", "5", "--", *SERVER_OPTIONS]
     with space.start_own_cluster(*options) as space:
-        cluster, move_seconds = space.cluster, {}
+        cluster, directory = space.cluster, space.create_directory()
         put_blocks(space, range(40), MIB)
-        space.submit_job("-n", "10", *create_command(RING_PROGRAM))
+        space.submit_job("-n", "10", *create_command(RING_PROGRAM, directory))
         cluster.wait_until_healthy()
         time.sleep(8)
         before = cluster.get_status()
-        losses = ("numgen random mod 100 < 60", "numgen random mod 100 < 25", "meta length > 1400")
-        for loss, agent in zip(losses, cluster.get_nodes("agent"), strict=False):
-            evicted: set[str] = set()
-
-            def has_moved(name: str = agent.name, evicted: set[str] = evicted) -> bool:
-                servers = cluster.get_status()["servers"]
-                evicted.update(server["name"] for server in servers if server["eviction"])
-                return all(process["agent"] != name for process in list_processes(space))
-
-            def has_reacted(name: str = agent.name, is_slow: bool = "random" in loss) -> bool:
-                """Workers may stay on a lossy machine, and then `status` names it."""
-                problems = " ".join(cluster.get_status()["problems"])
-                return has_moved() or (is_slow and f"{name} is blamed" in problems)
-
-            assert not has_moved(), f"{agent.name} has no worker"
-            with drop_packets(f"ip saddr {agent.ip} {loss}", f"ip daddr {agent.ip} {loss}"):
-                start_time = time.monotonic()
-                wait_until(has_reacted, 3 * MOVE_LIMIT_SECONDS)
-                move_seconds[loss] = round(time.monotonic() - start_time, 1)
-            assert len(evicted) <= 1, f"{evicted} were evicted for {loss} at {agent.name}"
-            cluster.wait_until_healthy()
+        # Whether each fault can hold up a call for the lease.
+        losses = {
+            "numgen random mod 100 < 60": True,
+            "numgen random mod 100 < 25": False,
+            "meta length > 1400": True,
+        }
+        blame_seconds = {
+            loss: check_lossy_machine(space, directory, agent, loss, may_stall)
+            for (loss, may_stall), agent in zip(
+                losses.items(), cluster.get_nodes("agent"), strict=False
+            )
+        }
         stop_job(space)
         after = cluster.get_status()
         assert after["copied_bytes_total"] == before["copied_bytes_total"]
         assert [s["servers"] for s in after["shards"]] == [s["servers"] for s in before["shards"]]
-        print(f"seconds until the blame or the move: {move_seconds}")
-        assert max(move_seconds.values()) <= MOVE_LIMIT_SECONDS, move_seconds
+        print(f"seconds until the blame: {blame_seconds}")
+        assert max(blame_seconds.values()) <= MOVE_LIMIT_SECONDS, blame_seconds
 
 
 def probe_returning_server(space: Space) -> None:

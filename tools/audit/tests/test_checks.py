@@ -247,13 +247,23 @@ def test_standby_replaces_a_survivor_only_if_its_machine_was_silent() -> None:
         ("", Interval(30, 32), 1),
         ("", Interval(40, 42), 0),
     ):
-        history.add_silence(ip, silence)
+        history.add_impairment(ip, silence, 0.5)
         assert len(list(checks.check_survivors(history))) == expected_count
 
 
-def test_loss_of_packets_excuses_only_the_restart_of_a_stalled_worker() -> None:
-    for min_stall_seconds, expected_count in ((8, 1), (4, 0)):
-        history = History([create_put(time, FIRST) for time in (34, 39)])
-        history.workers = [Worker("producer", 1, "", 0), Worker("producer", 2, "", 41, 2, 42)]
-        history.add_impairment("", Interval(30, 50), min_stall_seconds)
-        assert len(list(checks.check_survivors(history))) == expected_count
+@pytest.mark.parametrize(
+    ("return_times", "min_stall_seconds", "expected_count"),
+    [
+        ([35, 40], 8, 1),
+        ([35, 40], 4, 0),
+        # The worker had stalled, but has completed calls for 7 s since.
+        ([*range(35, 42)], 4, 1),
+    ],
+)
+def test_loss_of_packets_excuses_only_the_restart_of_a_stalled_worker(
+    return_times: list[float], min_stall_seconds: float, expected_count: int
+) -> None:
+    old = Worker("producer", 1, "", 0, return_times=return_times)
+    history = History(workers=[old, Worker("producer", 2, "", 41, 2, 42)])
+    history.add_impairment("", Interval(30, 50), min_stall_seconds)
+    assert len(list(checks.check_survivors(history))) == expected_count
