@@ -19,6 +19,7 @@ use crate::lasting_faults::LastingFault;
 use crate::replica_states::ReplicaStates;
 use crate::scenario::Scenario;
 use crate::stability::{Hardware, Host, Traffic, Transmission};
+use crate::supervision::LinkFault;
 
 const MAX_DELAY: Duration = Duration::from_secs(3);
 /// After this long a client learns that its connection over a cut link has failed.
@@ -259,11 +260,12 @@ impl Environment {
         find_host(from).zip(find_host(to))
     }
 
-    /// Returns whether the cluster may have to move the workers of a machine.
-    pub fn is_machine_impaired(&self, index: usize) -> bool {
-        let mut impairments = self.hardware.iter().flat_map(|hardware| &hardware.impairments);
-        self.lasting_fault.is_some_and(|fault| fault.impairs_machine(index))
-            || impairments.any(|impairment| impairment.host == Host::Machine(index))
+    /// Returns the worst effect of the lasting fault and the impairments on the links of a machine.
+    pub fn get_link_fault(&self, index: usize) -> Option<LinkFault> {
+        let impairments = self.hardware.iter().flat_map(|hardware| &hardware.impairments);
+        let impairments = impairments.filter(|impairment| impairment.host == Host::Machine(index));
+        let lasting_fault = self.lasting_fault.and_then(|fault| fault.get_link_fault(index));
+        impairments.filter_map(|impairment| impairment.get_link_fault()).chain(lasting_fault).max()
     }
 
     /// Returns how long the disk of a server takes for `length` bytes, beyond its latency.
@@ -284,7 +286,7 @@ impl Environment {
         hardware.draw_link_delay(self.now, transmission, &mut self.random)
     }
 
-    fn is_link_cut(&self, from: Node, to: Node) -> bool {
+    pub fn is_link_cut(&self, from: Node, to: Node) -> bool {
         self.cut_links.contains(&(from, to))
             || self.lost_worker_links.contains(&(from, to))
             || self.hardware.as_ref().is_some_and(|hardware| {

@@ -9,6 +9,7 @@ use tuplelog_protocol::cluster::Member;
 use crate::disk_faults::SETTLING_TIME;
 use crate::environment::Node;
 use crate::submitter::Submitter;
+use crate::supervision::LinkFault;
 use crate::world::World;
 use crate::{Violation, ensure};
 
@@ -139,10 +140,16 @@ impl LastingFault {
         if is_slow { SLOW_DISK_DELAY } else { Duration::ZERO }
     }
 
-    /// Returns whether the cluster may have to move the workers of a machine.
-    pub fn impairs_machine(&self, machine_index: usize) -> bool {
-        LastingFaultKind::OF_MACHINES.contains(&self.kind)
-            && self.machine_index == Some(machine_index)
+    /// Returns what the fault does to the links of a worker machine.
+    pub fn get_link_fault(&self, machine_index: usize) -> Option<LinkFault> {
+        match self.kind {
+            _ if self.machine_index != Some(machine_index) => None,
+            LastingFaultKind::IsolatedMachine => Some(LinkFault::Silencing),
+            LastingFaultKind::BrokenMachineLink | LastingFaultKind::IsolatedWorkers => {
+                Some(LinkFault::Partial)
+            }
+            _ => None,
+        }
     }
 }
 

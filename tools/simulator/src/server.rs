@@ -473,7 +473,7 @@ impl Server {
         let (receiver_index, frame) = (environment.stores[&to], codec::encode(message));
         if message.is_bulk() {
             environment.increment_count("snapshot transfer message");
-            let key = (receiver_index, message.get_shard().kind);
+            let key = (receiver_index, message.get_shard());
             *environment.traffic.copied_bytes.entry(key).or_default() += frame.len() as u64;
         }
         environment.transmit(node, Node::Server(receiver_index), || {

@@ -1,16 +1,20 @@
 //! Checks that each assignment epoch starts at most once, and that no survivor restarts (P6).
 //!
-//! The cluster may kill or fence a worker only if the operator has stopped its job, its lease may have
-//! expired, or its machine has lost links and its calls have stopped. The check derives that from the
-//! injected faults and the calls alone, not from the servers. With standbys, a much shorter silence suffices, and a standby may end
-//! at any time before its promotion. In a hold that has stalled, a worker may have to yield its slot
-//! to a process that has yet to check its log (R26).
+//! The cluster may end the assignment of a worker only if the operator has just stopped its job, or if a
+//! successor has a slot and, until just before, its lease may have expired or a lost link has stopped the
+//! calls of all its handles. With standbys, a much shorter silence of the whole machine suffices, and a
+//! standby may end at any time before its promotion. In a hold that has stalled, a worker may have to
+//! yield its slot to a process that has yet to check its log (R26).
+//!
+//! The causes follow from the injected faults and the calls alone. The control state only tells when an
+//! assignment has ended, which its worker may learn much later.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::ids::{AssignmentEpoch, ProcessId};
 use tuplelog_protocol::job::{Assignment, AssignmentId};
+use tuplelog_state::control::ControlState;
 
 use crate::environment::{Environment, Node};
 use crate::{Violation, ensure};
@@ -24,8 +28,17 @@ const MAX_RENEWAL_AGE: Duration = Duration::from_millis(2500);
 const SUSPICION_TIMEOUT: Duration = Duration::from_secs(1);
 /// A hold stalls after 30 s. The rest is the allowance for a delayed reply to the open.
 const STALLED_HOLD_DURATION: Duration = Duration::from_secs(27);
-/// The time in which the agent of a held worker learns that this has yielded its slot.
-const YIELD_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time from the end of a cause to the commit of a replacement, while the control shard serves.
+const DECISION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What a fault does to the links of a worker machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum LinkFault {
+    /// Calls may stall, but a server hears the machine.
+    Partial,
+    /// No server may hear the machine.
+    Silencing,
+}
 
 /// For how long faults may have kept the renewals of a lease from the control leader.
 #[derive(Clone, Copy, Default)]
@@ -50,17 +63,17 @@ impl Silence {
 
 #[derive(Clone, Copy, Default)]
 struct MachineHistory {
-    silence: Silence,
-    may_have_been_lost: bool,
+    agent_silence: Silence,
+    /// The time in which neither the agent nor any worker may have been heard.
+    total_silence: Silence,
 }
 
-/// How far a worker has come. It renews its own lease only while it is `Open`.
+/// How far a worker has come. It renews its own lease once it is `Open`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum WorkerPhase {
     Standby,
     Opening,
     Open,
-    Finishing,
 }
 
 struct WorkerHistory {
@@ -68,18 +81,25 @@ struct WorkerHistory {
     machine_index: usize,
     phase: WorkerPhase,
     silence: Silence,
-    /// Its start, or the end of its last new call.
+    /// Its start, or the end of the last new call of any of its handles.
     progressed_at: Instant,
     held_since: Option<Instant>,
-    may_yield_until: Option<Instant>,
-    may_be_replaced: bool,
+    /// When faults last gave a cause to move its process to another slot.
+    lost_at: Option<Instant>,
+    /// When there last was a cause to stop it without a successor.
+    stoppable_at: Option<Instant>,
+    /// Whether its assignment has ended, for a cause or before its start.
+    is_replaced: bool,
 }
 
 pub(crate) struct SupervisionHistory {
     /// Whether a request that stops the job has been sent, and not yet been seen to be reversed.
     is_job_stopping: bool,
-    has_job_been_stopped: bool,
+    job_stopping_at: Option<Instant>,
     sampled_at: Instant,
+    /// The control shard has answered a request that was sent at this time.
+    confirmed_at: Instant,
+    control_state: ControlState,
     machines: Vec<MachineHistory>,
     /// The running executions that agents started.
     workers: BTreeMap<usize, WorkerHistory>,
@@ -96,7 +116,9 @@ impl SupervisionHistory {
     pub fn new(environment: &Environment) -> Self {
         Self {
             is_job_stopping: false,
-            has_job_been_stopped: false,
+            job_stopping_at: None,
+            confirmed_at: environment.now,
+            control_state: ControlState::default(),
             sampled_at: environment.now,
             machines: vec![MachineHistory::default(); environment.scenario.agent_count],
             workers: BTreeMap::new(),
@@ -126,14 +148,13 @@ impl SupervisionHistory {
             assignment,
             machine_index,
             phase,
-            silence: self.machines[machine_index].silence,
+            silence: self.machines[machine_index].agent_silence,
             progressed_at: self.sampled_at,
             held_since: None,
-            may_yield_until: None,
+            lost_at: None,
+            stoppable_at: None,
             // The exit report of the first start may still be on its way.
-            may_be_replaced: is_repeated
-                || self.is_job_stopping
-                || self.failing_processes.contains(&assignment.process),
+            is_replaced: is_repeated || has_assignment_ended(&self.control_state, assignment),
         };
         self.workers.extend(execution.map(|execution| (execution, worker)));
         Ok(())
@@ -144,18 +165,19 @@ impl SupervisionHistory {
     }
 
     pub fn record_phase(&mut self, execution: usize, phase: WorkerPhase) {
-        let Some(worker) = self.workers.get_mut(&execution) else { return };
-        worker.phase = phase;
-        if phase == WorkerPhase::Finishing {
-            self.finishing_processes.insert(worker.assignment.process);
-        }
+        self.workers.entry(execution).and_modify(|worker| worker.phase = phase);
+    }
+
+    pub fn record_finish_call(&mut self, execution: usize) {
+        self.finishing_processes
+            .extend(self.workers.get(&execution).map(|own| own.assignment.process));
     }
 
     /// Records that `execution` is held. `is_slot_needed` tells whether another process lacks a worker.
     pub fn record_hold(&mut self, execution: usize, now: Instant, is_slot_needed: bool) {
         let Some(worker) = self.workers.get_mut(&execution) else { return };
         if now - *worker.held_since.get_or_insert(now) >= STALLED_HOLD_DURATION && is_slot_needed {
-            worker.may_yield_until = Some(now + YIELD_TIMEOUT);
+            worker.stoppable_at = Some(now);
         }
     }
 
@@ -171,6 +193,10 @@ impl SupervisionHistory {
         }
     }
 
+    pub fn record_further_call(&mut self, execution: usize) {
+        self.workers.entry(execution).and_modify(|worker| worker.progressed_at = self.sampled_at);
+    }
+
     /// Returns the machine of `execution`, if an agent started it.
     pub fn record_exit(&mut self, execution: usize) -> Option<usize> {
         self.workers.remove(&execution).map(|worker| worker.machine_index)
@@ -181,88 +207,172 @@ impl SupervisionHistory {
     }
 
     pub fn record_job_stop(&mut self) {
-        (self.is_job_stopping, self.has_job_been_stopped) = (true, true);
-        self.workers.values_mut().for_each(|worker| worker.may_be_replaced = true);
+        (self.is_job_stopping, self.job_stopping_at) = (true, Some(self.sampled_at));
     }
 
     pub fn record_job_resumption(&mut self) {
-        self.is_job_stopping = false;
+        if std::mem::take(&mut self.is_job_stopping) {
+            self.job_stopping_at = Some(self.sampled_at);
+        }
     }
 
     /// Samples the faults, if that is due. `is_halted` tells whether a node is down or paused.
-    pub fn sample_faults(&mut self, environment: &Environment, is_halted: impl Fn(Node) -> bool) {
-        let elapsed = environment.now - self.sampled_at;
+    pub fn sample_faults(
+        &mut self,
+        environment: &Environment,
+        confirmed_at: Option<Instant>,
+        is_halted: impl Fn(Node) -> bool,
+    ) {
+        let (now, elapsed) = (environment.now, environment.now - self.sampled_at);
         if elapsed < SAMPLE_INTERVAL {
             return;
         }
-        self.sampled_at = environment.now;
-        let lease = environment.scenario.settings.lease;
+        (self.sampled_at, self.confirmed_at) = (now, confirmed_at.unwrap_or(self.confirmed_at));
+        let (lease, uses_standbys) =
+            (environment.scenario.settings.lease, environment.scenario.uses_standbys);
         let relays = list_relays(environment);
-        let is_silent = |node| {
-            is_halted(node) || !relays.iter().any(|&relay| is_connected(environment, node, relay))
+        let is_silent = |node, machine_index| {
+            is_halted(node)
+                || environment.get_muted_machine() == Some(machine_index)
+                || !relays.iter().any(|&relay| is_connected(environment, node, relay))
         };
-        let is_impaired = |index| environment.is_machine_impaired(index);
+        let is_heard = |execution, worker: &WorkerHistory| {
+            worker.phase == WorkerPhase::Open
+                && !is_silent(Node::Worker(execution), worker.machine_index)
+        };
         for (index, machine) in self.machines.iter_mut().enumerate() {
-            let is_silent = is_silent(Node::Agent(index));
-            machine.may_have_been_lost |=
-                machine.silence.add_sample(is_silent, elapsed, lease) || is_impaired(index);
-        }
-        for (&execution, worker) in &mut self.workers {
-            let is_silent = is_silent(Node::Agent(worker.machine_index))
-                && (worker.phase != WorkerPhase::Open || is_silent(Node::Worker(execution)));
-            let timeout =
-                if environment.scenario.uses_standbys { SUSPICION_TIMEOUT } else { lease };
-            let has_lost_link = is_impaired(worker.machine_index)
-                || environment.cut_links.iter().any(|link| {
-                    [link.0, link.1].iter().any(|end| {
-                        [Node::Worker(execution), Node::Agent(worker.machine_index)].contains(end)
-                    })
+            let is_agent_silent = is_silent(Node::Agent(index), index);
+            let link_fault = environment.get_link_fault(index);
+            let is_silenced = link_fault == Some(LinkFault::Silencing);
+            machine.agent_silence.add_sample(is_agent_silent || is_silenced, elapsed, lease);
+            let is_machine_silent = is_agent_silent
+                && !(self.workers.iter()).any(|(&execution, worker)| {
+                    worker.machine_index == index && is_heard(execution, worker)
                 });
-            let min_stall = if environment.scenario.uses_standbys {
-                SUSPICION_TIMEOUT / 2
-            } else {
-                lease.saturating_sub(MAX_RENEWAL_AGE)
-            };
-            worker.may_be_replaced |= worker.silence.add_sample(is_silent, elapsed, timeout)
-                || environment.get_muted_machine() == Some(worker.machine_index)
-                || has_lost_link && environment.now - worker.progressed_at >= min_stall;
+            let is_suspected =
+                machine.total_silence.add_sample(is_machine_silent, elapsed, SUSPICION_TIMEOUT);
+            let workers = self.workers.iter_mut().filter(|(_, own)| own.machine_index == index);
+            for (&execution, worker) in workers {
+                let is_worker_silent = is_agent_silent && !is_heard(execution, worker);
+                let nodes = [Node::Worker(execution), Node::Agent(index)];
+                let has_lost_link = link_fault.is_some()
+                    || (environment.cut_links.iter())
+                        .any(|link| nodes.contains(&link.0) || nodes.contains(&link.1));
+                if self.failing_processes.contains(&worker.assignment.process) {
+                    worker.stoppable_at = Some(now);
+                }
+                let stall = now - worker.progressed_at;
+                if worker.silence.add_sample(is_worker_silent, elapsed, lease)
+                    || has_lost_link && stall >= lease.saturating_sub(MAX_RENEWAL_AGE)
+                    || uses_standbys
+                        && (is_suspected || is_silenced && stall >= SUSPICION_TIMEOUT / 2)
+                {
+                    worker.lost_at = Some(now);
+                }
+            }
         }
     }
 
-    /// Checks that the cluster had a reason to kill or fence `execution`.
+    /// Checks that each assignment of a running worker that has ended in `state` had a cause.
+    pub fn check_assignments(
+        &mut self,
+        environment: &mut Environment,
+        state: ControlState,
+    ) -> Result<(), Violation> {
+        self.control_state = state;
+        for execution in Vec::from_iter(self.workers.keys().copied()) {
+            let worker = self.workers.get_mut(&execution).expect("the worker runs");
+            let AssignmentId { process, epoch } = worker.assignment;
+            if worker.phase == WorkerPhase::Standby
+                && self.control_state.get_assigned_agent(process, epoch).is_some()
+            {
+                // Its promotion has committed.
+                worker.phase = WorkerPhase::Opening;
+            }
+            if worker.phase != WorkerPhase::Standby
+                && has_assignment_ended(&self.control_state, worker.assignment)
+            {
+                self.check_replacement(environment, execution)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks a `Fenced` error of a handle of `execution`. Each handle of a standby is promoted by itself,
+    /// and fails if the original has trimmed its log (R22), even after another has promoted the worker.
+    pub fn check_fence(
+        &mut self,
+        environment: &mut Environment,
+        execution: usize,
+        is_handle_standby: bool,
+    ) -> Result<(), Violation> {
+        if !is_handle_standby {
+            return self.check_replacement(environment, execution);
+        }
+        if self
+            .workers
+            .get(&execution)
+            .is_some_and(|worker| worker.phase != WorkerPhase::Standby && !worker.is_replaced)
+        {
+            environment.increment_count("promoted standby failed on its second handle");
+            self.record_program_failure(execution);
+        }
+        Ok(())
+    }
+
+    /// Checks that the cluster had a cause to unassign, kill or fence `execution`.
     pub fn check_replacement(
-        &self,
+        &mut self,
         environment: &mut Environment,
         execution: usize,
     ) -> Result<(), Violation> {
-        let Some(worker) = self.workers.get(&execution) else { return Ok(()) };
-        let may_have_been_lost = self.machines[worker.machine_index].may_have_been_lost;
-        let may_be_unassigned = match worker.phase {
-            // The agent may have started an assignment that had already ended.
-            WorkerPhase::Opening => {
-                may_have_been_lost
-                    || self.has_job_been_stopped
-                    || self.finishing_processes.contains(&worker.assignment.process)
-            }
-            WorkerPhase::Standby => true,
-            WorkerPhase::Open => false,
-            // A finished process has only the lease of its agent.
-            WorkerPhase::Finishing => may_have_been_lost,
-        };
-        let may_yield = worker.may_yield_until.is_some_and(|end| environment.now <= end);
-        ensure!(
-            worker.may_be_replaced || may_be_unassigned || may_yield,
-            "P6: worker {} ({:?}) was replaced, although its lease was valid and its job ran",
-            worker.assignment,
-            worker.phase
-        );
+        let Some(worker) = self.workers.get_mut(&execution) else { return Ok(()) };
+        let WorkerHistory { assignment, phase, .. } = *worker;
+        if phase == WorkerPhase::Standby || std::mem::replace(&mut worker.is_replaced, true) {
+            return Ok(());
+        }
         environment.increment_count("assigned worker replaced");
+        let is_recent = |time: Option<Instant>| {
+            time.is_some_and(|time| self.confirmed_at <= time + DECISION_TIMEOUT)
+        };
+        if self.is_job_stopping
+ || self.failing_processes.contains(&assignment.process)
+            || is_recent(self.job_stopping_at.max(worker.stoppable_at))
+            // The `finish` of an earlier worker has committed.
+            || phase == WorkerPhase::Opening && self.finishing_processes.contains(&assignment.process)
+        {
+            return Ok(());
+        }
+        ensure!(
+            is_recent(worker.lost_at),
+            "P6: worker {assignment} ({phase:?}) was replaced, although its lease was valid and its \
+             job ran; its last cause was {:?} ago",
+            worker.lost_at.map(|time| environment.now - time)
+        );
+        // A worker that has started in a hold has done nothing that it could lose.
+        let state = &self.control_state;
+        let lacks_slot = state.get_process(assignment.process).is_some_and(|row| {
+            row.agent().is_none()
+                && row.job().is_some_and(|job| state.get_held_revision(job).is_none())
+        });
+        ensure!(
+            !(lacks_slot && has_assignment_ended(state, assignment)),
+            "P6: worker {assignment} ({phase:?}) was replaced before its successor had a slot"
+        );
         Ok(())
     }
 }
 
+/// A `state` that is older than `assignment` has not ended it, and neither has a `finish`.
+fn has_assignment_ended(state: &ControlState, assignment: AssignmentId) -> bool {
+    state.get_process(assignment.process).is_some_and(|row| {
+        row.epoch() > assignment.epoch
+            || row.epoch() == assignment.epoch && row.agent().is_none() && !row.is_finished()
+    })
+}
+
 fn is_connected(environment: &Environment, left: Node, right: Node) -> bool {
-    [(left, right), (right, left)].iter().all(|link| !environment.cut_links.contains(link))
+    !environment.is_link_cut(left, right) && !environment.is_link_cut(right, left)
 }
 
 /// Lists the servers that certainly reach the control leader. That is a server with links to a majority.

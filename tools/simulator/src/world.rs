@@ -141,11 +141,16 @@ impl World {
         Ok(())
     }
 
-    fn sample_faults(&mut self) {
-        self.job.supervision.sample_faults(&self.environment, |node| {
+    fn check_supervision(&mut self) -> Result<(), Violation> {
+        let confirmed_at = self.operator.status.as_ref().map(|(_, requested_at)| *requested_at);
+        self.job.supervision.sample_faults(&self.environment, confirmed_at, |node| {
             self.faults.paused_until.get(&node).is_some_and(|time| *time > self.environment.now)
                 || matches!(node, Node::Agent(index) if !self.machines[index].has_registered_agent())
         });
+        let Some(state) = self.environment.replica_states.new_control_state.take() else {
+            return Ok(());
+        };
+        self.job.supervision.check_assignments(&mut self.environment, state)
     }
 
     pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
@@ -154,7 +159,7 @@ impl World {
             let time = self.environment.now - self.started_at;
             (time, node).hash(&mut self.trace_hasher);
             let _span = tracing::debug_span!("event", time = ?time, ?node).entered();
-            self.sample_faults();
+            self.check_supervision()?;
             let resumes_at =
                 self.faults.paused_until.get(&node).filter(|time| **time > self.environment.now);
             match (resumes_at, node, event) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::ShardPlacement;
-use tuplelog_protocol::ids::{ShardKind, StoreId};
+use tuplelog_protocol::ids::{ShardId, ShardKind, StoreId};
 use tuplelog_protocol::inspect::ClusterStatus;
 
 use super::impairments::Host;
@@ -16,8 +16,8 @@ const MAX_DETECTION_TIME: Duration = Duration::from_secs(4);
 /// The bytes of the messages that the invariants are about.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct Traffic {
-    /// Snapshots and payloads that servers sent outside their logs, by receiver and kind of shard.
-    pub copied_bytes: BTreeMap<(usize, ShardKind), u64>,
+    /// Snapshots and payloads that servers sent outside their logs, by receiver and shard.
+    pub copied_bytes: BTreeMap<(usize, ShardId), u64>,
     /// What clients sent to the chunk shards.
     pub uploaded_bytes: u64,
 }
@@ -101,7 +101,7 @@ impl ActionLog {
             }
         }
         for (index, server) in world.servers.iter().enumerate() {
-            let replica_count = count_chunk_replicas(status, server.disk.store);
+            let replica_count = list_chunk_replicas(status, server.disk.store).len();
             let min_count = self.min_replica_counts.entry(index).or_insert(replica_count);
             *min_count = replica_count.min(*min_count);
         }
@@ -109,13 +109,14 @@ impl ActionLog {
 }
 
 /// Counts the chunk replicas whose data `store` still has.
-pub(super) fn count_chunk_replicas(status: &ClusterStatus, store: StoreId) -> usize {
+pub(super) fn list_chunk_replicas(status: &ClusterStatus, store: StoreId) -> Vec<ShardId> {
     let placements = status.shards.iter().map(|shard| &shard.placement);
-    placements
-        .filter(|placement| placement.shard.kind == ShardKind::Chunk)
-        .flat_map(|placement| placement.members.iter().chain(&placement.retiring))
-        .filter(|member| member.store == store)
-        .count()
+    let placements = placements.filter(|placement| placement.shard.kind == ShardKind::Chunk);
+    let replicas = placements.flat_map(|placement| {
+        let members = placement.members.iter().chain(&placement.retiring);
+        members.filter(|member| member.store == store).map(|_| placement.shard)
+    });
+    replicas.collect()
 }
 
 fn list_blamed_hosts(

@@ -9,6 +9,7 @@ use tuplelog_protocol::verification::LossScope;
 
 use crate::environment::Node;
 use crate::scenario::choose;
+use crate::supervision::LinkFault;
 use crate::worker::SIGKILL;
 use crate::world::World;
 
@@ -102,6 +103,16 @@ impl Impairment {
                     || self.cut_hosts.contains(&other))
         };
         from != to && (is_cut(from, to) || is_cut(to, from))
+    }
+
+    /// Returns what it does to the links of its host. Every message passes a slow or pausing host.
+    pub fn get_link_fault(&self) -> Option<LinkFault> {
+        use ImpairmentKind::*;
+        match self.kind {
+            Loss(_) | Throttle(_) | Isolation | Reboot | Destruction => Some(LinkFault::Silencing),
+            SmallMtu | CutLinks => Some(LinkFault::Partial),
+            Delay(_) | Pause(_) | SlowDisk(_) | FullDisk => None,
+        }
     }
 
     /// Returns whether the evidence cannot tell the host from one server at the other end of a link.

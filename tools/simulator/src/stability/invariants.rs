@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tuplelog_protocol::ids::ShardKind;
+use tuplelog_protocol::ids::{ShardId, ShardKind};
 
 use super::actions::ActionLog;
 use super::impairments::{Host, Impairment, ImpairmentKind};
@@ -15,7 +15,7 @@ const CATCH_UP_TIME: Duration = Duration::from_secs(5);
 /// What a server held when the disturbance began.
 pub(super) struct Holdings {
     pub payload_bytes: u64,
-    pub chunk_replica_count: usize,
+    pub chunk_replicas: Vec<ShardId>,
 }
 
 /// What a disturbance has caused.
@@ -26,7 +26,7 @@ pub(super) struct Reaction<'a> {
     /// What the job writes to the chunk replicas of one server.
     pub write_bytes_per_second: f64,
     pub actions: &'a ActionLog,
-    pub copied_bytes: &'a BTreeMap<(usize, ShardKind), u64>,
+    pub copied_bytes: &'a BTreeMap<(usize, ShardId), u64>,
 }
 
 impl Reaction<'_> {
@@ -55,7 +55,7 @@ impl Reaction<'_> {
         if self.impairments.is_empty() {
             // An overloaded follower may lag, and then copies what it has missed.
             let has_lost_replica = |(index, own): (usize, &Holdings)| {
-                self.actions.min_replica_counts[&index] < own.chunk_replica_count
+                self.actions.min_replica_counts[&index] < own.chunk_replicas.len()
             };
             let index = self.holdings.iter().enumerate().position(has_lost_replica)?;
             return Some(format!("a replica moved from server {index} without a fault"));
@@ -65,27 +65,40 @@ impl Reaction<'_> {
             return (copied_bytes > 0)
                 .then(|| format!("{copied_bytes} bytes were copied, and no server had a fault"));
         }
-        let get_copied_bytes =
-            |index| *self.copied_bytes.get(&(index, ShardKind::Chunk)).unwrap_or(&0);
+        let sum_copied_bytes = |is_selected: &dyn Fn(usize, ShardId) -> bool| -> u64 {
+            let rows = self.copied_bytes.iter().filter(|&(&(receiver, shard), _)| {
+                shard.kind == ShardKind::Chunk && is_selected(receiver, shard)
+            });
+            rows.map(|(_, bytes)| bytes).sum()
+        };
+        let is_lost = |index: usize, impairment: &Impairment| {
+            self.actions.lost_servers.contains(&index)
+                || matches!(impairment.kind, ImpairmentKind::Destruction | ImpairmentKind::FullDisk)
+        };
         let missed_bytes =
             self.write_bytes_per_second * (self.duration + CATCH_UP_TIME).as_secs_f64();
         let mut total_bytes = 0.0;
         for &(index, impairment) in &faulty_servers {
-            let Holdings { payload_bytes, chunk_replica_count } = self.holdings[index];
+            let Holdings { payload_bytes, ref chunk_replicas } = self.holdings[index];
             let kept_count = self.actions.min_replica_counts[&index];
-            let replaced_fraction = 1.0 - kept_count as f64 / chunk_replica_count as f64;
+            let replaced_fraction = 1.0 - kept_count as f64 / chunk_replicas.len() as f64;
             let replaced_bytes = payload_bytes as f64 * replaced_fraction;
-            let is_lost = self.actions.lost_servers.contains(&index)
-                || matches!(
-                    impairment.kind,
-                    ImpairmentKind::Destruction | ImpairmentKind::FullDisk
-                );
+            // A replica that it takes over from another lost server counts only toward the total.
+            let is_taken_over = |shard| {
+                !chunk_replicas.contains(&shard)
+                    && faulty_servers.iter().any(|&(other, impairment)| {
+                        is_lost(other, impairment)
+                            && self.holdings[other].chunk_replicas.contains(&shard)
+                    })
+            };
+            let is_lost = is_lost(index, impairment);
             // A server that returns after its replacement is as empty as a new one, and is filled.
             let own_bytes = match impairment.kind {
                 ImpairmentKind::Destruction => 0.0,
                 _ => missed_bytes + if is_lost { replaced_bytes } else { 0.0 },
             };
-            let copied_bytes = get_copied_bytes(index);
+            let copied_bytes =
+                sum_copied_bytes(&|receiver, shard| receiver == index && !is_taken_over(shard));
             if copied_bytes as f64 > MAX_COPY_RATIO * own_bytes {
                 return Some(format!(
                     "server {index} copied {copied_bytes} bytes, and lacked {own_bytes:.0}"
@@ -93,7 +106,7 @@ impl Reaction<'_> {
             }
             total_bytes += own_bytes + if is_lost { payload_bytes as f64 } else { 0.0 };
         }
-        let copied_bytes: u64 = (0..self.holdings.len()).map(get_copied_bytes).sum();
+        let copied_bytes = sum_copied_bytes(&|_, _| true);
         (copied_bytes as f64 > MAX_COPY_RATIO * total_bytes).then(|| {
             format!("{copied_bytes} bytes were copied, and {total_bytes:.0} were lost or missed")
         })

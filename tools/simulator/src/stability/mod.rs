@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use tuplelog_protocol::inspect::ClusterStatus;
 
 pub(crate) use self::actions::Traffic;
-use self::actions::{ActionLog, count_chunk_replicas};
+use self::actions::{ActionLog, list_chunk_replicas};
 pub(crate) use self::hardware::{Hardware, Transmission};
 pub(crate) use self::impairments::Host;
 use self::impairments::{Impairment, ImpairmentKind};
@@ -156,7 +156,7 @@ impl Run<'_> {
         let servers = self.world.servers.iter();
         let holdings = servers.map(|server| Holdings {
             payload_bytes: server.sum_payload_bytes(),
-            chunk_replica_count: count_chunk_replicas(self.get_status(), server.disk.store),
+            chunk_replicas: list_chunk_replicas(self.get_status(), server.disk.store),
         });
         holdings.collect()
     }
