@@ -38,13 +38,13 @@ fn run_ring_worker() {
     let first_step = restored.map_or(0, |bytes| i64::from_le_bytes(bytes.try_into().unwrap()));
     let path = std::env::temp_dir().join("steps");
     let counter = std::fs::File::options().create(true).append(true).open(path).unwrap();
-    let call_times =
-        std::fs::File::options().create(true).append(true).open(get_call_times_path(rank));
-    let mut call_times = call_times.unwrap();
+    let mut call_times =
+        std::fs::File::create(get_call_times_path(rank, process.incarnation().0)).unwrap();
     let mut record_call = || {
         let time = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         std::io::Write::write_all(&mut call_times, &time.to_le_bytes()).unwrap();
     };
+    record_call();
     for step in first_step..100_000 {
         thread::sleep(if process.is_replaying() { Duration::ZERO } else { COMPUTE_TIME });
         process.put(create_item(step * WORKER_COUNT + rank, HALO_BYTES)).unwrap();
@@ -62,21 +62,19 @@ fn run_ring_worker() {
     }
 }
 
-fn get_call_times_path(rank: i64) -> std::path::PathBuf {
-    std::env::temp_dir().join(format!("call-times-{rank}"))
+fn get_call_times_path(rank: i64, incarnation: u64) -> std::path::PathBuf {
+    std::env::temp_dir().join(format!("call-times-{rank}-{incarnation}"))
 }
 
-/// Returns the longest time after the Unix time `start` in which no worker of `rank` has completed a call.
-pub fn measure_longest_call_gap(rank: i64, start: Duration) -> Duration {
-    let bytes = std::fs::read(get_call_times_path(rank)).unwrap();
-    let times = Vec::from_iter(
-        bytes
-            .as_chunks()
-            .0
-            .iter()
-            .map(|&time| u64::from_le_bytes(time).max(start.as_millis() as u64)),
-    );
-    Duration::from_millis(times.windows(2).map(|it| it[1].saturating_sub(it[0])).max().unwrap())
+/// Returns the Unix times at which the open and each call of one incarnation of `rank` have completed.
+pub fn read_call_times(rank: i64, incarnation: u64) -> Vec<Duration> {
+    let bytes = std::fs::read(get_call_times_path(rank, incarnation)).unwrap_or_default();
+    bytes
+        .as_chunks()
+        .0
+        .iter()
+        .map(|&time| Duration::from_millis(u64::from_le_bytes(time)))
+        .collect()
 }
 
 pub fn count_steps() -> u64 {
@@ -138,6 +136,12 @@ impl RingJob {
     pub fn get_machine_ips(&self, agent: &str) -> String {
         let ip = self.cluster.0.get_node(agent).unwrap().ip;
         format!("{ip},{}", get_worker_ip(ip))
+    }
+
+    #[track_caller]
+    pub fn assert_workers_have_not_restarted(&self) {
+        assert_eq!(list_worker_pids(&self.cluster), self.worker_pids);
+        assert_eq!(self.cluster.get_json("job list")[0]["restart_count"], 0);
     }
 
     #[track_caller]

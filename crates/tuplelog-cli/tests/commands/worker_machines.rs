@@ -1,19 +1,21 @@
 //! A coupled job on worker machines whose links are bad. `--nocapture` shows the times and the speeds.
 
 use std::thread;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use tuplelog_admin::status::StatusReport;
 use tuplelog_local::{LocalCluster, LocalError, LocalOptions, Signal};
 
 use crate::backlog::wait_for_status;
 use crate::health::{
-    RingJob, count_steps, measure_longest_call_gap, measure_recovery, repeat_during, wait_for_steps,
+    RingJob, count_steps, measure_recovery, read_call_times, repeat_during, wait_for_steps,
 };
 use crate::network::{PrivateNetwork, run_in_private_network};
 use crate::support::{TestCluster, wait_until};
 
 const LEASE: Duration = Duration::from_secs(10);
+/// Each step needs two calls of every worker.
+const MIN_STEP_COUNT: u64 = 10;
 
 fn list_evicted_servers(status: &StatusReport) -> Vec<&str> {
     let evicted = status.servers.iter().filter(|server| server.eviction.is_some());
@@ -61,39 +63,53 @@ impl RingJob {
         assert_eq!(self.cluster.get_json("job list")[0]["restart_count"], 1);
     }
 
-    /// Waits until `status` names `agent-1`, and until the job has made steps for two leases after that.
-    /// Random loss can hold up a call for the lease, and only then may its worker restart.
+    /// Waits until `status` names `agent-1`, and the job has then made steps for two leases, and at least
+    /// [`MIN_STEP_COUNT`]. The fault lasts throughout.
     #[track_caller]
-    fn expect_progress_on_slow_machine(&self) {
-        let (start, first_step) = (Instant::now(), count_steps());
-        // The fault, and so a stall, began just before this call.
-        let fault_time = UNIX_EPOCH.elapsed().unwrap() - LEASE / 2;
+    fn expect_blame_and_progress(&self, is_blame: impl Fn(&String) -> bool) {
         wait_until("status names the machine", || {
             let status = wait_for_status(&self.cluster, "status answers", |status| status.serving);
             assert!(list_evicted_servers(&status).len() <= 1, "{:?}", status.problems);
-            let is_advice =
-                |text: &String| text.contains("agent-1 is blamed") && text.contains("node drain");
-            (status.problems.iter().any(is_advice) || count_processes(&status, "agent-1") == 0)
-                .then_some(())
+            status.problems.iter().any(&is_blame).then_some(())
         });
-        let end = Instant::now() + 2 * LEASE;
-        while Instant::now() < end {
+        let (start, first_step) = (Instant::now(), count_steps());
+        while start.elapsed() < 2 * LEASE || count_steps() < first_step + MIN_STEP_COUNT {
             let step = count_steps();
             wait_until("the job makes a step", || (count_steps() > step).then_some(()));
         }
-        let step_time = start.elapsed() / (count_steps() - first_step) as u32;
+        let step_time = start.elapsed() / count_steps().saturating_sub(first_step).max(1) as u32;
         println!("a step takes {step_time:.2?}, against {:.2?}", self.normal_step_time);
         self.assert_replicas_have_not_moved();
-        assert!(self.cluster.get_json("job list")[0]["restart_count"].as_u64().unwrap() <= 1);
-        for rank in 0..3 {
-            let process = self.cluster.get_json(&format!("process inspect worker-{rank}"));
-            if process["incarnation"] != 1 {
-                // The gap is complete once the successor has made its calls.
-                wait_for_steps("the job runs after the restart");
-                let gap = measure_longest_call_gap(rank, fault_time);
-                assert!(gap >= LEASE, "rank {rank} was restarted after a stall of only {gap:?}");
-            }
+    }
+
+    /// Every call of `agent-1` completes, so `status` advises a drain and no worker restarts.
+    #[track_caller]
+    fn expect_progress_on_slow_machine(&self) {
+        self.expect_blame_and_progress(|text| {
+            text.contains("agent-1 is blamed") && text.contains("node drain")
+        });
+        self.assert_workers_have_not_restarted();
+    }
+
+    /// Heavy loss can hold up a call for the lease. Only then may a worker restart, and only `slow_rank`.
+    #[track_caller]
+    fn assert_restart_follows_stall(&self, slow_rank: i64) {
+        let restart_count = self.cluster.get_json("job list")[0]["restart_count"].clone();
+        if restart_count == 0 {
+            return;
         }
+        assert_eq!(restart_count, 1);
+        let opened_at = wait_until("the successor of the slow rank opens", || {
+            read_call_times(slow_rank, 2).first().copied()
+        });
+        let mut times = read_call_times(slow_rank, 1);
+        times.retain(|time| *time < opened_at);
+        // The stalled call may complete while its report is on the way.
+        let min_end = times[times.len() - 1] - LEASE / 2;
+        times.push(opened_at);
+        let gaps = times.windows(2).filter(|pair| pair[1] >= min_end);
+        let gap = gaps.map(|pair| pair[1].saturating_sub(pair[0])).max().unwrap();
+        assert!(gap >= LEASE, "rank {slow_rank} was restarted after a stall of only {gap:?}");
     }
 }
 
@@ -111,8 +127,11 @@ const ALL_SERVERS: [u32; 5] = [0, 1, 2, 3, 4];
 fn job_progresses_while_a_machine_loses_most_packets() {
     run_in_private_network(|network| {
         let job = RingJob::start();
+        let worker = job.cluster.0.list_workers("agent-1").unwrap().remove(0);
+        let slow_rank = worker.name.strip_prefix("worker-").unwrap().parse().unwrap();
         job.drop_packets(network, "agent-1", &ALL_SERVERS, "numgen random mod 100 < 60");
-        job.expect_progress_on_slow_machine();
+        job.expect_blame_and_progress(|text| text.contains("agent-1"));
+        job.assert_restart_follows_stall(slow_rank);
     });
 }
 
