@@ -23,7 +23,7 @@ const COMPUTE_TIME: Duration = Duration::from_millis(20);
 const STEP_COUNT: u64 = 60;
 
 /// Workers connect from another address than their agent, so that a rule can tell them apart.
-fn get_worker_ip(agent_ip: Ipv4Addr) -> Ipv4Addr {
+pub fn get_worker_ip(agent_ip: Ipv4Addr) -> Ipv4Addr {
     agent_ip | Ipv4Addr::new(0, 0, 128, 0)
 }
 

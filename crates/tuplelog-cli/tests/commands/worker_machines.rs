@@ -8,7 +8,8 @@ use tuplelog_local::{LocalCluster, LocalError, LocalOptions, Signal};
 
 use crate::backlog::wait_for_status;
 use crate::health::{
-    RingJob, count_steps, measure_recovery, read_call_times, repeat_during, wait_for_steps,
+    RingJob, count_steps, get_worker_ip, measure_recovery, read_call_times, repeat_during,
+    wait_for_steps,
 };
 use crate::network::{PrivateNetwork, run_in_private_network};
 use crate::support::{TestCluster, wait_until};
@@ -159,7 +160,9 @@ fn workers_stay_on_a_machine_with_a_long_delay() {
     run_in_private_network(|network| {
         let job = RingJob::start();
         let ip = job.cluster.0.get_node("agent-1").unwrap().ip;
-        network.delay_connections(ip, Duration::from_millis(50));
+        for ip in [ip, get_worker_ip(ip)] {
+            network.delay_connections(ip, Duration::from_millis(50));
+        }
         job.expect_progress_on_slow_machine();
     });
 }
