@@ -16,6 +16,10 @@ only finishes its handles in another order. If it is still unfinished at the end
 `job suspend` fails with the name of the handle. A handle that such a worker opens in a suspended job waits for the resume. Shell
 commands are exempt, like any outside client.
 
+**Failed attempt.** The first version let an idle handle end the suspension, like any idle process. A model that tested it, and did not write it, saw
+`job suspend` fail after 4 s of its 60, while the worker wrote its results. Only the timeout ends that wait now
+(`suspension_waits_until_its_timeout_for_an_idle_handle_of_a_finished_worker`).
+
 **Rejected, by reasoning.** Refusing the command at its start would fail at random for a job whose workers are just ending, and would
 flush no checkpoint before the end of an allocation.
 

@@ -104,10 +104,10 @@ impl Suspensions {
                     || (!process.is_cooperative()
                         && workers.is_idle_after(state, id, progress.last_progress_at, IDLE_TIME))
             };
-            if has_timed_out
-                || awaited.iter().all(is_idle)
-                || holders.has_flushed_survivors(state, job, progress.started_at, now)
-            {
+            let is_stoppable = awaited.iter().all(is_idle)
+                || holders.has_flushed_survivors(state, job, progress.started_at, now);
+            // With such a handle, the end of the suspension is its failure.
+            if has_timed_out || is_stoppable && state.list_unstoppable_handles(job).is_empty() {
                 ended.push((job, revision));
             } else {
                 self.0.insert((job, revision), progress);

@@ -4,7 +4,7 @@
 //! worker, a suspension awaits it, and it can change nothing here once the assignment has ended.
 
 use tuplelog_protocol::control::Open;
-use tuplelog_protocol::ids::{AssignmentEpoch, Incarnation, JobId, ProcessId};
+use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId};
 use tuplelog_protocol::inspect::{OwnerSummary, ProcessState};
 use tuplelog_protocol::job::{AssignmentId, JobState, is_shell_process_name};
 use tuplelog_protocol::message::{BusyCause, Refusal};
@@ -96,16 +96,14 @@ impl ControlState {
             || (self.has_awaited_logs(owner) && new_name_epoch != Some(epoch))
     }
 
-    /// Returns the name of a further handle that the finished `owner` leaves unfinished, by the rules of
-    /// [`Self::has_unfinished_handle`]. `new_name_epoch` is its last assignment that has created a name.
-    pub(super) fn find_unfinished_handle(
-        &self,
-        owner: ProcessId,
-        new_name_epoch: Option<AssignmentEpoch>,
-    ) -> Option<&str> {
-        (self.iter_further_handles(owner))
-            .find(|(_, it)| !is_shell_process_name(&it.name) && it.worker_epoch >= new_name_epoch)
-            .map(|(_, handle)| &*handle.name)
+    /// Returns the name of a further handle that any worker of the finished `owner` has left unfinished.
+    /// A name that no worker opens again may belong to a thread that has died, so it counts too.
+    pub(super) fn find_unfinished_handle(&self, owner: ProcessId) -> Option<&str> {
+        let mut handles = self.unfinished_processes().filter(|&(id, process)| {
+            let worker = process.get_opener().map(|worker| worker.process);
+            id != owner && worker.or(process.abandoning_worker) == Some(owner)
+        });
+        handles.find(|(_, it)| !is_shell_process_name(&it.name)).map(|(_, handle)| &*handle.name)
     }
 
     /// Returns whether the worker of the further handle `id` has finished its own process. No later

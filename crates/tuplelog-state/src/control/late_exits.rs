@@ -24,12 +24,9 @@ impl ControlState {
         worker: AssignmentId,
         exit: Failure,
     ) -> Option<Failure> {
-        // The record of a retired process no longer shows which earlier names it would reopen.
-        let owner = self.get_process(worker.process);
-        let new_name_epoch = owner.map_or(Some(worker.epoch), |owner| owner.new_name_epoch);
         if self.format >= 5
             && exit.0 == ExitCause::Code(0)
-            && let Some(name) = self.find_unfinished_handle(worker.process, new_name_epoch)
+            && let Some(name) = self.find_unfinished_handle(worker.process)
         {
             return Some((ExitCause::UnfinishedHandle(name.to_owned()), exit.1));
         }

@@ -61,6 +61,9 @@ pub struct Process {
     /// The epoch of that worker, unless a migration has only presumed it.
     #[serde(with = "AddedIn::<4>")]
     pub(super) worker_epoch: Option<AssignmentEpoch>,
+    /// The assigned process of a worker that did not open it again in a hold, which then cleared `worker`.
+    #[serde(with = "AddedIn::<5>")]
+    pub(super) abandoning_worker: Option<ProcessId>,
     /// The last assignment whose worker has created a further handle.
     #[serde(with = "AddedIn::<4>")]
     pub(super) new_name_epoch: Option<AssignmentEpoch>,
@@ -216,6 +219,7 @@ impl ControlState {
             groups,
             format_3_worker_job: None,
             worker: None,
+            abandoning_worker: None,
             worker_epoch: None,
             new_name_epoch: None,
             has_exited_in_hold: false,

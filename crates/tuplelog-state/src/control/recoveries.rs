@@ -71,10 +71,11 @@ impl ControlState {
                 if is_new && format >= 4 && process.failures.has_restored(restored) {
                     process.lineage.remove_repeated_replay();
                 }
-                // A handle that only polls advances in every worker, wherever that crashes.
+                // A handle that only polls advances in every worker, wherever that crashes. The calls before
+                // a checkpoint are unknown, so they count as work.
                 let first_miss = Sequence(frontier.0.saturating_sub(trailing_miss_count)).next();
                 let has_only_missed = trailing_miss_count > 0
-                    && first_miss <= restore_point.max(process.failures.frontier).next()
+                    && first_miss <= process.failures.frontier.next()
                     && !process.failures.is_new_state(restored);
                 if is_new
                     && process.failures.record_frontier(frontier, restored)
@@ -125,7 +126,7 @@ impl ControlState {
         id: ProcessId,
         manifest: CheckpointManifest,
     ) -> Result<bool, Refusal> {
-        let (mark, format) = (manifest.mark, self.format);
+        let mark = manifest.mark;
         let process = self.get_incarnation(id, mark.id.incarnation)?;
         if let Some(current) = process.checkpoint {
             if current == manifest {
@@ -135,14 +136,13 @@ impl ControlState {
                 return Err(Refusal::StaleSequence { current: current.mark.sequence });
             }
         }
-        let is_same_state = (process.checkpoint.replace(manifest))
-            .is_some_and(|previous| format >= 5 && previous.digest == manifest.digest);
+        process.checkpoint = Some(manifest);
         // A restored checkpoint, or one of the replay, leaves calls of earlier incarnations in the log.
         if mark.sequence >= process.get_reported_frontier() {
             process.accepted_incarnation.take_if(|accepted| *accepted < mark.id.incarnation);
         }
         process.mark_live();
-        if process.failures.record_progress(mark.sequence) && !is_same_state {
+        if process.failures.record_progress(mark.sequence) {
             self.credit_owner_with_progress(id);
         }
         self.tables.feed.publish_checkpoint(id, mark);

@@ -67,7 +67,7 @@ impl ControlState {
     }
 
     /// Lists the handles that must finish before `job` is suspended. A job that fails waits for none.
-    fn list_unstoppable_handles(&self, job: JobId) -> Vec<ProcessId> {
+    pub fn list_unstoppable_handles(&self, job: JobId) -> Vec<ProcessId> {
         if self.format < 5 || !self.list_processes_in(job, &[ProcessState::Failed]).is_empty() {
             return Vec::new();
         }

@@ -374,7 +374,9 @@ impl ControlState {
             let is_unopened = |it: &Process| (it.job, it.incarnation) == (None, incarnation);
             if self.get_process(child).is_none_or(is_unopened) {
                 self.update_worker_of(id, |worker| _ = worker.logs.remove(&child));
-                self.tables.processes.entry(child).and_modify(|process| process.worker = None);
+                self.tables.processes.entry(child).and_modify(|process| {
+                    process.abandoning_worker = process.worker.take().filter(|_| self.format >= 5);
+                });
             }
         }
     }

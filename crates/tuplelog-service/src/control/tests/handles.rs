@@ -176,3 +176,22 @@ fn suspension_does_not_wait_for_a_busy_handle_without_checkpoints() {
         assert_eq!(harness.leader.state.get_job_state(worker.job), Some(expected));
     }
 }
+
+#[test]
+fn suspension_waits_until_its_timeout_for_an_idle_handle_of_a_finished_worker() {
+    let (mut harness, worker, tile) = start_worker(None);
+    let Opened { process, incarnation, .. } =
+        harness.open_process(&worker.name, Some(worker.epoch));
+    harness.call(ControlRequest::Finish { process, incarnation }).unwrap();
+    let change = JobChange::Suspend { timeout: Duration::from_secs(60) };
+    harness.call_control(ControlRequest::ChangeJob { job: worker.job, revision: 0, change });
+
+    for (round_count, expected) in [(29, JobState::Suspending), (3, JobState::Running)] {
+        for _ in 0..round_count {
+            let activity = WorkerActivity { is_stoppable: true, ..build_activity(100) };
+            report_activity(&mut harness, tile, activity);
+            harness.run_for_seconds(2.0);
+        }
+        assert_eq!(harness.leader.state.get_job_state(worker.job), Some(expected));
+    }
+}

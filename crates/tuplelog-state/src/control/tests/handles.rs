@@ -231,7 +231,7 @@ fn exit_code_0_after_finish_is_a_failure_if_a_handle_is_unfinished() {
 }
 
 #[test]
-fn handle_of_an_earlier_worker_is_a_late_failure_unless_a_new_name_replaces_it() {
+fn handle_of_an_earlier_worker_is_a_late_failure_even_after_a_new_name() {
     for has_new_name in [false, true] {
         let (mut state, workers) = start_job(1, 1);
         state.open_handle(&workers[0], "first").unwrap();
@@ -246,8 +246,33 @@ fn handle_of_an_earlier_worker_is_a_late_failure_unless_a_new_name_replaces_it()
 
         state.exit_worker(&third, ExitCause::Code(0));
 
-        assert_eq!(state.get_summary(third.process).last_failure.is_none(), has_new_name);
+        let cause = state.get_summary(third.process).last_failure.map(|(cause, _)| cause);
+        assert_eq!(cause, Some(ExitCause::UnfinishedHandle("first".into())));
     }
+}
+
+#[test]
+fn handle_that_a_hold_has_abandoned_is_a_late_failure() {
+    let (mut state, workers) = start_job(1, 1);
+    state.open_worker(&workers[0]).unwrap();
+    let tile = state.open_handle(&workers[0], "tile").unwrap().process;
+    state.change_first_job(SUSPEND).unwrap();
+    state.run_command(ControlCommand::EndSuspension { job: JOB, revision: 1 }).unwrap();
+    state.change_first_job(JobChange::Resume).unwrap();
+    let worker = state.list_assignments(1).remove(0);
+    let Opened { process: id, incarnation, .. } = state.open_worker(&worker).unwrap();
+    let progress = RecoveryProgress::Live;
+    state
+        .run_command(ControlCommand::ReportRecovery { process: id, incarnation, progress })
+        .unwrap();
+    state.run_command(ControlCommand::ExpireVerification(JOB)).unwrap();
+    assert_eq!(state.tables.processes[&tile].worker, None);
+    state.request_finish(id, incarnation.0).unwrap();
+
+    state.exit_worker(&worker, ExitCause::Code(0));
+
+    let cause = state.get_summary(id).last_failure.map(|(cause, _)| cause);
+    assert_eq!(cause, Some(ExitCause::UnfinishedHandle("tile".into())));
 }
 
 #[test]
@@ -296,16 +321,16 @@ fn polls_of_a_further_handle_do_not_reset_the_failures_of_its_worker() {
 }
 
 #[test]
-fn checkpoint_of_a_further_handle_resets_failures_only_with_new_contents() {
+fn checkpoint_of_a_further_handle_resets_failures_even_with_the_same_contents() {
     let (mut state, mut workers) = start_job(1, 1);
     let mut worker = workers.remove(0);
-    state.open_handle(&worker, "monitor").unwrap();
-    for (incarnation, contents, expected_count) in [(2, 1, 0), (3, 1, 1), (4, 1, 2), (5, 2, 0)] {
+    state.open_handle(&worker, "consumer").unwrap();
+    for incarnation in 2..5 {
         worker = state.exit_worker(&worker, ExitCause::Code(1)).unwrap();
-        let monitor = state.open_handle(&worker, "monitor").unwrap().process;
+        let consumer = state.open_handle(&worker, "consumer").unwrap().process;
         let manifest = build_manifest(incarnation, 1, incarnation);
-        let manifest = CheckpointManifest { digest: Digest([contents; 16]), ..manifest };
-        state.commit_manifest(monitor, manifest).unwrap();
-        assert_eq!(state.count_crashes(worker.process), expected_count);
+        let manifest = CheckpointManifest { digest: Digest([0; 16]), ..manifest };
+        state.commit_manifest(consumer, manifest).unwrap();
+        assert_eq!(state.count_crashes(worker.process), 0);
     }
 }
