@@ -47,7 +47,7 @@ if(TUPLELOG_FORTRAN)
   set_target_properties(tuplelog_fortran PROPERTIES
     Fortran_MODULE_DIRECTORY modules POSITION_INDEPENDENT_CODE ON)
   if(TUPLELOG_DEBUG AND CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
-    target_compile_options(tuplelog_fortran PRIVATE -std=f2008 -Wall -fcheck=bounds,pointer)
+    target_compile_options(tuplelog_fortran PRIVATE -std=f2018 -Wall -fcheck=bounds,pointer)
   endif()
   configure_file(packaging/tuplelog-fortran.pc.in tuplelog-fortran.pc @ONLY)
   install(TARGETS tuplelog_fortran DESTINATION lib)

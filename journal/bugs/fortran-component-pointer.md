@@ -14,11 +14,17 @@ assumed-shape dummy argument ignores. These are the results of a program without
 | `contiguous, target`, as the put had it | right | wrong |
 | `contiguous`, or `pointer` | right | right |
 
-**Fix.** Puts have a `contiguous` argument without `target`. Variables, collectives and `tuplelog_copy_array` have a
-specific procedure each for allocatables, pointers and other arrays; [the entry on bounds](fortran-bounds-of-variables.md)
-explains how. A pointer is indexed by its `span` only if that can be the size of a derived type: a larger multiple of the
-element length, with which all elements lie in mapped memory. A section of such a pointer is no pointer, and is refused
-by the same test.
+**Fix.** Every call has a specific procedure for pointers; [the entry on bounds](fortran-bounds-of-variables.md) explains how.
+gfortran 12 leaves `span` undefined in an array that `reshape`, `pack`, `cshift`, `eoshift`, `spread` or `matmul` has allocated,
+and a pointer inherits it. So a pointer is one of three kinds:
+
+| Descriptor | Treatment |
+|---|---|
+| `span` cannot be the size of a derived type: it is no larger multiple of the element length, or leaves mapped memory. | `span` is ignored. |
+| It has the type and the length of a derived type, or its target is static or on the stack. Only the heap has undefined spans. | It is indexed by `span`. |
+| Any other | It is refused, because both readings are possible. gfortran 16.2 defined `span` in all six cases, so there it is indexed. |
+
+A section of a pointer is no pointer. For a put the caller copies it, and other calls refuse it if its `span` may matter.
 
 **What failed.**
 
@@ -36,20 +42,26 @@ by the same test.
   to it without the offset of the component.
 - *Compare `span` with the element length only.* If `cells` is allocatable, the pointer gets the element length of the
   derived type, so the two are equal. It gets the type code too, which the test now reads first.
-- *A procedure for pointers in `tuplelog_put` and `tuplelog_add`.* gfortran accepts the ambiguous generic only if a
-  `class(*)` stands for an argument of an intrinsic type. With `class(*)` for the process it reports the ambiguity.
+- *Index every pointer whose `span` is possible,* as 0.3.0 did. A garbage `span` of 16 then gave wrong elements in every call, where 0.2.0
+  was right. And a put had no procedure for pointers, so the caller made its copy with any `span`.
+- *A `class(*)` process, to make the generic `tuplelog_put` accept that procedure.* gfortran reports the ambiguity, and also if the other
+  procedure has a process of assumed rank. It accepts `class(*) :: process(..)` beside a plain scalar.
+- *Let the compiler address every pointer.* Its addressing is what reads the undefined `span`.
+- *No `contiguous` argument in a put,* rejected by reasoning. An allocatable arrives with its own undefined `span`, so a check of it would
+  refuse ordinary programs at random.
 
-**Cost.** A pointer to a component is copied, on the heap, and costs one `msync`. A `root`, an `operation` or an `index`
-that is no default integer can be an error at run time instead of at compile time.
+**Cost.** A pointer to a component is copied, on the heap, and costs one `msync` and up to a `dladdr` and a `pthread_getattr_np`; not measured.
+Before gfortran 16, a pointer such as `view => cells(2:3)%height` of an allocatable `cells` is now refused. A `root`, an `operation` or an `index`
+that is no default integer can be an error at run time instead of at compile time, and so can a wrong first argument beside a pointer.
+With gfortran, the sources of the module need Fortran 2018. A program that uses it does not.
 
-**What remains.** All of it needs an array whose `span` gfortran has left undefined.
+**What remains.** Both need an array whose `span` gfortran has left undefined.
 
-- A put or a `tuplelog_add` of a pointer to it has wrong elements, as in earlier releases. The caller makes that copy.
-- If the garbage passes the test above, as 64 can for a small array, its descriptor equals that of a pointer to a component.
-  Such a pointer then has wrong elements in every call, as it has when the program indexes it. Refusing both would stop
-  programs with a correct pointer to a component. A section of it, or an `associate` name of the array, is refused.
+- A pointer to it or an `associate` name of it is refused if the garbage is a possible `span`.
+- A section of such a pointer can have wrong elements, as in any other statement of the program. The caller computes its address, and for a put
+  its copy, from `span`. The library receives only the result.
 
 **Tests.** In `bindings/c/tests/installed/fortran_arguments.rs`: `pointer_to_a_component_has_its_own_elements`,
-`pointer_with_an_undefined_span_has_its_own_elements`, `collective_does_not_copy_an_assumed_shape_array_to_the_stack`, and
-the expected failure `put_of_a_pointer_with_an_undefined_span_has_its_own_elements`. The first fix also passed once with
-gfortran 16.2; the current one was run with 12.2 only.
+`pointer_with_an_undefined_span_has_its_own_elements`, `put_of_a_pointer_with_an_undefined_span_has_its_own_elements`,
+`pointer_with_an_ambiguous_span_is_refused` and `collective_does_not_copy_an_assumed_shape_array_to_the_stack`. The first also passed once with
+gfortran 16.2. `put_of_a_section_of_a_pointer_with_an_undefined_span_has_its_own_elements` is expected to fail.

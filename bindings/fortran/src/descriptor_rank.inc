@@ -1,5 +1,28 @@
 ! The external procedures for the arrays of RANK dimensions in the module ARRAYS.
 
+subroutine BY_DESCRIPTOR(append)(tuple, descriptor)
+  use ARRAYS, only: RANKED(add)
+  use tuplelog_descriptors
+  use tuplelog_tuples, only: tuplelog_tuple
+  implicit none
+  type(tuplelog_tuple), intent(inout) :: tuple
+  type(gfortran_descriptor), intent(in) :: descriptor
+  call forward_append(RANKED(add), tuple, descriptor)
+end subroutine
+
+subroutine BY_DESCRIPTOR(put)(process, key, descriptor, stat)
+  use ARRAYS, only: RANKED(put)
+  use tuplelog_descriptors
+  use tuplelog_calls, only: tuplelog_process
+  use tuplelog_tuples, only: tuplelog_tuple
+  implicit none
+  type(tuplelog_process), intent(inout) :: process
+  type(tuplelog_tuple), intent(in), target :: key
+  type(gfortran_descriptor), intent(in) :: descriptor
+  integer, intent(out), optional :: stat
+  call forward_put(RANKED(put), process, key, descriptor, stat)
+end subroutine
+
 subroutine BY_DESCRIPTOR(copy_field)(tuple, index, descriptor, stat)
   use ARRAYS, only: RANKED(copy_field)
   use tuplelog_descriptors

@@ -18,16 +18,8 @@
   public :: restore_variable_rank1, restore_variable_rank2
   public :: restore_variable_rank3, restore_variable_rank4
 
-  interface tuplelog_add
-    module procedure add_rank1, add_rank2, add_rank3, add_rank4
-  end interface
-
   interface tuplelog_get
     module procedure get_rank1, get_rank2, get_rank3, get_rank4
-  end interface
-
-  interface tuplelog_put
-    module procedure put_rank1, put_rank2, put_rank3, put_rank4
   end interface
 
   interface tuplelog_take
@@ -52,6 +44,14 @@
 #define DIMENSIONS :, :, :, :
 #include "rank_interfaces.inc"
 #else
+  interface tuplelog_add
+    module procedure add_rank1, add_rank2, add_rank3, add_rank4
+  end interface
+
+  interface tuplelog_put
+    module procedure put_rank1, put_rank2, put_rank3, put_rank4
+  end interface
+
   interface tuplelog_copy_array
     module procedure copy_field_rank1, copy_field_rank2
     module procedure copy_field_rank3, copy_field_rank4

@@ -1,15 +1,11 @@
   ! The procedures for the arrays of ELEMENT with RANK dimensions.
-  !
-  ! gfortran passes a pointer to a component, as in `view => cells%height`, with the wrong stride,
-  ! unless the dummy argument is a `pointer`, or is `contiguous` and no `target`. A generic can have a
-  ! procedure for pointers only if it has another argument of an intrinsic type, so a put has none.
 
   ! The `shape` of gfortran 12 is negative for a range such as `8:3`.
 #define ARRAY_SHAPE max(shape(array, int64), 0_int64)
 
   subroutine ADD_ARRAY(tuple, array)
     type(tuplelog_tuple), intent(inout) :: tuple
-    ELEMENT, intent(in), contiguous :: array(DIMENSIONS)
+    ELEMENT, intent(in) :: array(DIMENSIONS)
     call append_elements(tuple, array, ARRAY_SHAPE)
   end subroutine
 
@@ -29,7 +25,7 @@
   subroutine PUT_ARRAY(process, key, array, stat)
     type(tuplelog_process), intent(inout) :: process
     type(tuplelog_tuple), intent(in), target :: key
-    ELEMENT, intent(in), contiguous :: array(DIMENSIONS)
+    ELEMENT, intent(in) :: array(DIMENSIONS)
     integer, intent(out), optional :: stat
     call put_elements(process, key, array, ARRAY_SHAPE, stat)
   end subroutine

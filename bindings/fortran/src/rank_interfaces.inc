@@ -1,7 +1,32 @@
-  ! The specific procedures with gfortran of the calls that overwrite an array of RANK dimensions.
-  ! Their order matters; see tuplelog_bounds.f90. No dummy argument is `contiguous`, because the caller
-  ! would then copy an assumed-shape array, and with `-Ofast` to its stack.
+  ! The specific procedures with gfortran of the calls that pass an array of RANK dimensions. Their
+  ! order matters; see tuplelog_bounds.f90.
 
+  ! `contiguous` makes the caller copy a section of a pointer to a component with the right stride. But
+  ! it passes a strided `associate` name as it is, so the implementation must not assume a stride of 1.
+  ! gfortran distinguishes the procedure for pointers by its first argument, a `class(*)` of any rank.
+  public :: RANKED(add), RANKED(put)
+  interface tuplelog_add
+    subroutine BY_DESCRIPTOR(append)(tuple, array)
+      import
+      type(tuplelog_tuple), intent(inout) :: tuple
+      ELEMENT, intent(in), contiguous :: array(DIMENSIONS)
+    end subroutine
+    module procedure RANKED(append_pointer)
+  end interface
+
+  interface tuplelog_put
+    subroutine BY_DESCRIPTOR(put)(process, key, array, stat)
+      import
+      type(tuplelog_process), intent(inout) :: process
+      type(tuplelog_tuple), intent(in), target :: key
+      ELEMENT, intent(in), contiguous :: array(DIMENSIONS)
+      integer, intent(out), optional :: stat
+    end subroutine
+    module procedure RANKED(put_pointer)
+  end interface
+
+  ! An array that a call overwrites is not `contiguous`, because the caller would then copy an
+  ! assumed-shape array, and with `-Ofast` to its stack.
   public :: RANKED(copy_field)
   interface tuplelog_copy_array
     subroutine BY_DESCRIPTOR(copy_field)(tuple, index, array, stat)

@@ -4,7 +4,7 @@
 
   !> Makes `view` an array that a dummy argument can receive: `array`, or its `copy` if it is a pointer
   !> to a component. It must not be indexed here, because its `span` may be undefined.
-  logical function RANKED(view_pointer)(array, subject, copy, view, stat) result(is_associated)
+  logical function RANKED(view_pointer)(array, subject, copy, view, stat) result(is_accepted)
     ELEMENT, pointer :: array(DIMENSIONS)
     character(*), intent(in) :: subject
     ELEMENT, allocatable, intent(out), target :: copy(DIMENSIONS)
@@ -18,18 +18,55 @@
     type(gfortran_descriptor) :: mold
     integer(int64) :: extents(RANK)
     view => array
-    is_associated = associated(array)
-    if (.not. is_associated) then
+    is_accepted = associated(array)
+    if (.not. is_accepted) then
       call reject_argument(subject // " is not associated", stat)
       return
     end if
     storage%array => array
     if (.not. has_component_span(transfer(storage, mold), RANK)) return
+#if __GNUC__ < 16
+    is_accepted = check_component_pointer(transfer(storage, mold), subject, stat)
+    if (.not. is_accepted) return
+#endif
     extents = ARRAY_SHAPE
     allocate (copy(EXTENTS))
     copy(DIMENSIONS) = array
     view => copy
   end function
+
+  subroutine RANKED(append_pointer)(tuple, array)
+    class(*), intent(inout) :: tuple(..)
+    ELEMENT, pointer :: array(DIMENSIONS), view(DIMENSIONS)
+    ELEMENT, allocatable, target :: copy(DIMENSIONS)
+    select rank (tuple)
+    rank (0)
+      select type (tuple)
+      type is (tuplelog_tuple)
+        if (RANKED(view_pointer)(array, "array", copy, view)) call RANKED(add)(tuple, view)
+        return
+      end select
+    end select
+    call stop_with_error("tuple must be a scalar tuplelog_tuple")
+  end subroutine
+
+  subroutine RANKED(put_pointer)(process, key, array, stat)
+    class(*), intent(inout) :: process(..)
+    type(tuplelog_tuple), intent(in), target :: key
+    ELEMENT, pointer :: array(DIMENSIONS), view(DIMENSIONS)
+    integer, intent(out), optional :: stat
+    ELEMENT, allocatable, target :: copy(DIMENSIONS)
+    select rank (process)
+    rank (0)
+      select type (process)
+      type is (tuplelog_process)
+        if (RANKED(view_pointer)(array, "array", copy, view, stat)) &
+          call RANKED(put)(process, key, view, stat)
+        return
+      end select
+    end select
+    call stop_with_error("process must be a scalar tuplelog_process")
+  end subroutine
 
   subroutine ADD_POINTER(process, name, array, stat)
     type(tuplelog_process), intent(inout) :: process

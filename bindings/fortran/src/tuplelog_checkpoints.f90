@@ -6,6 +6,7 @@ module tuplelog_checkpoints
   use tuplelog_calls
   use tuplelog_errors
   use tuplelog_raw_bytes
+  use tuplelog_real32
   use tuplelog_tuples
   implicit none
   private
@@ -15,7 +16,7 @@ module tuplelog_checkpoints
   public :: tuplelog_checkpoint, tuplelog_restored_checkpoint
   public :: tuplelog_is_suspend_requested, tuplelog_suspend, tuplelog_suspend_variables
   public :: tuplelog_suspend_file
-  public :: add_array_field, restore_variable_field, restore_bounds
+  public :: add_array_field, restore_variable_field, restore_bounds, checkpoint_bytes, suspend_with_bytes
 
   !> Copies a scalar, an array or the one field of a tuple into the next checkpoint of variables.
   interface tuplelog_add_variable
@@ -26,6 +27,29 @@ module tuplelog_checkpoints
   !> shape, or to a tuple of one field.
   interface tuplelog_restore_variable
     module procedure restore_variable_value
+  end interface
+
+  !> Copies `bytes` as the state after the last call, and uploads them in the background. With `wait`
+  !> it returns once they are committed. `is_plain_data` declares that they hold no address.
+  interface tuplelog_checkpoint
+    subroutine tuplelog_checkpoint_bytes(process, bytes, wait, stat, is_plain_data)
+      import
+      type(tuplelog_process), intent(inout) :: process
+      integer(int8), intent(in), contiguous :: bytes(:)
+      logical, intent(in), optional :: wait, is_plain_data
+      integer, intent(out), optional :: stat
+    end subroutine
+  end interface
+
+  !> Commits `bytes` as `tuplelog_checkpoint` does, and exits with 0 without finishing the process.
+  interface tuplelog_suspend
+    subroutine tuplelog_suspend_bytes(process, bytes, stat, is_plain_data)
+      import
+      type(tuplelog_process), intent(inout) :: process
+      integer(int8), intent(in), contiguous :: bytes(:)
+      integer, intent(out), optional :: stat
+      logical, intent(in), optional :: is_plain_data
+    end subroutine
   end interface
 
 contains
@@ -87,12 +111,7 @@ contains
     select type (value)
     type is (real(real32))
       fields => view_match(matches, 1)
-      associate (stored => fields(1)%real)
-        ! The exponent of an infinity or a NaN is `huge(0)`.
-        if (exponent(stored) == huge(0)) return
-        is_rounded = abs(stored) > huge(value)
-        if (.not. is_rounded) is_rounded = real(stored, real32) /= stored
-      end associate
+      is_rounded = is_rounded_in_real32(fields(1)%real)
     end select
   end function
 
@@ -139,18 +158,16 @@ contains
     is_restored = flag
   end subroutine
 
-  !> Copies `bytes` as the state after the last call, and uploads them in the background. With `wait`
-  !> it returns once they are committed. `is_plain_data` declares that they hold no address.
-  subroutine tuplelog_checkpoint(process, bytes, wait, stat, is_plain_data)
+  subroutine checkpoint_bytes(process, length, bytes, wait, stat, is_plain_data)
     type(tuplelog_process), intent(inout) :: process
-    integer(int8), intent(in), contiguous :: bytes(:)
+    integer(c_size_t), intent(in) :: length
+    integer(int8), intent(in) :: bytes(length)
     logical, intent(in), optional :: wait
     integer, intent(out), optional :: stat
     logical, intent(in), optional :: is_plain_data
     if (.not. check_raw_bytes(bytes, is_plain_data, stat)) return
     call flush_output_unit()
-    call report_status(c_checkpoint(get_handle(process), bytes, size(bytes, kind=c_size_t), &
-                                    convert_flag(wait)), stat)
+    call report_status(c_checkpoint(get_handle(process), bytes, length, convert_flag(wait)), stat)
   end subroutine
 
   !> Copies the checkpoint to resume from. Without one, `bytes` is not allocated.
@@ -176,15 +193,15 @@ contains
     is_requested = flag
   end subroutine
 
-  !> Commits `bytes` as `tuplelog_checkpoint` does, and exits with 0 without finishing the process.
-  subroutine tuplelog_suspend(process, bytes, stat, is_plain_data)
+  subroutine suspend_with_bytes(process, length, bytes, stat, is_plain_data)
     type(tuplelog_process), intent(inout) :: process
-    integer(int8), intent(in), contiguous :: bytes(:)
+    integer(c_size_t), intent(in) :: length
+    integer(int8), intent(in) :: bytes(length)
     integer, intent(out), optional :: stat
     logical, intent(in), optional :: is_plain_data
     if (.not. check_raw_bytes(bytes, is_plain_data, stat)) return
     call flush_output_unit()
-    call report_status(c_suspend(get_handle(process), bytes, size(bytes, kind=c_size_t)), stat)
+    call report_status(c_suspend(get_handle(process), bytes, length), stat)
   end subroutine
 
   !> Like `tuplelog_suspend`, with the variables that were added since the last checkpoint of them.

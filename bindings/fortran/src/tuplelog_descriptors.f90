@@ -5,34 +5,22 @@
 !> leaves `span` undefined in an array that `a = reshape(...)` has allocated, and copies it from there
 !> to pointers and `associate` names.
 module tuplelog_descriptors
-  use, intrinsic :: iso_c_binding, only: c_int, c_intptr_t, c_size_t
   use, intrinsic :: iso_fortran_env, only: int64, real64
   use tuplelog_calls, only: tuplelog_process
   use tuplelog_collectives, only: tuplelog_group
   use tuplelog_errors
+  use tuplelog_memory
   use tuplelog_tuples, only: tuplelog_tuple
   implicit none
   private
-  public :: has_component_span, check_span, forward_copy, forward_collective, forward_reduce
+  public :: has_component_span, check_component_pointer, check_span
+  public :: forward_append, forward_put, forward_copy, forward_collective, forward_reduce
 
   !> The layout of gfortran 8 and later. Each dimension is a stride, a lower and an upper bound.
   type, public :: gfortran_descriptor
     integer(int64) :: address, offset, element_length, type_word, span
     integer(int64) :: dimensions(3, 4)
   end type
-
-  interface
-    integer(c_int) function c_getpagesize() bind(c, name="getpagesize")
-      import
-    end function
-
-    integer(c_int) function c_msync(address, length, flags) bind(c, name="msync")
-      import
-      integer(c_intptr_t), value :: address
-      integer(c_size_t), value :: length
-      integer(c_int), value :: flags
-    end function
-  end interface
 
 contains
 
@@ -42,10 +30,8 @@ contains
     type(gfortran_descriptor), intent(in) :: descriptor
     integer, intent(in) :: rank
     real(real64), parameter :: max_array_bytes = 2.0_real64**47
-    integer(int64), parameter :: complex_type = 4, derived_type = 5, class_type = 7
     integer(int64) :: steps(rank), first_address, last_address
-    ! `view => cells%height` copies the type and the element length too, if `cells` has a descriptor.
-    has_component_span = any(ibits(descriptor%type_word, 40, 8) == [complex_type, derived_type, class_type])
+    has_component_span = has_parent_type(descriptor)
     if (has_component_span) return
     associate (span => descriptor%span, element_length => descriptor%element_length)
       if (span <= element_length .or. mod(span, max(element_length, 1_int64)) /= 0) return
@@ -59,13 +45,24 @@ contains
     has_component_span = is_mapped(first_address, last_address)
   end function
 
-  !> `MS_ASYNC` has no effect on Linux, but fails if a page of the range is not mapped.
-  logical function is_mapped(first_address, last_address)
-    integer(int64), intent(in) :: first_address, last_address
-    integer(c_int), parameter :: ms_async = 1
-    integer(int64) :: page_address
-    page_address = first_address - modulo(first_address, int(c_getpagesize(), int64))
-    is_mapped = c_msync(page_address, last_address - page_address + 1, ms_async) == 0
+  !> `view => cells%height` copies the type and the element length too, if `cells` has a descriptor.
+  logical function has_parent_type(descriptor)
+    type(gfortran_descriptor), intent(in) :: descriptor
+    integer(int64), parameter :: complex_type = 4, derived_type = 5, class_type = 7
+    has_parent_type = any(ibits(descriptor%type_word, 40, 8) == [complex_type, derived_type, class_type])
+  end function
+
+  !> Refuses a pointer with `has_component_span` whose `span` may also be undefined. Only an array on
+  !> the heap can have such a `span`.
+  logical function check_component_pointer(descriptor, subject, stat) result(is_accepted)
+    type(gfortran_descriptor), intent(in) :: descriptor
+    character(*), intent(in) :: subject
+    integer, intent(out), optional :: stat
+    is_accepted = has_parent_type(descriptor) .and. descriptor%span == descriptor%element_length
+    if (.not. is_accepted) is_accepted = is_static(descriptor%address)
+    if (.not. is_accepted) is_accepted = is_on_stack(descriptor%address)
+    if (.not. is_accepted) call reject_argument(subject // ' refers either to a component or to ' // &
+      'an array whose stride gfortran has left undefined; pass the component or the array itself', stat)
   end function
 
   !> Refuses a section of a pointer to a component. An `associate` name with an undefined `span` can
@@ -91,6 +88,24 @@ contains
       call stop_with_error(name // " must be a default integer")
     end select
   end function
+
+  !> Calls `add_array`, whose second argument is the assumed-shape array that `descriptor` describes.
+  !> The caller has copied an array whose `span` matters.
+  subroutine forward_append(add_array, tuple, descriptor)
+    external :: add_array
+    type(tuplelog_tuple), intent(inout) :: tuple
+    type(gfortran_descriptor), intent(in) :: descriptor
+    call add_array(tuple, descriptor)
+  end subroutine
+
+  subroutine forward_put(put_array, process, key, descriptor, stat)
+    external :: put_array
+    type(tuplelog_process), intent(inout) :: process
+    type(tuplelog_tuple), intent(in), target :: key
+    type(gfortran_descriptor), intent(in) :: descriptor
+    integer, intent(out), optional :: stat
+    call put_array(process, key, descriptor, stat)
+  end subroutine
 
   !> Calls `copy_field`, whose third argument is the assumed-shape array that `descriptor` describes.
   subroutine forward_copy(copy_field, rank, tuple, index, descriptor, stat)

@@ -1,6 +1,6 @@
-!> The specific procedures of variables, collectives and `tuplelog_copy_array` for arrays that are
-!> neither allocatable nor pointers, with gfortran. Their interfaces in element_type.inc and
-!> rank_interfaces.inc declare an assumed-shape array, which they receive as its descriptor.
+!> The specific procedures for the arrays that have none as allocatables or pointers, with gfortran.
+!> Their interfaces in element_type.inc and rank_interfaces.inc declare an assumed-shape array, which
+!> they receive as its descriptor.
 
 !> CMake does not expand `use ARRAYS`, so this makes a parallel build compile those modules first.
 module tuplelog_gfortran_dependencies

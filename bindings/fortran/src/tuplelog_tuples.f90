@@ -4,11 +4,12 @@ module tuplelog_tuples
   use tuplelog_c_api
   use tuplelog_errors
   use tuplelog_raw_bytes
+  use tuplelog_real32
   implicit none
   private
   public :: tuplelog_tuple, tuplelog_fields, tuplelog_add, tuplelog_get, tuplelog_field_count
   public :: append_field, get_field, view_fields, view_tuples, view_match, copy_match, copy_matches
-  public :: view_value, get_field_type, copy_values, copy_only_value
+  public :: view_value, get_field_type, copy_values, copy_only_value, add_bytes
 
   integer(c_size_t), parameter :: max_tuple_bytes = 64 * 2**20
 
@@ -41,7 +42,13 @@ module tuplelog_tuples
 
   !> Appends a copy of a scalar, a wildcard, bytes or an array to a tuple.
   interface tuplelog_add
-    module procedure add_scalar, add_bytes
+    module procedure add_scalar
+    subroutine tuplelog_add_bytes(tuple, bytes, is_plain_data)
+      import
+      type(tuplelog_tuple), intent(inout) :: tuple
+      integer(int8), intent(in), contiguous :: bytes(:)
+      logical, intent(in), optional :: is_plain_data
+    end subroutine
   end interface
 
   !> Copies a field, counted from 1, to a scalar or to allocatable bytes or an allocatable array.
@@ -82,7 +89,7 @@ contains
     type is (integer(int64))
       field = c_field(tuplelog_type_int, integer=value)
     type is (real(real32))
-      field = c_field(tuplelog_type_float, real=value)
+      field = c_field(tuplelog_type_float, real=widen_real32(value))
     type is (real(real64))
       field = c_field(tuplelog_type_float, real=value)
     type is (logical)
@@ -100,13 +107,14 @@ contains
     call append_field(tuple, field)
   end subroutine
 
-  subroutine add_bytes(tuple, bytes, is_plain_data)
+  subroutine add_bytes(tuple, length, bytes, is_plain_data)
     type(tuplelog_tuple), intent(inout) :: tuple
-    integer(int8), intent(in), contiguous, target :: bytes(:)
+    integer(c_size_t), intent(in) :: length
+    integer(int8), intent(in), target :: bytes(length)
     logical, intent(in), optional :: is_plain_data
     type(c_field) :: field
     if (.not. check_raw_bytes(bytes, is_plain_data)) return
-    field = c_field(tuplelog_type_bytes, length=size(bytes, kind=c_size_t))
+    field = c_field(tuplelog_type_bytes, length=length)
     if (field%length > 0) field%data = c_loc(bytes)
     call append_field(tuple, field)
   end subroutine
@@ -170,7 +178,7 @@ contains
         call reject_argument("the field overflows a real(real32); use a real(real64)", stat)
         return
       end if
-      value = real(field%real, real32)
+      value = narrow_real64(field%real)
     type is (real(real64))
       if (get_field(tuple, index, tuplelog_type_float, field, stat)) value = field%real
     type is (logical)
@@ -187,13 +195,6 @@ contains
       call reject_argument("a field can be copied to an integer, real, logical or character", stat)
     end select
   end subroutine
-
-  logical function overflows_real32(number)
-    real(real64), intent(in) :: number
-    overflows_real32 = .false.
-    ! The exponent of an infinity or a NaN is `huge(0)`.
-    if (exponent(number) /= huge(0)) overflows_real32 = abs(number) > huge(0.0_real32)
-  end function
 
   subroutine get_bytes(tuple, index, bytes, stat)
     type(tuplelog_tuple), intent(in), target :: tuple

@@ -124,7 +124,7 @@ contains
   subroutine test_undefined_span()
     integer(int64), parameter :: spans(*) = [0_int64, -8_int64, 777_int64, 2_int64**40, 2_int64**62]
     real(real64), parameter :: expected(2, 3) = reshape([1, 2, 3, 4, 5, 6], [2, 3])
-    real(real64), allocatable, target :: depths(:, :)
+    real(real64), allocatable, target :: depths(:, :), copy(:, :)
     type(pointer_holder) :: holder
     type(tuplelog_tuple) :: tuple
     character(8) :: name
@@ -137,6 +137,10 @@ contains
       depths(:, :) = 0
       call tuplelog_copy_array(tuple, 1, holder%view)
       call expect_true(all(depths == expected), "copy_array")
+      write (name, '(i0)') tuplelog_rank(process)
+      call tuplelog_put(process, tuplelog_fields(name), holder%view)
+      call tuplelog_take(process, tuplelog_fields(name), copy)
+      call expect_true(all(copy == expected), "put")
       call tuplelog_allreduce(process, holder%view, tuplelog_operation_sum)
       call expect_true(all(depths == 2 * expected), "allreduce")
       call tuplelog_reduce(process, holder%view(:, :), tuplelog_operation_sum, root=1)
@@ -155,17 +159,104 @@ contains
     end do
   end subroutine
 
-  subroutine print_put_with_span(span)
+  subroutine print_put_with_span(span, is_section)
     integer(int64), intent(in) :: span
+    logical, intent(in) :: is_section
     real(real64), target :: depths(2, 2)
     real(real64), allocatable :: copy(:, :)
     type(pointer_holder) :: holder
     depths = reshape([1, 2, 3, 4], [2, 2])
     holder%view => depths
     call set_span(holder, span)
-    call tuplelog_put(process, tuplelog_fields("depths"), holder%view)
+    if (is_section) then
+      call tuplelog_put(process, tuplelog_fields("depths"), holder%view(2:1:-1, :))
+    else
+      call tuplelog_put(process, tuplelog_fields("depths"), holder%view)
+    end if
     call tuplelog_take(process, tuplelog_fields("depths"), copy)
     print '(4i1)', nint(copy)
+  end subroutine
+
+  !> A `span` of 16 can be that of a component, or the undefined one of an array on the heap.
+  subroutine test_ambiguous_span()
+    real(real64), allocatable, target :: depths(:, :)
+    type(pointer_holder) :: holder
+    type(tuplelog_tuple) :: tuple
+    integer :: stats(4)
+    allocate (depths(2, 6), source=1.0_real64)
+    call tuplelog_add(tuple, 2 * depths(:, :3))
+    holder%view => depths(:, :3)
+    call set_span(holder, 16_int64)
+    call tuplelog_put(process, tuplelog_fields("depths"), holder%view, stats(1))
+    call tuplelog_add_variable(process, "depths", holder%view, stats(2))
+    call tuplelog_copy_array(tuple, 1, holder%view, stats(3))
+    call tuplelog_broadcast(process, holder%view, 0, tuplelog_group("self", 0, 1), stats(4))
+    call expect_true(all(stats == tuplelog_status_invalid_argument), "the pointer is refused")
+    call expect_true(all(depths == 1), "the array is unchanged")
+  end subroutine
+
+  function get_heights() result(view)
+    real(real64), pointer :: view(:)
+    view => cells%height
+  end function
+
+  subroutine expect_put(expected, description)
+    integer, intent(in) :: expected(:)
+    character(*), intent(in) :: description
+    real(real64), allocatable :: copy(:)
+    call tuplelog_take(process, tuplelog_fields("edge"), copy)
+    call expect_true(all(copy == expected), description)
+  end subroutine
+
+  subroutine test_strided_names()
+    real(real64) :: field(3, 3)
+    real(real64), allocatable :: copy(:, :)
+    real(real64), pointer :: view(:)
+    integer(int8) :: bytes(6)
+    integer(int8), allocatable :: copied_bytes(:)
+    type(cell), target :: local_cells(2)
+    type(tuplelog_tuple) :: tuple
+    integer :: i
+    field = reshape([(i, i=1, 9)], [3, 3])
+    bytes = [(int(i, int8), i=1, 6)]
+    associate (east => field(3, :), corner => field(2:, 2:), odd_bytes => bytes(::2))
+      call tuplelog_put(process, tuplelog_fields("edge"), east)
+      call tuplelog_add(tuple, corner)
+      call tuplelog_add(tuple, odd_bytes)
+      call tuplelog_checkpoint(process, odd_bytes, wait=.true.)
+    end associate
+    call expect_put([3, 6, 9], "put of an associate name")
+    call tuplelog_get(tuple, 1, copy)
+    call expect_true(all([copy] == [5, 6, 8, 9]), "add of an associate name")
+    call tuplelog_get(tuple, 2, copied_bytes)
+    call expect_true(all(copied_bytes == [1, 3, 5]), "add of bytes")
+    cells%height = [1, 2, 3, 4]
+    call tuplelog_put(process, tuplelog_fields("edge"), get_heights())
+    call expect_put([1, 2, 3, 4], "put of a pointer that a function returns")
+    local_cells = [cell(35, 1), cell(35, 2)]
+    view => local_cells%height
+    call tuplelog_put(process, tuplelog_fields("edge"), view)
+    call expect_put([1, 2], "put of a component on the stack")
+    call tuplelog_close(process)
+    call tuplelog_open(process)
+    call tuplelog_restored_checkpoint(process, copied_bytes)
+    call expect_true(all(copied_bytes == [1, 3, 5]), "checkpoint of bytes")
+  end subroutine
+
+  subroutine test_signaling_nan()
+    use, intrinsic :: ieee_exceptions
+    real(real32) :: mean
+    mean = transfer(int(z'7fa00000', int32), mean)
+    call ieee_set_halting_mode(ieee_all, .true.)
+    call tuplelog_add_variable(process, "mean", mean)
+    call checkpoint_and_reopen()
+    call tuplelog_restore_variable(process, "mean", mean)
+    call tuplelog_get(tuplelog_fields(1e-300_real64), 1, mean)
+    call ieee_set_halting_mode(ieee_all, .false.)
+  end subroutine
+
+  subroutine put_constructed_batch()
+    call tuplelog_put_many(process, [tuplelog_fields("west"), tuplelog_fields("east")])
   end subroutine
 
   subroutine test_bounds()
@@ -290,7 +381,17 @@ program arguments
   case ("undefined-span")
     call test_undefined_span()
   case ("put-undefined-span")
-    call print_put_with_span(0_int64)
+    call print_put_with_span(0_int64, .false.)
+  case ("put-section")
+    call print_put_with_span(0_int64, .true.)
+  case ("ambiguous-span")
+    call test_ambiguous_span()
+  case ("strided-names")
+    call test_strided_names()
+  case ("signaling-nan")
+    call test_signaling_nan()
+  case ("constructed-batch")
+    call put_constructed_batch()
   case ("bounds")
     call test_bounds()
   case ("empty-ranges")

@@ -28,15 +28,53 @@ fn pointer_with_an_undefined_span_has_its_own_elements() {
     programs.into_iter().for_each(|program| drop(program.expect_success()));
 }
 
-/// It is expected to fail; see journal/bugs/fortran-component-pointer.md.
 #[test]
 #[ignore = "run it with `cargo xtask bindings`"]
-#[should_panic(expected = "the put has other elements")]
 fn put_of_a_pointer_with_an_undefined_span_has_its_own_elements() {
     let cluster = TestCluster::start();
     let mut command = cluster.create_case_command("arguments-fortran", "worker");
     let output = Program::start(command.arg("put-undefined-span")).expect_success();
     assert_eq!(output, "1234\n", "the put has other elements");
+}
+
+/// It is expected to fail; see journal/bugs/fortran-component-pointer.md.
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+#[should_panic(expected = "the put has other elements")]
+fn put_of_a_section_of_a_pointer_with_an_undefined_span_has_its_own_elements() {
+    let cluster = TestCluster::start();
+    let mut command = cluster.create_case_command("arguments-fortran", "worker");
+    let output = Program::start(command.arg("put-section")).expect_success();
+    assert_eq!(output, "2143\n", "the put has other elements");
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn pointer_with_an_ambiguous_span_is_refused() {
+    TestCluster::start().run_case("arguments-fortran", "ambiguous-span");
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn strided_name_has_its_own_elements() {
+    TestCluster::start().run_case("arguments-fortran", "strided-names");
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn conversion_of_a_real32_does_not_trap() {
+    TestCluster::start().run_case("arguments-fortran", "signaling-nan");
+}
+
+/// It is expected to fail; see journal/bugs/fortran-array-constructor-leak.md.
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+#[should_panic(expected = "the batch has leaked")]
+fn batch_in_an_array_constructor_is_freed() {
+    let cluster = TestCluster::start();
+    let mut command = cluster.create_case_command("arguments-fortran", "worker");
+    let stderr = command.arg("constructed-batch").output().unwrap().stderr;
+    assert!(!String::from_utf8(stderr).unwrap().contains("LeakSanitizer"), "the batch has leaked");
 }
 
 #[test]
