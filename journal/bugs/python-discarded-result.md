@@ -14,9 +14,14 @@ exceptions of `PyThreadState_SetAsyncExc`, which timeout libraries use. Any exce
 incarnation replays the call. That includes puts, which a program would otherwise repeat. A `ValueError` of the conversion becomes
 `tuplelog.Error`. Arguments and network buffers are dropped before the check, so that only the return follows it.
 
-**What remains.** A signal that arrives during that return is raised before the assignment. To the client it equals one that arrives an
-instruction later, before the program has added the tuple to its state. No library can tell whether a state is complete, so the manual
-says that a handler should set a flag, and that a program must not checkpoint after an asynchronous exception.
+A signal that arrives during that return is raised before the assignment. To the client it equals one that arrives an instruction later, before the
+program has added the tuple to its state. So a checkpoint or `suspend` is refused while the thread handles a `KeyboardInterrupt`, or an exception that
+followed from one. A handle that was opened within that `except` or `finally` block has replayed its calls, and is exempt. A program that saved a
+complete state there now gets `RuntimeError`, and recovers from its previous checkpoint.
+
+**What remains.** Once the block has ended, the interpreter keeps no trace of the exception, and another exception of a handler looks like any that the
+program raises. Seeing those would mean replacing the program's signal handlers. No library can tell whether a state is complete, so the manual says that
+a handler should set a flag. `test_checkpoint_after_a_suppressed_keyboard_interrupt_is_refused` is expected to fail.
 
 **Rejected.** Returning the result and keeping the signal for later is impossible: CPython checks right after the call instruction.
 

@@ -17,6 +17,6 @@ mapping if they exceed 64 MiB plus four times the elements.
 A shared mapping for every view would let a forked pool see the later writes of its parent.
 
 **Cost.** Such a view, for example one column of a table with more than about 16,000 rows of 4 KiB, was accepted before. The program must now
-compute with a copy. A copy-on-write mapping (`mode="c"`) is restored as private memory, without that check.
+compute with a copy. A copy-on-write mapping (`mode="c"`) is restored as private memory. It lacked that check in 0.3.0.
 
-**Tests.** The two tests of mapped files in `bindings/python/tests/test_views.py`.
+**Tests.** The three tests of mapped files in `bindings/python/tests/test_views.py`.

@@ -9,13 +9,14 @@ use pyo3::prelude::*;
 
 use crate::finalization::register_finalization_handler;
 
-const MODULE_NAMES: [&str; 8] = [
+const MODULE_NAMES: [&str; 9] = [
     "logging",
     "sys",
     "tuplelog._checkpoints",
     "tuplelog._errors",
     "tuplelog._fields",
     "tuplelog._imports",
+    "tuplelog._interrupts",
     "tuplelog._self_contained",
     "tuplelog._views",
 ];

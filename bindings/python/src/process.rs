@@ -20,6 +20,7 @@ use crate::fields::{
 };
 use crate::finalization::register_finalization_handler;
 use crate::group::{Group, convert_rank};
+use crate::modules::get_module;
 use crate::stdio::flush_standard_streams;
 
 type Object<'py> = Bound<'py, PyAny>;
@@ -54,6 +55,7 @@ pub fn open(
     if let Some(deadline) = deadline {
         options = options.deadline(convert_seconds("deadline", deadline)?);
     }
+    let earlier_interrupt = find_keyboard_interrupt(py)?.unbind();
     let process = run_blocking(py, || options.open())?;
     Ok(Process {
         space: process.space().to_owned(),
@@ -64,9 +66,14 @@ pub fn open(
         checkpoint: process.share_restored_checkpoint(),
         checkpoint_object: OnceLock::new(),
         owner_pid: std::process::id(),
+        earlier_interrupt,
         progress: Progress::default(),
         handle: Mutex::new(Handle::Open(Box::new(process))),
     })
+}
+
+fn find_keyboard_interrupt(py: Python<'_>) -> PyResult<Object<'_>> {
+    get_module(py, "tuplelog._interrupts").call_method0("find_keyboard_interrupt")
 }
 
 enum Handle {
@@ -100,6 +107,8 @@ pub struct Process {
     /// A copy of `checkpoint`, which a program with variables or a restart file never needs.
     checkpoint_object: OnceLock<Py<PyBytes>>,
     owner_pid: u32,
+    /// The `KeyboardInterrupt` that the program was handling when it opened the process, or `None`.
+    earlier_interrupt: Py<PyAny>,
     progress: Progress,
     handle: Mutex<Handle>,
 }
@@ -173,6 +182,18 @@ impl Process {
         }
     }
 
+    /// Refuses a state that an interrupt may have left incomplete, and flushes the output.
+    fn prepare_checkpoint(&self, py: Python<'_>) -> PyResult<()> {
+        let interrupt = find_keyboard_interrupt(py)?;
+        if !interrupt.is_none() && !interrupt.is(&self.earlier_interrupt) {
+            return Err(PyRuntimeError::new_err(
+                "a KeyboardInterrupt may have left the state without the result of a call, so \
+                 this checkpoint is refused; exit without one, or let a signal handler set a flag",
+            ));
+        }
+        flush_standard_streams(py)
+    }
+
     /// Holds the handle throughout, so that no call comes between the copy of `data` and `call`.
     fn store_checkpoint(
         &self,
@@ -181,7 +202,7 @@ impl Process {
     ) -> PyResult<()> {
         let py = data.py();
         let mut active_call = self.begin_call(py)?;
-        flush_standard_streams(py)?;
+        self.prepare_checkpoint(py)?;
         let process = &mut *active_call.process;
         let create_buffer = || run_blocking(py, move || Ok(process.create_checkpoint_buffer()));
         let data = extract_checkpoint(data, create_buffer)?;
@@ -195,7 +216,7 @@ impl Process {
         call: impl FnOnce(&mut tuplelog::Process) -> tuplelog::Result<()> + Send,
     ) -> PyResult<()> {
         let active_call = self.begin_call(py)?;
-        flush_standard_streams(py)?;
+        self.prepare_checkpoint(py)?;
         active_call.run(py, call, Ok)
     }
 

@@ -13,12 +13,20 @@ pub fn flush_standard_streams(py: Python<'_>) -> PyResult<()> {
     let sys = get_module(py, "sys");
     for name in ["stdout", "stderr"] {
         if let Err(error) = sys.getattr(name).and_then(|stream| stream.call_method0("flush"))
-            && !is_stream_error(py, &error)
+            && (!is_stream_error(py, &error) || is_from_signal_handler(py, &error)?)
         {
             return Err(error);
         }
     }
     Ok(())
+}
+
+fn is_from_signal_handler(py: Python<'_>, error: &PyErr) -> PyResult<bool> {
+    if error.traceback(py).is_none() {
+        return Ok(false);
+    }
+    let module = get_module(py, "tuplelog._interrupts");
+    module.call_method1("is_from_signal_handler", (error.clone_ref(py).into_value(py),))?.extract()
 }
 
 /// Another exception may come from a signal handler, which a blocked `flush` runs.

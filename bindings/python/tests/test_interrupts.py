@@ -1,6 +1,7 @@
 """A handle whose result has not reached the program is unusable, so that it loses no tuple."""
 
 import _thread
+import contextlib
 import ctypes
 import errno
 import functools
@@ -138,3 +139,55 @@ def test_flush_reads_the_progress_during_a_checkpoint(
         patch.setattr(sys, "stdout", Stream())
         process.checkpoint(b"state")
     assert reports == [(1, False)]
+
+
+@pytest.mark.parametrize("error", [ValueError(), AttributeError(), OSError(errno.EIO, "alarm")])
+@pytest.mark.parametrize("is_partial", [False, True])
+def test_flush_raises_the_exception_of_a_signal_handler(
+    process: Process, monkeypatch: pytest.MonkeyPatch, error: Exception, is_partial: bool
+) -> None:
+    def raise_error(*arguments: object) -> None:
+        del arguments
+        raise error
+
+    class Stream:
+        def flush(self) -> None:
+            signal.raise_signal(signal.SIGUSR1)
+
+    handler = functools.partial(raise_error, 0) if is_partial else raise_error
+    previous_handler = signal.signal(signal.SIGUSR1, handler)
+    with monkeypatch.context() as patch, pytest.raises(type(error)):
+        patch.setattr(sys, "stdout", Stream())
+        process.checkpoint(b"state")
+    signal.signal(signal.SIGUSR1, previous_handler)
+
+
+def test_checkpoint_during_a_keyboard_interrupt_is_refused(
+    process: Process, open_process: Opener, tmp_path: Path
+) -> None:
+    (path := tmp_path / "state").write_bytes(b"no task")
+    open_process("producer").put(("task",))
+    try:
+        process.take(("task",))
+        signal.default_int_handler(signal.SIGINT, None)
+    except KeyboardInterrupt:
+        with pytest.raises(RuntimeError, match="KeyboardInterrupt"):
+            process.checkpoint(b"no task", wait=True)
+        try:
+            sys.exit()
+        except SystemExit:
+            with pytest.raises(RuntimeError, match="KeyboardInterrupt"):
+                process.checkpoint_file(path, wait=True)
+        successor = open_process("worker")
+        assert successor.take(("task",)) == ("task",)
+        successor.checkpoint(b"one task", wait=True)
+
+
+@pytest.mark.xfail(strict=True, reason="see journal/bugs/python-discarded-result.md")
+def test_checkpoint_after_a_suppressed_keyboard_interrupt_is_refused(process: Process) -> None:
+    process.put(("task",))
+    with contextlib.suppress(KeyboardInterrupt):
+        process.take(("task",))
+        signal.default_int_handler(signal.SIGINT, None)
+    with pytest.raises(RuntimeError):
+        process.checkpoint(b"no task", wait=True)

@@ -70,3 +70,11 @@ def test_view_of_a_mapped_file_with_a_page_for_each_element_is_refused(
     with pytest.raises(ValueError, match="compute with a copy"):
         process.checkpoint({"column": table[:, 3]})
     process.checkpoint({"rows": table[: 1 << 12, 1:-1]})
+
+
+def test_sparse_view_of_a_copy_on_write_memmap_is_refused(process: Process, tmp_path: Path) -> None:
+    numpy.memmap(tmp_path / "table", "f8", "w+", shape=(1 << 18, 1024))
+    table = numpy.memmap(tmp_path / "table", "f8", "c", shape=(1 << 18, 1024))
+    with pytest.raises(ValueError, match="compute with a copy"):
+        process.checkpoint({"column": table[:, 3]})
+    process.checkpoint({"rows": table[: 1 << 12, 1:-1], "column": table[:, 3].copy()})

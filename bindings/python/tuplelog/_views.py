@@ -59,7 +59,7 @@ def list_views(values: list[Any]) -> list[View | None]:
         if len(arrays) == 1 and _has_default_layout(arrays[0]):
             continue
         is_mapped_file = _is_mapped_file(arrays[0])
-        _check_restored_length(arrays, end - start, is_mapped_file)
+        _check_restored_length(arrays, end - start, is_mapped_file or _is_memmap(arrays[0]))
         memory_index = min(indexes) | (_MAPPED_FILE_FLAG if is_mapped_file else 0)
         for index, array in zip(indexes, arrays, strict=True):
             offset = _get_address(array) - start + start % _ALIGNMENT
@@ -87,6 +87,16 @@ def _is_mapped_file(array: Any) -> bool:
             return True
         owner = owner.obj if isinstance(owner, memoryview) else getattr(owner, "base", None)
     return owner is not None and (isinstance(owner, _SharedMapping) or memoryview(owner).readonly)
+
+
+def _is_memmap(array: Any) -> bool:
+    """Return whether `array` is in a `memmap` of any mode, including copy-on-write."""
+    numpy, owner = import_module("numpy"), array
+    while isinstance(owner, numpy.ndarray):
+        if isinstance(owner, numpy.memmap) and owner.mode is not None:
+            return True
+        owner = owner.base
+    return False
 
 
 def _check_restored_length(arrays: list[Any], span_bytes: int, is_mapped_file: bool) -> None:
