@@ -8,8 +8,15 @@ corrected program then diverged in the second (2 of 2 runs).
 **Suspected cause.** An abort waits only for the members of its group, and the failure stops all other processes wherever they
 are. The wrong call of the second group is logged without an abort, so a changed program cannot skip it.
 
-**Open.** No fix was tried. Running the old program with a high `--max-failures`, until every group has aborted, should work
-around it.
+**Open.** No fix was built. These were considered, from the code:
+
+- *Fail the job only once every open collective has ended.* The late rank may compute for hours, or wait for a failed process.
+- *Abort the logged attempt at the resume.* An abort is safe only if no member has a result, and all messages are taken. The log has just the hash of the
+  wrong call, and its message may have reached a member that has since completed. It needs a protocol that retracts messages, and so new calls.
+- *Accept the divergence, and let the member meet its own old message as a mismatch.* A member whose call has not changed would complete, while this one
+  waits for its abort for ever.
+
+Running the old program with a high `--max-failures`, until every group has aborted, should work around it.
 
 **Test.** [`mismatch_in_several_groups_not_resumable.py`](../../tools/known_issues/mismatch_in_several_groups_not_resumable.py),
 expected to fail.

@@ -445,3 +445,29 @@ def test_completed_exchange_still_refuses_other_calls(process: Process) -> None:
         with pytest.raises(ValueError, match="call wait_exchange first"):
             call()
     assert process.wait_exchange() == []
+
+
+def test_collective_is_one_call_for_the_retention_limit(job_cluster: Path, space: str) -> None:
+    program = """if True:
+        import numpy, tuplelog
+        with tuplelog.open() as process:
+            for step in range(3):
+                assert (process.allreduce(numpy.ones(1 << 17), "sum") == 6).all()
+                process.checkpoint({"step": step}, wait=True)
+    """
+    options = ["--count", "6", "--retention-limit", "4MiB", "--max-failures", "1"]
+    run_job(job_cluster, space, *options, "--", sys.executable, "-c", program)
+
+
+def test_collectives_without_a_checkpoint_reach_the_retention_limit(
+    cluster: Path, space: str, open_process: Opener
+) -> None:
+    run_command("space", "create", space, "--cluster", cluster, "--retention-limit", "4MiB")
+
+    def run_member(process: Process, rank: int) -> None:
+        with pytest.raises(tuplelog.RetentionLimitError):
+            for _ in range(6):
+                process.alltoall([bytes(1 << 20)] * 2, Group("pair", rank, 2))
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(run_member, [open_process("first"), open_process("second")], [0, 1]))

@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use tuplelog_protocol::group::GroupSpec;
 use tuplelog_protocol::ids::GroupId;
-use tuplelog_protocol::tuple::{Template, Tuple};
+use tuplelog_protocol::tuple::{Pattern, Template, Tuple};
 use tuplelog_protocol::value::Value;
+
+/// The first field of the messages of collectives.
+pub const COLLECTIVE_TAG: &str = "tuplelog.collective";
 
 /// What a program asks of its space.
 #[derive(Clone, Debug, PartialEq)]
@@ -62,4 +65,17 @@ pub enum CallOutput {
     Value(Value),
     /// The group that the process has joined.
     Group(GroupId),
+}
+
+impl Call {
+    /// Returns whether the call can be a part of the collective that `BeginAttempt` has started.
+    pub(crate) fn continues_attempt(&self) -> bool {
+        let is_message = |template: &Template| matches!(template.0.first(), Some(Pattern::Equal(Value::Str(tag))) if tag == COLLECTIVE_TAG);
+        match self {
+            Self::JoinGroup(_) | Self::AbortAttempt(_) => true,
+            Self::PutAndTakeEach(_, templates) => templates.iter().all(is_message),
+            Self::Read { template, .. } => is_message(template),
+            _ => false,
+        }
+    }
 }

@@ -22,7 +22,7 @@ mod stall;
 mod supervision;
 
 pub use agent::{AgentEvent, AgentRequest, PeerCheckpointConfig};
-pub use call::{Call, CallOutput};
+pub use call::{COLLECTIVE_TAG, Call, CallOutput};
 pub use checkpoint::Durability;
 pub use error::{DivergenceCause, Error};
 pub use event::{Event, RecoveryStatistics};

@@ -54,6 +54,8 @@ pub(crate) struct CallExecutor {
     last_call: LastCall,
     /// The hash chain at the last `BeginAttempt`.
     attempt_hash: CallHash,
+    /// Present during a collective: whether one of its steps with determinants has started.
+    is_attempt_admitted: Option<bool>,
     /// Whether the remaining step is the record of an abort.
     is_aborting: bool,
     current: Option<CurrentStep>,
@@ -81,6 +83,7 @@ impl CallExecutor {
             planner: Planner::new(&opened.space),
             last_call: LastCall::default(),
             attempt_hash: CallHash::default(),
+            is_attempt_admitted: None,
             is_aborting: false,
             current: None,
             later_steps: VecDeque::new(),
@@ -134,6 +137,7 @@ impl CallExecutor {
 
     pub fn start_call(&mut self, call: Call) -> Result<(), Error> {
         self.is_aborting = false;
+        self.is_attempt_admitted.take_if(|_| !call.continues_attempt());
         match call {
             Call::JoinGroup(group) => self.groups.requested = Some(group),
             Call::BeginAttempt => self.begin_attempt(),
@@ -157,6 +161,7 @@ impl CallExecutor {
     /// If the log has an aborted attempt that starts here, drops its matches and repeats its abort.
     fn begin_attempt(&mut self) {
         (self.attempt_hash, self.output_shape) = (self.last_call.call_hash, OutputShape::Done);
+        self.is_attempt_admitted = Some(false);
         let Some((sequence, unfetched_count)) = self.log.skip_aborted_calls(self.last_call) else {
             return;
         };
@@ -227,12 +232,24 @@ impl CallExecutor {
                 self.check_writable(context)?;
                 if context.is_held
                     || (expectation.determinant_count > 0
-                        && !checkpointer.has_retention_capacity(context)?)
+                        && !self.has_retention_capacity(context, checkpointer)?)
                 {
                     return Ok(None);
                 }
             }
             self.start_next_step(context, expectation)?;
+        }
+    }
+
+    /// The program cannot checkpoint within a collective, so the limit counts that as one call.
+    fn has_retention_capacity(
+        &self,
+        context: &Context,
+        checkpointer: &mut Checkpointer,
+    ) -> Result<bool, Error> {
+        match checkpointer.has_retention_capacity(context) {
+            Err(Error::RetentionLimit { .. }) if self.is_attempt_admitted == Some(true) => Ok(true),
+            result => result,
         }
     }
 
@@ -299,6 +316,9 @@ impl CallExecutor {
                 current.live =
                     Some(LiveStep::start(context, watches, space, call, step, reached_shards));
             }
+        }
+        if let Some(is_admitted) = &mut self.is_attempt_admitted {
+            *is_admitted |= expectation.determinant_count > 0;
         }
         self.current = Some(current);
         Ok(())

@@ -6,14 +6,13 @@
 
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::{Digest, GroupId};
-use tuplelog_session::Call;
+use tuplelog_session::{COLLECTIVE_TAG as TAG, Call};
 
 use super::{
     Group, MAX_LEADER_COUNT, MEMBERS_PER_LEADER, NO_VALUE, Outcome, ResultLayout, Version,
 };
 use crate::{ANY, ArgumentError, FieldType, Pattern, Template, Tuple, Value, template, tuple};
 
-const TAG: &str = "tuplelog.collective";
 /// A template matches only tuples of its own length, so this uncommon one keeps
 /// [`check_take_templates`] from refusing ordinary templates.
 const FIELD_COUNT: usize = 19;
