@@ -199,7 +199,7 @@ fn answer_unless_candidate(
                 && leader.state().has_missed_group(join.process, &join.group.name) =>
         {
             build_response(JoinResult::Conflict(format!(
-                "this process gives rank {}, but other processes of its job have formed the group",
+                "this process gives rank {}, but other processes have formed the group",
                 join.group.rank
             )))
         }

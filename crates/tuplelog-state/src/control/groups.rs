@@ -75,11 +75,21 @@ impl ControlState {
         })
     }
 
-    /// Returns whether a group called `name` has formed in the job of process `id` after that was created.
+    /// Returns whether a group called `name` has formed in the scope of process `id` after that was created.
     /// If it is no member, it has the rank of one, and only chance has decided between the two.
     pub fn has_missed_group(&self, id: ProcessId, name: &str) -> bool {
         let job = self.get_member(id).map(|(_, job)| &self.tables.jobs.records[&job]);
-        job.and_then(|job| job.formed_groups.get(name)).is_some_and(|&newest| id <= newest)
+        let space =
+            self.get_space_scope(id, name).and_then(|id| self.tables.spaces.records.get(&id));
+        let newest_in_job = job.and_then(|job| job.formed_groups.get(name));
+        let newest_in_space = space.and_then(|space| space.formed_groups.get(name));
+        newest_in_job.max(newest_in_space).is_some_and(|&newest| id <= newest)
+    }
+
+    /// Returns the space of process `id`, unless its group `name` belongs to its job.
+    fn get_space_scope(&self, id: ProcessId, name: &str) -> Option<SpaceId> {
+        let process = self.get_process(id)?;
+        (process.groups.job.is_none() || name.starts_with(SPACE_PREFIX)).then_some(process.space)
     }
 
     pub(super) fn form_group(&mut self, Formation { name, members }: Formation) {
@@ -96,6 +106,13 @@ impl ControlState {
                 self.get_member(id).and_then(|(_, job)| self.tables.jobs.get_mut(job))
         {
             job.formed_groups.insert(name.clone(), self.tables.last_process);
+        }
+        if self.format >= 5
+            && let [(id, _), _, ..] = members[..]
+            && let Some(space) = self.get_space_scope(id, &name)
+            && let Some(record) = self.tables.spaces.records.get_mut(&space)
+        {
+            record.formed_groups.insert(name.clone(), self.tables.last_process);
         }
         self.tables.last_group = self.tables.last_group.next();
         let (group, size) = (self.tables.last_group, members.len() as u32);

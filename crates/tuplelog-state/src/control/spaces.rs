@@ -29,6 +29,10 @@ pub(super) struct SpaceRecord {
     /// Whether it is the target of a branch that has no job yet. Nothing else may use it until then.
     #[serde(with = "AddedIn::<4>")]
     pub is_reserved: bool,
+    /// For each name of a group that has formed outside a job, or that belongs to the space, the newest
+    /// process at that time.
+    #[serde(with = "AddedIn::<5>")]
+    pub formed_groups: BTreeMap<String, ProcessId>,
 }
 
 impl Spaces {
@@ -122,7 +126,13 @@ impl ControlState {
             ignores_vector_order: self.format >= 4,
         };
         let process_ids = RangeSet::new();
-        let record = SpaceRecord { space, process_ids, is_of_format_3: true, is_reserved: false };
+        let record = SpaceRecord {
+            space,
+            process_ids,
+            is_of_format_3: true,
+            is_reserved: false,
+            formed_groups: BTreeMap::new(),
+        };
         spaces.records.insert(id, record);
         Ok(id)
     }

@@ -43,7 +43,9 @@ fn group_forms_without_a_process_that_does_not_repeat_its_request() {
     let results = harness.run_joins(&[&second, &first], 0.0);
     assert_eq!(results, [expect_member(1, 1), expect_member(1, 0)]);
     harness.change_leader();
-    assert_eq!(harness.run_joins(&[&first, &dead], 1.0), [expect_member(1, 0), None]);
+    let results = harness.run_joins(&[&first, &dead], 1.0);
+    assert_eq!(results[0], expect_member(1, 0));
+    assert!(matches!(results[1], Some(JoinResult::Conflict(_))), "{results:?}");
 }
 
 #[test]
@@ -58,19 +60,26 @@ fn later_processes_form_another_group_with_the_same_name() {
 }
 
 #[test]
-fn processes_of_a_job_with_the_ranks_of_a_formed_group_get_a_conflict() {
-    let mut harness = Harness::start(3);
-    harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(4) });
-    let joins =
-        [0, 1, 2, 3].map(|rank| harness.open_member(&format!("worker-{rank}"), rank % 2, 2));
-    assert_eq!(harness.run_joins(&[&joins[0], &joins[3]], 0.0), [RETRY, RETRY]);
-    let results = harness.run_joins(&[&joins[0], &joins[3]], 0.0);
-    assert_eq!(results, [expect_member(1, 0), expect_member(1, 1)]);
+fn processes_with_the_ranks_of_a_formed_group_get_a_conflict() {
+    for (has_job, name) in [(true, "ocean"), (true, "/ocean"), (false, "ocean"), (false, "/ocean")]
+    {
+        let mut harness = Harness::start(3);
+        if has_job {
+            harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(4) });
+        }
+        let mut joins =
+            [0, 1, 2, 3].map(|rank| harness.open_member(&format!("worker-{rank}"), rank % 2, 2));
+        joins.iter_mut().for_each(|join| join.group.name = name.into());
+        assert_eq!(harness.run_joins(&[&joins[0], &joins[3]], 0.0), [RETRY, RETRY]);
+        let results = harness.run_joins(&[&joins[0], &joins[3]], 0.0);
+        assert_eq!(results, [expect_member(1, 0), expect_member(1, 1)]);
 
-    harness.change_leader();
+        harness.change_leader();
 
-    let results = harness.run_joins(&[&joins[1], &joins[2]], 1.0);
-    assert!(results.iter().all(|it| matches!(it, Some(JoinResult::Conflict(_)))), "{results:?}");
+        let results = harness.run_joins(&[&joins[1], &joins[2]], 1.0);
+        let is_conflict = |result: &Option<_>| matches!(result, Some(JoinResult::Conflict(_)));
+        assert!(results.iter().all(is_conflict), "{has_job}, {name}: {results:?}");
+    }
 }
 
 #[test]
