@@ -222,7 +222,7 @@ impl OpenOptions {
             mode: self.mode.or(default_mode).unwrap_or_default(),
             has_agent: agent_socket.is_some(),
             peer_checkpoints: has_peer_checkpoints.then_some(peer_config),
-            deadline: self.deadline,
+            deadline: self.deadline.or(default_mode.map(|_| REPLAY_DEADLINE)),
             copy_target: self.copy_target,
             time_since_launch: now.saturating_sub(launch_time.map_or(now, Duration::from_millis)),
             ..SessionOptions::new(
@@ -235,6 +235,9 @@ impl OpenOptions {
         Ok((options, WorkerEnvironment { group_position, agent_socket }))
     }
 }
+
+/// The default deadline under `tuplelog process replay`, for which a user is waiting.
+const REPLAY_DEADLINE: Duration = Duration::from_secs(60);
 
 /// Looks up an environment variable.
 type Variables<'a> = dyn Fn(&str) -> Option<String> + 'a;
@@ -316,6 +319,21 @@ mod tests {
                 assert_eq!(session.standby.is_some(), is_standby, "{file_name}");
             }
         }
+    }
+
+    #[test]
+    fn replay_command_has_a_default_deadline() {
+        let variables = |variable: &str| match variable {
+            environment::READ_ONLY_REPLAY => Some("1".to_owned()),
+            _ => read_worker_variable(variable),
+        };
+        let get_deadline = |options: OpenOptions, variables: &Variables| {
+            options.resolve_session(variables).unwrap().0.deadline.map(|it| it.as_secs())
+        };
+        assert_eq!(get_deadline(OpenOptions::new(), &variables), Some(60));
+        let options = OpenOptions::new().deadline(Duration::from_secs(5));
+        assert_eq!(get_deadline(options, &variables), Some(5));
+        assert_eq!(get_deadline(OpenOptions::new(), &read_worker_variable), None);
     }
 
     #[test]
