@@ -11,7 +11,10 @@ mod model;
 use std::process::Command;
 
 use serde_json::Value;
-use tuplelog::{ANY, FieldType, Group, OpenOptions, Process, Reduction, template, tuple};
+use tuplelog::{
+    ANY, Array, ElementType, FieldType, Group, OpenOptions, Order, Process, Reduction, template,
+    tuple,
+};
 use tuplelog_local::LocalOptions;
 use tuplelog_protocol::cluster::ClusterSettings;
 
@@ -199,6 +202,19 @@ fn new_processes_in_the_space_of_a_cancelled_job_of_format_2_form_their_own_grou
             scope.spawn(move || sum_mixed_operands(process, rank));
         }
     });
+}
+
+/// It is expected to fail; see journal/bugs/rules-of-earlier-releases.md.
+#[test]
+#[should_panic(expected = "the vector does not match")]
+fn vector_matches_in_either_order_in_a_space_of_format_3() {
+    let cluster = start_model("format-3/servers.tar.gz", "run_format_3_model");
+    let [stored, other] = [Order::ColumnMajor, Order::RowMajor]
+        .map(|order| Array::new(ElementType::Uint8, order, vec![2], vec![1, 2].into()).unwrap());
+    let mut process = cluster.open_process("matcher");
+    process.put(tuple!["vector", stored]).unwrap();
+    let found = process.try_take(&template!["vector", other]).unwrap();
+    assert!(found.is_some(), "the vector does not match");
 }
 
 #[test]
