@@ -465,9 +465,9 @@ def test_collectives_without_a_checkpoint_reach_the_retention_limit(
     run_command("space", "create", space, "--cluster", cluster, "--retention-limit", "4MiB")
 
     def run_member(process: Process, rank: int) -> None:
+        values, group = [bytes(1 << 20)] * 2, Group("pair", rank, 2)
         with pytest.raises(tuplelog.RetentionLimitError):
-            for _ in range(6):
-                process.alltoall([bytes(1 << 20)] * 2, Group("pair", rank, 2))
+            [process.alltoall(values, group) for _ in range(6)]
 
     with ThreadPoolExecutor(2) as pool:
         list(pool.map(run_member, [open_process("first"), open_process("second")], [0, 1]))

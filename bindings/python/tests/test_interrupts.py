@@ -156,9 +156,10 @@ def test_flush_raises_the_exception_of_a_signal_handler(
 
     handler = functools.partial(raise_error, 0) if is_partial else raise_error
     previous_handler = signal.signal(signal.SIGUSR1, handler)
-    with monkeypatch.context() as patch, pytest.raises(type(error)):
+    with monkeypatch.context() as patch:
         patch.setattr(sys, "stdout", Stream())
-        process.checkpoint(b"state")
+        with pytest.raises(type(error)):
+            process.checkpoint(b"state")
     signal.signal(signal.SIGUSR1, previous_handler)
 
 
