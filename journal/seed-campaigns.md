@@ -112,16 +112,35 @@ gave a wrong answer. Each cell has the new seeds of a class, and in parentheses 
 Before it, the harness ran each of the eight impairments on one worker machine, seven on one server, and 15 pairs. All passed, and the longest call took 36 s.
 Those runs had the throttle with packets of 9,000 bytes.
 
+## The open seeds, run again
+
+A seed repeats its run only at its own commit, so each was run with variations, at d9d29ff.
+
+| Seed | Earlier failure | Variations (failed) | Verdict |
+|---|---|---|---|
+| 2500001207 | A server that was cut off for 4 s copied 1.6 times what it had missed. | 2 (0) | The check was wrong. |
+| 2500001206 | 85% of the speed beside a disk that takes 1.1 s. | 4 (1) | Cause found, and open. |
+| 1500014646 | A stall in an `alltoall` of 660 KB, with two servers `Depleted`. | 30 (0) | It no longer occurs. See below. |
+| 2000050108 | A throttled server copied 1.7 times what it had missed. | 2 (0) | It no longer occurs, and was never explained. |
+| 2000001058, 2000001067 | 81% of the speed beside a lossy or stopped server. | 2 each (0) | The slow follower above. |
+| 4088122, 4092607, 4097373, 4099562, 5015390, 5015483 | Stalls with a full disk or one broken link. | 30 each (0) | They no longer occur. |
+
+4088122 and 5015390 were never explained. Both have one replica and a broken link of one machine, as 4099562 has, whose
+[cause is known](data-movement.md#full-disks). 4092607 no longer draws a quota, so it shows little.
+
+**2500001207** still failed with 649,112 bytes against 412,376. Its log shows a catch-up of 57 KB. Another 565 KB were one new replica, which the server took
+over from a destroyed one 30 s later. The limit for one server now leaves out the shards that it takes over from another lost server. The limit for the whole
+cluster still counts them.
+
 ## Still open
 
-- 1500014646, at 37dce83, c1fb078 and 143fe72: the job stalls in an `alltoall` of 660 KB, with two servers `Depleted` whose quota is 2 MiB. A trace of their logs shows
-  1.54 MB of payloads and almost no garbage, so no cleaner is stuck. No member can checkpoint inside a collective, and this one has N(N-1) messages where the scenario
-  allows for 2(N+1). It passes with [one budget for each server](bugs/reserves-per-log.md), as do 100 variations, but that may only have shifted it: a step that needs more than
-  the room at `High` can still stall.
-- 2500001206, at both commits too: beside a server whose disk takes 1.1 s, the job has 85% of its speed. Not examined.
-- 2500001207, at both commits too: a server that was cut off for 4 s while another was destroyed copied 1.6 times what it had missed. Not examined.
-- 2000050108, at a7cebff: a server that was throttled for 4 s copied 1.7 times what it had missed. Four variations pass. A guess: an import repeats
-  requests whose answers are still queued on the link. The same guess was wrong for 2500000010, where 1% of the payloads arrived twice.
+- 2500001206: the server with the slow disk gives up its leaderships within a second, and the job has its full speed for 35 to 50 s. Meanwhile that disk fills, presumably because
+  its cleaner is as slow as its other jobs. In one run its pressure was `High` after 13 s, `Full` after 43 s and `Critical` after 52 s. The job then stood still for 6 s, until the
+  server was bypassed. Such stalls took 3 to 7 s in four of five traced runs, of the 60 s that are measured. Just before d9d29ff, two of four variations had 68 and 82%
+  of the speed; those two were not traced. At d9d29ff one fails otherwise: a healthy server is bypassed as `Full`, 16 s after the fault has ended. No run lost data or restarted
+  a worker without a cause. An earlier bypass would be speed work, and was not tried.
+- 1500014646, at 37dce83, c1fb078 and 143fe72: no member can checkpoint inside a collective, and this one has N(N-1) messages where the scenario
+  allows for 2(N+1). It passes with [one budget for each server](bugs/reserves-per-log.md), but a step that needs more than the room at `High` can still stall.
 - The harness, seed 311 with `--servers 5 --agents 5 --standby`, at de86805: one worker was replaced without a cause. An agent had been dead for 12 s while a server was
   partitioned, and a standby took over from a worker that was alive. No result was wrong. Not examined further.
 - `consumer_with_large_checkpoints_drains_the_backlog_of_many_producers` deadlocked once at a load of about 150: the producers waited for space, and the consumer for a tuple, for 120 s.

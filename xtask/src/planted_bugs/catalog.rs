@@ -192,6 +192,26 @@ pub const PLANTED_BUGS: &[PlantedBug] = &[
             replacement: "listed.epoch == self.worker.epoch",
         }],
     },
+    // The lease ends an assignment although no successor has a slot.
+    PlantedBug {
+        name: "expire-without-slot",
+        class: Protocol,
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-service/src/control/leases.rs",
+            original: "|(id, _)| needs_successor(state, *id)",
+            replacement: "|(id, _)| false && needs_successor(state, *id)",
+        }],
+    },
+    // A worker whose call has lost its link moves after a quarter of the lease.
+    PlantedBug {
+        name: "move-after-short-stall",
+        class: Protocol,
+        substitutions: &[Substitution {
+            path: "crates/tuplelog-service/src/control/health/stalls.rs",
+            original: "epoch }) >= lease",
+            replacement: "epoch }) >= lease / 4",
+        }],
+    },
     // A worker moves when only its agent is silent.
     PlantedBug {
         name: "ignore-worker-lease",
