@@ -23,3 +23,7 @@ link of the new machine is the slow one, every worker on it would download twice
 **Cost.** If the link of the new machine is the slow one, a recovery that misses the deadline anyway loses 5 s more, and one period.
 
 **Tests.** The two tests `slow_download_gives_way_*` of the checkpoint store, and `label_has_the_replay_time_since_the_durable_checkpoint`.
+
+**Regression of the fix.** A model that tested the fix found that a download of 48 s was abandoned for a replay of about 13 minutes. The slow
+link was that of the successor, and only the durable checkpoint was priced at the measured rate, not the 400 MB of its log. Now both are
+(`slow_download_continues_if_the_log_would_take_longer_at_its_rate`).

@@ -129,8 +129,11 @@ impl Search {
             self.fetch_counts.insert(holder, MAX_FETCH_COUNT);
             return false;
         }
-        let LogSize { replay_time, checkpoint_bytes, .. } = header.label.untrimmed_log;
-        if replay_time.as_secs_f64() + estimate_seconds(checkpoint_bytes) >= remaining_seconds {
+        let LogSize { replay_time, checkpoint_bytes, retained_bytes, .. } =
+            header.label.untrimmed_log;
+        // The slow link may be that of this machine, which the tuples of the log cross too.
+        let download_seconds = estimate_seconds(checkpoint_bytes + retained_bytes);
+        if replay_time.as_secs_f64() + download_seconds >= remaining_seconds {
             return true;
         }
         self.is_durable_faster = true;

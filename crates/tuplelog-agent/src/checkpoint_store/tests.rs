@@ -379,6 +379,15 @@ fn slow_download_gives_way_to_the_durable_checkpoint_only_if_that_is_faster() {
 }
 
 #[test]
+fn slow_download_continues_if_the_log_would_take_longer_at_its_rate() {
+    let mut store = create_store();
+    start_search(&mut store, &[(1, 7), (2, 1), (3, 1)]);
+    let mut header = build_copy(1, 7, 1).header;
+    header.label.untrimmed_log.retained_bytes = header.length;
+    assert!(report_download(&mut store, header, 5));
+}
+
+#[test]
 fn slow_download_gives_way_once_to_the_other_holder_and_is_repeated_if_that_fails() {
     let mut store = create_store();
     let (search, query) = (start_search(&mut store, &[(1, 7), (2, 6), (3, 1)]), build_query());
