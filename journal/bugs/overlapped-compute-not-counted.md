@@ -21,3 +21,6 @@ blocked in `take` for half a minute, which a session cannot tell from one that c
 **Cost.** A process that mostly waits saves about one checkpoint for each replay limit in which it completes a call.
 
 **Test.** `waits_make_a_checkpoint_due_because_another_thread_may_compute`.
+
+**Check of the replaced tests.** A second model found them less strict: they passed if computation during a call counted as waiting.
+`compute_time_during_a_call_counts_toward_the_recovery_estimate_but_waiting_does_not` fails then, and also if waiting enters the estimate.

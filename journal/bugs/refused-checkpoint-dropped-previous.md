@@ -12,7 +12,8 @@ file, the names, the ranks and the bool elements were checked, and also during a
 
 **What remains.** A file that changes while it is read, a failed allocation, or an exception during the copy is noticed after the memory has been
 overwritten. Avoiding that needs twice the memory for every checkpoint. The other machine keeps the previous checkpoint, and
-`is_checkpoint_due` is true until the next one.
+`is_checkpoint_due` is true until the next one. If the holders lose it first, a crash restores the durable checkpoint:
+`checkpoint_is_flushed_although_the_copy_of_the_next_one_has_failed` shows that, and is expected to fail. It passes if the buffer is never reused.
 
 **Cost.** Python reads a bool array once more; not measured.
 

@@ -23,3 +23,8 @@ original did. The two have the same calls, so nothing orders them. That costs on
 **Cost.** One flush before the first new call returns.
 
 **Test.** `checkpoint_before_the_first_replayed_call_is_flushed_only_if_the_replay_waited_for_it`. The promotion has no test.
+
+**Regression of the fix.** A model that tested the fix suspected a crash loop that never fails its job. With one worker it does not show, presumably because
+each crash holds the job. With a second worker, the job still ran after 13 starts, at a limit of 3 failures. A put at the frontier is sent again, and its
+completion counted as the first new call, so a start time in the checkpoint looked like progress. Now only a call after the frontier call
+starts the flush (`repeated_frontier_put_does_not_flush_a_checkpoint_before_the_first_replayed_call`).

@@ -73,6 +73,8 @@ pub(crate) struct Process {
     promote_at: Instant,
     /// Whether the replay has returned from a waited checkpoint that is not durable yet (R8).
     has_unflushed_wait: bool,
+    /// Whether the last call that was started follows the frontier call.
+    is_call_new: bool,
     /// The output of the call that waits for that checkpoint.
     held_output: Option<CallOutput>,
 }
@@ -103,6 +105,7 @@ impl Process {
             relay_finish_at: None,
             promote_at: context.now + opened.lease,
             has_unflushed_wait: false,
+            is_call_new: false,
             held_output: None,
         }
     }
@@ -173,6 +176,7 @@ impl Process {
         if !context.is_read_only() {
             self.long_strings.collect_strings(context.now, &call);
         }
+        self.is_call_new = self.executor.has_completed_frontier();
         self.executor.start_call(call)?;
         self.checkpointer.schedule.stop_computing(context.now);
         self.supervision.handle_call_start(context);
@@ -364,6 +368,7 @@ impl Process {
                     && self.checkpointer.is_flushed()
                 {
                     self.supervision.handle_call_end(context);
+                    self.checkpointer.schedule.discard_flush_wait(context.now);
                 }
             }
             Purpose::Finish => {
@@ -455,8 +460,8 @@ impl Process {
                     self.start_promotion(context, PromotionCause::Call);
                 }
                 if self.has_reported_live && self.held_output.is_some() {
-                    if !context.is_read_only() {
-                        self.checkpointer.handle_new_call(context);
+                    if self.is_call_new && !context.is_read_only() {
+                        self.has_unflushed_wait |= self.checkpointer.handle_new_call(context);
                     }
                     self.has_unflushed_wait &= self.checkpointer.has_awaited_checkpoint();
                 }

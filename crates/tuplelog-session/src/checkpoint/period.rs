@@ -116,6 +116,11 @@ impl CheckpointPeriod {
         self.call_delays.add_sample(std::mem::take(&mut self.call_delay));
     }
 
+    /// Starts the period of the last checkpoint again, at `now`.
+    pub fn restart_at(&mut self, now: Instant) {
+        self.last_checkpoint_at = now;
+    }
+
     /// Learns that a checkpoint has existed on this machine alone for `duration`.
     pub fn record_transfer(&mut self, duration: Duration, cost: TransferCost) {
         let TransferCost { cpu_time, wait_time, mean_duration, queue_delay } = cost;

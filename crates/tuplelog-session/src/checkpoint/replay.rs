@@ -122,14 +122,16 @@ impl Checkpointer {
 
     /// Flushes a waited checkpoint that has the calls of the restored one, but may have a later state.
     /// Before a new call has completed, its commit would make a process that always crashes look as if
-    /// it made progress.
-    pub fn handle_new_call(&mut self, context: &Context) {
-        if std::mem::take(&mut self.has_replay_waited) {
+    /// it made progress. Returns whether the call has to wait for that flush.
+    pub fn handle_new_call(&mut self, context: &Context) -> bool {
+        let has_replay_waited = std::mem::take(&mut self.has_replay_waited);
+        if has_replay_waited {
             if self.replayed.is_some() {
                 self.adopt_replayed(context);
             }
             self.await_newest();
         }
+        has_replay_waited
     }
 
     /// Returns whether such a flush is in progress, or can start.

@@ -169,6 +169,17 @@ impl CheckpointSchedule {
         self.due_answered_at.set(None);
     }
 
+    /// Learns that the program has waited since the newest checkpoint started. That must not make the
+    /// next one due.
+    pub fn discard_flush_wait(&mut self, now: Instant) {
+        self.usage.compute_time = self.started_usage.compute_time;
+        self.computing_since = Some(now);
+        if let Some(period) = &mut self.period {
+            period.restart_at(now);
+        }
+        self.update_period();
+    }
+
     pub fn record_call(&mut self, determinant_count: usize, is_take: bool) {
         let match_bytes = std::mem::take(&mut self.match_bytes);
         self.usage.taken_bytes += if is_take { match_bytes } else { 0 };

@@ -175,6 +175,24 @@ fn compute_time_during_a_call_makes_a_checkpoint_due() {
     assert!(is_due(&script));
 }
 
+/// Both make a checkpoint due, so only the estimate tells them apart.
+#[test]
+fn compute_time_during_a_call_counts_toward_the_recovery_estimate_but_waiting_does_not() {
+    for is_computing in [true, false] {
+        let mut script = Script::open();
+        start_take(&mut script);
+        script.session.set_computing(script.now, is_computing);
+        script.advance_time(Duration::from_secs(50));
+        script.session.set_computing(script.now, false);
+        complete_take(&mut script, 1);
+        script.advance_time(Duration::from_secs(20));
+        let has_report = script.take_requests().iter().any(|sent| {
+            matches!(sent.get_control_request(), ControlRequest::ReportSlowRecovery(_))
+        });
+        assert_eq!(has_report, is_computing);
+    }
+}
+
 #[test]
 fn waits_make_a_checkpoint_due_because_another_thread_may_compute() {
     let mut script = Script::open();

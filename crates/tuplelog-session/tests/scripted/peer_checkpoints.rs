@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tuplelog_protocol::call::Gathered;
+use tuplelog_protocol::call::{Gathered, LastCall};
 use tuplelog_protocol::control::{ControlRequest, Opened};
 use tuplelog_protocol::ids::{CheckpointId, JobId};
+use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::peer::{CheckpointCopy, CopyHeader, TransferCost};
 use tuplelog_protocol::tuple;
@@ -233,6 +234,23 @@ fn checkpoint_that_no_holder_takes_is_flushed() {
 }
 
 #[test]
+fn wait_for_a_checkpoint_does_not_make_the_next_one_due() {
+    for (mut script, step_seconds) in [(open_with_agent(), 3), (Script::open(), 29)] {
+        script.session.start_checkpoint(script.now, "state".into(), Durability::Immediate).unwrap();
+        script.advance_time(Duration::from_secs(25));
+        script.take_matching(|request| {
+            let Request::Control(request) = request else { return false };
+            matches!(**request, ControlRequest::ReportSlowRecovery(_))
+        });
+        commit_flush(&mut script);
+        script.advance_time(Duration::from_secs(1));
+        assert!(!script.session.is_checkpoint_due(script.now));
+        script.advance_time(Duration::from_secs(step_seconds));
+        assert!(script.session.is_checkpoint_due(script.now));
+    }
+}
+
+#[test]
 fn hung_agent_is_offered_one_checkpoint_and_its_successor_the_newest() {
     let mut script = open_with_agent();
     let [_, _, newest] = [(); 3].map(|()| start_checkpoint(&mut script));
@@ -384,4 +402,53 @@ fn label_has_the_replay_time_since_the_durable_checkpoint() {
         panic!("expected a save");
     };
     assert_eq!(label.untrimmed_log.replay_time.as_secs(), 4);
+}
+
+/// Returns whether the agent gets a checkpoint that follows the first of two logged puts.
+fn is_replayed_checkpoint_shared(is_held: bool) -> bool {
+    let mut original = Script::open();
+    run_put(&mut original, 0);
+    original.start_call(Call::Put(vec![tuple!["item"]]));
+    let put = original.take_request();
+    let header = put.get_call().header;
+    let last_call = LastCall { sequence: header.sequence, call_hash: header.call_hash };
+    let opened = Opened { job: Some(JobId(1)), is_held, ..create_opened(2) };
+    let assignment = Some(AssignmentId { process: opened.process, epoch: 2.into() });
+    let options = SessionOptions { assignment, ..create_peer_options(Duration::ZERO) };
+    let mut script = Script::start(options, opened);
+    assert!(matches!(script.session.poll_agent_request(), Some(AgentRequest::Restore(_))));
+    script.advance_time(Duration::from_secs(20));
+    script.answer_fences(|shard| match shard == put.shard {
+        true => Gathered { last_call, ..Gathered::default() },
+        false => Gathered::default(),
+    });
+    script.start_call(Call::Put(vec![tuple!["item"]]));
+    script.take_output();
+    script.session.start_checkpoint(script.now, "state".into(), Durability::Eventual).unwrap();
+    matches!(script.session.poll_agent_request(), Some(AgentRequest::Save { .. }))
+}
+
+#[test]
+fn checkpoint_of_a_replay_goes_to_the_agent() {
+    assert!(is_replayed_checkpoint_shared(false));
+}
+
+/// It is expected to fail; see journal/bugs/held-replay-saves-no-checkpoint.md.
+#[test]
+#[should_panic(expected = "a crash repeats the replay")]
+fn checkpoint_of_a_replay_goes_to_the_agent_while_the_job_is_held() {
+    assert!(is_replayed_checkpoint_shared(true), "a crash repeats the replay");
+}
+
+/// It is expected to fail; see journal/bugs/refused-checkpoint-dropped-previous.md.
+#[test]
+#[should_panic(expected = "no checkpoint is flushed")]
+fn checkpoint_is_flushed_although_the_copy_of_the_next_one_has_failed() {
+    let mut script = open_with_agent();
+    let (id, buffer) = lend_checkpoint(&mut script);
+    report_held(&mut script, id, TransferCost::default());
+    try_overwrite(&mut script, &buffer);
+    script.session.handle_agent_event(script.now, AgentEvent::CopyLost(id));
+    script.advance_time(Duration::from_secs(15));
+    assert!(!accept_chunks(&mut script).is_empty(), "no checkpoint is flushed");
 }

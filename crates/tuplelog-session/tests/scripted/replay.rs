@@ -356,3 +356,20 @@ fn checkpoint_before_the_first_replayed_call_is_flushed_only_if_the_replay_waite
         script.assert_no_request();
     }
 }
+
+/// Its commit would count as progress of a program that always crashes after that put.
+#[test]
+fn repeated_frontier_put_does_not_flush_a_checkpoint_before_the_first_replayed_call() {
+    let mut recording = Recording::new();
+    recording.run_call(put(1), vec![]);
+    let mut script = recording.recover();
+    script.session.start_checkpoint(script.now, "state".into(), Durability::Immediate).unwrap();
+    for (number, expected_chunk_count) in [(1, 0), (2, 1)] {
+        script.start_call(put(number));
+        let part = script.take_matching(|request| matches!(request, Request::Call(_)));
+        script.take_matching(is_report);
+        script.reply(&part[0], Response::Done);
+        assert_eq!(accept_chunks(&mut script).len(), expected_chunk_count);
+        assert_eq!(script.take_events().len(), 1 - expected_chunk_count);
+    }
+}
