@@ -23,8 +23,8 @@ connection would make a put to a healthy shard wait for an unrelated one.
 
 **Cost.** One more round trip before the first write on each connection; not measured.
 
-**What remains.** After the loss of *every* connection, a write still waits for the shards of the last call. The handle cannot tell that from a restore,
-unless servers identify their run. Copies of different ages are noticed only on those shards. A handle without any call is not checked, because it must work
+**What remains.** After the loss of *every* connection, [a write still waits](write-waits-for-restore-check.md) for the shards of the last call. The handle cannot tell that from a restore,
+unless servers identify their run. [Copies of different ages](copies-of-different-ages.md) are noticed only on those shards. A handle without any call is not checked, because it must work
 without the control shard.
 
 **Tests.** `crates/tuplelog-session/tests/scripted/rollback.rs`.

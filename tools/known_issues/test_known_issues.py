@@ -41,6 +41,7 @@ SCRIPTS = [
     "large_put_many_is_partial",
     "collective_leader_exceeds_retention",
     "mismatch_in_several_groups_not_resumable",
+    "copies_of_different_ages",
 ]
 REQUIRED_COMMANDS = ["cc", "ip", "mount", "nft", "tc", "timeout", "tuplelog", "unshare"]
 CONCURRENT_SCRIPT_COUNT = 10

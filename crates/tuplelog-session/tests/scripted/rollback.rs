@@ -82,6 +82,19 @@ fn write_continues_after_a_restart_that_lost_nothing() {
     script.take_request().get_call();
 }
 
+/// It is expected to fail; see journal/bugs/write-waits-for-restore-check.md.
+#[test]
+#[should_panic(expected = "the spawn waits")]
+fn write_after_the_loss_of_all_connections_does_not_wait_for_the_shard_of_the_last_call() {
+    let mut script = Script::open();
+    run_take(&mut script);
+    script.break_connection();
+    script.start_call(Call::Spawn { name: "child".into(), command: vec!["true".into()] });
+    script.advance_time(Duration::from_secs(1));
+    let spawns = script.take_matching(|request| matches!(request, Request::Control(_)));
+    assert!(!spawns.is_empty(), "the spawn waits for a tuple shard");
+}
+
 #[test]
 fn backup_from_during_a_blocked_take_is_detected() {
     let mut script = Script::open();

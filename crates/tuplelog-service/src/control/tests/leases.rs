@@ -122,6 +122,19 @@ fn changes_of_leader_do_not_postpone_a_lease_without_bound() {
     }
 }
 
+/// It is expected to fail; see journal/bugs/short-terms-end-no-lease.md.
+#[test]
+#[should_panic(expected = "no lease has ended")]
+fn leaders_that_each_last_under_2_s_end_a_lease() {
+    let mut harness = start_job(10);
+    kill_machine(&mut harness, 0);
+    for _ in 0..40 {
+        harness.change_leader();
+        harness.run_for_seconds(1.5);
+    }
+    assert!(count_moved_processes(&harness) > 0, "no lease has ended in 60 s");
+}
+
 #[test]
 fn new_leader_listens_before_it_ends_an_inherited_lease() {
     let mut harness = start_job(10);
