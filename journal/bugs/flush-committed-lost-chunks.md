@@ -15,7 +15,6 @@ answers a fetch, so a miss proves nothing.
 
 **Cost.** A flush that is in progress when a client loses all its connections is repeated from its first chunk.
 
-**Still open.** Copies of different ages are noticed only on the shards of the last call. An agent that runs on through the restore can
-report the exit of an assignment whose epoch the restored cluster has used again. Neither was reproduced.
+**Related.** [Copies of different ages](copies-of-different-ages.md), and [old exit reports](exit-report-outlives-restore.md).
 
 **Test.** `flush_stores_its_chunks_again_if_the_backup_may_lack_them`.

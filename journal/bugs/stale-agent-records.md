@@ -14,9 +14,8 @@ the leader, which the records carry. A worker with another token is killed, and 
 
 **Rejected.** A cluster id in the records, or the token of the submission, since a restore keeps both.
 
-**Cost.** Control format 4 and the wire. An exit that an agent finds at its start waits for its first list. A report has
-no token, so an agent that runs through a restore, cut off, with a report in flight, could still deliver it. The
-documented restore stops the agents.
+**Cost.** Control format 4 and the wire. An exit that an agent finds at its start waits for its first list. A report had
+no token, so an agent that ran through a restore [could still deliver it](exit-report-outlives-restore.md).
 
 **Tests.** `exit_in_a_record_of_another_history_is_not_reported` and
 `adopted_worker_is_kept_only_if_a_list_has_its_placement_token`, in `tuplelog-agent`.

@@ -71,7 +71,7 @@ pub struct DataDirectory {
     root: HeldDirectory,
     /// The records.
     pub(crate) workers: HeldDirectory,
-    /// The FIFOs, the standby files and the socket.
+    /// The FIFOs, the standby files, the files of the last opens, and the socket.
     pub(crate) fifos: HeldDirectory,
     /// A worker that reaches no server creates a file here, named by its assignment.
     pub(crate) isolation: HeldDirectory,
@@ -186,6 +186,11 @@ impl DataDirectory {
         self.get_fifo_path(process).with_extension("standby")
     }
 
+    /// Returns the path, for this process, of the file in which that worker records its last `open`.
+    pub(crate) fn get_last_open_path(&self, process: ProcessId) -> PathBuf {
+        self.get_fifo_path(process).with_extension("open")
+    }
+
     /// Returns the path, for this process, of the socket on which workers save and restore peer
     /// checkpoints.
     pub(crate) fn get_socket_path(&self) -> PathBuf {
@@ -200,6 +205,7 @@ impl DataDirectory {
     pub(crate) fn remove_record(&self, process: ProcessId) {
         let _ = fs::remove_file(self.get_fifo_path(process));
         let _ = fs::remove_file(self.get_standby_path(process));
+        let _ = fs::remove_file(self.get_last_open_path(process));
         let _ = fs::remove_file(self.get_record_path(process));
     }
 

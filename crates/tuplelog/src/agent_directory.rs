@@ -5,8 +5,8 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{env, fs, io};
 
-use rustix::fs::Access;
-use tuplelog_protocol::job::{PROMOTION_WARNING, environment};
+use rustix::fs::{Access, Mode, OFlags};
+use tuplelog_protocol::job::{OpenRecord, PROMOTION_WARNING, environment};
 
 use crate::session_driver::{print_warning, report_warning};
 
@@ -53,6 +53,18 @@ pub(crate) fn is_promoted(standby_path: &Path) -> bool {
     IS_PROMOTED.load(Ordering::Relaxed)
         || (matches!(standby_path.try_exists(), Ok(false))
             && standby_path.parent().is_some_and(Path::exists))
+}
+
+/// Leaves `open` for the exit report of this worker, by which restored servers notice that they lack it.
+pub(crate) fn report_open(open: OpenRecord) {
+    let Some(path) = env::var_os(environment::LAST_OPEN_FILE) else { return };
+    // Another user can create the path once the directory of the agent has been removed.
+    let flags =
+        OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC | OFlags::NOFOLLOW | OFlags::NONBLOCK;
+    // `check_agent_directory` has warned if the directory is not writable.
+    if let Ok(file) = rustix::fs::open(&path, flags, Mode::from_raw_mode(0o644)) {
+        let _ = rustix::io::write(file, &open.to_bytes());
+    }
 }
 
 /// Tells the shim and the other handles of this worker that it has been promoted.

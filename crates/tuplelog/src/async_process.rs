@@ -7,9 +7,11 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId, Sequence};
+use tuplelog_protocol::job::OpenRecord;
 use tuplelog_session::{Call, CallOutput, Durability, OpenMode, Session, SessionOptions};
 use tuplelog_transport::Dialer;
 
+use crate::agent_directory::report_open;
 use crate::collectives::{TupleSpace, check_take_templates};
 use crate::fork::ProcessLocal;
 use crate::options::{GroupPosition, WorkerEnvironment};
@@ -73,6 +75,7 @@ impl AsyncProcess {
     ) -> Result<Self> {
         let (space, name) = (options.space.clone(), options.name.clone());
         let is_writable = options.mode != OpenMode::ReadOnlyReplay && options.standby.is_none();
+        let is_worker = options.worker.is_some();
         options.is_reopened = closed_handles::is_closed(&options);
         let driver =
             SessionDriver::start(dialer, agent_socket, Session::new(options, Instant::now())?);
@@ -83,6 +86,9 @@ impl AsyncProcess {
             closed_handles::record_open(state.session());
             (state.session().process_id(), state.session().incarnation())
         };
+        if is_worker && is_writable {
+            report_open(OpenRecord { process: id, incarnation });
+        }
         let identity =
             Identity { space, name, id, incarnation, group_position, restored_checkpoint };
         let restart_files = RestartFiles::new(is_writable.then_some((id, incarnation)));

@@ -64,6 +64,8 @@ impl Launcher {
         let defaults = UNBUFFERED_OUTPUT_VARIABLES.map(|(name, value)| (name.into(), value.into()));
         let isolation_path = self.directory.isolation.path().join(assignment.get_id().to_string());
         let socket_path = self.directory.export_path(&self.directory.get_socket_path());
+        let last_open_path =
+            self.directory.export_path(&self.directory.get_last_open_path(assignment.process));
         let identity = [
             (environment::CLUSTER, self.client_file.to_string_lossy().into_owned()),
             (environment::AGENT_CLUSTER_ID, self.cluster_id.clone()),
@@ -72,6 +74,7 @@ impl Launcher {
             (environment::RANK, assignment.rank.to_string()),
             (environment::SIZE, assignment.size.to_string()),
             (environment::ISOLATION_FILE, isolation_path.to_string_lossy().into_owned()),
+            (environment::LAST_OPEN_FILE, last_open_path.to_string_lossy().into_owned()),
             (environment::AGENT_SOCKET, socket_path.to_string_lossy().into_owned()),
             (environment::PEER_CHECKPOINTS, self.has_peer_checkpoints.to_string()),
             (environment::ASSIGNMENT, assignment.get_id().to_string()),

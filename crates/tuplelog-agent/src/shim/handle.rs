@@ -19,7 +19,7 @@ use tuplelog_protocol::ids::{AgentId, ProcessId};
 use tuplelog_protocol::job::{ExitCause, environment};
 
 use super::spawn::spawn_process;
-use super::{CAUSE_KEY, SHIM_NAME, TAIL_KEY};
+use super::{CAUSE_KEY, LAST_OPEN_KEY, SHIM_NAME, TAIL_KEY};
 use crate::core::{StopSignal, WorkerExit};
 use crate::directory::{DataDirectory, WorkerMetadata, list_workers};
 use crate::error::AgentError;
@@ -46,6 +46,7 @@ pub fn spawn_shim(
         directory.restore_files()?;
         let record = create_record(&directory.get_record_path(metadata.process), metadata)?;
         let fifo = create_fifo(&directory.get_fifo_path(metadata.process))?;
+        let _ = fs::remove_file(directory.get_last_open_path(metadata.process));
         if metadata.standby_path.is_some() {
             File::create(directory.get_standby_path(metadata.process))?;
         }
@@ -142,7 +143,8 @@ impl ShimHandle {
             kill_orphans(&record, self.fifo.is_some());
             return ExitCause::Unknown.into();
         };
-        WorkerExit { cause, output_tail: read_field(&record, TAIL_KEY).unwrap_or_default() }
+        let output_tail = read_field(&record, TAIL_KEY).unwrap_or_default();
+        WorkerExit { cause, output_tail, last_open: read_field(&record, LAST_OPEN_KEY) }
     }
 }
 

@@ -22,7 +22,7 @@ mod withheld;
 mod worker;
 
 use std::ffi::CStr;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Seek, Write};
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
@@ -30,7 +30,7 @@ use std::{process, thread};
 
 use nix::sys::signal::SigSet;
 use rustix::process::{RawPid, getpid, getppid};
-use tuplelog_protocol::job::ExitCause;
+use tuplelog_protocol::job::{ExitCause, OpenRecord, environment};
 
 use self::events::{Event, EventSource, wait_until_readable};
 pub use self::handle::kill_workers;
@@ -49,6 +49,7 @@ const SHIM_NAME: &CStr = c"tuplelog-shim";
 
 /// The prefixes of the lines of JSON that a shim appends to the record.
 const CAUSE_KEY: &str = "cause=";
+const LAST_OPEN_KEY: &str = "last_open=";
 const TAIL_KEY: &str = "output_tail=";
 
 /// Set to 0 for a shim and not for its worker. It lowers the memory of a shim from 9 MB to 2 MB.
@@ -89,7 +90,17 @@ pub fn run_shim() -> io::Result<()> {
         Ok(Err(cause)) => cause,
         Err(error) => ExitCause::MachineFault(format!("cannot start a thread: {error}")),
     };
+    // It precedes the cause, so that no record has the cause without it.
+    if let Some(open) = read_last_open(&metadata) {
+        record
+            .write_all(format!("\n{LAST_OPEN_KEY}{}", serde_json::to_string(&open)?).as_bytes())?;
+    }
     record_exit(&record, &cause, &tail)
+}
+
+fn read_last_open(metadata: &WorkerMetadata) -> Option<OpenRecord> {
+    let path = renewals::get_variable(metadata, environment::LAST_OPEN_FILE)?;
+    Some(OpenRecord::from_bytes(fs::read(path).ok()?.try_into().ok()?))
 }
 
 fn record_exit(mut record: &File, cause: &ExitCause, tail: &OutputTail) -> io::Result<()> {

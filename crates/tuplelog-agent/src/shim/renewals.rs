@@ -72,7 +72,7 @@ fn create_client(metadata: &WorkerMetadata) -> Option<ClusterClient> {
 }
 
 /// A later variable overrides an earlier one.
-fn get_variable<'a>(metadata: &'a WorkerMetadata, name: &str) -> Option<&'a str> {
+pub(super) fn get_variable<'a>(metadata: &'a WorkerMetadata, name: &str) -> Option<&'a str> {
     let mut variables = metadata.launch.environment.iter();
     variables.rfind(|(own_name, _)| own_name == name).map(|(_, value)| value.as_str())
 }

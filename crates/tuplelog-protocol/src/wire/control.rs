@@ -15,7 +15,9 @@ use crate::ids::{
     SpaceId, StoreId,
 };
 use crate::inspect::{ClusterStatus, JobSummary, ProcessFilter, ProcessSummary};
-use crate::job::{AgentDescriptor, Assignment, AssignmentId, AssignmentList, ExitReport, JobSpec};
+use crate::job::{
+    AgentDescriptor, Assignment, AssignmentId, AssignmentList, ExitReport, JobSpec, WorkerHistory,
+};
 use crate::join::{Join, JoinResult};
 use crate::key::{StringDigest, StringTable};
 use crate::lineage::Lineage;
@@ -75,7 +77,7 @@ pub enum ControlRequest {
     /// soon as their version differs from `known_version`.
     PollAssignments { agent: AgentDescriptor, known_version: Option<u64> },
     /// Agents only. Ends the assignment. The response is `Restart`.
-    ReportExit(ExitReport),
+    ReportExit(ExitReport, WorkerHistory),
     /// Agents only. The response is `HolderPlan`. It is not logged.
     ReportCopies(CopyReport),
     /// Agents only. The response is `Holders`: those that may have a peer checkpoint of `process`.

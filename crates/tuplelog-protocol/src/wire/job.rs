@@ -37,6 +37,8 @@ pub mod environment {
     pub const SOURCE_IP: &str = "TUPLELOG_SOURCE_IP";
     /// A file that a worker creates to tell its agent that it reaches no server.
     pub const ISOLATION_FILE: &str = "TUPLELOG_ISOLATION_FILE";
+    /// A file that each `open` of the worker overwrites with its [`OpenRecord`](super::OpenRecord).
+    pub const LAST_OPEN_FILE: &str = "TUPLELOG_LAST_OPEN_FILE";
     /// If set, `open` replays the recorded log without fencing the process or changing anything.
     pub const READ_ONLY_REPLAY: &str = "TUPLELOG_READ_ONLY_REPLAY";
     /// A file to which each handle appends the error that ended it, or, for the end of the log of
@@ -118,6 +120,38 @@ impl FromStr for AssignmentId {
             _ => Err("expected PROCESS:EPOCH, as an agent of the same release sets it"),
         }
     }
+}
+
+/// A committed `open` of a worker, of its own process or of a further handle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenRecord {
+    /// The process.
+    pub process: ProcessId,
+    /// The incarnation that it started.
+    pub incarnation: Incarnation,
+}
+
+impl OpenRecord {
+    /// Returns the contents of [`environment::LAST_OPEN_FILE`]. Their length is fixed, so that one write
+    /// replaces them.
+    pub fn to_bytes(self) -> [u8; 16] {
+        (u128::from(self.process.0) << 64 | u128::from(self.incarnation.0)).to_be_bytes()
+    }
+
+    /// The inverse of [`Self::to_bytes`].
+    pub fn from_bytes(bytes: [u8; 16]) -> Self {
+        let bits = u128::from_be_bytes(bytes);
+        Self { process: ProcessId((bits >> 64) as u64), incarnation: Incarnation(bits as u64) }
+    }
+}
+
+/// What the worker of an [`ExitReport`] has seen of the cluster. Restored servers may lack it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerHistory {
+    /// See [`Assignment::placement_token`].
+    pub placement_token: u64,
+    /// `None` if it has opened nothing, or could not write its [`environment::LAST_OPEN_FILE`].
+    pub last_open: Option<OpenRecord>,
 }
 
 /// Everything that is assigned to one agent. A process stays assigned after `finish` until its exit

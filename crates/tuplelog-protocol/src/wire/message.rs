@@ -250,7 +250,7 @@ impl ControlRequest {
                 role == Role::Server
             }
             Self::PollAssignments { .. }
-            | Self::ReportExit(_)
+            | Self::ReportExit(..)
             | Self::ReportCopies(_)
             | Self::ConfirmFinish { .. }
             | Self::LocateCopies { .. } => role == Role::Agent,
@@ -424,12 +424,6 @@ pub enum BusyCause {
          tuples, put smaller batches, raise --disk-quota, or add servers"
     )]
     NoPutRoom { length: u64, room_bytes: u64 },
-    #[error(
-        "the shard is out of memory: a batch is stored whole before its tuples can be taken, and its \
-         remaining {length} bytes do not fit into the {room_bytes} bytes that are left; take other \
-         tuples, put smaller batches, or raise --memory-limit"
-    )]
-    NoBatchMemory { length: u64, room_bytes: u64 },
     #[error("the job of this worker is suspended; resume it")]
     JobSuspended,
 }

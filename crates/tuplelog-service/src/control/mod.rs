@@ -332,7 +332,11 @@ impl ControlService {
             Request::ForceFinish { process, incarnation } => {
                 Command::UnguardedFinish { process, incarnation }
             }
-            Request::ReportExit(report) => {
+            Request::ReportExit(report, history) => {
+                let Some(report) = validation::check_history(leader.state(), report, history)
+                else {
+                    return leader.reply(origin, Ok(ControlResponse::Restart(None).into()));
+                };
                 self.classify_exit(leader.state(), validation::truncate_report(report))
             }
             Request::ChangeAgent { agent, change } => {

@@ -8,7 +8,9 @@ use tuplelog_protocol::codec;
 use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::flush::FlushRequest;
 use tuplelog_protocol::inspect::ProcessFilter;
-use tuplelog_protocol::job::{ExitCause, ExitReport, JobSpec, Launch, ProcessGroup};
+use tuplelog_protocol::job::{
+    AssignmentId, ExitCause, ExitReport, JobSpec, Launch, ProcessGroup, WorkerHistory,
+};
 use tuplelog_protocol::join::Join;
 use tuplelog_protocol::key::{MAX_REPORTED_STRING_COUNT, is_reportable_string};
 use tuplelog_protocol::limits::{
@@ -18,6 +20,7 @@ use tuplelog_protocol::limits::{
 use tuplelog_protocol::message::Refusal;
 use tuplelog_protocol::space::{SpaceLimits, SpaceSettings};
 use tuplelog_protocol::tuple;
+use tuplelog_state::control::ControlState;
 
 use crate::validation::{require, require_range};
 
@@ -102,6 +105,29 @@ pub(super) fn truncate_report(mut report: ExitReport) -> ExitReport {
         reason.truncate(reason.floor_char_boundary(MAX_OUTPUT_TAIL_BYTES));
     }
     report
+}
+
+/// Returns what `report` means for servers that may have been restored from a backup while its agent
+/// ran on, or `None` if its assignment now names another worker.
+///
+/// Code 0 finishes a process that was never opened, so it must not apply without the opens of the worker.
+/// A backup that has the last of them either has each `finish`, or shows an unfinished process.
+pub(super) fn check_history(
+    state: &ControlState,
+    mut report: ExitReport,
+    history: WorkerHistory,
+) -> Option<ExitReport> {
+    let worker = AssignmentId { process: report.process, epoch: report.epoch };
+    if state.is_assignment_reused(worker, history.placement_token) {
+        return None;
+    }
+    if report.cause == ExitCause::Code(0)
+        && history.last_open.is_some_and(|open| !state.has_applied_open(open))
+    {
+        report.cause = ExitCause::Unknown;
+        report.output_tail += "\ntuplelog: the servers were restored from a backup that lacks the work of this worker\n";
+    }
+    Some(report)
 }
 
 fn validate_name(kind: &str, name: &str) -> Result<(), Refusal> {

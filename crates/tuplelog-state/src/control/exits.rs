@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tuplelog_protocol::event::InterruptionCause;
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, JobId, ProcessId};
 use tuplelog_protocol::inspect::ProcessState;
-use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause, ExitReport};
+use tuplelog_protocol::job::{Assignment, AssignmentId, ExitCause, ExitReport, OpenRecord};
 
 use super::failures::{FailureCount, FailureCounter};
 use super::jobs::{Job, LaunchSource};
@@ -32,6 +32,23 @@ impl ControlState {
         let process = self.get_process(id)?;
         let (cause, _) = process.failures.last_failure.as_deref()?;
         self.build_history(process, &process.failures, cause)
+    }
+
+    /// Returns whether `worker` is a current assignment with another token than `placement_token`. A
+    /// restore from a backup reuses process ids and epochs.
+    pub fn is_assignment_reused(&self, worker: AssignmentId, placement_token: u64) -> bool {
+        self.get_process(worker.process).is_some_and(|process| {
+            process.agent.is_some()
+                && process.epoch == worker.epoch
+                && process.placement_token != placement_token
+        })
+    }
+
+    /// Returns whether `open` has been applied. That of a deleted space counts.
+    pub fn has_applied_open(&self, open: OpenRecord) -> bool {
+        let incarnation = (self.get_process(open.process).map(Process::incarnation))
+            .or_else(|| Some(self.tables.finished.get(open.process)?.incarnation));
+        incarnation.map_or(open.process <= self.tables.last_process, |it| it >= open.incarnation)
     }
 
     /// Returns what [`Self::get_failure_history`] will after `report`, if that is a new failure.

@@ -162,7 +162,7 @@ fn r8_checkpoints_of_a_replay_replace_the_checked_copy_of_no_holder() {
         cause: ExitCause::Signal(9),
         output_tail: String::new(),
     };
-    harness.call_control(ControlRequest::ReportExit(report));
+    harness.report_exit(report);
 
     harness.exchange_plans(&plans, holders.iter().map(|holder| holder.0));
     let new_holders = harness.exchange_plans(&plans, [*owner].into_iter())[&process].1.clone();

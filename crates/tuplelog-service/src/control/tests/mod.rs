@@ -23,7 +23,9 @@ use tuplelog_protocol::ids::{
     AgentId, AssignmentEpoch, Incarnation, JobId, MapVersion, PayloadId, ReplicaId, ShardId,
     StoreId, Term,
 };
-use tuplelog_protocol::job::{Assignment, JobSpec, Launch, ProcessGroup};
+use tuplelog_protocol::job::{
+    Assignment, ExitReport, JobSpec, Launch, ProcessGroup, WorkerHistory,
+};
 use tuplelog_protocol::message::RequestId;
 use tuplelog_protocol::space::SpaceSettings;
 use tuplelog_state::StateMachine;
@@ -189,6 +191,13 @@ impl Harness {
             self.service.handle_confirmed(&mut self.leader, origin, request);
         }
         origin
+    }
+
+    fn report_exit(&mut self, report: ExitReport) {
+        let assignment = self.leader.state.build_next_assignment(report.process);
+        let placement_token = assignment.map_or(0, |assignment| assignment.placement_token);
+        let history = WorkerHistory { placement_token, last_open: None };
+        self.call_control(ControlRequest::ReportExit(report, history));
     }
 
     fn commit_proposals(&mut self) {

@@ -1,6 +1,6 @@
 use tuplelog_protocol::ids::ProcessId;
 use tuplelog_protocol::inspect::ProcessFilter;
-use tuplelog_protocol::job::{ExitCause, ExitReport};
+use tuplelog_protocol::job::{ExitCause, ExitReport, OpenRecord};
 
 use super::*;
 
@@ -57,7 +57,35 @@ fn long_output_is_cut_at_character_boundary() {
     let Assignment { process, epoch, .. } = harness.list_assignments(0)[0];
     let report =
         ExitReport { process, epoch, cause: ExitCause::Code(1), output_tail: "€".repeat(9_000) };
-    harness.call_control(ControlRequest::ReportExit(report));
+    harness.report_exit(report);
     let processes = harness.leader.state.list_processes(&ProcessFilter::Unfinished, ProcessId(0));
     assert_eq!(processes.unwrap().remove(0).last_failure.unwrap().1, "€".repeat(1_365));
+}
+
+#[test]
+fn exit_code_0_finishes_a_process_only_if_the_servers_have_the_history_of_its_worker() {
+    let build_open =
+        |process| OpenRecord { process: ProcessId(process), incarnation: Incarnation(1) };
+    // Process 1 is the worker's own, 2 has been opened, and 3 does not exist.
+    for (token_offset, last_open, expected_epochs) in [
+        (0, None, vec![]),
+        (0, Some(build_open(2)), vec![]),
+        (0, Some(build_open(1)), vec![AssignmentEpoch(2)]),
+        (0, Some(build_open(3)), vec![AssignmentEpoch(2)]),
+        (1, None, vec![AssignmentEpoch(1)]),
+    ] {
+        let mut harness = Harness::start(1);
+        harness.start_agent(0);
+        harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(1) });
+        assert_eq!(harness.open_process("other", None).process, ProcessId(2));
+        let Assignment { process, epoch, placement_token, .. } = harness.list_assignments(0)[0];
+        let report =
+            ExitReport { process, epoch, cause: ExitCause::Code(0), output_tail: "".into() };
+        let history = WorkerHistory { placement_token: placement_token + token_offset, last_open };
+
+        harness.call_control(ControlRequest::ReportExit(report, history));
+
+        let epochs = Vec::from_iter(harness.list_assignments(0).iter().map(|it| it.epoch));
+        assert_eq!(epochs, expected_epochs, "{history:?}");
+    }
 }

@@ -53,7 +53,7 @@ impl Harness {
     fn exit_worker(&mut self, assignment: &Assignment, cause: ExitCause) {
         let Assignment { process, epoch, .. } = *assignment;
         let report = ExitReport { process, epoch, cause, output_tail: "last line".into() };
-        self.call_control(ControlRequest::ReportExit(report));
+        self.report_exit(report);
     }
 
     /// Opens the next incarnation of the first assigned process, which reports `frontier`.

@@ -185,7 +185,7 @@ fn standby_is_replaced_if_its_machine_is_lost_but_not_if_it_exits() {
     assert_ne!(second_agent, first_agent);
 
     let report = ExitReport { process, epoch, cause: ExitCause::Code(1), output_tail: "".into() };
-    harness.call_control(ControlRequest::ReportExit(report));
+    harness.report_exit(report);
     harness.run_with_reports(5.0);
     assert_eq!((find_standby(&harness), harness.list_assignments(0).len()), (None, 1));
     harness.run_with_reports(5.0);
@@ -200,7 +200,7 @@ fn worker_that_opens_before_its_machine_is_reported_again_gets_no_standby() {
     let Assignment { process, epoch, name, .. } = harness.list_assignments(0).remove(0);
 
     let report = ExitReport { process, epoch, cause: ExitCause::Unknown, output_tail: "".into() };
-    harness.call_control(ControlRequest::ReportExit(report));
+    harness.report_exit(report);
     let open = build_open(&name, Some(harness.list_assignments(0)[0].epoch));
     let open = Open { expected_incarnation: Incarnation(1), token: 2, ..open };
     harness.call_control(ControlRequest::Open(open, GUARD));

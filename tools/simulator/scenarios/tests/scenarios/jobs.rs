@@ -7,6 +7,7 @@ use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::inspect::JobSummary;
 use tuplelog_protocol::job::{
     AgentDescriptor, Assignment, ExitCause, ExitReport, JobSpec, Launch, ProcessGroup,
+    WorkerHistory,
 };
 use tuplelog_scenarios::{Client, Cluster, SPACE_NAME};
 use tuplelog_session::Event;
@@ -93,10 +94,9 @@ pub fn report_kill(cluster: &mut Cluster, assignment: &Assignment) {
 
 fn report_exit_cause(cluster: &mut Cluster, assignment: &Assignment, cause: ExitCause) {
     let (process, epoch, output_tail) = (assignment.process, assignment.epoch, String::new());
-    cluster.send_control_request(ControlRequest::ReportExit(ExitReport {
-        process,
-        epoch,
-        cause,
-        output_tail,
-    }));
+    let history = WorkerHistory { placement_token: assignment.placement_token, last_open: None };
+    cluster.send_control_request(ControlRequest::ReportExit(
+        ExitReport { process, epoch, cause, output_tail },
+        history,
+    ));
 }

@@ -6,7 +6,7 @@ use tuplelog_protocol::cluster::{LeaseHolder, LivenessReport};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{AgentId, Incarnation, LogIndex, ProcessId, ShardId};
 use tuplelog_protocol::inspect::{ProcessFilter, ProcessState, ProcessSummary};
-use tuplelog_protocol::job::{AssignmentId, ExitCause, ExitReport, JobSpec};
+use tuplelog_protocol::job::{Assignment, ExitCause, ExitReport, JobSpec, WorkerHistory};
 use tuplelog_scenarios::{Client, Cluster, Message, SPACE_NAME};
 use tuplelog_session::{Call, CallOutput, Error, Event};
 
@@ -287,11 +287,12 @@ fn r24_exit_of_a_standby_changes_nothing() {
         cluster.hold_messages(is_promotion);
         cluster.start_call(standby, make_put(make_item(1)));
         let late_promotion = cluster.stop_holding();
-        let AssignmentId { process, epoch } =
-            list_assignments(&mut cluster, STANDBY_AGENT)[0].get_id();
+        let Assignment { process, epoch, placement_token, .. } =
+            list_assignments(&mut cluster, STANDBY_AGENT)[0];
 
+        let history = WorkerHistory { placement_token, last_open: None };
         let report = ExitReport { process, epoch, cause, output_tail: String::new() };
-        cluster.send_control_request(ControlRequest::ReportExit(report));
+        cluster.send_control_request(ControlRequest::ReportExit(report, history));
         cluster.deliver_messages(&late_promotion);
 
         let summary = get_summary(&mut cluster);
