@@ -22,6 +22,10 @@ counted as a success whatever the further handles had done.
 not see a handle that a hold had given up on. A model that tested it, and did not write it, got exit status 0 through both gaps after one kill,
 with 34 steps missing. A random name cannot be told from the name of a dead thread, so both now count.
 
+The same model had a child process finish a crashed handle. The table of the parent still refused its `finish`, and the job failed with all work done. The
+client now first opens such a name read-only, and forgets it if it has finished
+(`test_worker_finishes_after_a_child_has_finished_its_crashed_handle`).
+
 **Rejected, by reasoning.** Refusing `finish` on the control shard while any handle is unfinished would put a correct program into a crash
 loop if it finishes its handles in another order. Exempting a handle that was closed explicitly misses `finally: handle.close()`, and the
 manual calls a close a crash. Exempting one whose thread lives at the `finish` misses a thread that dies just after it.

@@ -170,3 +170,18 @@ with tuplelog.open():
     thread.join()
 """
     assert "computed" in run_job(job_cluster, space, "--", sys.executable, "-c", program)
+
+
+def test_worker_finishes_after_a_child_has_finished_its_crashed_handle(
+    job_cluster: Path, space: str
+) -> None:
+    program = """
+import contextlib, subprocess, sys, tuplelog
+with tuplelog.open():
+    with contextlib.suppress(KeyError), tuplelog.open(name="tile"):
+        raise KeyError
+    retry = "import tuplelog; tuplelog.open(name='tile').finish()"
+    subprocess.run([sys.executable, "-c", retry], check=True)
+print("finished")
+"""
+    assert "finished" in run_job(job_cluster, space, "--", sys.executable, "-c", program)

@@ -185,7 +185,10 @@ define_calls! {
 
     /// Ends the logical process, and frees its log and checkpoints. Its name cannot be opened again.
     fn finish() -> () {
-        process.run_call(Call::Finish, expect_done)
+        async {
+            crate::closed_handles::forget_finished_handles(process).await;
+            process.run_call(Call::Finish, expect_done).await
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::{Mutex, PoisonError};
 
 use tuplelog_session::{OpenMode, Session, SessionOptions};
 
-use crate::{Error, Result};
+use crate::{AsyncProcess, Error, OpenOptions, Result};
 
 /// Whether each has crashed, by space and name.
 type ClosedHandles = BTreeMap<(String, String), bool>;
@@ -53,15 +53,41 @@ pub(crate) fn record_close(session: &Session, is_unwinding: bool) {
     }
 }
 
+/// Forgets the crashed handles that another OS process has finished, if `process` is the worker's own.
+pub(crate) async fn forget_finished_handles(process: &mut AsyncProcess) {
+    let get_deadline = |session: &Session| {
+        (session.options().assignment.is_some()).then_some(session.options().deadline)
+    };
+    let Some(deadline) = process.inspect_session(get_deadline) else { return };
+    for (space, name) in list_crashed_handles() {
+        let mut options = OpenOptions::new().space(&space).name(&name);
+        if let Some(deadline) = deadline {
+            options = options.deadline(deadline);
+        }
+        let result = Box::pin(options.mode(OpenMode::ReadOnlyReplay).open_async()).await;
+        if !matches!(result, Err(Error::AlreadyFinished { .. })) {
+            return;
+        }
+        with_closed_handles(|handles| handles.remove(&(space, name)));
+    }
+}
+
+fn list_crashed_handles() -> Vec<(String, String)> {
+    with_closed_handles(|handles| {
+        handles
+            .iter()
+            .filter(|(_, has_crashed)| **has_crashed)
+            .map(|(key, _)| key.clone())
+            .collect()
+    })
+}
+
 /// Refuses the `finish` of the worker's own process after the crash of a further handle.
 pub(crate) fn check_finish(session: &Session) -> Result<()> {
     if session.options().assignment.is_none() || session.is_finished() {
         return Ok(());
     }
-    let find_crashed = |handles: &mut ClosedHandles| {
-        handles.iter().find(|(_, has_crashed)| **has_crashed).map(|((_, name), _)| name.clone())
-    };
-    with_closed_handles(find_crashed).map_or(Ok(()), |name| {
+    list_crashed_handles().first().map_or(Ok(()), |(_, name)| {
         Err(Error::Refused(format!(
             "cannot finish: an error has closed the handle {name:?} of this worker before its \
              `finish`; exit, and the next worker recovers both"
