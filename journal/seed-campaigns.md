@@ -139,6 +139,8 @@ cluster still counts them.
   server was bypassed. Such stalls took 3 to 7 s in four of five traced runs, of the 60 s that are measured. Just before d9d29ff, two of four variations had 68 and 82%
   of the speed; those two were not traced. At d9d29ff one fails otherwise: a healthy server is bypassed as `Full`, 16 s after the fault has ended. No run lost data or restarted
   a worker without a cause. An earlier bypass would be speed work, and was not tried.
+- 2000000029, at d9d29ff, the only failure among the first 56 seeds of its class: after 75 s of overloaded disks, two healthy servers are bypassed as `Full`, and one still is 60 s later.
+  Each server held about 5 of its 8 MiB before the fault. Long after the overload, the pressure of that one alternates between `High` and `Full`. Why it does not return to `Normal` is not known.
 - 1500014646, at 37dce83, c1fb078 and 143fe72: no member can checkpoint inside a collective, and this one has N(N-1) messages where the scenario
   allows for 2(N+1). It passes with [one budget for each server](bugs/reserves-per-log.md), but a step that needs more than the room at `High` can still stall.
 - The harness, seed 311 with `--servers 5 --agents 5 --standby`, at de86805: one worker was replaced without a cause. An agent had been dead for 12 s while a server was
