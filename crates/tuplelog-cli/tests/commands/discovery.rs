@@ -146,13 +146,18 @@ fn cluster_is_found_through_seeds_alone_even_when_one_is_down() {
     let mut run = build_operator_command("run --space test --");
     Background::spawn(run.args([EXECUTABLE, "tuple", "put", "found", "1"])).expect_exit(0);
 
-    // The remaining seed has a majority only if it learns the new address.
+    // An answer of another seed does not admit a moved one, if that seed has no majority.
     drop((first, third));
+    let (_, error) = start_server("first", &format!("{network}.5")).expect_exit(1);
+    assert!(error.contains("change `seeds`"), "{error}");
+
+    // The remaining seed has a majority only if it learns the new address.
     let third = start_server("third", &format!("{network}.4"));
 
     assert_eq!(get_json("tuple take --timeout 120 found int"), json!(["found", 1]));
 
     // A seed moves like any other server, while the cluster serves without it.
+    wait_until("it is known to be down", || (get_json("status")["healthy"] == false).then_some(()));
     let first = start_server("first", &format!("{network}.5"));
     wait_until_healthy();
     get_json("tuple put moved");

@@ -172,8 +172,11 @@ fn put_that_exceeds_the_free_space_waits_with_both_sizes() {
     let options =
         OpenOptions::new().cluster(cluster.0.cluster_file()).space("test").name("producer");
     let items = vec![create_item(-1, 4_000_000); 30];
+    // The deadline must outlast the upload, which is slow on a loaded machine.
+    let mut deadline = Duration::from_secs(2);
     wait_until("the error has the sizes", || {
-        let process = options.clone().deadline(Duration::from_secs(3)).open();
+        deadline *= 2;
+        let process = options.clone().deadline(deadline).open();
         let error = process.and_then(|mut process| process.put_many(items.clone())).unwrap_err();
         error.to_string().contains("its remaining 12000").then_some(())
     });
