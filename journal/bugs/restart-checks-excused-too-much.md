@@ -18,7 +18,8 @@ No worker of the simulator or of the fault harness had a further handle.
 
 **Fix.** The simulator decodes each new state of the control shard, and judges an assignment when it has ended there. The cause still follows only from the faults and the calls. It
 expires once the control shard has answered a request that was sent 5 s later. In the checker, each kill explains one restart, and the calls of a further handle count as progress.
-The tests of slow machines require the blame, ten steps and no restart. With 60% loss, the worker's own record must show a stall of the lease just before its restart.
+The tests of slow machines require the blame, and steps while the fault lasts. A delayed or pausing machine may have no restart. Under random loss the backoff of TCP can reach the lease, so
+the worker of that machine may restart, if its own record shows a stall of the lease just before. A first version allowed no restart at 15 and 25% loss; it passed, but by luck.
 
 Each worker in two fifths of the small scenarios, and each odd rank of the harness, polls on a further handle. The polls end 15 s after the last call of the worker's own process.
 Endless polls could keep a worker in place whose own process has lost a link, as the promise requires, and the job would stall.
@@ -26,9 +27,12 @@ Endless polls could keep a worker in place whose own process has lost a link, as
 **Wrong guesses.** With one server, a broken link is a silence: 5 of 1,200 seeds failed until the silence was derived from every kind of cut link. A program that keeps failing
 may be moved long after its next start, because the report of its exit can be late.
 
+`workers_leave_a_machine_that_misses_two_servers` counted two restarts in 2 of 42 runs at a high load. The events of one run showed two workers on the faulty machine, where the test
+assumes one. Each agent of those tests now has one slot.
+
 **What it found.** Each handle of a standby is promoted by itself. One handle can promote the worker, and the other is then refused with `Fenced`. The new worker exits and is
-restarted, and nothing is lost. That happened 5 times in 1,754 seeds with agents. By the code, it is refused if the live original has checkpointed that process beyond the replay of the standby (R22);
-the runs were not traced that far. A fix would have to check the positions of all handles in the first promotion, and was not tried. The simulator counts the case as
+restarted, and nothing is lost. That happened 5 times in 1,754 seeds with agents. It is refused if the live original has checkpointed that process beyond the replay of the standby (R22).
+[second_handle_of_standby_is_fenced](../../tools/known_issues/second_handle_of_standby_is_fenced.py) shows that on a real cluster, with three workers where two suffice. A fix would have to check the positions of all handles in the first promotion, and was not tried. The simulator counts the case as
 `promoted standby failed on its second handle`, and does not fail.
 
 **What the simulator still accepts.** A silence of half the lease; the loss of heartbeats alone, with which it provokes false suspicions; and the silence of the agent alone

@@ -31,6 +31,7 @@ SCRIPTS = [
     "equal_ranks_form_arbitrary_groups",
     "large_put_many_is_partial",
     "mismatch_in_several_groups_not_resumable",
+    "second_handle_of_standby_is_fenced",
     "copies_of_different_ages",
 ]
 REQUIRED_COMMANDS = ["cc", "ip", "mount", "nft", "tc", "timeout", "tuplelog", "unshare"]

@@ -150,10 +150,8 @@ def measure_last_stall(directory: Path, name: str, incarnation: int) -> float:
     return max(end - start for start, end in gaps if end >= times[-1] - LEASE_SECONDS / 2)
 
 
-def check_lossy_machine(
-    space: Space, directory: Path, agent: Node, loss: str, may_stall: bool
-) -> float:
-    """Returns the seconds until `status` names `agent`. Its workers restart only if `may_stall`."""
+def check_lossy_machine(space: Space, directory: Path, agent: Node, loss: str) -> float:
+    """Returns the seconds until the blame or, if `loss` is not random, also the first move."""
     cluster, evicted = space.cluster, set[str]()
 
     def is_named() -> bool:
@@ -161,12 +159,22 @@ def check_lossy_machine(
         evicted.update(server["name"] for server in status["servers"] if server["eviction"])
         return any(f"{agent.name} is blamed" in problem for problem in status["problems"])
 
-    before = list_processes(space)
-    assert any(row["agent"] == agent.name for row in before), f"{agent.name} has no worker"
+    def count_workers() -> int:
+        is_named()
+        return sum(row["agent"] == agent.name for row in list_processes(space))
+
+    before, worker_count = list_processes(space), count_workers()
+    assert worker_count > 0, f"{agent.name} has no worker"
     with drop_packets(f"ip saddr {agent.ip} {loss}", f"ip daddr {agent.ip} {loss}"):
         start_time = time.monotonic()
         assert wait_until(is_named, 3 * MOVE_LIMIT_SECONDS), f"no blame of {agent.name} for {loss}"
-        blame_seconds = time.monotonic() - start_time
+        if "random" not in loss:
+            wait_until(lambda: count_workers() < worker_count, 3 * MOVE_LIMIT_SECONDS)
+        reaction_seconds = time.monotonic() - start_time
+        if "random" not in loss:
+            # A worker that waits for a stalled one has no stall of its own until that has moved.
+            timeout = (worker_count - 1) * MOVE_LIMIT_SECONDS
+            assert wait_until(lambda: count_workers() == 0, timeout), f"workers stay for {loss}"
         time.sleep(LEASE_SECONDS)
         # The step in progress may have passed the machine already.
         step_count = count_ring_steps(directory) + 2
@@ -180,12 +188,11 @@ def check_lossy_machine(
     for old, new in zip(before, list_processes(space), strict=True):
         if new["incarnation"] != old["incarnation"]:
             description = f"{old['name']} restarted for {loss} at {agent.name}"
-            assert may_stall, description
             assert old["agent"] == agent.name, f"{description}, on another machine"
             assert new["incarnation"] == old["incarnation"] + 1, f"{description}, repeatedly"
             stall = measure_last_stall(directory, old["name"], old["incarnation"])
             assert stall >= LEASE_SECONDS, f"{description}, after a stall of {stall:.1f} s"
-    return round(blame_seconds, 1)
+    return round(reaction_seconds, 1)
 
 
 def probe_lossy_machine(space: Space) -> None:
@@ -197,24 +204,17 @@ def probe_lossy_machine(space: Space) -> None:
         cluster.wait_until_healthy()
         time.sleep(8)
         before = cluster.get_status()
-        # Whether each fault can hold up a call for the lease.
-        losses = {
-            "numgen random mod 100 < 60": True,
-            "numgen random mod 100 < 25": False,
-            "meta length > 1400": True,
-        }
-        blame_seconds = {
-            loss: check_lossy_machine(space, directory, agent, loss, may_stall)
-            for (loss, may_stall), agent in zip(
-                losses.items(), cluster.get_nodes("agent"), strict=False
-            )
+        losses = ("numgen random mod 100 < 60", "numgen random mod 100 < 25", "meta length > 1400")
+        reaction_seconds = {
+            loss: check_lossy_machine(space, directory, agent, loss)
+            for loss, agent in zip(losses, cluster.get_nodes("agent"), strict=False)
         }
         stop_job(space)
         after = cluster.get_status()
         assert after["copied_bytes_total"] == before["copied_bytes_total"]
         assert [s["servers"] for s in after["shards"]] == [s["servers"] for s in before["shards"]]
-        print(f"seconds until the blame: {blame_seconds}")
-        assert max(blame_seconds.values()) <= MOVE_LIMIT_SECONDS, blame_seconds
+        print(f"seconds until the blame or the move: {reaction_seconds}")
+        assert max(reaction_seconds.values()) <= MOVE_LIMIT_SECONDS, reaction_seconds
 
 
 def probe_returning_server(space: Space) -> None:

@@ -189,9 +189,15 @@ fn list_shard_servers(status: &StatusReport) -> Vec<Vec<String>> {
     status.shards.iter().map(|shard| shard.servers.clone()).collect()
 }
 
+/// With more slots, an agent whose first probes are slow would get no worker, and another one two.
 fn start_cluster(server_count: u32) -> TestCluster {
     let agent_count = WORKER_COUNT as u32;
-    TestCluster::start_with(LocalOptions { server_count, agent_count, ..Default::default() })
+    TestCluster::start_with(LocalOptions {
+        server_count,
+        agent_count,
+        slot_count: 1,
+        ..Default::default()
+    })
 }
 
 fn list_worker_pids(cluster: &TestCluster) -> BTreeSet<u32> {
