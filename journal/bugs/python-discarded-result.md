@@ -34,3 +34,6 @@ a short call gets `RuntimeError`, as it already did during a long one.
 
 **Tests.** `bindings/python/tests/test_interrupts.py`. Without the fix, one of the 14 cases of a pending exception passed, presumably because the periodic
 check fell into its call.
+
+The first version of that refusal also hid the error of a handle whose *call* had been interrupted, so `except tuplelog.Error` missed it. The script of the original bug
+showed that. The handle's error now comes first (`test_checkpoint_during_the_interrupt_of_a_call_raises_the_error_of_the_handle`).

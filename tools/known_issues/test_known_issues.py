@@ -14,6 +14,8 @@ import pytest
 
 # The scripts start in this order, so the longest are first.
 SCRIPTS = [
+    "replay_mark_restarts_worker",
+    "group_name_collides_across_spaces",
     "late_handle_mixes_programs",
     "resumed_snapshot_serves_stale_data",
     "sole_replica_serves_live_copy",

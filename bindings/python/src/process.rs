@@ -183,9 +183,11 @@ impl Process {
     }
 
     /// Refuses a state that an interrupt may have left incomplete, and flushes the output.
-    fn prepare_checkpoint(&self, py: Python<'_>) -> PyResult<()> {
+    fn prepare_checkpoint(&self, py: Python<'_>, process: &tuplelog::Process) -> PyResult<()> {
         let interrupt = find_keyboard_interrupt(py)?;
         if !interrupt.is_none() && !interrupt.is(&self.earlier_interrupt) {
+            // An interrupted call has failed the handle, and every later call returns that error.
+            process.check_failure().map_err(|error| convert_error(py, &error))?;
             return Err(PyRuntimeError::new_err(
                 "a KeyboardInterrupt may have left the state without the result of a call, so \
                  this checkpoint is refused; exit without one, or let a signal handler set a flag",
@@ -202,7 +204,7 @@ impl Process {
     ) -> PyResult<()> {
         let py = data.py();
         let mut active_call = self.begin_call(py)?;
-        self.prepare_checkpoint(py)?;
+        self.prepare_checkpoint(py, &active_call.process)?;
         let process = &mut *active_call.process;
         let create_buffer = || run_blocking(py, move || Ok(process.create_checkpoint_buffer()));
         let data = extract_checkpoint(data, create_buffer)?;
@@ -216,7 +218,7 @@ impl Process {
         call: impl FnOnce(&mut tuplelog::Process) -> tuplelog::Result<()> + Send,
     ) -> PyResult<()> {
         let active_call = self.begin_call(py)?;
-        self.prepare_checkpoint(py)?;
+        self.prepare_checkpoint(py, &active_call.process)?;
         active_call.run(py, call, Ok)
     }
 

@@ -66,6 +66,23 @@ def test_exception_that_is_pending_when_a_call_completes_fails_the_handle(
     assert getattr(successor, name)(*CALLS[name]) or name == "put"
 
 
+def test_checkpoint_during_the_interrupt_of_a_call_raises_the_error_of_the_handle(
+    process: Process,
+) -> None:
+    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    functions: list[Callable[[], object]] = [
+        functools.partial(_thread.interrupt_main, signal.SIGUSR1),
+        functools.partial(process.take, ("missing",)),
+    ]
+    try:
+        list(map(operator.methodcaller("__call__"), functions))
+    except KeyboardInterrupt:
+        with pytest.raises(tuplelog.Error, match="interrupted"):
+            process.checkpoint(b"no task", wait=True)
+    finally:
+        signal.signal(signal.SIGUSR1, previous_handler)
+
+
 def test_result_that_cannot_be_converted_fails_the_handle(
     cluster: Path, space: str, open_process: Opener
 ) -> None:

@@ -104,9 +104,12 @@ fn rack_failure_restarts_the_lost_workers_and_no_others() {
             "recovery_overhead_seconds_max",
             "survivor_throughput_ratio",
             "checkpoint_bytes_max",
-            "replayed_bytes",
         ],
     );
+    // The fault can follow a checkpoint at once. A step is a put, and then two calls that return bytes.
+    let get_count = |key: &str| report[key].as_u64().unwrap();
+    let has_replayed_read = get_count("replayed_call_count") > get_count("killed_process_count");
+    assert!(!has_replayed_read || get_count("replayed_bytes") > 0, "{report}");
 }
 
 #[test]
@@ -152,7 +155,7 @@ fn history_of_a_killed_worker_passes_the_check_unless_a_result_is_changed() {
 fn workloads_that_kill_nodes_verify_every_tuple() {
     for (workload, key) in [
         ("worker-kill --seconds 2 --keys 100", "replayed_call_count"),
-        ("restart --seconds 2 --keys 100 --backlog-tuples 1000", "replayed_call_count"),
+        ("restart --seconds 2 --keys 100 --backlog-tuples 1000", "replayed_bytes"),
         ("control --seconds 2 --processes-per-agent 2 --servers 3", "recovery_seconds_max"),
         ("churn --seconds 3", "finished_process_count"),
         ("capacity --seconds 1 --tuples 1000", "restart_seconds"),

@@ -79,6 +79,12 @@ impl Process {
         self.process.record_close(true);
     }
 
+    /// Returns the fatal error of the handle, if it has one.
+    #[doc(hidden)]
+    pub fn check_failure(&self) -> Result<()> {
+        self.process.inspect_session(|session| session.failure().cloned()).map_or(Ok(()), Err)
+    }
+
     /// Returns [`Error::Forked`] in the child of a `fork`.
     #[doc(hidden)]
     pub fn check_fork(&self) -> Result<()> {
