@@ -47,7 +47,10 @@ pub(super) fn find_bad_links(
     };
     let server_reports = (topology.servers.iter())
         .map(|&store| (Machine::Server(store), &evidence.server_reports[&store].links, false));
+    // Refused clients repeat their handshakes with every server, which can time out at any of them.
+    // Unlike agents and servers, clients do not report that they are saturated.
     let client_reports = (evidence.iter_client_reports(state))
+        .filter(|(machine, _)| *machine != Machine::Clients || evidence.refused_at.is_none())
         .filter(|(machine, _)| !matches!(machine, Machine::Agent(id) if !topology.agents.contains_key(id)))
         .map(|(machine, report)| (machine, &report.links, report.has_isolated_worker));
     let is_busy = |machine| evidence.busy_machines.contains_key(&machine);

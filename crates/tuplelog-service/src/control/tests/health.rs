@@ -20,7 +20,7 @@ pub(super) struct Network {
     saturated_machines: BTreeSet<Machine>,
     agents_without_reports: BTreeSet<AgentId>,
     are_servers_starting: bool,
-    are_servers_refusing: bool,
+    refusing_servers: BTreeSet<Machine>,
     client_reports: Vec<(Reporter, LinkReport)>,
     /// What each server has from its last heartbeat reply.
     pub evictions: BTreeMap<StoreId, (Option<EvictionCause>, Duration)>,
@@ -98,7 +98,7 @@ impl Harness {
             own_report: self.build_link_report(Machine::Server(store)),
             load: self.network.loads.get(&Machine::Server(store)).copied().unwrap_or_default(),
             is_starting: self.network.are_servers_starting,
-            is_refusing: self.network.are_servers_refusing,
+            is_refusing: self.network.refusing_servers.contains(&Machine::Server(store)),
             forwarded_reports: if self.has_network && store == StoreId(0) {
                 reports.collect()
             } else {
@@ -530,10 +530,28 @@ fn nothing_is_blamed_for_the_connections_that_servers_refuse() {
         (Reporter::Client(0), build_outage_report([2])),
         (Reporter::Agent(AgentId(1)), isolation),
     ];
-    harness.network.are_servers_refusing = true;
+    harness.network.refusing_servers = (0..5).map(get_server).collect();
     assert_eq!(harness.run_and_list_blamed(30.0), []);
-    harness.network.are_servers_refusing = false;
+    harness.network.refusing_servers.clear();
     assert_eq!(harness.run_and_list_blamed(10.0), [get_server(2), get_agent(1)]);
+}
+
+#[test]
+fn clients_evict_no_server_while_another_server_refuses_connections() {
+    let mut harness = Harness::start_with_network(5, 3, 3);
+    harness.network.client_reports = vec![(Reporter::Client(0), build_outage_report([2]))];
+    harness.network.refusing_servers.insert(get_server(1));
+    assert_eq!(harness.run_and_list_blamed(30.0), []);
+    harness.network.refusing_servers.clear();
+    assert_eq!(harness.run_and_list_blamed(10.0), [get_server(2)]);
+}
+
+#[test]
+fn agents_evict_a_server_while_another_server_refuses_connections() {
+    let mut harness = Harness::start_with_network(5, 3, 3);
+    harness.network.refusing_servers.insert(get_server(1));
+    (0..3).for_each(|agent| harness.break_links(agent, [2]));
+    assert_eq!(harness.run_and_list_blamed(10.0), [get_server(2)]);
 }
 
 #[test]
