@@ -2,13 +2,14 @@
 
 import contextlib
 import json
+import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import tuplelog
-from audit.checks import LOG_COUNTERS
+from audit.checks import LOG_COUNTERS, is_job_exit_correct
 from audit.cluster import Cluster, wait_until
 from audit.faults import MIN_STANDBY_STALL_SECONDS, SPACE, FaultInjector
 from audit.history import History, read_history
@@ -56,10 +57,10 @@ def open_process(cluster: Cluster, name: str) -> tuplelog.Process:
     return tuplelog.open(cluster=cluster.client_file, space=SPACE, name=name, deadline=60)
 
 
-def finish_job(cluster: Cluster) -> None:
+def finish_job(cluster: Cluster) -> subprocess.CompletedProcess[str]:
     with open_process(cluster, "stop") as process:
         process.put(STOP_TUPLE)
-    cluster.run_checked("job", "attach", SPACE)
+    return cluster.run("job", "attach", SPACE)
 
 
 def is_settled(cluster: Cluster, chunk_count: int) -> bool:
@@ -90,11 +91,11 @@ def run_campaign(
     injector = FaultInjector(cluster, history_directory, seed)
     failures: list[str] = []
     waiter_counts: list[int] = []
-    remaining = []
+    remaining, job_exit = [], None
     with collect_failure(failures):
         inject_faults(cluster, get_schedule(injector), waiter_counts)
     with collect_failure(failures):
-        finish_job(cluster)
+        job_exit = finish_job(cluster)
     with collect_failure(failures), open_process(cluster, "end") as process:
         remaining = process.read_all(create_template(None, None))
     # Every remaining payload is far from the chunk threshold, and fits in one chunk.
@@ -112,6 +113,8 @@ def run_campaign(
     # Only a schedule with standbys silences or degrades a machine.
     for ip, impairment in injector.impairments:
         history.add_impairment(ip, impairment, MIN_STANDBY_STALL_SECONDS)
+    if job_exit and not is_job_exit_correct(history, job_exit.returncode, job_exit.stderr):
+        failures.append(f"job attach exited with {job_exit.returncode}: {job_exit.stderr}")
     return history, failures
 
 

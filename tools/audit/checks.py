@@ -1,6 +1,7 @@
 """Checks of a history. Each yields one message per violation."""
 
 import math
+import re
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -285,3 +286,18 @@ def check_exchanges(history: History) -> Iterator[str]:
 def check_chunks(history: History) -> Iterator[str]:
     if (count := history.final_status.get("chunk_count")) != history.remaining_chunk_count:
         yield f"chunk_count is {count}; the remaining tuples have {history.remaining_chunk_count}"
+
+
+def is_job_exit_correct(history: History, exit_status: int, stderr: str) -> bool:
+    """A finished job exits with 1 only for workers that a fault ended between finish and exit."""
+    names = re.findall(r"^tuplelog: (\S+) .* after it had called finish", stderr, re.MULTILINE)
+
+    def has_last_worker_failed(name: str) -> bool:
+        workers = history.workers_by_process[name]
+        return max(workers, key=lambda worker: worker.incarnation).pid in history.failure_times
+
+    return (
+        re.search(r"job \d+ finished: (\d+) of \1 processes", stderr) is not None
+        and exit_status == (1 if names else 0)
+        and all(map(has_last_worker_failed, names))
+    )

@@ -267,3 +267,30 @@ def test_loss_of_packets_excuses_only_the_restart_of_a_stalled_worker(
     history = History(workers=[old, Worker("producer", 2, "", 41, 2, 42)])
     history.add_impairment("", Interval(30, 50), min_stall_seconds)
     assert len(list(checks.check_survivors(history))) == expected_count
+
+
+FINISHED_LINE = "tuplelog: job 1 finished: 2 of 2 processes finished, restart count 1\n"
+KILLED_LINE = "tuplelog: {} failed after it had called finish: killed by signal 9\n"
+
+
+@pytest.mark.parametrize(
+    ("exit_status", "stderr", "is_correct"),
+    [
+        (0, FINISHED_LINE, True),
+        (1, FINISHED_LINE, False),
+        (1, KILLED_LINE.format("killed") + FINISHED_LINE, True),
+        (0, KILLED_LINE.format("killed") + FINISHED_LINE, False),
+        (1, KILLED_LINE.format("recovered") + FINISHED_LINE, False),
+        (1, KILLED_LINE.format("killed") + "tuplelog: job 1 failed: 1 of 2 processes", False),
+    ],
+)
+def test_only_a_fault_after_finish_explains_a_failed_exit(
+    exit_status: int, stderr: str, is_correct: bool
+) -> None:
+    workers = [
+        Worker("killed", 1, "", 0, incarnation=1),
+        Worker("recovered", 2, "", 0, incarnation=1),
+        Worker("recovered", 3, "", 6, incarnation=2),
+    ]
+    history = History(workers=workers, failure_times={1: 5, 2: 5})
+    assert checks.is_job_exit_correct(history, exit_status, stderr) == is_correct
