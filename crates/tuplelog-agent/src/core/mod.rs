@@ -6,6 +6,7 @@
 mod action;
 mod config;
 mod context;
+mod isolation;
 mod registration;
 mod supervisor;
 #[cfg(test)]
@@ -96,7 +97,7 @@ impl Agent {
 
     /// Learns that `worker` reaches no server during a call, and tells the control shard.
     pub fn handle_isolated_worker(&mut self, now: Instant, worker: AssignmentId) {
-        self.registration.isolation_signals.entry(worker).or_insert(now..now).end = now;
+        self.registration.isolated_workers.record_signal(now, worker);
     }
 
     /// Learns whether the processors or the link of the machine were saturated since the last call.

@@ -1,18 +1,17 @@
 //! The membership of an agent in its cluster: link reports, heartbeats and the long poll for assignments.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Instant;
 
 use tuplelog_protocol::cluster::LeaseHolder;
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::health::{LinkReport, REPORT_INTERVAL, Reporter};
-use tuplelog_protocol::job::{AgentDescriptor, AssignmentId, AssignmentList};
+use tuplelog_protocol::job::{AgentDescriptor, AssignmentList};
 use tuplelog_protocol::message::RequestId;
 
 use super::Action;
 use super::context::{Context, ControlResult, Purpose};
+use super::isolation::IsolatedWorkers;
 
 #[derive(Clone, Copy)]
 enum PollState {
@@ -41,8 +40,7 @@ pub(super) struct Registration {
     poll: PollState,
     report_at: Instant,
     heartbeat_at: Instant,
-    /// From the first to the last of the consecutive signals of each worker that reaches no server.
-    pub isolation_signals: BTreeMap<AssignmentId, Range<Instant>>,
+    pub isolated_workers: IsolatedWorkers,
 }
 
 impl Registration {
@@ -56,7 +54,7 @@ impl Registration {
             poll,
             report_at: now,
             heartbeat_at: now,
-            isolation_signals: BTreeMap::new(),
+            isolated_workers: IsolatedWorkers::default(),
         }
     }
 
@@ -86,15 +84,10 @@ impl Registration {
         // A report renews the lease through any server, whether or not the control shard answers polls.
         if self.report_at <= context.now {
             self.report_at = context.now + REPORT_INTERVAL;
-            // The worker repeats its signal with each of its reports, and the agent samples it as often.
-            let window = 3 * REPORT_INTERVAL;
-            self.isolation_signals.retain(|_, times| context.now - times.end < window);
-            let signals = self.isolation_signals.iter();
+            let stalled_workers = self.isolated_workers.report_stalls();
             let report = LinkReport {
-                has_isolated_worker: !self.isolation_signals.is_empty(),
-                stalled_workers: signals
-                    .map(|(&worker, times)| (worker, times.end - times.start))
-                    .collect(),
+                has_isolated_worker: !stalled_workers.is_empty(),
+                stalled_workers,
                 ..context.router.build_link_report(context.now)
             };
             context.router.send_link_report(

@@ -17,16 +17,23 @@ use crate::procfs::read_network_counters;
 const PACKETS_PER_CALL: u64 = 4;
 
 pub(super) struct MachineSample {
-    /// The workers that have written their isolation file since the last sample, with a processor to
-    /// run on.
+    /// The workers that have written their isolation file since the last sample.
     pub isolated_workers: Vec<AssignmentId>,
     pub is_saturated: bool,
 }
 
 /// Sends a sample in each report interval, and removes the files in `isolation_path`.
 pub(super) async fn watch_machine(isolation_path: PathBuf, sender: mpsc::Sender<MachineSample>) {
-    let (mut last_counters, mut last_time) = (HashMap::<_, [u64; 2]>::new(), Instant::now());
     let mut meter = StarvationMeter::default();
+    send_samples(isolation_path, sender, move || meter.check_starvation()).await;
+}
+
+async fn send_samples(
+    isolation_path: PathBuf,
+    sender: mpsc::Sender<MachineSample>,
+    mut check_starvation: impl FnMut() -> bool,
+) {
+    let (mut last_counters, mut last_time) = (HashMap::<_, [u64; 2]>::new(), Instant::now());
     loop {
         tokio::time::sleep(REPORT_INTERVAL).await;
         let path = isolation_path.clone();
@@ -44,10 +51,10 @@ pub(super) async fn watch_machine(isolation_path: PathBuf, sender: mpsc::Sender<
         (last_counters, last_time) = (counters, time);
         let operations_per_second = packets_per_second / PACKETS_PER_CALL;
         let (load, is_starved) =
-            (Load { operations_per_second, bytes_per_second }, meter.check_starvation());
+            (Load { operations_per_second, bytes_per_second }, check_starvation());
         tracing::debug!(?load, is_starved);
         let _ = sender.try_send(MachineSample {
-            isolated_workers: if is_starved { Vec::new() } else { isolated_workers },
+            isolated_workers,
             is_saturated: is_starved || load.reaches_limit(Load::MIN_BUSY),
         });
     }
@@ -59,4 +66,20 @@ fn take_isolation_files(directory: &Path) -> Vec<AssignmentId> {
         entry.file_name().to_str()?.parse().ok()
     };
     fs::read_dir(directory).into_iter().flatten().flatten().filter_map(take_file).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn sample_of_a_starved_agent_has_its_isolated_workers() {
+        let directory = tempfile::tempdir().unwrap();
+        let worker = AssignmentId { process: 1.into(), epoch: 2.into() };
+        fs::write(directory.path().join(worker.to_string()), "").unwrap();
+        let (sender, mut samples) = mpsc::channel(1);
+        tokio::spawn(send_samples(directory.path().to_owned(), sender, || true));
+        let sample = samples.recv().await.unwrap();
+        assert_eq!((sample.is_saturated, sample.isolated_workers), (true, vec![worker]));
+    }
 }

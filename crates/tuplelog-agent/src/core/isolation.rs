@@ -1,0 +1,61 @@
+//! Measures for how long each worker has signalled that it reaches no server.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use tuplelog_protocol::health::REPORT_INTERVAL;
+use tuplelog_protocol::job::AssignmentId;
+
+/// The reports that include a signal. The worker repeats it in each report interval. This is a count and
+/// no timeout, because an agent that lacks a processor reads the signals as late as it sends its reports.
+const REPORTS_PER_SIGNAL: u32 = 3;
+/// The most that one signal adds to a stall. The worker may have had an answer during a longer gap.
+const MAX_STALL_INCREASE: Duration = REPORT_INTERVAL.saturating_mul(REPORTS_PER_SIGNAL);
+
+struct Isolation {
+    stall: Duration,
+    signalled_at: Instant,
+    /// The reports since `signalled_at`.
+    report_count: u32,
+}
+
+#[derive(Default)]
+pub(super) struct IsolatedWorkers(BTreeMap<AssignmentId, Isolation>);
+
+impl IsolatedWorkers {
+    pub fn record_signal(&mut self, now: Instant, worker: AssignmentId) {
+        let stall = self.0.get(&worker).map_or(Duration::ZERO, |last| {
+            last.stall + (now - last.signalled_at).min(MAX_STALL_INCREASE)
+        });
+        self.0.insert(worker, Isolation { stall, signalled_at: now, report_count: 0 });
+    }
+
+    /// Returns the stalls for the next report.
+    pub fn report_stalls(&mut self) -> Vec<(AssignmentId, Duration)> {
+        self.0.retain(|_, isolation| {
+            isolation.report_count += 1;
+            isolation.report_count <= REPORTS_PER_SIGNAL
+        });
+        self.0.iter().map(|(&worker, isolation)| (worker, isolation.stall)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_signal_continues_a_stall_and_missing_signals_end_it() {
+        let worker = AssignmentId { process: 1.into(), epoch: 2.into() };
+        let (mut workers, start) = (IsolatedWorkers::default(), Instant::now());
+        for index in 0..3 {
+            workers.record_signal(start + index * Duration::from_secs(20), worker);
+            for _ in 0..REPORTS_PER_SIGNAL {
+                assert_eq!(workers.report_stalls(), [(worker, index * MAX_STALL_INCREASE)]);
+            }
+        }
+        assert_eq!(workers.report_stalls(), []);
+        workers.record_signal(start + Duration::from_secs(60), worker);
+        assert_eq!(workers.report_stalls(), [(worker, Duration::ZERO)]);
+    }
+}
