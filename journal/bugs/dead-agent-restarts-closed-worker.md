@@ -18,3 +18,5 @@ sends no heartbeats, so with `--standby` a standby can still start for a closed 
 
 **Tests.** `closed_worker_of_a_dead_agent_stays_while_its_shim_renews` and
 `worker_without_a_handle_outlasts_the_pause_of_its_agent_until_it_stops_too`.
+
+`closed_worker_of_a_dead_agent_gets_no_standby_while_its_shim_renews` shows the standby, and is expected to fail.

@@ -17,6 +17,7 @@ worker of the script now resumes after 7 s. Two tests asserted that waiting make
 blocked in `take` for half a minute, which a session cannot tell from one that computes in a thread.
 
 **What remains.** So `status` still misses such a program if it ignores `is_checkpoint_due`, or if a single step exceeds the limit.
+`long_step_in_a_thread_during_a_take_is_reported_as_a_slow_recovery` shows that, and is expected to fail.
 
 **Cost.** A process that mostly waits saves about one checkpoint for each replay limit in which it completes a call.
 

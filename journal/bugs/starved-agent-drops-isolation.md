@@ -17,4 +17,4 @@ cannot join two short stalls into a lease.
 **Limit.** From reading the code, the leader still confirms no blame if the reports of the agent are further apart than the confirmation time.
 
 **Tests.** `sample_of_a_starved_agent_has_its_isolated_workers` and `late_signal_continues_a_stall_and_missing_signals_end_it`. In one run each, the command
-above failed without the fix and passed with it. With `--only lose-packets` on one core beside 30 busy loops, the checker found no violation.
+above had a call of 72.5 s without the fix, and none over 16.0 s with it. With `--only lose-packets` on one core beside 30 busy loops, the checker found no violation.

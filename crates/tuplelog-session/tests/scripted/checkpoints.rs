@@ -303,3 +303,18 @@ fn program_that_follows_the_schedule_waits_at_the_retention_limit() {
     commit_checkpoint(&mut script);
     complete_take(&mut script, 1);
 }
+
+/// It is expected to fail; see journal/bugs/overlapped-compute-not-counted.md.
+#[test]
+#[should_panic(expected = "no slow recovery was reported")]
+fn long_step_in_a_thread_during_a_take_is_reported_as_a_slow_recovery() {
+    let mut script = Script::open();
+    start_take(&mut script);
+    // Another thread computes, of which the session learns nothing.
+    script.advance_time(Duration::from_secs(70));
+    complete_take(&mut script, 1);
+    script.advance_time(Duration::from_secs(20));
+    let has_report = (script.take_requests().iter())
+        .any(|sent| matches!(sent.get_control_request(), ControlRequest::ReportSlowRecovery(_)));
+    assert!(has_report, "no slow recovery was reported");
+}

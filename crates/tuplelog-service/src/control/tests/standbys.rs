@@ -242,3 +242,15 @@ fn standby_is_not_promoted_while_a_deposed_leader_may_receive_the_heartbeats() {
     let request = ControlRequest::Promote(Promotion { standby, takeover: None });
     assert_eq!(harness.call(request), Err(Refusal::Busy(BusyCause::OriginalAlive)));
 }
+
+/// It is expected to fail; see journal/bugs/dead-agent-restarts-closed-worker.md.
+#[test]
+#[should_panic(expected = "a standby has started")]
+fn closed_worker_of_a_dead_agent_gets_no_standby_while_its_shim_renews() {
+    let mut harness = start_job(3, 1);
+    let Assignment { process, epoch, .. } = harness.list_assignments(0).remove(0);
+    harness.disconnect_machine(0);
+    harness.live_holders.insert(LeaseHolder::Shim(process, epoch));
+    harness.run_with_reports(3.0);
+    assert_eq!(harness.list_standbys(), [], "a standby has started");
+}
