@@ -19,9 +19,14 @@ program has added the tuple to its state. So a checkpoint or `suspend` is refuse
 followed from one. A handle that was opened within that `except` or `finally` block has replayed its calls, and is exempt. A program that saved a
 complete state there now gets `RuntimeError`, and recovers from its previous checkpoint.
 
-**What remains.** Once the block has ended, the interpreter keeps no trace of the exception, and another exception of a handler looks like any that the
-program raises. Seeing those would mean replacing the program's signal handlers. No library can tell whether a state is complete, so the manual says that
-a handler should set a flag. `test_checkpoint_after_a_suppressed_keyboard_interrupt_is_refused` is expected to fail.
+Once the block has ended, the interpreter keeps no trace of the exception. So a native handler counts SIGINT, and then calls that of the interpreter. A handle whose last
+call was made by the main thread refuses all checkpoints once the count has changed. `signal.signal` removes the counter, and a call installs it only under
+`default_int_handler`, so a handler that sets a flag is unaffected. A wrapper in Python was rejected, because `asyncio` handles Ctrl-C only under the default handler.
+It costs one `sigaction` query for each call of the main thread (not measured), and an interactive user must open the process again to checkpoint after a Ctrl-C.
+The expected-failure test called `default_int_handler` as a function, which is an ordinary `raise`. It now sends the signal.
+
+**What remains.** The exception of the program's own handler looks like any that the program raises. Seeing it would mean replacing that handler, so the manual says that
+a handler should set a flag. `test_checkpoint_after_a_suppressed_exception_of_a_handler_is_refused` is expected to fail.
 
 **Rejected.** Returning the result and keeping the signal for later is impossible: CPython checks right after the call instruction.
 

@@ -9,6 +9,7 @@ use pyo3::prelude::*;
 use crate::blocking::run_blocking;
 use crate::errors::create_exception;
 use crate::fields::import_helper;
+use crate::keyboard_interrupts::InterruptMonitor;
 
 /// The properties of a handle that signal handlers and streams may read while a call holds it.
 #[derive(Default)]
@@ -37,12 +38,17 @@ impl Progress {
 pub struct ActiveCall<'a> {
     pub process: MappedMutexGuard<'a, tuplelog::Process>,
     progress: &'a Progress,
+    interrupts: &'a InterruptMonitor,
     has_undelivered_result: bool,
 }
 
 impl<'a> ActiveCall<'a> {
-    pub fn new(process: MappedMutexGuard<'a, tuplelog::Process>, progress: &'a Progress) -> Self {
-        Self { process, progress, has_undelivered_result: false }
+    pub fn new(
+        process: MappedMutexGuard<'a, tuplelog::Process>,
+        progress: &'a Progress,
+        interrupts: &'a InterruptMonitor,
+    ) -> Self {
+        Self { process, progress, interrupts, has_undelivered_result: false }
     }
 
     /// Runs `call` without the GIL, and returns what `convert` makes of its output.
@@ -66,6 +72,7 @@ impl<'a> ActiveCall<'a> {
         self.has_undelivered_result = true;
         self.progress.copy_from(&self.process);
         let result = convert(output).map_err(|error| convert_result_error(py, error))?;
+        self.interrupts.record_call(py)?;
         // The interpreter would raise these between the return and the assignment of the result.
         import_helper!(py, "raise_pending_exception").call0()?;
         py.check_signals()?;

@@ -9,6 +9,7 @@ mod errors;
 mod fields;
 mod finalization;
 mod group;
+mod keyboard_interrupts;
 mod modules;
 mod process;
 mod stdio;

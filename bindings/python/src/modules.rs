@@ -9,7 +9,8 @@ use pyo3::prelude::*;
 
 use crate::finalization::register_finalization_handler;
 
-const MODULE_NAMES: [&str; 9] = [
+const MODULE_NAMES: [&str; 10] = [
+    "_signal",
     "logging",
     "sys",
     "tuplelog._checkpoints",

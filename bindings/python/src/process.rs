@@ -20,6 +20,7 @@ use crate::fields::{
 };
 use crate::finalization::register_finalization_handler;
 use crate::group::{Group, convert_rank};
+use crate::keyboard_interrupts::InterruptMonitor;
 use crate::modules::get_module;
 use crate::stdio::flush_standard_streams;
 
@@ -67,6 +68,7 @@ pub fn open(
         checkpoint_object: OnceLock::new(),
         owner_pid: std::process::id(),
         earlier_interrupt,
+        interrupts: InterruptMonitor::default(),
         progress: Progress::default(),
         handle: Mutex::new(Handle::Open(Box::new(process))),
     })
@@ -109,6 +111,7 @@ pub struct Process {
     owner_pid: u32,
     /// The `KeyboardInterrupt` that the program was handling when it opened the process, or `None`.
     earlier_interrupt: Py<PyAny>,
+    interrupts: InterruptMonitor,
     progress: Progress,
     handle: Mutex<Handle>,
 }
@@ -145,7 +148,7 @@ impl Process {
     }
 
     fn begin_call(&self, py: Python<'_>) -> PyResult<ActiveCall<'_>> {
-        Ok(ActiveCall::new(self.lock_process(py)?, &self.progress))
+        Ok(ActiveCall::new(self.lock_process(py)?, &self.progress, &self.interrupts))
     }
 
     /// During a call, returns the progress at its start or its completion.
@@ -185,7 +188,8 @@ impl Process {
     /// Refuses a state that an interrupt may have left incomplete, and flushes the output.
     fn prepare_checkpoint(&self, py: Python<'_>, process: &tuplelog::Process) -> PyResult<()> {
         let interrupt = find_keyboard_interrupt(py)?;
-        if !interrupt.is_none() && !interrupt.is(&self.earlier_interrupt) {
+        let is_handling_interrupt = !interrupt.is_none() && !interrupt.is(&self.earlier_interrupt);
+        if is_handling_interrupt || self.interrupts.has_interrupt() {
             // An interrupted call has failed the handle, and every later call returns that error.
             process.check_failure().map_err(|error| convert_error(py, &error))?;
             return Err(PyRuntimeError::new_err(

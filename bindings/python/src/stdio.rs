@@ -11,9 +11,11 @@ use crate::modules::get_module;
 /// `finish`. A stream that is missing, closed or on a full disk does not fail the call.
 pub fn flush_standard_streams(py: Python<'_>) -> PyResult<()> {
     let sys = get_module(py, "sys");
+    // A handler may replace itself before it raises.
+    let handlers = get_module(py, "tuplelog._interrupts").call_method0("list_signal_handlers")?;
     for name in ["stdout", "stderr"] {
         if let Err(error) = sys.getattr(name).and_then(|stream| stream.call_method0("flush"))
-            && (!is_stream_error(py, &error) || is_from_signal_handler(py, &error)?)
+            && (!is_stream_error(py, &error) || is_from_signal_handler(&error, &handlers)?)
         {
             return Err(error);
         }
@@ -21,12 +23,15 @@ pub fn flush_standard_streams(py: Python<'_>) -> PyResult<()> {
     Ok(())
 }
 
-fn is_from_signal_handler(py: Python<'_>, error: &PyErr) -> PyResult<bool> {
+fn is_from_signal_handler(error: &PyErr, handlers: &Bound<'_, PyAny>) -> PyResult<bool> {
+    let py = handlers.py();
     if error.traceback(py).is_none() {
         return Ok(false);
     }
     let module = get_module(py, "tuplelog._interrupts");
-    module.call_method1("is_from_signal_handler", (error.clone_ref(py).into_value(py),))?.extract()
+    module
+        .call_method1("is_from_signal_handler", (error.clone_ref(py).into_value(py), handlers))?
+        .extract()
 }
 
 /// Another exception may come from a signal handler, which a blocked `flush` runs.

@@ -36,6 +36,14 @@ def raise_timeout(*_: object) -> None:
     raise TimeoutError
 
 
+@pytest.fixture
+def default_sigint_handler() -> Iterator[None]:
+    """A test runner in the background inherits an ignored SIGINT."""
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield
+    signal.signal(signal.SIGINT, previous_handler)
+
+
 @pytest.fixture(params=["signal", "asynchronous exception"])
 def set_pending_exception(request: pytest.FixtureRequest) -> Iterator[Callable[[], object]]:
     """Yield a function that makes the next bytecode raise TimeoutError, and runs none itself."""
@@ -201,11 +209,74 @@ def test_checkpoint_during_a_keyboard_interrupt_is_refused(
         successor.checkpoint(b"one task", wait=True)
 
 
-@pytest.mark.xfail(strict=True, reason="see journal/bugs/python-discarded-result.md")
-def test_checkpoint_after_a_suppressed_keyboard_interrupt_is_refused(process: Process) -> None:
+def test_checkpoint_after_a_suppressed_keyboard_interrupt_is_refused(
+    process: Process, open_process: Opener, default_sigint_handler: None
+) -> None:
     process.put(("task",))
     with contextlib.suppress(KeyboardInterrupt):
         process.take(("task",))
-        signal.default_int_handler(signal.SIGINT, None)
+        signal.raise_signal(signal.SIGINT)
+    for _ in range(2):
+        with pytest.raises(RuntimeError, match="KeyboardInterrupt"):
+            process.checkpoint(b"no task", wait=True)
+        process.put(("later",))
+    assert signal.getsignal(signal.SIGINT) is signal.default_int_handler
+    successor = open_process("worker")
+    successor.put(("task",))
+    assert successor.take(("task",)) == ("task",)
+    successor.checkpoint(b"one task")
+
+
+def test_checkpoint_after_a_sigint_that_only_sets_a_flag_is_accepted(
+    process: Process, default_sigint_handler: None
+) -> None:
+    process.put(("first",))
+    is_stopping = threading.Event()
+    signal.signal(signal.SIGINT, lambda *_: is_stopping.set())
+    for _ in range(2):
+        signal.raise_signal(signal.SIGINT)
+        process.checkpoint(b"state", wait=True)
+    assert is_stopping.is_set()
+
+
+def test_keyboard_interrupt_does_not_affect_the_handle_of_another_thread(
+    process: Process, default_sigint_handler: None
+) -> None:
+    process.put(("task",))
+    thread = threading.Thread(target=process.take, args=[("task",)])
+    thread.start()
+    thread.join()
+    with contextlib.suppress(KeyboardInterrupt):
+        signal.raise_signal(signal.SIGINT)
+    process.checkpoint(b"one task", wait=True)
+
+
+def test_flush_raises_the_exception_of_a_signal_handler_that_replaces_itself(
+    process: Process, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def raise_error(*arguments: object) -> None:
+        del arguments
+        signal.signal(signal.SIGUSR1, previous_handler)
+        raise ValueError("alarm")
+
+    class Stream:
+        def flush(self) -> None:
+            signal.raise_signal(signal.SIGUSR1)
+
+    previous_handler = signal.signal(signal.SIGUSR1, raise_error)
+    with monkeypatch.context() as patch:
+        patch.setattr(sys, "stdout", Stream())
+        with pytest.raises(ValueError, match="alarm"):
+            process.checkpoint(b"state")
+
+
+@pytest.mark.xfail(strict=True, reason="see journal/bugs/python-discarded-result.md")
+def test_checkpoint_after_a_suppressed_exception_of_a_handler_is_refused(process: Process) -> None:
+    previous_handler = signal.signal(signal.SIGUSR1, raise_timeout)
+    process.put(("task",))
+    with contextlib.suppress(TimeoutError):
+        process.take(("task",))
+        signal.raise_signal(signal.SIGUSR1)
+    signal.signal(signal.SIGUSR1, previous_handler)
     with pytest.raises(RuntimeError):
         process.checkpoint(b"no task", wait=True)

@@ -1,10 +1,12 @@
 """Recognizes the exceptions that signal handlers raise."""
 
+import _signal  # type: ignore[import-not-found]
 import functools
-import signal
 import sys
 import traceback
 from types import FrameType
+
+_SIGNAL_NUMBERS: set[int] = _signal.valid_signals()
 
 
 def find_keyboard_interrupt() -> KeyboardInterrupt | None:
@@ -18,9 +20,14 @@ def find_keyboard_interrupt() -> KeyboardInterrupt | None:
     return None
 
 
-def is_from_signal_handler(error: BaseException) -> bool:
-    """Return whether `error` has passed through a signal handler."""
-    codes = {_get_code(signal.getsignal(number)) for number in signal.valid_signals()}
+def list_signal_handlers() -> list[object]:
+    """Return the handler of each signal, without the slow conversions of `signal.getsignal`."""
+    return list(map(_signal.getsignal, _SIGNAL_NUMBERS))
+
+
+def is_from_signal_handler(error: BaseException, earlier_handlers: list[object]) -> bool:
+    """Return whether `error` has passed through a current or an earlier signal handler."""
+    codes = {_get_code(handler) for handler in earlier_handlers + list_signal_handlers()}
     frames = (frame for frame, _ in traceback.walk_tb(error.__traceback__))
     return any(frame.f_code in codes or _has_interrupted_frame(frame) for frame in frames)
 
@@ -28,6 +35,8 @@ def is_from_signal_handler(error: BaseException) -> bool:
 def _get_code(handler: object) -> object:
     while isinstance(handler, functools.partial):
         handler = handler.func
+    if callable(handler) and not hasattr(handler, "__code__"):
+        handler = type(handler).__call__
     return getattr(handler, "__code__", None)
 
 
