@@ -1,6 +1,6 @@
 # A crash left lock files in directories that the program removes
 
-**Open. Found by** a model that tested the Python client, and did not write it.
+**Found by** a model that tested the Python client, and did not write it.
 
 **How it showed.** A worker used a new directory for each restart file, kept ten, and removed the oldest with `rmdir`. After one kill,
 `rmdir` failed with `ENOTEMPTY` in every incarnation, and the job failed. Nothing was lost.
@@ -13,9 +13,15 @@ does not know them.
 - No lock file until the second use of a path. A fenced incarnation could then overwrite the file between its successor's write and
   `checkpoint_file`, for one more checkpoint. That would trade a failure for a wrong state.
 - A scan of the sibling directories. With one directory for each of 6,400 workers it is quadratic, on a shared file system.
-- A list of the recent paths in the lock file of the restore path. It would cover a program whose restore path is fixed, and is the next
-  thing to try.
+- A list in the lock file of the restore path. The program may remove that directory too.
+- A lock on the directory itself, which needs no file. It cannot hold the mark of a restore.
 
-A program can remove such a directory with its contents, as `shutil.rmtree` does.
+**Fix.** A handle appends each path to `.tuplelog-locks-ID` before it creates the lock file. That list is in the common ancestor of its paths,
+which the program cannot remove while it uses them. A successor looks in the ancestors of its first eight paths, and removes each listed lock
+file that it can lock. It tries the others again at each new path. A program with one restore path and no other gets no list.
 
-**Test.** [`crash_leaves_restart_lock_files.py`](../../tools/known_issues/crash_leaves_restart_lock_files.py), expected to fail.
+**Limit.** A lock file stays while a paused predecessor holds it, or if the successor uses no path below the directory of the list.
+
+**Cost.** One hidden file for a handle with several paths, and one append for each new path; not measured.
+
+**Test.** `successor_removes_the_lock_files_of_a_crash`, in `restart_file::tests`. The job of the tester now finishes its 40 steps.

@@ -14,7 +14,6 @@ import pytest
 
 # The scripts start in this order, so the longest are first.
 SCRIPTS = [
-    "replay_mark_restarts_worker",
     "group_name_collides_across_spaces",
     "late_handle_mixes_programs",
     "resumed_snapshot_serves_stale_data",
@@ -22,7 +21,6 @@ SCRIPTS = [
     "reinstalled_servers_found_second_cluster",
     "rebooted_machine_ends_standby",
     "unreadable_last_segment_stops_server",
-    "crash_leaves_restart_lock_files",
     "refused_puts_have_no_order",
     "cancelled_put_leaves_chunks",
     "copied_agents_share_id",

@@ -39,6 +39,7 @@ pub struct AsyncProcess {
     /// completes.
     pub(crate) exchange_start: Option<Sequence>,
     restart_files: ProcessLocal<Mutex<RestartFiles>>,
+    is_read_only_replay: bool,
 }
 
 /// What is fixed once the process is open.
@@ -74,7 +75,8 @@ impl AsyncProcess {
         WorkerEnvironment { group_position, agent_socket }: WorkerEnvironment,
     ) -> Result<Self> {
         let (space, name) = (options.space.clone(), options.name.clone());
-        let is_writable = options.mode != OpenMode::ReadOnlyReplay && options.standby.is_none();
+        let is_read_only_replay = options.mode == OpenMode::ReadOnlyReplay;
+        let is_writable = !is_read_only_replay && options.standby.is_none();
         let is_worker = options.worker.is_some();
         options.is_reopened = closed_handles::is_closed(&options);
         let driver =
@@ -91,11 +93,13 @@ impl AsyncProcess {
         }
         let identity =
             Identity { space, name, id, incarnation, group_position, restored_checkpoint };
-        let restart_files = RestartFiles::new(is_writable.then_some((id, incarnation)));
+        let restart_files =
+            RestartFiles::new(is_writable.then_some((id, incarnation))).with_lock_list(id);
         Ok(Self {
             driver: ProcessLocal::new(driver),
             identity,
             exchange_start: None,
+            is_read_only_replay,
             restart_files: ProcessLocal::new(Mutex::new(restart_files)),
         })
     }
@@ -201,6 +205,14 @@ impl AsyncProcess {
 
     pub(crate) fn lock_restart_files(&self) -> Result<MutexGuard<'_, RestartFiles>> {
         Ok(self.restart_files.get()?.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    /// Must follow a `finish` or a `suspend`, which a fenced handle cannot complete.
+    pub(crate) fn confirm_restores(&self) -> Result<()> {
+        if !self.is_read_only_replay {
+            self.lock_restart_files()?.confirm_restores();
+        }
+        Ok(())
     }
 
     /// Reads `path` on another thread, so that the session renews its lease meanwhile.

@@ -172,7 +172,10 @@ define_calls! {
     /// that can read it may continue the process. The worker must then exit: later calls fail with
     /// [`Error::Suspended`](crate::Error::Suspended). In a running job, it is started again.
     fn suspend(data: impl Into<Bytes>) -> () {
-        process.run_checkpoint(data.into(), Durability::Final)
+        async {
+            process.run_checkpoint(data.into(), Durability::Final).await?;
+            process.confirm_restores()
+        }
     }
 
     /// Like [`suspend`](Self::suspend), with the contents of the file `path`.
@@ -187,7 +190,8 @@ define_calls! {
     fn finish() -> () {
         async {
             crate::closed_handles::forget_finished_handles(process).await;
-            process.run_call(Call::Finish, expect_done).await
+            process.run_call(Call::Finish, expect_done).await?;
+            process.confirm_restores()
         }
     }
 }
@@ -288,7 +292,7 @@ macro_rules! define_accessors {
                 let mut files = self.as_async().lock_restart_files()?;
                 match self.restored_checkpoint() {
                     Some(data) => files.write_file(path.as_ref(), data).map(|()| true),
-                    None => files.claim_path(path.as_ref()).map(|()| false),
+                    None => files.claim_restore_path(path.as_ref()).map(|()| false),
                 }
             }
 

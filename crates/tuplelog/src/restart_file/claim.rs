@@ -8,11 +8,13 @@ use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
+use std::time::SystemTime;
 
 use tuplelog_protocol::ids::{Incarnation, ProcessId};
 use tuplelog_transport::touch_file;
 
 use super::file_lock::FileLock;
+use super::mark::RestoreMark;
 use crate::fork::{ProcessLocal, defer_fork};
 
 const REMEDY: &str = "use the restart path of the process, which is private to its handle";
@@ -24,16 +26,26 @@ type ClaimTable = BTreeMap<PathBuf, (Claimant, Option<FileLock>)>;
 pub(super) struct Claimant {
     token: u64,
     incarnation: Option<(ProcessId, Incarnation)>,
+    opened_at: SystemTime,
 }
 
 impl Claimant {
     pub fn new(incarnation: Option<(ProcessId, Incarnation)>) -> Self {
         let token = getrandom::u64().expect("the operating system provides random numbers");
-        Self { token, incarnation }
+        Self { token, incarnation, opened_at: SystemTime::now() }
     }
 
-    fn get_mark(self) -> [u8; 8] {
-        self.token.to_le_bytes()
+    pub fn is_writable(self) -> bool {
+        self.incarnation.is_some()
+    }
+
+    /// Returns whether another handle has restored into `path` since this one was opened. The clock of that
+    /// handle may be behind, so a file that is still as it was restored counts too.
+    fn has_foreign_restore(self, path: &Path) -> io::Result<bool> {
+        let bytes = fs::read(get_lock_path(path))?;
+        let Some(mark) = RestoreMark::decode(&bytes) else { return Ok(!bytes.is_empty()) };
+        let is_unchanged = fs::metadata(path).is_ok_and(|file| mark.is_of_file(&file));
+        Ok(mark.token != self.token && (is_unchanged || !mark.is_before(self.opened_at)))
     }
 
     /// A program that opens its process again need not close the fenced handle first.
@@ -46,6 +58,7 @@ impl Claimant {
 pub(super) struct DirectoryClaim {
     path: PathBuf,
     claimant: Claimant,
+    /// Whether the lock file has a mark that the live incarnation, if that is another handle, must see.
     keeps_lock_file: bool,
 }
 
@@ -73,8 +86,7 @@ impl DirectoryClaim {
 
     /// Locks the path again after [`Self::remove_lock_file`], or if the program has deleted the lock
     /// file, as one that empties its restart directory does.
-    /// A lock file with the mark of another handle shows that a restore may have happened since. Any other
-    /// has only been moved or copied there, as by a program that swaps two directories.
+    /// It fails if another handle has restored into the path meanwhile.
     pub fn renew(&self) -> io::Result<()> {
         access_table(|table| {
             let Some((_, lock)) = table.get(&self.path) else { return Ok(()) };
@@ -84,15 +96,23 @@ impl DirectoryClaim {
                 let _ = touch_file(&lock_path);
                 return Ok(());
             }
-            // The file may be locked under the path that it had before.
-            if let Ok(metadata) = fs::metadata(&lock_path) {
-                for (_, lock) in table.values_mut().filter(|(holder, _)| *holder == self.claimant) {
-                    lock.take_if(|lock| lock.is_file(&metadata));
-                }
+            // A program that swaps two directories swaps their lock files, and both stay locked.
+            if let Ok(metadata) = fs::metadata(&lock_path)
+                && let Some((other_path, _)) = table.iter().find(|(_, (holder, lock))| {
+                    *holder == self.claimant
+                        && lock.as_ref().is_some_and(|it| it.is_file(&metadata))
+                })
+            {
+                let other_path = other_path.clone();
+                let entries = [table.remove(&other_path), table.remove(&self.path)];
+                table.extend(
+                    [self.path.clone(), other_path].into_iter().zip(entries.into_iter().flatten()),
+                );
+                let _ = touch_file(&lock_path);
+                return Ok(());
             }
             let lock = lock_file(&self.path)?;
-            let mark = fs::read(&lock_path)?;
-            if !mark.is_empty() && mark != self.claimant.get_mark() {
+            if self.claimant.has_foreign_restore(&self.path)? {
                 return Err(create_conflict_error());
             }
             table.insert(self.path.clone(), (self.claimant, Some(lock)));
@@ -100,18 +120,22 @@ impl DirectoryClaim {
         })
     }
 
-    /// A standby or a replay leaves its lock file behind, with its mark, for [`Self::renew`] of the live
-    /// incarnation.
-    pub fn record_restore(&mut self) -> io::Result<()> {
-        self.keeps_lock_file = self.claimant.incarnation.is_none();
-        let mark = self.claimant.get_mark();
+    /// Marks the lock file before `restored_file` replaces the path. The handle may be a standby, a replay or
+    /// fenced, so it leaves that lock file behind for [`Self::renew`] of the live incarnation.
+    pub fn record_restore(&mut self, restored_file: &fs::Metadata) -> io::Result<()> {
+        self.keeps_lock_file = true;
+        let mark = RestoreMark::new(self.claimant.token, restored_file);
         let _guard = defer_fork();
-        let mut file = FileLock::open_file(&get_lock_path(&self.path))?;
-        if self.keeps_lock_file { file.write_all(&mark) } else { file.set_len(0) }
+        FileLock::open_file(&get_lock_path(&self.path))?.write_all(&mark.encode())
+    }
+
+    /// Records that the handle is the live incarnation, so that no other needs its mark.
+    pub fn confirm_restore(&mut self) {
+        self.keeps_lock_file = false;
     }
 
     /// Lets the program remove the directory. The claim still excludes the handles of this OS process,
-    /// and [`Self::renew`] detects a restore by a standby or a replay of another.
+    /// and [`Self::renew`] detects a restore by a handle of another.
     pub fn remove_lock_file(&self) {
         access_table(|table| {
             if !self.keeps_lock_file
@@ -138,6 +162,33 @@ impl Drop for DirectoryClaim {
             }
         });
     }
+}
+
+/// Returns the paths for which `claimant` holds a lock file.
+pub(super) fn list_locked_paths(claimant: Claimant) -> Vec<PathBuf> {
+    access_table(|table| {
+        let locked =
+            table.iter().filter(|(_, (holder, lock))| *holder == claimant && lock.is_some());
+        locked.map(|(path, _)| path.clone()).collect()
+    })
+}
+
+/// Removes the lock file that an ended handle has left for `path`, unless the live incarnation may need its
+/// mark. Fails while it is locked.
+pub(super) fn remove_stale_lock_file(path: &Path, claimant: Claimant) -> io::Result<()> {
+    access_table(|table| {
+        let lock_path = get_lock_path(path);
+        if table.contains_key(path) || !lock_path.exists() {
+            return Ok(());
+        }
+        let _lock = lock_file(path)?;
+        let is_obsolete =
+            |mark: RestoreMark| claimant.is_writable() && mark.is_before(claimant.opened_at);
+        if RestoreMark::decode(&fs::read(&lock_path)?).is_none_or(is_obsolete) {
+            fs::remove_file(lock_path)?;
+        }
+        Ok(())
+    })
 }
 
 fn access_table<T>(access: impl FnOnce(&mut ClaimTable) -> T) -> T {

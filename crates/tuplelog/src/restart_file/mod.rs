@@ -5,6 +5,8 @@
 
 mod claim;
 mod file_lock;
+mod lock_list;
+mod mark;
 mod private_directory;
 mod stable_read;
 #[cfg(test)]
@@ -18,6 +20,7 @@ use std::path::{Path, PathBuf};
 use tuplelog_protocol::ids::{Incarnation, ProcessId};
 
 use self::claim::{Claimant, DirectoryClaim};
+use self::lock_list::LockList;
 use self::private_directory::PrivateDirectory;
 pub use self::stable_read::{RestartFileReader, read_restart_file};
 use crate::{ArgumentError, Error, Result};
@@ -36,6 +39,8 @@ pub struct RestartFiles {
     claimant: Claimant,
     /// From the least recently used.
     claims: VecDeque<DirectoryClaim>,
+    /// It is dropped after the lock files that it lists.
+    lock_list: Option<LockList>,
     private_directory: Option<PrivateDirectory>,
 }
 
@@ -45,8 +50,19 @@ impl RestartFiles {
         Self {
             claimant: Claimant::new(incarnation),
             claims: VecDeque::new(),
+            lock_list: None,
             private_directory: None,
         }
+    }
+
+    /// Makes the handle remove the lock files that crashes of `process` have left.
+    pub fn with_lock_list(self, process: ProcessId) -> Self {
+        Self { lock_list: Some(LockList::new(process, self.claimant)), ..self }
+    }
+
+    /// Records that the handle was not fenced before its restores, so that it leaves no lock file behind.
+    pub fn confirm_restores(&mut self) {
+        self.claims.iter_mut().for_each(DirectoryClaim::confirm_restore);
     }
 
     /// Returns a path in a temporary directory that exists until `self` is dropped.
@@ -60,10 +76,21 @@ impl RestartFiles {
         Ok(self.private_directory.insert(directory).path().join("restart"))
     }
 
-    /// Claims `path` for a checkpoint, or for a restore that has nothing to write.
+    /// Claims `path` for a checkpoint.
     pub fn claim_path(&mut self, path: &Path) -> Result<()> {
+        self.claim_if_writable(path, false)
+    }
+
+    /// Claims `path` for a restore that has nothing to write.
+    pub fn claim_restore_path(&mut self, path: &Path) -> Result<()> {
+        self.claim_if_writable(path, true)
+    }
+
+    fn claim_if_writable(&mut self, path: &Path, is_restore: bool) -> Result<()> {
         use ErrorKind::{NotFound, PermissionDenied, ReadOnlyFilesystem};
-        match resolve_links(path, |_| Ok(())).and_then(|target| self.claim_target(&target)) {
+        match resolve_links(path, |_| Ok(()))
+            .and_then(|target| self.claim_target(&target, is_restore))
+        {
             // No restore can replace a file in such a directory either.
             Err(cause)
                 if matches!(cause.kind(), NotFound | PermissionDenied | ReadOnlyFilesystem) =>
@@ -80,13 +107,14 @@ impl RestartFiles {
     pub fn write_file(&mut self, path: &Path, data: &[u8]) -> Result<()> {
         let mut write_target = || -> io::Result<()> {
             let target = resolve_links(path, |parent| fs::create_dir_all(parent))?;
-            self.claim_target(&target)?;
-            self.claims.back_mut().into_iter().try_for_each(DirectoryClaim::record_restore)?;
+            self.claim_target(&target, true)?;
             let mut file = tempfile::NamedTempFile::new_in(target.parent().unwrap_or(&target))?;
             if let Ok(metadata) = fs::metadata(&target) {
                 file.as_file().set_permissions(metadata.permissions())?;
             }
             file.write_all(data)?;
+            let metadata = file.as_file().metadata()?;
+            self.claims.back_mut().map_or(Ok(()), |claim| claim.record_restore(&metadata))?;
             file.persist(&target)?;
             Ok(())
         };
@@ -94,11 +122,18 @@ impl RestartFiles {
     }
 
     /// `target` is canonical, so that all names of a file have one claim.
-    fn claim_target(&mut self, target: &Path) -> io::Result<()> {
+    fn claim_target(&mut self, target: &Path, is_restore: bool) -> io::Result<()> {
         if fs::metadata(target).is_ok_and(|metadata| !metadata.is_file()) {
             return Err(io::Error::other("it is not a regular file"));
         }
         let index = self.claims.iter().rposition(|claim| claim.path() == target);
+        let is_recent = index.is_some_and(|index| index + RECENT_CLAIM_COUNT >= self.claims.len());
+        if !is_recent
+            && !self.is_private(target)
+            && let Some(lock_list) = &mut self.lock_list
+        {
+            lock_list.add_path(target, is_restore);
+        }
         let claim = match index.and_then(|index| self.claims.remove(index)) {
             Some(claim) if claim.is_held() => claim,
             _ => DirectoryClaim::acquire(target.to_owned(), self.claimant)?,
@@ -111,13 +146,26 @@ impl RestartFiles {
         self.claims.back().map_or(Ok(()), DirectoryClaim::renew)
     }
 
+    fn is_private(&self, target: &Path) -> bool {
+        let directory =
+            self.private_directory.as_ref().and_then(|it| it.path().canonicalize().ok());
+        directory.is_some_and(|directory| target.starts_with(directory))
+    }
+
     /// Removes the lock files from the directory, if any, that has just lost its last recent claim.
-    fn clean_old_directory(&self) {
+    fn clean_old_directory(&mut self) {
         let Some(index) = self.claims.len().checked_sub(RECENT_CLAIM_COUNT + 1) else { return };
-        let directory = self.claims[index].path().parent();
-        let is_in_directory = |claim: &&DirectoryClaim| claim.path().parent() == directory;
-        if !self.claims.range(index + 1..).any(|claim| is_in_directory(&claim)) {
-            self.claims.iter().filter(is_in_directory).for_each(DirectoryClaim::remove_lock_file);
+        let directory = self.claims[index].path().parent().map(Path::to_owned);
+        let is_in_directory =
+            |claim: &DirectoryClaim| claim.path().parent() == directory.as_deref();
+        if self.claims.range(index + 1..).any(is_in_directory) {
+            return;
+        }
+        for claim in self.claims.iter_mut().filter(|claim| is_in_directory(claim)) {
+            if self.claimant.is_writable() {
+                claim.confirm_restore();
+            }
+            claim.remove_lock_file();
         }
     }
 }

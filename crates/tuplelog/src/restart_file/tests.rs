@@ -138,3 +138,102 @@ fn private_directory_is_kept_after_a_cleanup_and_if_it_is_of_another_machine() {
 
     assert!(live.path().exists() && remote.exists());
 }
+
+fn open_incarnation(incarnation: u64) -> RestartFiles {
+    RestartFiles::new(Some((ProcessId(1), Incarnation(incarnation)))).with_lock_list(ProcessId(1))
+}
+
+fn swap_directories(first: &Path, second: &Path) {
+    let temporary = first.with_file_name("temporary");
+    for (from, to) in [(first, &*temporary), (second, first), (&temporary, second)] {
+        fs::rename(from, to).unwrap();
+    }
+}
+
+/// Releases the locks of `files`, and leaves `root` as a kill would.
+fn simulate_crash(files: RestartFiles, root: &Path) {
+    fs::rename(root, root.with_file_name("hidden")).unwrap();
+    drop(files);
+    fs::rename(root.with_file_name("hidden"), root).unwrap();
+}
+
+#[test]
+fn successor_removes_the_lock_files_of_a_crash() {
+    for (restore_path, suffix) in [(Some("input"), ""), (Some("in/state"), "/rank-0"), (None, "")] {
+        for crash_step in [1, 2, 9, 30] {
+            let parent = tempfile::tempdir().unwrap();
+            let root = parent.path().join("run");
+            let get_directory = |step| root.join(format!("restart-{step}{suffix}"));
+            let run_steps = |incarnation, steps: std::ops::RangeInclusive<usize>| {
+                let mut files = open_incarnation(incarnation);
+                let path = restore_path.map(|name| root.join(name));
+                let path = path.unwrap_or_else(|| files.create_private_path().unwrap());
+                files.write_file(&path, b"state").unwrap();
+                for step in steps {
+                    fs::create_dir_all(get_directory(step)).unwrap();
+                    files.claim_path(&get_directory(step).join(format!("state-{step}"))).unwrap();
+                }
+                files
+            };
+            simulate_crash(run_steps(1, 1..=crash_step), &root);
+            // This one crashes before its first checkpoint.
+            simulate_crash(run_steps(2, crash_step + 1..=crash_step), &root);
+
+            let mut files = run_steps(3, crash_step + 1..=crash_step + 1);
+
+            (1..=crash_step).for_each(|step| fs::remove_dir(get_directory(step)).unwrap());
+            files.confirm_restores();
+            drop(files);
+            let mut names = fs::read_dir(&root).unwrap().map(|entry| entry.unwrap().file_name());
+            assert_eq!(names.find(|name| name.to_string_lossy().starts_with('.')), None);
+        }
+    }
+}
+
+#[test]
+fn mark_from_before_the_open_is_ignored_once_its_file_is_rewritten() {
+    let parent = tempfile::tempdir().unwrap();
+    let [input, output] = ["input", "output"].map(|name| parent.path().join(name));
+    RestartFiles::new(None).write_file(&input.join("state"), b"replay").unwrap();
+    fs::create_dir(&output).unwrap();
+    let mut files = open_incarnation(2);
+    files.claim_path(&output.join("state")).unwrap();
+    swap_directories(&input, &output);
+
+    assert!(files.claim_path(&output.join("state")).is_err());
+    fs::write(output.join("state"), "the next state").unwrap();
+    files.claim_path(&output.join("state")).unwrap();
+}
+
+#[test]
+fn restore_path_stays_locked_after_a_swap() {
+    let parent = tempfile::tempdir().unwrap();
+    let [input, output] = ["input", "output"].map(|name| parent.path().join(name));
+    let mut files = open_incarnation(1);
+    files.write_file(&input.join("state"), b"state").unwrap();
+    fs::create_dir(&output).unwrap();
+    for _ in 0..3 {
+        files.claim_path(&output.join("state")).unwrap();
+        assert!(is_locked(&input, "state") && is_locked(&output, "state"));
+        swap_directories(&input, &output);
+    }
+}
+
+#[test]
+fn restore_of_a_fenced_incarnation_is_detected() {
+    let parent = tempfile::tempdir().unwrap();
+    let [directory, alias] = ["run", "alias"].map(|name| parent.path().join(name));
+    let mut fenced = open_incarnation(1);
+    let mut live = open_incarnation(2);
+    live.write_file(&directory.join("state"), b"old").unwrap();
+    fs::remove_dir_all(&directory).unwrap();
+    // Another name avoids the table of this OS process.
+    fenced.write_file(&alias.join("state"), b"old").unwrap();
+    drop(fenced);
+    fs::rename(&alias, &directory).unwrap();
+
+    assert!(live.claim_path(&directory.join("state")).is_err());
+    let mut file = fs::File::options().append(true).open(directory.join("state")).unwrap();
+    file.write_all(b" and new").unwrap();
+    assert!(live.claim_path(&directory.join("state")).is_err());
+}
