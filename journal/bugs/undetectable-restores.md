@@ -47,11 +47,10 @@ Its stop record then differs, and the server now refuses to start
 (`unreplicated_server_without_markers_refuses_a_copy_from_before_its_last_clean_stop`).
 
 That argument had stopped too early, at "after a kill there is no record". A backup is made while the server is stopped, so whatever it
-lacks was written after a *start*, and a start can be recorded. A sole replica now counts its starts in its store and then in the rendezvous
-directory, and refuses a lower count
+lacks was written after a *start*, and a start can be recorded. A sole replica now writes a token at each start, to its store and then to the
+rendezvous directory, and refuses a store that lacks it
 (`killed_unreplicated_server_without_markers_refuses_a_copy_from_before_its_last_start`). That also refuses the original once its copy has
-run with that directory. The count rises only after the logs have opened, so a refused copy does not outdate the current directory. It costs four syncs at a start,
-and one more file to delete when going back to a backup in place.
+run with that directory. The first version counted the starts, [which was wrong in five ways](start-count-misjudged-copies.md).
 
 What remains is a copy made *while the server runs*, followed by a crash of the machine, and any cluster without that directory. Detecting
 the first would take a write to the shared directory for each commit.

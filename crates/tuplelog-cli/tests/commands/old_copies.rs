@@ -1,7 +1,8 @@
 //! Restored, copied and moved data directories.
 
 use std::fs;
-use std::path::Path;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tuplelog::{ANY, template};
@@ -423,7 +424,7 @@ fn unreplicated_server_refuses_an_old_copy_by_a_marker_that_survives_a_reboot() 
     cluster.0.start_stopped_nodes().unwrap();
     cluster.0.kill_all().unwrap();
     restore_server(&cluster, "server-0");
-    // Its start count would reveal the copy first.
+    // Its start token would reveal the copy first.
     fs::remove_dir_all(cluster.0.directory().join("rendezvous")).unwrap();
     fs::create_dir(cluster.0.directory().join("rendezvous")).unwrap();
     assert_eq!(find_markers(&get_data_directory(&cluster, "server-0")), None);
@@ -475,6 +476,100 @@ fn killed_unreplicated_server_without_markers_refuses_a_copy_from_before_its_las
     restore_directory(&directory.with_extension("current"), &directory);
     cluster.0.start_stopped_nodes().unwrap();
     take_items(&cluster, ITEM_COUNT, get_item_length);
+}
+
+fn start_sole_replica() -> TestCluster {
+    TestCluster::start_with(LocalOptions { server_count: 1, ..Default::default() })
+}
+
+/// Lists the records of starts and stops in the rendezvous directory.
+fn list_run_records(cluster: &TestCluster) -> Vec<PathBuf> {
+    let entries = fs::read_dir(cluster.0.directory().join("rendezvous")).unwrap();
+    let paths = entries.map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension().is_some_and(|extension| extension != "founded")).collect()
+}
+
+fn assert_backup_is_refused(cluster: &mut TestCluster) {
+    cluster.0.kill_all().unwrap();
+    restore_server(cluster, "server-0");
+    cluster.0.remove_rollback_markers("server-0").unwrap();
+    let error = cluster.0.start_stopped_nodes().unwrap_err().to_string();
+    assert!(error.contains("the store has started later"), "{error}");
+}
+
+#[test]
+fn sole_replica_records_a_start_without_a_rendezvous_directory() {
+    let mut cluster = start_sole_replica();
+    back_up_server(&cluster, "server-0");
+    fs::remove_dir_all(cluster.0.directory().join("rendezvous")).unwrap();
+    fs::write(cluster.0.get_log_path("server-0"), "").unwrap();
+    spawn_servers(&mut cluster, &["server-0"]);
+    wait_for_log(&cluster, "server-0", " serving name=");
+
+    assert_backup_is_refused(&mut cluster);
+}
+
+#[test]
+fn sole_replica_refuses_the_directory_that_a_restore_has_replaced() {
+    let mut cluster = start_sole_replica();
+    let directory = get_data_directory(&cluster, "server-0");
+    cluster.0.kill_all().unwrap();
+    copy_directory(&directory, &directory.with_extension("first"));
+    cluster.0.start_stopped_nodes().unwrap();
+    back_up_server(&cluster, "server-0");
+    restore_directory(&directory.with_extension("first"), &directory);
+    cluster.0.remove_rollback_markers("server-0").unwrap();
+    list_run_records(&cluster).iter().for_each(|path| fs::remove_file(path).unwrap());
+    cluster.0.start_stopped_nodes().unwrap();
+
+    assert_backup_is_refused(&mut cluster);
+}
+
+#[test]
+fn sole_replica_starts_after_a_restore_that_removes_only_the_record_of_release_0_3() {
+    let mut cluster = start_sole_replica();
+    back_up_and_restart_server(&mut cluster, "server-0");
+    cluster.0.stop().unwrap();
+    restore_server(&cluster, "server-0");
+    cluster.0.remove_rollback_markers("server-0").unwrap();
+    fs::remove_file(list_run_records(&cluster)[0].with_extension("stopped")).ok();
+
+    cluster.0.start_stopped_nodes().unwrap();
+}
+
+#[test]
+fn sole_replica_starts_after_a_failed_start_of_its_copy() {
+    let mut cluster = start_sole_replica();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let markers = tempfile::tempdir().unwrap();
+    for (index, options) in ["--listen", "--listen 127.0.0.1:0 --metrics-listen"].iter().enumerate()
+    {
+        cluster.0.kill_all().unwrap();
+        let copy_path = cluster.0.directory().join(format!("copy-{index}"));
+        copy_directory(&get_data_directory(&cluster, "server-0"), &copy_path);
+        let mut copy = build_command(&format!(
+            "server --cluster server.toml --data-dir copy-{index} --rollback-marker-dir {} {options} {}",
+            markers.path().display(),
+            listener.local_addr().unwrap()
+        ));
+        let (_, error) = Background::spawn(copy.current_dir(cluster.0.directory())).expect_exit(1);
+        assert!(error.contains("already in use"), "{error}");
+
+        cluster.0.start_stopped_nodes().unwrap();
+    }
+}
+
+#[test]
+fn sole_replica_replaces_a_damaged_start_record() {
+    let mut cluster = start_sole_replica();
+    back_up_server(&cluster, "server-0");
+    for damage in [&b""[..], b"\xff\0"] {
+        cluster.0.kill_all().unwrap();
+        fs::write(&list_run_records(&cluster)[0], damage).unwrap();
+        cluster.0.start_stopped_nodes().unwrap();
+    }
+
+    assert_backup_is_refused(&mut cluster);
 }
 
 #[test]

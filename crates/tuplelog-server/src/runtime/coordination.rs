@@ -57,6 +57,7 @@ impl Coordination<'_> {
         let address = listener.local_address();
         let _publication = Publication::publish(&self.dialer, store, address)
             .map_err(ServerError::from_io("publish the address"))?;
+        self.stop_record.record_start(self.directory)?;
         tracing::info!(name, rack, %store, %address, %memory_limit, "serving");
         let (refusal_counter, mut refusal_count) = (listener.get_refusal_counter(), 0);
         let connection_count = Rc::new(Cell::new(0));

@@ -6,7 +6,7 @@
 //! store.json             the identity of the current store
 //! store-ID/cluster-id    the cluster of the store, in case `store.json` is damaged
 //! store-ID/uncommitted   exists until `store.json` names the store
-//! store-ID/started       the number of starts, with `replica_count` 1
+//! store-ID/started-TOKEN the token of the last start, with `replica_count` 1
 //! store-ID/stopped       the token of the last clean stop
 //! store-ID/ENGINE/       one log; other ids are retired stores that the cluster still lists
 //! ```
@@ -120,6 +120,13 @@ impl DataDirectory {
     /// Fails if another server has taken over the directory.
     pub fn check_ownership(&self) -> Result<(), ServerError> {
         self.epoch.check().map_err(describe_io("use the data directory", &self.path))
+    }
+
+    /// Replaces the file at `path` atomically and durably, unless another server has taken over.
+    pub fn replace_file(&self, path: &Path, content: &[u8]) -> io::Result<()> {
+        self.epoch.cancel_replacements(path)?;
+        self.epoch.replace_file(path, content)?;
+        File::open(path.with_file_name(""))?.sync_all()
     }
 
     pub fn store(&self) -> StoreId {

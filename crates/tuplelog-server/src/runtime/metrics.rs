@@ -145,14 +145,23 @@ fn encode_gauges<'a, T: 'a>(
     Ok(())
 }
 
-/// Answers HTTP requests for `/metrics` at `address`.
-pub(super) async fn serve_metrics(
+/// Returns the nonblocking listener for [`serve_metrics`].
+pub(super) fn bind_metrics_listener(
     address: SocketAddr,
+) -> Result<std::net::TcpListener, ServerError> {
+    std::net::TcpListener::bind(address)
+        .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
+        .map_err(ServerError::from_io(format!("serve metrics on {address}")))
+}
+
+/// Answers HTTP requests for `/metrics` at `listener`.
+pub(super) async fn serve_metrics(
+    listener: std::net::TcpListener,
     server: ServerDescriptor,
     metrics: Arc<Metrics>,
 ) -> Result<(), ServerError> {
-    let describe_error = || ServerError::from_io(format!("serve metrics on {address}"));
-    let listener = TcpListener::bind(address).await.map_err(describe_error())?;
+    let describe_error = || ServerError::from_io("serve metrics");
+    let listener = TcpListener::from_std(listener).map_err(describe_error())?;
     let address = listener.local_addr().map_err(describe_error())?;
     tracing::info!("metrics are at http://{address}/metrics");
     let registry = &metrics.create_registry(server);

@@ -30,7 +30,6 @@ mod pacing;
 mod peers;
 mod record_file;
 mod stall_gate;
-mod start_count;
 mod stop_record;
 mod thread_layout;
 mod threads;
@@ -58,11 +57,10 @@ use self::engine_driver::EngineDriver;
 pub use self::error::ServerError;
 use self::event_loop::EventLoop;
 use self::mailboxes::Mailboxes;
-use self::metrics::{Metrics, serve_metrics};
+use self::metrics::{Metrics, bind_metrics_listener, serve_metrics};
 use self::options::ServerConfig;
 pub use self::options::ServerOptions;
 use self::pacing::PacingConfig;
-use self::start_count::StartCount;
 use self::stop_record::StopRecord;
 use self::thread_layout::ThreadLayout;
 use self::threads::spawn_async_thread;
@@ -127,9 +125,7 @@ fn run_store(
     directory: &DataDirectory,
 ) -> Result<(), ServerError> {
     let stop_record = StopRecord::take(cluster, directory, config.settings.replica_count)?;
-    let start_count = StartCount::check(cluster, directory, config.settings.replica_count)?;
     let engines = open_engines(config, directory)?;
-    start_count.into_iter().for_each(StartCount::increment);
     if !directory.has_other_store()? {
         directory.commit_store()?;
     }
@@ -139,6 +135,8 @@ fn run_store(
         Mailboxes::new(layout, ThreadLayout::new(config.thread_count, layout));
     let data_thread_count = mailboxes.threads.get_indexes(Channel::Bulk).start;
     let metrics = Arc::new(Metrics::default());
+    // A failure must precede `StopRecord::record_start`.
+    let metrics_listener = config.metrics_address.map(bind_metrics_listener).transpose()?;
     thread::scope(|scope| {
         let disk_pools = DiskPools::start(scope, &mailboxes);
         let spawn_unpaced_loop = |name, clients, engine| {
@@ -199,10 +197,10 @@ fn run_store(
         spawn_async_thread(scope, &mailboxes, "forwarder".into(), move || {
             forwarding::forward_calls(inboxes.forwarder, forwarder_dialer, forwarder_mailboxes)
         });
-        if let Some(address) = config.metrics_address {
+        if let Some(listener) = metrics_listener {
             let metrics = Arc::clone(&metrics);
             spawn_async_thread(scope, &mailboxes, "metrics".into(), move || {
-                serve_metrics(address, config.describe_server(store), metrics)
+                serve_metrics(listener, config.describe_server(store), metrics)
             });
         }
         let coordination = Coordination {

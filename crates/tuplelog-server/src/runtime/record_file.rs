@@ -1,4 +1,4 @@
-//! Writes the small files in which a server records a start, a stop or the founding of its cluster.
+//! Writes the small files in which a server records a stop or the founding of its cluster.
 
 use std::fs::File;
 use std::io::{self, Write};

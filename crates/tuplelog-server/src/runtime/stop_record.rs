@@ -1,67 +1,77 @@
-//! Shows that a data directory is not an old copy, even after a reboot or a move.
+//! Shows whether a data directory is an old copy, even after a reboot or a move.
 //!
 //! A server that stops cleanly writes one random token to its store and to the rendezvous directory.
-//! The next server of that store removes the second before it acknowledges anything. So equal tokens
+//! The next server of that store invalidates the second before it acknowledges anything. So equal tokens
 //! mean that no server has run since, from this directory or from a copy. Both may have been restored
 //! from one backup, so this only backs an operator's `declare-lost`, and replaces no rollback marker.
-//! Different tokens show an old copy, even one that was made while the server ran.
+//!
+//! With `replica_count` 1 no peer can verify the store. Its server replaces the record by a start token
+//! instead of removing it, so a store that lacks the recorded token is an old copy, even after a crash.
 
 use std::fs::{self, File};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use tuplelog_storage::fs::{FenceDirectory, ignore_not_found};
 use tuplelog_transport::ClusterFile;
 
 use super::data_directory::DataDirectory;
 use super::error::ServerError;
 use super::record_file::write_record_file;
 
+/// A store keeps a start token as the name of an empty file, which needs no data block on a full disk.
+const START_TOKEN_PREFIX: &str = "started-";
+
 pub(super) struct StopRecord {
     store_path: PathBuf,
     /// `None` in a cluster that has only seeds.
     rendezvous_path: Option<PathBuf>,
+    is_sole_replica: bool,
     /// Whether the store has every write that it ever acknowledged.
     is_latest_copy: AtomicBool,
 }
 
 impl StopRecord {
     /// Compares the tokens of the current store of `directory`, and invalidates them. With
-    /// `replica_count` 1 no peer can verify the store, so it fails if they differ.
+    /// `replica_count` 1 it fails for an old copy, and leaves the invalidation to [`Self::record_start`].
     pub fn take(
         cluster: &ClusterFile,
         directory: &DataDirectory,
         replica_count: u32,
     ) -> Result<Self, ServerError> {
-        let describe_io = |cause| {
-            ServerError::from_io("remove the stop record from the rendezvous directory")(cause)
-        };
         let store_path = directory.get_store_path().join("stopped");
         let rendezvous = cluster.get_rendezvous_directory();
         let rendezvous_path =
             rendezvous.as_ref().map(|path| path.join(format!("{}.stopped", directory.store())));
-        let mut is_latest_copy = false;
+        let (is_sole_replica, mut is_latest_copy) = (replica_count == 1, false);
         if let Some((rendezvous, path)) = rendezvous.zip(rendezvous_path.as_ref())
-            && path.try_exists().map_err(describe_io)?
+            && path.try_exists().map_err(ServerError::from_io(format!("read {path:?}")))?
         {
-            is_latest_copy =
-                fs::read(&store_path).ok() == Some(fs::read(path).map_err(describe_io)?);
-            if !is_latest_copy && replica_count == 1 {
-                let problem = format!(
-                    "is an old copy: the store has stopped later, as {path:?} records; put the \
-                     current directory back or, to continue from this copy, delete that file and {:?}",
-                    path.with_extension("started")
-                );
-                return Err(ServerError::DataDirectory {
-                    path: directory.get_store_path(),
-                    problem,
-                });
+            let record = fs::read(path).map_err(ServerError::from_io(format!("read {path:?}")))?;
+            is_latest_copy = fs::read(&store_path).is_ok_and(|token| token == record);
+            if !is_sole_replica {
+                fs::remove_file(path)
+                    .and_then(|()| File::open(rendezvous)?.sync_all())
+                    .map_err(ServerError::from_io(format!("remove the stop record {path:?}")))?;
+            } else if !is_latest_copy {
+                refuse_old_copy(directory, path, String::from_utf8_lossy(&record).trim_end())?;
             }
-            fs::remove_file(path)
-                .and_then(|()| File::open(rendezvous)?.sync_all())
-                .map_err(describe_io)?;
         }
-        Ok(Self { store_path, rendezvous_path, is_latest_copy: is_latest_copy.into() })
+        let is_latest_copy = is_latest_copy.into();
+        Ok(Self { store_path, rendezvous_path, is_sole_replica, is_latest_copy })
+    }
+
+    /// With `replica_count` 1, outdates every other copy of the store in `directory`. It must follow
+    /// all other steps at which a start can fail, and succeed before the server handles a request.
+    pub fn record_start(&self, directory: &DataDirectory) -> Result<(), ServerError> {
+        let Some(path) = self.rendezvous_path.as_ref().filter(|_| self.is_sole_replica) else {
+            return Ok(());
+        };
+        write_start_token(directory, path).map_err(ServerError::from_io(format!(
+            "record this start in {:?} and {path:?}",
+            directory.get_store_path()
+        )))
     }
 
     pub fn is_latest_copy(&self) -> bool {
@@ -81,4 +91,43 @@ impl StopRecord {
         let token = format!("{:016x}\n", fastrand::u64(..));
         [&self.store_path, path].into_iter().try_for_each(|path| write_record_file(path, &token))
     }
+}
+
+/// Fails unless `token`, which is in `record_path` and is not the stop token of the store, is its start
+/// token. A damaged record shows as little as a missing one.
+fn refuse_old_copy(
+    directory: &DataDirectory,
+    record_path: &Path,
+    token: &str,
+) -> Result<(), ServerError> {
+    let (event, digits) = match token.strip_prefix(START_TOKEN_PREFIX) {
+        Some(digits) => ("started", digits),
+        None => ("stopped", token),
+    };
+    if digits.len() != 16 || !digits.bytes().all(|digit| digit.is_ascii_hexdigit()) {
+        tracing::warn!("{record_path:?} is damaged, so it cannot reveal an old copy; replacing it");
+        return Ok(());
+    }
+    let path = directory.get_store_path();
+    if path.join(token).try_exists().map_err(ServerError::from_io(format!("read {path:?}")))? {
+        return Ok(());
+    }
+    let problem = format!(
+        "is an old copy: the store has {event} later, as {record_path:?} records; put the current \
+         directory back or, to continue from this copy, delete that file"
+    );
+    Err(ServerError::DataDirectory { path, problem })
+}
+
+/// After a crash at any step, the store has the token that is in `record_path`.
+fn write_start_token(directory: &DataDirectory, record_path: &Path) -> io::Result<()> {
+    let store_path = directory.get_store_path();
+    // The replacement checks the ownership, so this listing has no token of a successor.
+    let names = store_path.as_path().list_names()?;
+    let token = format!("{START_TOKEN_PREFIX}{:016x}", fastrand::u64(..));
+    File::create(store_path.join(&token))?.sync_all()?;
+    File::open(&store_path)?.sync_all()?;
+    directory.replace_file(record_path, format!("{token}\n").as_bytes())?;
+    let mut old_tokens = names.iter().filter(|name| name.starts_with(START_TOKEN_PREFIX));
+    old_tokens.try_for_each(|name| ignore_not_found(fs::remove_file(store_path.join(name))))
 }
