@@ -19,7 +19,7 @@ The library supplies a private path. For a path of the user, these were consider
 | `flock` on a file beside it | The children of a fork keep it after the worker has crashed. |
 | A POSIX lock on a file beside it (built) | It ends with the process. A table separates the handles of one process. |
 
-The cost is that a hung machine keeps its lock on a shared path, and its successor is refused. That is the case in which
+The cost is that a hung machine keeps its lock on a shared path, and [its successor waits](bugs/paused-worker-keeps-restart-path.md). That is the case in which
 it could also overwrite the file.
 
 Private directories use the same claim, taken before the directory is created. So one that can be claimed belongs to a

@@ -1,11 +1,13 @@
 """Checkpoints of named variables and of files."""
 
 import contextlib
+import logging
 import pickle
 import shutil
 import stat
 import subprocess
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -139,6 +141,76 @@ def test_fenced_handle_cannot_restore_over_its_successor(
             with pytest.raises(ValueError, match="another handle uses it"):
                 fenced.restore_file(path)
     assert path.read_text() == "new"
+
+
+@contextlib.contextmanager
+def hold_path_in_predecessor(cluster: Path, space: str, path: Path) -> Iterator[None]:
+    """Run a worker that has `path` until a warning is logged, and then overwrites it and exits."""
+    program = """if True:
+        import pathlib, sys, tuplelog
+        process, path = tuplelog.open(*sys.argv[1:4]), pathlib.Path(sys.argv[4])
+        path.write_text("committed")
+        process.checkpoint_file(path, wait=True)
+        print(flush=True)
+        sys.stdin.read()
+        path.write_text("stale")
+    """
+    command = [sys.executable, "-c", program, str(cluster), space, "worker", str(path)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as worker:
+
+        def resume_worker(record: logging.LogRecord) -> bool:
+            if "earlier incarnation" in record.getMessage() and worker.stdin:
+                worker.stdin.close()
+            return True
+
+        assert worker.stdout
+        assert worker.stdout.readline()
+        logging.getLogger("tuplelog").addFilter(resume_worker)
+        try:
+            yield
+        finally:
+            logging.getLogger("tuplelog").removeFilter(resume_worker)
+
+
+def test_restore_waits_for_a_predecessor_that_has_the_path(
+    cluster: Path, space: str, open_process: Opener, tmp_path: Path
+) -> None:
+    path = tmp_path / "restart.nc"
+    with hold_path_in_predecessor(cluster, space, path):
+        assert open_process("worker").restore_file(path)
+    assert path.read_text() == "committed"
+
+
+def test_checkpoint_is_refused_only_once_for_a_predecessor_that_has_the_path(
+    cluster: Path, space: str, open_process: Opener, tmp_path: Path
+) -> None:
+    path = tmp_path / "restart.nc"
+    with hold_path_in_predecessor(cluster, space, path):
+        with pytest.raises(ValueError, match="another handle uses it"):
+            open_process("worker").checkpoint_file(path, wait=True)
+        successor = open_process("worker")
+        assert successor.restored_checkpoint == b"committed"
+        path.write_text("new")
+        successor.checkpoint_file(path, wait=True)
+
+
+def test_wait_for_a_predecessor_ends_at_the_deadline(
+    cluster: Path, space: str, tmp_path: Path
+) -> None:
+    path = tmp_path / "restart.nc"
+    program = f"tuplelog.open(*sys.argv[1:], deadline=3).restore_file({str(path)!r})"
+    with hold_path_in_predecessor(cluster, space, path):
+        assert "after the deadline" in run_worker(cluster, space, program)
+
+
+@pytest.mark.xfail(strict=True, reason="see journal/bugs/paused-worker-keeps-restart-path.md")
+def test_restore_completes_while_a_predecessor_has_the_path(
+    cluster: Path, space: str, tmp_path: Path
+) -> None:
+    path = tmp_path / "restart.nc"
+    program = f"print(tuplelog.open(*sys.argv[1:], deadline=3).restore_file({str(path)!r}))"
+    with hold_path_in_predecessor(cluster, space, path):
+        assert "True\n" in run_worker(cluster, space, program)
 
 
 def test_restore_keeps_links_and_permissions(

@@ -15,7 +15,7 @@ use crate::agent_directory::report_open;
 use crate::collectives::{TupleSpace, check_take_templates};
 use crate::fork::ProcessLocal;
 use crate::options::{GroupPosition, WorkerEnvironment};
-use crate::restart_file::{RestartFileReader, RestartFiles};
+use crate::restart_file::{PredecessorWait, RestartFileReader, RestartFiles};
 use crate::session_driver::{Progress, SessionDriver};
 use crate::{ArgumentError, CheckpointBuffer, Error, Result, closed_handles};
 
@@ -218,7 +218,12 @@ impl AsyncProcess {
     /// Reads `path` on another thread, so that the session renews its lease meanwhile.
     pub(crate) async fn read_restart_file(&mut self, path: PathBuf) -> Result<CheckpointBuffer> {
         self.check_no_exchange()?;
-        self.lock_restart_files()?.claim_path(&path)?;
+        let claim_result = self.lock_restart_files()?.claim_path(&path);
+        if let Err(error) = claim_result {
+            // A predecessor may have written the file, so the refusal stands. But every successor
+            // would be refused too while it has the lock.
+            return PredecessorWait::new(self, &path).run().await.and(Err(error));
+        }
         let open_file = move || RestartFileReader::open(path);
         let reader =
             tokio::task::spawn_blocking(open_file).await.expect("opening does not panic")?;

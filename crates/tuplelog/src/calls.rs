@@ -9,6 +9,7 @@ use tuplelog_protocol::tuple::{Template, Tuple};
 use tuplelog_protocol::value::Value;
 use tuplelog_session::{Call, CallOutput, Durability, RecoveryStatistics, Session};
 
+use crate::restart_file::PredecessorWait;
 use crate::{AsyncProcess, CheckpointBuilder, Group, Process, Reduction, Result, Variables};
 
 /// Defines each call on `AsyncProcess`, where `$this` is the handle and `$body` a future, and a
@@ -162,6 +163,12 @@ define_calls! {
         }
     }
 
+    /// The wait of [`restore_file`](Self::restore_file), as a call that a binding can interrupt.
+    #[doc(hidden)]
+    fn wait_for_restart_path(path: &Path) -> () {
+        PredecessorWait::new(process, path).run()
+    }
+
     /// Returns whether the job is being suspended. The answer is logged, so the program may branch on
     /// it. A suspension waits until a process that has called this calls [`suspend`](Self::suspend).
     fn is_suspend_requested() -> bool {
@@ -286,9 +293,11 @@ macro_rules! define_accessors {
             }
 
             /// Replaces the file `path` with the restored checkpoint, and returns whether there is
-            /// one. It blocks the thread while it writes. It is refused while another handle uses
-            /// `path`, which cannot happen to [`restart_path`](Self::restart_path).
+            /// one. It blocks the thread while it writes, and while an earlier incarnation still has
+            /// `path`. It is refused while any other handle uses `path`. Neither can happen to
+            /// [`restart_path`](Self::restart_path).
             pub fn restore_file(&self, path: impl AsRef<Path>) -> Result<bool> {
+                PredecessorWait::new(self.as_async(), path.as_ref()).run_blocking()?;
                 let mut files = self.as_async().lock_restart_files()?;
                 match self.restored_checkpoint() {
                     Some(data) => files.write_file(path.as_ref(), data).map(|()| true),

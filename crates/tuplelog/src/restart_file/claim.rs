@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs;
 use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 use std::time::SystemTime;
@@ -18,6 +19,8 @@ use super::mark::RestoreMark;
 use crate::fork::{ProcessLocal, defer_fork};
 
 const REMEDY: &str = "use the restart path of the process, which is private to its handle";
+/// The low bits of the holder id of a lock are the incarnation, and the others are the process.
+const INCARNATION_BIT_COUNT: u32 = 24;
 
 /// The claims of this OS process, each with its lock file unless that has been removed.
 type ClaimTable = BTreeMap<PathBuf, (Claimant, Option<FileLock>)>;
@@ -37,6 +40,29 @@ impl Claimant {
 
     pub fn is_writable(self) -> bool {
         self.incarnation.is_some()
+    }
+
+    /// Returns 0, which is anonymous, unless the handle is writable and its ids fit.
+    fn get_holder_id(self) -> i64 {
+        let encode_ids = |(process, incarnation): (ProcessId, Incarnation)| {
+            let base = i64::try_from(process.0).ok()?.checked_mul(1 << INCARNATION_BIT_COUNT)?;
+            (incarnation.0 >> INCARNATION_BIT_COUNT == 0).then(|| base + incarnation.0 as i64)
+        };
+        self.incarnation.and_then(encode_ids).unwrap_or(0)
+    }
+
+    /// Returns whether an earlier incarnation in another OS process has locked the canonical `path`.
+    pub fn has_predecessor_lock(self, path: &Path) -> bool {
+        let own_id = self.get_holder_id();
+        let earlier_ids = (own_id >> INCARNATION_BIT_COUNT << INCARNATION_BIT_COUNT) + 1..own_id;
+        access_table(|table| {
+            let mut options = fs::File::options();
+            options.read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK);
+            let Ok(file) = options.open(get_lock_path(path)) else { return false };
+            let mut own_locks = table.values().filter_map(|(_, lock)| lock.as_ref());
+            FileLock::find_holder_id(&file).is_some_and(|id| earlier_ids.contains(&id))
+                && file.metadata().is_ok_and(|it| !own_locks.any(|lock| lock.is_file(&it)))
+        })
     }
 
     /// Returns whether another handle has restored into `path` since this one was opened. The clock of that
@@ -69,7 +95,9 @@ impl DirectoryClaim {
             match table.get_mut(&path) {
                 Some((holder, _)) if claimant.is_successor_of(*holder) => *holder = claimant,
                 Some(_) => return Err(create_conflict_error()),
-                None => drop(table.insert(path.clone(), (claimant, Some(lock_file(&path)?)))),
+                None => {
+                    drop(table.insert(path.clone(), (claimant, Some(lock_file(&path, claimant)?))))
+                }
             }
             Ok(Self { path, claimant, keeps_lock_file: false })
         })
@@ -111,7 +139,7 @@ impl DirectoryClaim {
                 let _ = touch_file(&lock_path);
                 return Ok(());
             }
-            let lock = lock_file(&self.path)?;
+            let lock = lock_file(&self.path, self.claimant)?;
             if self.claimant.has_foreign_restore(&self.path)? {
                 return Err(create_conflict_error());
             }
@@ -181,7 +209,7 @@ pub(super) fn remove_stale_lock_file(path: &Path, claimant: Claimant) -> io::Res
         if table.contains_key(path) || !lock_path.exists() {
             return Ok(());
         }
-        let _lock = lock_file(path)?;
+        let _lock = lock_file(path, claimant)?;
         let is_obsolete =
             |mark: RestoreMark| claimant.is_writable() && mark.is_before(claimant.opened_at);
         if RestoreMark::decode(&fs::read(&lock_path)?).is_none_or(is_obsolete) {
@@ -206,15 +234,18 @@ fn get_lock_path(path: &Path) -> PathBuf {
 }
 
 /// Forks must be deferred.
-fn lock_file(path: &Path) -> io::Result<FileLock> {
+fn lock_file(path: &Path, claimant: Claimant) -> io::Result<FileLock> {
     let lock_path = get_lock_path(path);
     loop {
-        let lock = match FileLock::acquire(FileLock::open_file(&lock_path)?) {
-            Ok(lock) => lock.ok_or_else(create_conflict_error)?,
-            Err(cause) => {
-                return Err(io::Error::other(format!("it cannot be locked: {cause}; {REMEDY}")));
-            }
-        };
+        let lock =
+            match FileLock::acquire(FileLock::open_file(&lock_path)?, claimant.get_holder_id()) {
+                Ok(lock) => lock.ok_or_else(create_conflict_error)?,
+                Err(cause) => {
+                    return Err(io::Error::other(format!(
+                        "it cannot be locked: {cause}; {REMEDY}"
+                    )));
+                }
+            };
         // The previous holder deletes the file before it unlocks it.
         if lock.is_at(&lock_path).unwrap_or(false) {
             return Ok(lock);

@@ -3,6 +3,8 @@
 //! A process loses a POSIX lock when it closes any descriptor of the file, as when it copies the
 //! directory. So this is a lock of an open file description, which lasts until the last reference to
 //! that is gone. The only reference is a mapping: it needs no descriptor, and no child inherits it.
+//!
+//! The length of the locked range identifies the holder. Unlike contents, it appears and ends with the lock.
 
 use std::fs::{self, File, Metadata};
 use std::io;
@@ -27,9 +29,9 @@ impl FileLock {
     }
 
     /// Returns `None` if `file` is locked. Forks must have been deferred since it was opened.
-    pub fn acquire(file: File) -> io::Result<Option<Self>> {
-        // SAFETY: `flock` has only integers. Zero selects the whole file.
-        let range = libc::flock { l_type: libc::F_WRLCK as _, ..unsafe { std::mem::zeroed() } };
+    /// `holder_id` is 0 for an anonymous holder, and never negative.
+    pub fn acquire(file: File, holder_id: i64) -> io::Result<Option<Self>> {
+        let range = create_range(holder_id);
         // SAFETY: the descriptor is open, and `range` outlives the call.
         if unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &raw const range) } != 0 {
             let error = io::Error::last_os_error();
@@ -43,6 +45,14 @@ impl FileLock {
         Ok(Some(Self { _mapping: mapping, identity: (metadata.dev(), metadata.ino()) }))
     }
 
+    /// Returns the `holder_id` of the lock on `file`, if it has one.
+    pub fn find_holder_id(file: &File) -> Option<i64> {
+        let mut range = create_range(0);
+        // SAFETY: the descriptor is open, and `range` outlives the call.
+        let status = unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_GETLK, &raw mut range) };
+        (status == 0 && i32::from(range.l_type) != libc::F_UNLCK).then_some(range.l_len)
+    }
+
     /// Returns whether `path` names the locked file. Fails if it names none.
     pub fn is_at(&self, path: &Path) -> io::Result<bool> {
         Ok(self.is_file(&fs::metadata(path)?))
@@ -51,4 +61,10 @@ impl FileLock {
     pub fn is_file(&self, metadata: &Metadata) -> bool {
         self.identity == (metadata.dev(), metadata.ino())
     }
+}
+
+/// All ranges start at offset 0, so any two conflict. A `length` of 0 selects the whole file.
+fn create_range(length: i64) -> libc::flock {
+    // SAFETY: `flock` has only integers.
+    libc::flock { l_type: libc::F_WRLCK as _, l_len: length, ..unsafe { std::mem::zeroed() } }
 }

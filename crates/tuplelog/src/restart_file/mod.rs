@@ -7,6 +7,7 @@ mod claim;
 mod file_lock;
 mod lock_list;
 mod mark;
+mod predecessor_wait;
 mod private_directory;
 mod stable_read;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use tuplelog_protocol::ids::{Incarnation, ProcessId};
 
 use self::claim::{Claimant, DirectoryClaim};
 use self::lock_list::LockList;
+pub(crate) use self::predecessor_wait::PredecessorWait;
 use self::private_directory::PrivateDirectory;
 pub use self::stable_read::{RestartFileReader, read_restart_file};
 use crate::{ArgumentError, Error, Result};
@@ -74,6 +76,12 @@ impl RestartFiles {
             })?,
         };
         Ok(self.private_directory.insert(directory).path().join("restart"))
+    }
+
+    /// Returns whether a fenced incarnation of the process, which may be paused, still has `path`.
+    fn has_predecessor_lock(&self, path: &Path) -> bool {
+        resolve_links(path, |_| Ok(()))
+            .is_ok_and(|target| self.claimant.has_predecessor_lock(&target))
     }
 
     /// Claims `path` for a checkpoint.

@@ -5,7 +5,7 @@ use super::*;
 fn is_locked(directory: &Path, name: &str) -> bool {
     let _guard = crate::defer_fork();
     let file = FileLock::open_file(&directory.join(format!(".{name}.tuplelog-lock"))).unwrap();
-    FileLock::acquire(file).unwrap().is_none()
+    FileLock::acquire(file, 0).unwrap().is_none()
 }
 
 #[test]
@@ -28,7 +28,7 @@ fn child_of_a_fork_does_not_keep_a_lock() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join(".restart.tuplelog-lock");
     let guard = crate::defer_fork();
-    let lock = FileLock::acquire(FileLock::open_file(&path).unwrap()).unwrap().unwrap();
+    let lock = FileLock::acquire(FileLock::open_file(&path).unwrap(), 0).unwrap().unwrap();
     drop(guard);
     // SAFETY: the child makes only a system call.
     let child = unsafe { libc::fork() };
@@ -236,4 +236,23 @@ fn restore_of_a_fenced_incarnation_is_detected() {
     let mut file = fs::File::options().append(true).open(directory.join("state")).unwrap();
     file.write_all(b" and new").unwrap();
     assert!(live.claim_path(&directory.join("state")).is_err());
+}
+
+#[test]
+fn only_the_lock_of_an_earlier_incarnation_in_another_os_process_is_awaited() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("state");
+    let files = open_incarnation(2);
+    for (holder_id, is_expected) in
+        [(0x100_0001, true), (0x100_0002, false), (0x100_0003, false), (1, false), (0, false)]
+    {
+        let guard = crate::defer_fork();
+        let file = FileLock::open_file(&path.with_file_name(".state.tuplelog-lock")).unwrap();
+        let _lock = FileLock::acquire(file, holder_id).unwrap().unwrap();
+        drop(guard);
+        assert_eq!(files.has_predecessor_lock(&path), is_expected, "holder_id {holder_id:#x}");
+    }
+    let mut fenced = open_incarnation(1);
+    fenced.claim_path(&path).unwrap();
+    assert!(!files.has_predecessor_lock(&path));
 }
