@@ -6,7 +6,16 @@
 
 **Cause.** A call has at most 4,096 tuples, and each call of a longer batch published its own.
 
-**Open. A fix was built, in 011ef90, and undone.** In it, the client sends every part for a shard but the last as `Stage`. The shard retains the payloads and keeps the keys, and the next put of that process adds them
+**Fix.** In a space of control format 5, more than 4,096 tuples for one shard are one call and one log entry, of up to 65,536 tuples and 4 MiB. A larger batch is
+an invalid argument, before any effect. The long call has no chunks, so it is admitted or refused whole, and no partial batch can hold room. A collective still splits its messages,
+which are taken one by one.
+
+**Cost.** A program that puts more than that on one shard in one call, such as 8,193 tuples of 1 kB with one key, now fails and must split its batch. One test did so, and was changed.
+Each long call is a round trip of its own. A space has one more stored flag.
+
+**What remains.** A space of an earlier release splits as it did, because the split decides the sequence numbers and hashes of its logs.
+
+**An earlier fix was built, in 011ef90, and undone.** In it, the client sends every part for a shard but the last as `Stage`. The shard retains the payloads and keeps the keys, and the next put of that process adds them
 before its own tuples. The steps, their sequence numbers and their hashes are those of 0.3.0, so old logs replay, even one that ends within such a batch.
 A tuple gets its id when it is published, so it is younger than every put that completed before. Its payload keeps the id of its staging, which a table of ranges records.
 
@@ -39,6 +48,7 @@ It was atomic through 24 kills of the producer and 13 of servers. The last part 
 
 The first has no fix. An atomic batch must be stored whole, and the source has refilled the disk before any server knows of it. So for a batch of unbounded length, atomicity and the promise
 that a full cluster drains contradict each other. A partial batch is completed by its producer, while a deadlock needs an operator, so the old bug is the lesser one.
-What is left to try is a limit: a new call that is atomic and refuses a long batch, beside a `put_many` that promises atomicity for 4,096 tuples.
+Hence the limit.
 
-**Test.** [`large_put_many_is_partial.py`](../../tools/known_issues/large_put_many_is_partial.py), expected to fail.
+**Tests.** `long_batch_for_one_shard_is_atomic_and_is_replayed` and `batch_that_cannot_be_atomic_is_refused_before_any_effect` on real servers, and
+`long_batch_for_one_shard_is_split_only_in_an_earlier_space_or_a_collective`.

@@ -9,7 +9,7 @@
 **Fix.** The tuples of a shard beyond 4 MiB are stored as chunks first, so that one entry still publishes them all. A batch of more than 4,096 tuples is split
 between shards. The split decides the sequence numbers and hashes of a log, so only spaces of control format 4 get the new one.
 
-**Still open.** [More than 4,096 tuples for one shard](long-batch-is-partial.md) are split. So are batches in spaces from before 0.3.0.
+**Still open.** Batches in spaces from before 0.3.0 are split. [More than 4,096 tuples for one shard](long-batch-is-partial.md) had a later fix.
 
 **Cost.** Each tuple beyond the 4 MiB costs a chunk to store and to fetch. A batch of more than 4,096 tuples reaches fewer shards at a time. Neither was measured.
 

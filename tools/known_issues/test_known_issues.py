@@ -14,7 +14,6 @@ import pytest
 
 # The scripts start in this order, so the longest are first.
 SCRIPTS = [
-    "group_name_collides_across_spaces",
     "late_handle_mixes_programs",
     "resumed_snapshot_serves_stale_data",
     "sole_replica_serves_live_copy",
@@ -29,7 +28,6 @@ SCRIPTS = [
     "blocked_handle_disables_progress_timeout",
     "rebooted_majority_blocks",
     "equal_ranks_form_arbitrary_groups",
-    "large_put_many_is_partial",
     "mismatch_in_several_groups_not_resumable",
     "second_handle_of_standby_is_fenced",
     "copies_of_different_ages",

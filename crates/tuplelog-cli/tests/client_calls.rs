@@ -142,7 +142,7 @@ fn batches_longer_than_one_call_and_one_page_are_replayed() {
     let templates: Vec<_> = (0..COUNT).map(|id| template!["task", id, ANY]).collect();
     for _incarnation in 0..2 {
         let mut process = space.open("worker");
-        process.put_many(rows.clone()).unwrap();
+        rows.chunks(MAX_PAGE_LENGTH).for_each(|batch| process.put_many(batch.to_vec()).unwrap());
         assert!(process.read_all(&template!["row", ANY], None).unwrap() == rows);
         assert!(process.take_many(&template!["row", ANY], usize::MAX).unwrap() == rows);
         process.put_many(create_tasks(COUNT)).unwrap();
@@ -403,4 +403,40 @@ fn array_matches_in_the_other_order_only_if_both_orders_are_the_same() {
             assert_eq!(found, is_match.then_some(tuple), "{shape:?}");
         }
     }
+}
+
+#[test]
+fn long_batch_for_one_shard_is_atomic_and_is_replayed() {
+    let space = TestSpace::new("long-batch");
+    let mut reader = space.open("reader");
+    // The most tuples, nearly the most bytes, and keys that are longer than their tuples.
+    for (tuple_count, padding) in
+        [(65_536, vec![]), (4097, vec![vec![0; 990].into()]), (6000, vec![Value::Int(0); 61])]
+    {
+        let create_row =
+            |index: i64| Tuple([tuple!["row", tuple_count, index].0, padding.clone()].concat());
+        let rows = Vec::from_iter((0..tuple_count).map(create_row));
+        let mut template = template!["row", tuple_count];
+        template.0.resize(3 + padding.len(), ANY);
+        for _incarnation in 0..2 {
+            let mut producer = space.open(&format!("producer-{tuple_count}"));
+            producer.put_many(rows.clone()).unwrap();
+            assert_eq!(producer.sequence(), Sequence(1), "one call is one entry of its shard");
+            assert!(reader.read_all(&template, None).unwrap() == rows);
+        }
+    }
+}
+
+#[test]
+fn batch_that_cannot_be_atomic_is_refused_before_any_effect() {
+    let space = TestSpace::new("refused-batch");
+    let mut process = space.open("producer");
+    for (tuple_count, payload_length) in [(65_537, 0), (4097, 1024)] {
+        let mut rows = Vec::from_iter((0..100).map(|key| tuple!["row", key, vec![0; 1]]));
+        rows.extend(vec![tuple!["row", 0, vec![0; payload_length]]; tuple_count]);
+        let error = process.put_many(rows).unwrap_err();
+        assert!(!error.is_fatal() && error.to_string().contains("split the batch"), "{error}");
+    }
+    assert_eq!(process.sequence(), Sequence(0));
+    assert_eq!(process.try_read(&template!["row", ANY, ANY]).unwrap(), None);
 }

@@ -16,8 +16,12 @@ pub const SMALL_CHECKPOINT_BYTES: u64 = 64 << 10;
 pub const MAX_RECORD_BYTES: usize = 1 << 20;
 /// The size of every chunk of a value or a checkpoint but the last.
 pub const CHUNK_BYTES: usize = 4 << 20;
-/// The most tuples or templates in one call. A client splits a larger batch into consecutive calls.
+/// The most tuples or templates in one call. A client splits a larger batch into consecutive calls,
+/// except for the tuples of one shard: see [`MAX_LONG_PUT_TUPLE_COUNT`].
 pub const MAX_CALL_PART_COUNT: usize = 4096;
+/// The most tuples of one batch for one shard. More than [`MAX_CALL_PART_COUNT`] are a call of their
+/// own, which has no chunks and so at most [`MAX_INLINE_BYTES`].
+pub const MAX_LONG_PUT_TUPLE_COUNT: usize = 1 << 16;
 /// The most inline payload bytes in one request or response.
 pub const MAX_INLINE_BYTES: usize = 4 << 20;
 /// The most matches, determinants or other rows in one response.

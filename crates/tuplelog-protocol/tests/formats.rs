@@ -29,6 +29,7 @@ fn tuple_has_its_released_encoding_key_and_shard() {
         tag_spread: 2_000,
         settings: SpaceSettings::default(),
         ignores_vector_order: false,
+        has_atomic_long_batches: false,
     };
     assert_eq!(
         format_hex(&tuple.encode()),

@@ -78,6 +78,7 @@ fn create_routing() -> KeyRouting {
         tag_spread: 16,
         settings: SpaceSettings { key_declarations, ..SpaceSettings::default() },
         ignores_vector_order: true,
+        has_atomic_long_batches: true,
     })
 }
 

@@ -10,8 +10,9 @@ use tuplelog_protocol::call::{
 use tuplelog_protocol::chunk::{ChunkOwner, ChunkedValue, DiscardChunks, StoreChunk};
 use tuplelog_protocol::ids::ShardKind;
 use tuplelog_protocol::limits::{
-    CHUNK_BYTES, MAX_CALL_PART_COUNT, MAX_CHECKPOINT_BYTES, MAX_INLINE_BYTES, MAX_PAGE_LENGTH,
-    MAX_RECORD_BYTES, MAX_TUPLE_BYTES, TUPLE_OVERHEAD_BYTES, WATCH_SLOT_COUNT,
+    CHUNK_BYTES, MAX_CALL_PART_COUNT, MAX_CHECKPOINT_BYTES, MAX_INLINE_BYTES,
+    MAX_LONG_PUT_TUPLE_COUNT, MAX_PAGE_LENGTH, MAX_RECORD_BYTES, MAX_TUPLE_BYTES,
+    TUPLE_OVERHEAD_BYTES, WATCH_SLOT_COUNT,
 };
 use tuplelog_protocol::message::Refusal;
 
@@ -83,12 +84,15 @@ fn is_own_put(header: &CallHeader, owner: ChunkOwner) -> bool {
 }
 
 fn validate_put(header: &CallHeader, tuples: &[NewTuple]) -> Result<(), Refusal> {
-    check_part_count(tuples.len())?;
+    require_range("the number of tuples in a put", tuples.len(), 1..=MAX_LONG_PUT_TUPLE_COUNT)?;
     let mut inline_bytes = 0;
     for tuple in tuples {
         match &tuple.body {
             TupleBody::Inline(payload) => inline_bytes += payload.0.len(),
-            TupleBody::Chunked(value) => validate_chunked_tuple(header, value)?,
+            TupleBody::Chunked(value) => {
+                check_part_count(tuples.len())?;
+                validate_chunked_tuple(header, value)?;
+            }
         }
     }
     require_range("the inline length of a put", inline_bytes, 0..=MAX_INLINE_BYTES)

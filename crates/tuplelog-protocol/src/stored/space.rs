@@ -75,6 +75,10 @@ pub struct Space {
     /// for a space that an earlier format created, whose keys and logs have that order.
     #[serde(with = "AddedIn::<4>")]
     pub ignores_vector_order: bool,
+    /// Whether the tuples of a batch for one shard are never split into several calls. It is false for
+    /// a space that an earlier format created, whose logs have those calls.
+    #[serde(with = "AddedIn::<5>")]
+    pub has_atomic_long_batches: bool,
 }
 
 impl Space {

@@ -11,11 +11,14 @@ use tuplelog_protocol::call::{Access, Selector};
 use tuplelog_protocol::codec;
 use tuplelog_protocol::ids::ShardId;
 use tuplelog_protocol::key::{TemplateKey, TupleKey};
-use tuplelog_protocol::limits::{MAX_CALL_PART_COUNT, MAX_INLINE_BYTES, MAX_RECORD_BYTES};
+use tuplelog_protocol::limits::{
+    MAX_CALL_PART_COUNT, MAX_INLINE_BYTES, MAX_LONG_PUT_TUPLE_COUNT, MAX_RECORD_BYTES,
+};
 use tuplelog_protocol::space::{Candidates, KeyRouting, Space};
 use tuplelog_protocol::tuple::{ArgumentError, Template, Tuple, validate_name};
+use tuplelog_protocol::value::Value;
 
-use crate::call::{Call, CallOutput};
+use crate::call::{COLLECTIVE_TAG, Call, CallOutput};
 use crate::execution::step::{PlannedTuple, Routed, Step};
 
 /// The most bytes in the command of a `spawn`, with one terminator per argument.
@@ -56,6 +59,7 @@ pub(crate) struct Planner {
     ignores_vector_order: bool,
     /// False in a space of an earlier release, whose logs have the steps of that release.
     keeps_shards_whole: bool,
+    has_atomic_long_batches: bool,
 }
 
 impl Planner {
@@ -69,6 +73,7 @@ impl Planner {
             max_inline_length,
             ignores_vector_order,
             keeps_shards_whole,
+            has_atomic_long_batches: space.has_atomic_long_batches,
         }
     }
 
@@ -128,6 +133,23 @@ impl Planner {
         if self.keeps_shards_whole && tuples.len() > MAX_CALL_PART_COUNT {
             tuples.sort_by_key(|(shard, ..)| *shard);
             tuples.iter().for_each(|(shard, ..)| *tuple_counts.entry(*shard).or_default() += 1);
+        }
+        // The messages of a collective are taken one by one, and its size limits exceed those of a call.
+        if self.has_atomic_long_batches
+            && tuple_counts.values().any(|&count| count > MAX_CALL_PART_COUNT)
+            && tuples.iter().any(|(.., tuple)| tuple.0[0] != Value::from(COLLECTIVE_TAG))
+        {
+            let mut long_puts: BTreeMap<ShardId, Routed<PlannedTuple>> = BTreeMap::new();
+            for (shard, key, tuple) in std::mem::take(&mut tuples) {
+                if tuple_counts[&shard] > MAX_CALL_PART_COUNT {
+                    let planned = PlannedTuple { key, tuple, is_chunked: false };
+                    long_puts.entry(shard).or_default().push((shard, planned));
+                } else {
+                    tuples.push((shard, key, tuple));
+                }
+            }
+            long_puts.values().try_for_each(|tuples| check_long_put(tuples))?;
+            steps.extend(long_puts.into_values().map(Step::Put));
         }
         let mut parts = Routed::new();
         let mut inline_bytes: BTreeMap<ShardId, usize> = BTreeMap::new();
@@ -245,6 +267,23 @@ impl Planner {
         let candidates = self.routing.route_template(&template);
         Ok((Selector { index: 0, template, access, max_count }, candidates))
     }
+}
+
+/// Refuses the `tuples` of one shard unless they fit one entry. They get no chunks, because a full
+/// cluster may never have room for all the chunks of a long batch.
+fn check_long_put(tuples: &[(ShardId, PlannedTuple)]) -> Result<(), ArgumentError> {
+    let measure_length = |(_, planned): &(ShardId, PlannedTuple)| {
+        codec::measure_encoded_length(&planned.tuple).max(planned.key.as_bytes().len())
+    };
+    let (tuple_count, length) = (tuples.len(), tuples.iter().map(measure_length).sum::<usize>());
+    if tuple_count <= MAX_LONG_PUT_TUPLE_COUNT && length <= MAX_INLINE_BYTES {
+        return Ok(());
+    }
+    Err(ArgumentError::Other(format!(
+        "the batch has {tuple_count} tuples of {length} bytes in total for one shard, which can put \
+         atomically at most {MAX_CALL_PART_COUNT} tuples of any size, or {MAX_LONG_PUT_TUPLE_COUNT} \
+         of {MAX_INLINE_BYTES} bytes in total; split the batch"
+    )))
 }
 
 pub(crate) fn plan_record(tuple: Tuple) -> Result<Step, ArgumentError> {

@@ -23,6 +23,7 @@ use crate::script::{
 fn run_put(tuples: Vec<Tuple>) -> Vec<(usize, usize)> {
     let mut opened = create_opened(1);
     opened.space.ignores_vector_order = false;
+    opened.space.has_atomic_long_batches = false;
     let mut script = Script::open_with(create_options(), opened);
     script.start_call(Call::Put(tuples));
     let mut calls: BTreeMap<Sequence, (usize, usize)> = BTreeMap::new();
@@ -284,5 +285,21 @@ fn batch_reaches_each_shard_in_one_part_unless_its_space_is_of_an_earlier_releas
             requests.iter().for_each(|request| script.reply(request, Response::Done));
         }
         assert_eq!(part_count, expected_part_count);
+    }
+}
+
+#[test]
+fn long_batch_for_one_shard_is_split_only_in_an_earlier_space_or_a_collective() {
+    for (tag, is_new_space, expected_count) in [
+        ("hot", true, MAX_CALL_PART_COUNT + 1),
+        ("hot", false, MAX_CALL_PART_COUNT),
+        (tuplelog_session::COLLECTIVE_TAG, true, MAX_CALL_PART_COUNT),
+    ] {
+        let mut opened = create_opened(1);
+        opened.space.has_atomic_long_batches = is_new_space;
+        let mut script = Script::open_with(create_options(), opened);
+        script.start_call(Call::Put(vec![tuple![tag, 0]; MAX_CALL_PART_COUNT + 1]));
+        let parts = script.take_requests();
+        assert_eq!(parts[0].get_operation().get_new_tuples().len(), expected_count);
     }
 }

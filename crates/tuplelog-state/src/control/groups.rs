@@ -81,7 +81,10 @@ impl ControlState {
         let job = self.get_member(id).map(|(_, job)| &self.tables.jobs.records[&job]);
         let space =
             self.get_space_scope(id, name).and_then(|id| self.tables.spaces.records.get(&id));
-        let newest_in_job = job.and_then(|job| job.formed_groups.get(name));
+        let newest_in_job = job.and_then(|job| {
+            let groups = job.formed_groups_by_space.get(&self.get_process(id)?.space);
+            groups.and_then(|groups| groups.get(name)).max(job.formed_groups.get(name))
+        });
         let newest_in_space = space.and_then(|space| space.formed_groups.get(name));
         newest_in_job.max(newest_in_space).is_some_and(|&newest| id <= newest)
     }
@@ -102,10 +105,16 @@ impl ControlState {
         }
         if let [(id, _), _, ..] = members[..]
             && !name.starts_with(SPACE_PREFIX)
+            && let Some(space) = self.get_process(id).map(|process| process.space)
             && let Some(job) =
                 self.get_member(id).and_then(|(_, job)| self.tables.jobs.get_mut(job))
         {
-            job.formed_groups.insert(name.clone(), self.tables.last_process);
+            let groups = if self.format >= 5 {
+                job.formed_groups_by_space.entry(space).or_default()
+            } else {
+                &mut job.formed_groups
+            };
+            groups.insert(name.clone(), self.tables.last_process);
         }
         if self.format >= 5
             && let [(id, _), _, ..] = members[..]

@@ -63,6 +63,9 @@ pub(super) struct Job {
     /// For each name of a group that has formed in the job, the newest process at that time.
     #[serde(with = "AddedIn::<4>")]
     pub formed_groups: BTreeMap<String, ProcessId>,
+    /// The same for the groups that formed in format 5 or later, whose names are local to their space.
+    #[serde(with = "AddedIn::<5>")]
+    pub formed_groups_by_space: BTreeMap<SpaceId, BTreeMap<String, ProcessId>>,
     #[serde(with = "AddedIn::<3>")]
     pub events: EventLog,
     /// The groups of which a worker has opened its process or succeeded since the last update. `None`
@@ -133,6 +136,7 @@ impl Job {
             format_3_hold: BTreeSet::new(),
             verification: Verification::default(),
             formed_groups: BTreeMap::new(),
+            formed_groups_by_space: BTreeMap::new(),
             events: EventLog::default(),
             started_groups: BTreeSet::new(),
             logged_commands: None,

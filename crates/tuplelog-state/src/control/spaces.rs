@@ -124,6 +124,7 @@ impl ControlState {
             tag_spread: choose_tag_spread(cluster_settings.tuple_shard_count),
             settings,
             ignores_vector_order: self.format >= 4,
+            has_atomic_long_batches: self.format >= 5,
         };
         let process_ids = RangeSet::new();
         let record = SpaceRecord {

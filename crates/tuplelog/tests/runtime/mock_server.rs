@@ -139,6 +139,7 @@ fn answer_open(open: Open) -> ControlResponse {
         tag_spread: 1,
         settings: open.space_settings,
         ignores_vector_order: true,
+        has_atomic_long_batches: true,
     };
     ControlResponse::Opened(Opened {
         space,

@@ -59,3 +59,27 @@ fn deletion_of_another_space_does_not_delay_an_open_of_an_existing_one() {
     let command = ControlCommand::Open(build_open("a", 1, 7), OpenGuard::Spaces(version));
     assert!(matches!(state.send_request(command), Ok(ControlResponse::Opened(_))));
 }
+
+#[test]
+fn handles_of_one_job_form_a_group_of_one_name_in_each_space() {
+    let mut state = create_state();
+    state.add_agent(1, 1, 1);
+    state.submit_spec(1, build_job("worker", 1)).unwrap();
+    let workers = state.list_assignments(1);
+    let handles_by_space = ["ocean", "ice"].map(|space| {
+        ["first", "second", "third"].map(|name| {
+            let (worker, worker_epoch) = (Some(workers[0].process), Some(workers[0].epoch));
+            let open = Open { space: space.into(), worker, worker_epoch, ..build_open(name, 0, 0) };
+            state.send_request(build_first_open(open)).unwrap();
+            let opened = state.describe_process(space, name).unwrap();
+            (opened.process, opened.incarnation)
+        })
+    });
+    for [first, second, third] in handles_by_space {
+        assert!(!state.has_missed_group(first.0, "tiles"));
+        let members = vec![first, second];
+        let formation = tuplelog_protocol::group::Formation { name: "tiles".into(), members };
+        state.run_command(ControlCommand::FormGroup(formation)).unwrap();
+        assert!(state.has_missed_group(third.0, "tiles"));
+    }
+}
