@@ -76,9 +76,12 @@ impl ControlState {
             let is_drain = process.agent.is_some_and(|current| self.agents()[&current].is_draining);
             let cause =
                 if is_drain { InterruptionCause::Drain } else { InterruptionCause::Evacuation };
+            let is_displaced = self.format >= 5 && process.agent.is_some();
             self.record_interruption(id, cause);
             self.assign_process(id, agent, assignment_bytes);
-            self.tables.processes.get_mut(&id).expect("it was assigned").placement_token = token;
+            let process = self.tables.processes.get_mut(&id).expect("it was assigned");
+            process.placement_token = token;
+            process.is_displaced |= is_displaced;
         }
     }
 

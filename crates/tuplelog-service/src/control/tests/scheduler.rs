@@ -463,3 +463,19 @@ fn progress_timeout_fails_a_worker_that_reports_its_hang_although_its_agent_is_d
     harness.run_for_seconds(12.0);
     assert_eq!(harness.count_assignments(), [0, 1]);
 }
+
+#[test]
+fn drained_process_regains_its_spare_slot_after_a_suspension() {
+    let mut harness = start_job(2, 9);
+    let change = AgentChange::Drain;
+    harness.call_control(ControlRequest::ChangeAgent { agent: AgentId(0), change });
+    harness.run_for_seconds(1.0);
+    assert_eq!(harness.count_assignments(), [0, 9]);
+    let suspension = JobChange::Suspend { timeout: Duration::ZERO };
+    for (change, expected_counts) in [(suspension, [0, 0]), (JobChange::Resume, [0, 9])] {
+        let revision = harness.get_job().revision;
+        harness.call_control(ControlRequest::ChangeJob { job: JobId(1), revision, change });
+        harness.run_for_seconds(1.0);
+        assert_eq!(harness.count_assignments(), expected_counts);
+    }
+}
