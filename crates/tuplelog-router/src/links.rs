@@ -201,6 +201,15 @@ impl LinkMonitor {
             Some(now + STUCK_WINDOW_COUNT * self.config.window);
     }
 
+    /// Restarts the window of each pending probe if a timer that was due at `due_at` is late by an
+    /// interval. This process has then lacked a processor, which explains a missing echo or a failed handshake.
+    pub fn restart_probes_if_late(&mut self, now: Instant, due_at: Instant) {
+        if now - due_at >= self.config.interval {
+            let probes = self.links.values_mut().flat_map(|link| &mut link.probe);
+            probes.for_each(|probe| probe.started_at = now);
+        }
+    }
+
     /// Forgets the link to `store`, whose failures have a known cause, and does not probe it before `end`.
     pub fn ignore_server(&mut self, store: StoreId, end: Instant) {
         self.links.insert(store, Link { ignored_until: Some(end), ..Link::default() });

@@ -162,6 +162,19 @@ fn small_replies_do_not_excuse_a_stuck_probe() {
 }
 
 #[test]
+fn starved_client_reports_a_link_only_after_it_has_run_for_a_window() {
+    let mut fixture = Fixture::start_worker(3);
+    fixture.inject_fault(0, Fault::Disconnects);
+    for _ in 0..20 {
+        fixture.now += 800 * STEP;
+        fixture.run_for(1);
+    }
+    assert_eq!(fixture.reports, []);
+    fixture.run_for(3_000);
+    assert_eq!(fixture.reports.last().unwrap().links, [(StoreId(0), LinkQuality::Unreachable)]);
+}
+
+#[test]
 fn worker_sends_nothing_about_a_server_that_answers_is_down_or_names_its_limit() {
     let mut fixture = Fixture::start_worker(3);
     fixture.inject_fault(0, Fault::Delay(Duration::from_millis(500)));

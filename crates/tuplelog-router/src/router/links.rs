@@ -169,8 +169,10 @@ impl Router {
             self.transmits.push_back(Transmit { store, channel: Channel::Interactive, message });
         }
         let Some(reports) = &mut self.failure_reports else { return };
-        if reports.due_at.take_if(|time| *time <= now).is_none() {
-            return;
+        let Some(due_at) = reports.due_at.take_if(|time| *time <= now) else { return };
+        // A worker reports even while it is starved, because only its reports get it replaced.
+        if let Reporter::Client(_) = reports.reporter {
+            self.links.restart_probes_if_late(now, due_at);
         }
         let links = self.links.list_links(now);
         if !links.is_empty() || reports.get_call_stall(now) >= MIN_REPORTED_STALL {
