@@ -125,6 +125,14 @@ mod tests {
         }
     }
 
+    /// It is expected to fail; see the known issues in README.md.
+    #[test]
+    #[should_panic(expected = "the group can replace its files")]
+    fn directory_that_a_group_can_write_is_refused() {
+        let result = create_trusted_directory(create_parent(0o770).path(), 0o700);
+        assert!(result.is_err(), "the group can replace its files");
+    }
+
     #[test]
     fn directory_in_which_any_user_can_create_files_is_refused_unless_it_may_be_shared() {
         let directory = create_parent(0o1777);

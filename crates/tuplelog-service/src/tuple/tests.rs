@@ -277,6 +277,20 @@ fn tuple_that_its_own_call_takes_does_not_fail_a_probe() {
     }
 }
 
+/// It is expected to fail; see journal/bugs/many-shapes-stall-replicas.md.
+#[test]
+#[should_panic(expected = "the call has indexed the whole queue")]
+fn batch_of_new_shapes_does_not_wait_for_an_index_of_each() {
+    let mut shard = Shard::new();
+    shard.put_tuples(SPACE, "cell", 300);
+    let selectors = (0..128).map(|index| create_selector("cell", index, Access::Take));
+
+    shard.run_call(SPACE, Operation::Wait(selectors.collect()));
+
+    let index_count = shard.count_indexed_shapes("cell");
+    assert!(index_count <= 32, "the call has indexed the whole queue {index_count} times");
+}
+
 #[test]
 fn deleted_space_is_freed_although_further_deletions_restart_the_sweep() {
     let mut shard = Shard::new();

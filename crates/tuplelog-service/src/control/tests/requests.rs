@@ -89,3 +89,16 @@ fn exit_code_0_finishes_a_process_only_if_the_servers_have_the_history_of_its_wo
         assert_eq!(epochs, expected_epochs, "{history:?}");
     }
 }
+
+/// It is expected to fail; see journal/bugs/event-time-after-outage.md.
+#[test]
+#[should_panic(expected = "the event has the time of the restart")]
+fn job_event_keeps_its_time_across_an_outage_of_all_servers() {
+    let mut harness = Harness::start(3);
+    harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(1) });
+    harness.change_leader();
+
+    let (state, restart_time) = (&harness.leader.state, Duration::from_secs(3_600));
+    let events = state.list_job_events(state.list_jobs()[0].id, 0, restart_time).unwrap();
+    assert!(events[0].1.time < Some(restart_time), "the event has the time of the restart");
+}
