@@ -32,9 +32,16 @@ fn exceed_descriptor_limit(limit: usize, thread_count: u32, client_count: usize)
         let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("test");
         options.name(format!("client-{rank}")).deadline(Duration::from_secs(10)).open()
     };
-    let clients: Vec<_> = std::thread::scope(|scope| {
+    // Among hundreds of threads, one may complete no handshake before its deadline, and so get no refusal.
+    let open_until_answered = |rank| {
+        wait_until("a client is admitted or learns the limit", || match open_client(rank) {
+            Err(error @ Error::Unavailable { .. }) if !error.to_string().contains(&cause) => None,
+            result => Some(result),
+        })
+    };
+    let mut clients: Vec<_> = std::thread::scope(|scope| {
         let threads: Vec<_> =
-            (0..client_count).map(|rank| scope.spawn(move || open_client(rank))).collect();
+            (0..client_count).map(|rank| scope.spawn(move || open_until_answered(rank))).collect();
         wait_for_status(&cluster, "the status names the limit", |status| {
             status.problems.iter().any(|problem| problem.contains(&cause))
         });
@@ -49,6 +56,10 @@ fn exceed_descriptor_limit(limit: usize, thread_count: u32, client_count: usize)
     }
     // These puts need new segments.
     put_items(ITEM_COUNT..4 * ITEM_COUNT);
+    // A single client completes its handshakes, so its first error must name the limit.
+    let mut open_further_client = |rank| open_client(rank).map(|own| clients.push(Ok(own))).err();
+    let error = (client_count..client_count + limit).find_map(&mut open_further_client).unwrap();
+    assert!(error.to_string().contains(&cause), "{error}");
     drop(clients);
     let status = wait_for_status(&cluster, "the status is served", |status| status.serving);
     assert!(status.servers.iter().all(|server| server.eviction.is_none()), "{status:?}");
