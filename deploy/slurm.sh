@@ -133,9 +133,11 @@ choose_server_node() {
 
 # Starts a step in the background, with one task and all the CPUs on each of $1 nodes, whatever
 # `sbatch` was given. Each of these variables would limit the step to the CPUs of one task.
+# The tasks are no MPI ranks, so their workers must not inherit a connection to the step's PMI server.
 start_step() {
     env -u SLURM_CPUS_PER_TASK -u SRUN_CPUS_PER_TASK -u SLURM_TRES_PER_TASK \
-        srun --overlap --cpu-bind=none --nodes="$1" --ntasks="$1" --ntasks-per-node=1 "${@:2}" &
+        srun --overlap --cpu-bind=none --export=ALL --mpi=none \
+        --nodes="$1" --ntasks="$1" --ntasks-per-node=1 "${@:2}" &
 }
 
 # Runs the command ${@:2} on this node. If TUPLELOG_NETWORK names an interface or a subnet, it adds
@@ -314,6 +316,9 @@ watch_batch_host() {
 # Runs on each node. The agent restarts inside its task, because Slurm would kill the workers at the
 # end of the task. It ends when the record in file $1 is no longer $2.
 supervise_agent() {
+    # By these, the `mpiexec` of a worker would start its ranks as a step, which the agent cannot kill.
+    # SLURM_JOB_ID, SLURM_JOB_NODELIST and SLURM_JOB_NUM_NODES stay.
+    unset SLURM_JOBID SLURM_NODELIST SLURM_NNODES SLURM_TASKS_PER_NODE
     until is_record_superseded "$1" "$2"; do
         (run_until_superseded "$1" "$2" --source-ip tuplelog agent "${@:3}")
         log_message "the agent on $SLURMD_NODENAME exited with status $?; restarting it"

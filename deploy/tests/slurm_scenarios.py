@@ -68,6 +68,13 @@ else:
     wait_for_file("stop")
     process.finish()
 """
+MPIEXEC_PROGRAM = f"""{PROLOGUE}
+import subprocess
+hosts = subprocess.check_output(["mpiexec", "-n", "4", "hostname"], text=True, timeout=120).split()
+assert hosts == [socket.gethostname()] * 4, hosts
+assert "SLURM_JOB_ID" in os.environ
+process.finish()
+"""
 
 
 def register_scenario(scenario: Callable[[], None]) -> Callable[[], None]:
@@ -129,6 +136,20 @@ def write_result_after_suspension(job_id: str) -> None:
     assert get_job(job_id)["JobState"] == "RUNNING"
     Path("write").touch()
     wait_until(Path("result").exists)
+
+
+@register_scenario
+def steps_get_environment_despite_export_none() -> None:
+    SlurmCluster(1)
+    # `sbatch --export=NONE` sets this for a batch script that loads its modules and calls slurm.sh.
+    complete_job(start_job(PROGRAM, 1, SLURM_EXPORT_ENV="NONE"))
+
+
+@register_scenario
+def mpiexec_of_worker_stays_on_its_node() -> None:
+    SlurmCluster(2)
+    job = wait_for_end(start_job(MPIEXEC_PROGRAM, 2, "--nodes=2"))
+    assert job["JobState"] == "COMPLETED", job
 
 
 @register_scenario

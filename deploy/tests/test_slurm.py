@@ -14,6 +14,8 @@ import pytest
 import slurm_scenarios
 
 TIMEOUT_SECONDS = 600
+SLURM_COMMANDS = ["slurmctld", "slurmd", "sbatch", "munged"]
+REQUIRED_COMMANDS = [*SLURM_COMMANDS, "ip", "mpiexec", "ps", "setpriv", "unshare"]
 SEARCH_PATH = f"{os.environ['PATH']}:/usr/sbin:/sbin"
 # The end of the first process of a PID namespace kills all others.
 UNSHARE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", "--uts"]
@@ -45,7 +47,7 @@ def start_scenario(name: str, search_path: str) -> ScenarioRun:
 def runs(
     request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
 ) -> Iterator[dict[str, ScenarioRun]]:
-    for command in ("slurmctld", "slurmd", "sbatch", "munged", "ip", "ps", "setpriv", "unshare"):
+    for command in REQUIRED_COMMANDS:
         if not shutil.which(command, path=SEARCH_PATH):
             pytest.skip(f"{command} is not installed")
     if os.geteuid() != 0 or subprocess.run([*UNSHARE, "--time", "true"]).returncode != 0:
