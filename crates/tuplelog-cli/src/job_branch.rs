@@ -12,7 +12,7 @@ use tuplelog_protocol::call::{DeterminantPosition, LastCall};
 use tuplelog_protocol::control::Branch;
 use tuplelog_protocol::ids::{Incarnation, Sequence, ShardId, TupleId};
 use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState, ProcessSummary};
-use tuplelog_protocol::job::JobState;
+use tuplelog_protocol::job::{JobState, is_shell_process_name};
 use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::space::Space;
 use tuplelog_transport::RequestError;
@@ -84,6 +84,37 @@ async fn check_source(admin: &Admin, job: &JobSummary) -> anyhow::Result<()> {
             !matches!(other.state, JobState::Running | JobState::Suspending),
             "job {0} is running in space {1:?}; stop it with `tuplelog job suspend {0}`",
             other.id,
+            job.space
+        );
+        ensure!(
+            other.finishing_count == 0,
+            "a worker of job {} still runs after its finish, so a branch would lack its results; \
+             wait until `tuplelog job list` shows a finishing count of 0",
+            other.id
+        );
+    }
+    check_workers(admin, job).await
+}
+
+/// Fails if a worker of `job` has state that a branch does not copy.
+async fn check_workers(admin: &Admin, job: &JobSummary) -> anyhow::Result<()> {
+    for row in admin.list_processes(ProcessFilter::Job(job.id)).await? {
+        ensure!(
+            row.state != ProcessState::Finished || row.last_failure.is_none(),
+            "the worker of process {:?} did not succeed after its finish, so a branch could \
+             report success without its results",
+            row.name
+        );
+    }
+    for row in admin.list_processes(ProcessFilter::Unfinished).await? {
+        let is_reopened = row.owner.is_some_and(|owner| owner.job == job.id && !owner.has_ended)
+            && !is_shell_process_name(&row.name);
+        ensure!(
+            !is_reopened || row.space == job.space,
+            "a worker has the unfinished handle {:?} in space {:?}, which a branch would share \
+             with its original; only space {:?} is copied",
+            row.name,
+            row.space,
             job.space
         );
     }

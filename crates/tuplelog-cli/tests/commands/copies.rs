@@ -109,3 +109,61 @@ fn export_fails_if_its_space_is_deleted_before_its_end() {
     export.expect_exit(1);
     assert!(!path.exists());
 }
+
+/// Rank 0 finishes, and runs until it is killed. With `HANDLE`, it opens a handle in another space instead.
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_worker() {
+    let mut process = tuplelog::open().unwrap();
+    if process.rank() == Some(0) && std::env::var_os("HANDLE").is_none() {
+        process.finish().unwrap();
+        loop {
+            std::thread::park();
+        }
+    }
+    let mut tile = std::env::var_os("HANDLE")
+        .map(|_| OpenOptions::new().space("other").name("tile").open().unwrap());
+    while !process.is_suspend_requested().unwrap() {
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    tile.iter_mut().for_each(|tile| tile.checkpoint_and_wait("state").unwrap());
+    process.suspend("state").unwrap();
+}
+
+fn submit_workers(cluster: &TestCluster, options: &str) {
+    let mut command = cluster.build_command(&format!("run --space test --detach {options} --"));
+    command.arg(std::env::current_exe().unwrap());
+    Background::spawn(command.args(["--exact", "copies::run_worker", "--ignored"])).expect_exit(0);
+}
+
+#[test]
+fn branch_is_refused_while_a_further_handle_is_in_another_space() {
+    let cluster = TestCluster::start(1);
+    submit_workers(&cluster, "--env HANDLE=1");
+    let has_handle = || cluster.expect_exit("space list", 0).0.contains("other");
+    wait_until("the handle is open", || has_handle().then_some(()));
+    cluster.expect_exit("job suspend test", 0);
+
+    assert!(
+        cluster.expect_exit("job branch test copy", 1).1.contains(r#""tile" in space "other""#)
+    );
+    assert!(!cluster.expect_exit("space list", 0).0.contains("copy"));
+}
+
+#[test]
+fn branch_is_refused_unless_the_workers_of_finished_processes_have_succeeded() {
+    let cluster = TestCluster::start(1);
+    submit_workers(&cluster, "-n 2");
+    let wait_for_finishing_count = |count: u64| {
+        let get_count = || cluster.get_json("job list")[0]["finishing_count"].clone();
+        wait_until("the finishing count changes", || (get_count() == count).then_some(()));
+    };
+    wait_for_finishing_count(1);
+    cluster.expect_exit("job suspend test", 0);
+    assert!(cluster.expect_exit("job branch test copy", 1).1.contains("still runs"));
+
+    cluster.find_worker("worker-0").handle.send_signal(tuplelog_local::Signal::KILL);
+    wait_for_finishing_count(0);
+
+    assert!(cluster.expect_exit("job branch test copy", 1).1.contains("did not succeed"));
+}
