@@ -20,7 +20,12 @@ counted as a refusal, 2 of 24 clusters still blamed a server (they are among the
 
 **Cost.** While a server refuses connections, a server that only such clients cannot reach keeps its leaderships.
 
-**Not fixed.** A starved client can still evict a server while none refuses. One run had 2 s of the necessary 3 s before the first refusal.
+**A starved client, while no server refuses.** One run had 2 s of the necessary 3 s before the first refusal. A client that is not a worker now restarts
+its probes whenever its timer is late by a whole interval. A worker does not, because only its reports get it replaced. The test is
+`starved_client_reports_a_link_only_after_it_has_run_for_a_window`.
+
+**The test itself** demanded that each of hundreds of concurrent threads be admitted or learn the limit within one deadline. A starved thread may complete
+no handshake in that time. Such a thread now tries again, and a single further client must get the cause in its first error.
 
 **Tests.** `clients_evict_no_server_while_another_server_refuses_connections` fails without the fix.
 `agents_evict_a_server_while_another_server_refuses_connections` is the opposite case.

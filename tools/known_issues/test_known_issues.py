@@ -14,6 +14,7 @@ import pytest
 
 # The scripts start in this order, so the longest are first.
 SCRIPTS = [
+    "slow_link_delays_recovery",
     "late_handle_mixes_programs",
     "resumed_snapshot_serves_stale_data",
     "sole_replica_serves_live_copy",
@@ -31,6 +32,7 @@ SCRIPTS = [
     "mismatch_in_several_groups_not_resumable",
     "second_handle_of_standby_is_fenced",
     "copies_of_different_ages",
+    "output_goes_to_other_user",
 ]
 REQUIRED_COMMANDS = ["cc", "ip", "mount", "nft", "tc", "timeout", "tuplelog", "unshare"]
 CONCURRENT_SCRIPT_COUNT = 10

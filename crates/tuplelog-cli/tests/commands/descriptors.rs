@@ -5,6 +5,7 @@ use std::time::Duration;
 use tuplelog::{Error, OpenOptions};
 
 use crate::backlog::*;
+use crate::support::wait_until;
 
 #[test]
 fn connections_past_the_descriptor_limit_are_refused_with_the_cause() {

@@ -468,7 +468,7 @@ fn progress_timeout_fails_a_worker_that_reports_its_hang_although_its_agent_is_d
 fn drained_process_regains_its_spare_slot_after_a_suspension() {
     let mut harness = start_job(2, 9);
     let change = AgentChange::Drain;
-    harness.call_control(ControlRequest::ChangeAgent { agent: AgentId(0), change });
+    harness.call(ControlRequest::ChangeAgent { agent: AgentId(0), change }).unwrap();
     harness.run_for_seconds(1.0);
     assert_eq!(harness.count_assignments(), [0, 9]);
     let suspension = JobChange::Suspend { timeout: Duration::ZERO };
