@@ -3,7 +3,9 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened, RecoveryProgress};
+use tuplelog_protocol::control::{
+    ControlRequest, ControlResponse, FinishState, Opened, RecoveryProgress,
+};
 use tuplelog_protocol::ids::{CheckpointId, Digest, Incarnation, Sequence, ShardId};
 use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_protocol::peer::CheckpointLabel;
@@ -47,6 +49,7 @@ pub(crate) struct Process {
     pub stage: Stage,
     pub executor: CallExecutor,
     pub resume_count: Option<u64>,
+    pub finish_state: FinishState,
     checkpointer: Checkpointer,
     supervision: Supervision,
     long_strings: LongStringReporter,
@@ -89,6 +92,7 @@ impl Process {
             stage: Stage::Restoring,
             executor,
             resume_count: opened.resume_count,
+            finish_state: opened.finish_state,
             checkpointer: Checkpointer::new(context, opened),
             supervision,
             long_strings: LongStringReporter::default(),
@@ -189,13 +193,22 @@ impl Process {
 
     /// Cancels everything else, because the shards will refuse it once the finish has committed.
     fn start_finish(&mut self, context: &mut Context) -> Result<(), Error> {
+        // A repeated `finish` is part of the log, and the replay of the worker goes on after it (R31).
+        let is_logged = self.finish_state != FinishState::Unfinished;
+        if is_logged
+            && context.options.mode == OpenMode::ReadOnlyReplay
+            && self.executor.has_completed_frontier()
+        {
+            self.complete_finish(context);
+            return Ok(());
+        }
         self.executor.check_finish(context)?;
         self.supervision.handle_call_start(context);
         if context.is_standby() || self.is_promoting_in_background() {
             self.start_promotion(context, PromotionCause::Finish);
             return Ok(());
         }
-        if context.is_held {
+        if context.is_held && !is_logged {
             self.stage = Stage::Held;
             return Ok(());
         }
@@ -320,6 +333,7 @@ impl Process {
                     return Err(context.convert_refusal(Refusal::Fenced { current }));
                 }
                 self.checkpointer.handle_promotion(&opened);
+                self.finish_state = opened.finish_state;
                 self.executor.groups.memberships = opened.memberships;
             }
             Purpose::Gather => match (&mut self.restore, &mut self.promotion) {

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Instant;
 
 use bytes::Bytes;
-use tuplelog_protocol::control::GroupOrigin;
+use tuplelog_protocol::control::{FinishState, GroupOrigin};
 use tuplelog_protocol::datagram::PathSample;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation, JobId, ProcessId, Sequence, StoreId};
 use tuplelog_protocol::limits::MAX_CHECKPOINT_BYTES;
@@ -206,6 +206,11 @@ impl Session {
     /// Returns whether its `finish` has completed.
     pub fn is_finished(&self) -> bool {
         self.get_stage() == Stage::Finished
+    }
+
+    /// Returns whether this read-only session replays a further handle that was finished at the open.
+    pub fn is_replaying_finished_handle(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.finish_state == FinishState::Retained)
     }
 
     /// Declares whether the program computes during the outstanding call, or waits for it. A replay

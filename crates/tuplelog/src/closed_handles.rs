@@ -65,7 +65,11 @@ pub(crate) async fn forget_finished_handles(process: &mut AsyncProcess) {
             options = options.deadline(deadline);
         }
         let result = Box::pin(options.mode(OpenMode::ReadOnlyReplay).open_async()).await;
-        if !matches!(result, Err(Error::AlreadyFinished { .. })) {
+        let is_finished = match result {
+            Ok(replay) => replay.inspect_session(Session::is_replaying_finished_handle),
+            Err(error) => matches!(error, Error::AlreadyFinished { .. }),
+        };
+        if !is_finished {
             return;
         }
         with_closed_handles(|handles| handles.remove(&(space, name)));

@@ -185,3 +185,55 @@ fn crash_loop_fails_its_job_although_a_further_handle_polls() {
 
     assert_eq!(cluster.get_json("job list")[0]["state"], "failed");
 }
+
+/// Takes a task through the further handle `loader`, finishes that, and answers with its own handle.
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_loading_worker() {
+    let mut process = tuplelog::open().unwrap();
+    let open_loader = || OpenOptions::new().name("loader").open();
+    let mut loader = open_loader().unwrap();
+    let task = loader.take(&template!["task", FieldType::Int]).unwrap();
+    loader.finish().unwrap();
+    if std::env::var_os("TUPLELOG_ASSIGNMENT").is_some() {
+        assert!(matches!(open_loader(), Err(tuplelog::Error::AlreadyFinished { .. })));
+    }
+    process.put(tuple!["loaded"]).unwrap();
+    process.take(&template!["continue"]).unwrap();
+    process.put(tuple!["result", task.get_int(1).unwrap()]).unwrap();
+    process.finish().unwrap();
+}
+
+#[test]
+fn successor_replays_a_finished_further_handle() {
+    let suspension = ["job suspend test --timeout 0s", "job resume test"];
+    for commands in [&["process restart worker-0"][..], &suspension] {
+        let cluster = TestCluster::start(1);
+        start_worker(&cluster, "--detach", "run_loading_worker").expect_exit(0);
+        let mut observer = cluster.open_process("observer");
+        observer.put_many(vec![tuple!["task", 7], tuple!["task", 8]]).unwrap();
+        observer.read(&template!["loaded"]).unwrap();
+
+        commands.iter().for_each(|command| _ = cluster.expect_exit(command, 0));
+        observer.put(tuple!["continue"]).unwrap();
+
+        Background::spawn(&mut cluster.build_command("job attach test")).expect_exit(0);
+        assert_eq!(observer.try_take(&template!["result", 7]), Ok(Some(tuple!["result", 7])));
+        assert_eq!(observer.try_take(&template!["task", 8]), Ok(Some(tuple!["task", 8])));
+    }
+}
+
+#[test]
+fn replay_of_a_worker_continues_after_a_finished_further_handle() {
+    let cluster = TestCluster::start(1);
+    start_worker(&cluster, "--detach", "run_loading_worker").expect_exit(0);
+    let mut observer = cluster.open_process("observer");
+    observer.put(tuple!["task", 7]).unwrap();
+    observer.read(&template!["loaded"]).unwrap();
+
+    let mut command = cluster.build_command("process replay worker-0 --");
+    command.arg(std::env::current_exe().unwrap());
+    command.args(["--exact", "handles::run_loading_worker", "--ignored"]);
+
+    expect_exit(command.output().unwrap(), 0);
+}

@@ -198,6 +198,8 @@ pub struct Opened {
     pub resume_count: Option<u64>,
     /// Whether the incarnation must wait for the verification of that job (R26).
     pub is_held: bool,
+    /// Whether an earlier incarnation has called `finish`.
+    pub finish_state: FinishState,
     /// The groups of the process. `None` if it is older than control format 4, or was opened or spawned
     /// by such a process. Its collectives then have version 1 or 2, which form no groups.
     pub memberships: Option<Memberships>,
@@ -208,6 +210,17 @@ pub struct Opened {
     /// The calls up to this one have the single hash chain of control format 2. `None` stands for the
     /// frontier, until an incarnation has reported that.
     pub last_format_2_call: Option<Sequence>,
+}
+
+/// Whether a process with a log has called `finish`. Only a further handle keeps its log after that (R31).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FinishState {
+    /// It has not.
+    Unfinished,
+    /// It has, and no worker has opened it since.
+    Retained,
+    /// It has, and a later worker has yet to repeat that `finish`.
+    Reopened,
 }
 
 /// Where the group names of a process without [`Opened::memberships`] are unique.

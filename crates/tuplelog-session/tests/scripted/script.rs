@@ -87,6 +87,7 @@ pub fn create_opened(incarnation: u64) -> Opened {
         job_revision: 0,
         resume_count: None,
         is_held: false,
+        finish_state: tuplelog_protocol::control::FinishState::Unfinished,
         accepts_divergence: false,
         last_format_2_call: Some(Default::default()),
         memberships: None,

@@ -77,11 +77,19 @@ impl ControlState {
                 .is_some_and(|(name, originals)| originals.contains_key(&name)),
         };
         let cause = if source.revision != branch.revision {
-            "it was resumed or changed during the copy"
+            "it was resumed or changed during the copy".into()
         } else if !matches!(source.state, JobState::Suspended | JobState::Failed) {
-            "it is not stopped"
+            "it is not stopped".into()
         } else if copies.any(is_in_use) {
-            "the new space is in use"
+            "the new space is in use".into()
+        } else if let Some(handle) =
+            source.remaining.iter().find_map(|&owner| self.find_handle_to_replay(owner))
+        {
+            format!(
+                "the handle {:?} has finished since the checkpoint of its worker, and a copy has no \
+                 log to replay; the workers must stop with `suspend`",
+                handle.name
+            )
         } else {
             return Ok(());
         };

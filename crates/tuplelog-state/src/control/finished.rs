@@ -57,6 +57,16 @@ impl FinishedTable {
         self.length += 1;
     }
 
+    pub fn remove(&mut self, id: ProcessId) {
+        let key = id.0 / IDS_PER_PAGE;
+        let page = Arc::make_mut(self.pages.get_mut(&key).expect("the process has finished"));
+        page.retain(|record| record.id != id);
+        if page.is_empty() {
+            self.pages.remove(&key);
+        }
+        self.length -= 1;
+    }
+
     pub fn remove_space(&mut self, space: SpaceId) {
         self.pages.retain(|_, page| {
             if page.iter().any(|record| record.space == space) {

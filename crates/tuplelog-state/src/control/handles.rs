@@ -73,7 +73,7 @@ impl ControlState {
     }
 
     /// Iterates over the unfinished further handles that any worker of `owner` has opened last.
-    fn iter_further_handles(
+    pub(super) fn iter_further_handles(
         &self,
         owner: ProcessId,
     ) -> impl Iterator<Item = (ProcessId, &Process)> {

@@ -36,8 +36,18 @@ impl ControlState {
         }
         for process in tables.finished.iter() {
             assert_eq!(self.process_ids[&process.space][&process.name], process.id);
-            assert!(tables.feed.finished.contains(&process.id.0), "process {}", process.id);
+            let is_freed = tables.feed.finished.contains(&process.id.0);
+            let is_retained = tables.retained_handles.contains_key(&process.id);
+            assert_ne!(is_freed, is_retained, "process {}", process.id);
         }
+        for (&id, handle) in &tables.retained_handles {
+            let owner = &tables.processes[&handle.worker.expect("a retained handle has an owner")];
+            assert!(!owner.is_finished() && owner.retention.handles.contains(&id), "process {id}");
+            assert!(tables.finished.get(id).is_some(), "process {id}");
+            assert_eq!(tables.feed.get_checkpoint(id), handle.checkpoint.map(|it| it.mark));
+        }
+        let retained_count = tables.processes.values().map(|it| it.retention.handles.len()).sum();
+        assert_eq!(tables.retained_handles.len(), retained_count);
         let name_count: usize = self.process_ids.values().map(|ids| ids.len()).sum();
         assert_eq!(name_count, tables.processes.len() + tables.finished.len());
         assert!(tables.jobs.suspensions.keys().all(|job| tables.jobs.records.contains_key(job)));

@@ -25,6 +25,7 @@ mod late_exits;
 mod processes;
 mod recoveries;
 mod reports;
+mod retained_handles;
 mod spaces;
 mod standbys;
 mod supervision;
@@ -102,6 +103,9 @@ struct Tables {
     /// Whether a command of format 4 or later has been applied. See [`formats`].
     #[serde(with = "AddedIn::<4>")]
     has_entered_format_4: bool,
+    /// The last rows of those in `finished` whose logs are kept. See [`retained_handles`].
+    #[serde(with = "AddedIn::<5>")]
+    retained_handles: BTreeMap<ProcessId, Process>,
 }
 
 impl ControlState {
@@ -221,15 +225,25 @@ impl ControlState {
                 self.check_worker_is_current(process)?;
                 self.check_opener(process)?;
                 self.check_handles_are_not_suspended(process)?;
-                return respond_with_done(self.finish_incarnation(process, incarnation));
+                self.check_finishing_incarnation(process, incarnation)?;
+                if !self.retain_handle(process) {
+                    self.finish_opened_process(process);
+                }
+                return Ok(Response::Done);
             }
             Command::UnguardedFinish { process, incarnation } => {
-                return respond_with_done(self.finish_incarnation(process, incarnation));
+                self.check_finishing_incarnation(process, incarnation)?;
+                self.release_handle(process);
+                self.finish_opened_process(process);
+                return Ok(Response::Done);
             }
             Command::SetSpaceLimits { space, limits } => {
                 return respond_with_done(self.tables.spaces.set_limits(space, limits));
             }
-            Command::DeleteSpace { space } => return respond_with_done(self.delete_space(space)),
+            Command::DeleteSpace { space } => {
+                self.release_handles_in(space);
+                return respond_with_done(self.delete_space(space));
+            }
             Command::EndSuspension { job, revision } => {
                 self.end_suspension(job, revision);
                 return Ok(Response::Done);
@@ -314,7 +328,8 @@ impl StateMachine for ControlState {
     fn estimate_memory_bytes(&self) -> u64 {
         const PROCESS_BYTES: usize = 900;
         const FINISHED_PROCESS_BYTES: usize = 180;
-        let Tables { processes, finished, .. } = &self.tables;
-        (processes.len() * PROCESS_BYTES + finished.len() * FINISHED_PROCESS_BYTES) as u64
+        let Tables { processes, finished, retained_handles, .. } = &self.tables;
+        let row_count = processes.len() + retained_handles.len();
+        (row_count * PROCESS_BYTES + finished.len() * FINISHED_PROCESS_BYTES) as u64
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tuplelog_protocol::call::{CallHeader, LastCall};
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::control::{
-    ControlResponse, GroupOrigin, Open, OpenGuard, Opened, RecoveryProgress,
+    ControlResponse, FinishState, GroupOrigin, Open, OpenGuard, Opened, RecoveryProgress,
 };
 use tuplelog_protocol::format::{AddedIn, RemovedIn};
 use tuplelog_protocol::ids::{
@@ -23,6 +23,7 @@ use super::feed::get_id_range;
 use super::finished::FinishedProcess;
 use super::groups::Groups;
 use super::jobs::LaunchSource;
+use super::retained_handles::Retention;
 
 /// A process that has not finished, or whose worker has not yet exited.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,6 +100,8 @@ pub struct Process {
     #[serde(with = "AddedIn::<2>")]
     pub(super) standby_epoch: AssignmentEpoch,
     pub(super) failures: FailureCounter,
+    #[serde(with = "AddedIn::<5>")]
+    pub(super) retention: Retention,
 }
 
 impl Process {
@@ -236,6 +239,7 @@ impl ControlState {
             standby_agent: None,
             standby_epoch: AssignmentEpoch(0),
             failures: FailureCounter::default(),
+            retention: Retention::default(),
         };
         self.tables.processes.insert(id, process);
         Ok(id)
@@ -320,6 +324,14 @@ impl ControlState {
                 self.create_process(space, &open.name, groups)?
             }
         };
+        if let Some((process, epoch)) = opener.filter(|_| open.assignment.is_none())
+            && let Some(handle) = self.get_reopenable_handle(id, AssignmentId { process, epoch })
+        {
+            if handle.incarnation != open.expected_incarnation {
+                return Ok(ControlResponse::IncarnationChanged(handle.incarnation));
+            }
+            self.restore_retained_handle(id);
+        }
         let process = self.get_unfinished(id)?;
         if open.assignment.is_some_and(|epoch| epoch != process.epoch || process.agent.is_none()) {
             return Err(Refusal::Fenced { current: process.incarnation });
@@ -336,6 +348,7 @@ impl ControlState {
                 ..4 => self.set_format_3_worker(id, open.worker),
                 4.. => self.set_worker(id, open.worker, open.worker_epoch),
             }
+            self.classify_opened_handle(id);
         }
         self.describe_process_id(id).map(ControlResponse::Opened)
     }
@@ -350,6 +363,7 @@ impl ControlState {
         }
         process.incarnation = process.incarnation.next();
         process.replay = None;
+        process.retention.start_incarnation();
         process.state = if is_restart { ProcessState::Recovering } else { ProcessState::Running };
         if let Some(job) = process.job.and_then(|job| self.tables.jobs.get_mut(job)) {
             job.restart_count += u64::from(is_restart);
@@ -370,12 +384,13 @@ impl ControlState {
     }
 
     pub(super) fn describe_process_id(&self, id: ProcessId) -> Result<Opened, Refusal> {
-        let process = self.get_process(id).filter(|process| !process.is_finished());
-        let process = process.ok_or(Refusal::Finished)?;
-        let job_id = self.get_supervising_job(id);
+        let process = self.get_logged_process(id).ok_or(Refusal::Finished)?;
+        let is_retained = self.tables.retained_handles.contains_key(&id);
+        let supervised_id = process.worker.filter(|_| is_retained).unwrap_or(id);
+        let job_id = self.get_supervising_job(supervised_id);
         let job = job_id.and_then(|job| self.tables.jobs.get(job).ok());
         let space = self.tables.spaces.get(process.space)?;
-        let owner = self.get_member(id).map(|(_, job)| &self.tables.jobs.records[&job]);
+        let owner = self.get_member(supervised_id).map(|(_, job)| &self.tables.jobs.records[&job]);
         Ok(Opened {
             space: space.space.clone(),
             process: id,
@@ -390,6 +405,11 @@ impl ControlState {
             last_call: process.last_call,
             resume_count: owner.map(|job| job.resume_count),
             is_held: self.is_held(id),
+            finish_state: match process.retention.finish_version {
+                None => FinishState::Unfinished,
+                Some(_) if is_retained => FinishState::Retained,
+                Some(_) => FinishState::Reopened,
+            },
             // Commands of older formats fill this field until the migration resets it.
             memberships: process.groups.memberships.clone().filter(|_| self.format >= 4),
             group_origin: GroupOrigin {
@@ -447,8 +467,8 @@ impl ControlState {
     }
 
     /// Only the current incarnation may finish the process (R10), and it may repeat that.
-    pub(super) fn finish_incarnation(
-        &mut self,
+    pub(super) fn check_finishing_incarnation(
+        &self,
         id: ProcessId,
         incarnation: Incarnation,
     ) -> Result<(), Refusal> {
@@ -458,10 +478,13 @@ impl ControlState {
         if incarnation != current || current == Incarnation(0) {
             return Err(Refusal::Fenced { current });
         }
+        Ok(())
+    }
+
+    pub(super) fn finish_opened_process(&mut self, id: ProcessId) {
         // The report of the frontier call may still be on its way.
         self.record_recovery(id);
         self.finish_process(id);
-        Ok(())
     }
 
     /// Ends the logical process. Its worker keeps its slot until it has exited.
@@ -469,6 +492,7 @@ impl ControlState {
         self.end_standby(id);
         self.stop_awaiting_verification(id);
         self.leave_format_3_hold(id);
+        self.release_handles_of(id);
         let supervising_job = self.get_supervising_job(id);
         let Ok(process) = self.get_unfinished(id) else { return };
         // A worker that has not opened the process never will, so there is no exit to wait for.

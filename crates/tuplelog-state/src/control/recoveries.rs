@@ -28,12 +28,13 @@ impl Process {
 impl ControlState {
     /// Applies to the processes of `job`, and to those that its workers have opened.
     pub(super) fn accept_divergence(&mut self, job: JobId) {
-        let handles = match self.format {
+        let mut handles = match self.format {
             ..4 => self.list_format_3_handles(job),
             4.. => self.list_handles(job),
         };
+        handles.extend(self.iter_members(job).flat_map(|member| &member.retention.handles));
         for id in handles {
-            let process = self.tables.processes.get_mut(&id).expect("a listed process exists");
+            let process = self.get_process_row_mut(id).expect("a listed process exists");
             let replaced = process.accepted_incarnation.replace(process.incarnation);
             let verification = self.get_verification_mut(job);
             if !verification.is_complete() {
@@ -46,7 +47,7 @@ impl ControlState {
         &mut self,
         id: ProcessId,
         incarnation: Incarnation,
-        progress: RecoveryProgress,
+        mut progress: RecoveryProgress,
     ) -> Result<(), Refusal> {
         let format = self.format;
         let process = self.get_incarnation(id, incarnation)?;
@@ -84,6 +85,12 @@ impl ControlState {
                     self.credit_owner_with_progress(id);
                 }
             }
+        }
+        // A repeated `finish` may follow the checkpoint, and never waits, so a hold cannot await a call.
+        if let RecoveryProgress::Replaying { restored, .. } = &mut progress
+            && self.tables.processes[&id].retention.finish_version.is_some()
+        {
+            *restored = None;
         }
         match self.format {
             ..4 => self.advance_format_3_hold(id, progress),
@@ -146,6 +153,7 @@ impl ControlState {
             self.credit_owner_with_progress(id);
         }
         self.tables.feed.publish_checkpoint(id, mark);
+        self.record_commit(id);
         Ok(true)
     }
 }

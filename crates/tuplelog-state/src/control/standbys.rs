@@ -101,9 +101,21 @@ impl ControlState {
             return Ok(ControlResponse::Promoted);
         }
         match self.find_process_id(space, name) {
-            Some(id) => self.describe_process_id(id).map(ControlResponse::Opened),
+            Some(id) => {
+                self.get_replayable_process(id, standby)?;
+                self.describe_process_id(id).map(ControlResponse::Opened)
+            }
             None => Ok(ControlResponse::IncarnationChanged(Incarnation(0))),
         }
+    }
+
+    fn get_replayable_process(
+        &self,
+        id: ProcessId,
+        standby: AssignmentId,
+    ) -> Result<&Process, Refusal> {
+        let process = self.get_process(id).filter(|process| !process.is_finished());
+        process.or_else(|| self.get_reopenable_handle(id, standby)).ok_or(Refusal::Finished)
     }
 
     /// Checks every condition before it changes anything (R22). The response has the durable
@@ -120,13 +132,14 @@ impl ControlState {
             self.transfer_assignment(standby);
             return Ok(ControlResponse::Promoted);
         };
-        let process = self.get_unfinished(id)?;
+        let process = self.get_replayable_process(id, standby)?;
         if process.open_token != Some(token) {
             let is_trimmed =
                 process.checkpoint.is_some_and(|manifest| manifest.mark.sequence > position);
             if process.incarnation.next() != incarnation || is_trimmed {
                 return Err(Refusal::Fenced { current: process.incarnation });
             }
+            self.restore_retained_handle(id);
             if self.get_standby_agent(standby).is_some() {
                 self.stop_awaiting_standby_logs(standby.process, Some(id));
             }

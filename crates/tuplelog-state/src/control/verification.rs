@@ -149,7 +149,9 @@ impl ControlState {
     pub(super) fn revert_unfinished_hold(&mut self, job: JobId) {
         let Some(verification) = self.get_verification(job).cloned() else { return };
         for (id, accepted) in verification.replaced_acceptances {
-            self.tables.processes.entry(id).and_modify(|it| it.accepted_incarnation = accepted);
+            if let Some(process) = self.get_process_row_mut(id) {
+                process.accepted_incarnation = accepted;
+            }
         }
         for id in verification.new_children {
             if self.get_member(id).is_some_and(|(_, it)| it == job) {

@@ -149,6 +149,7 @@ fn answer_open(open: Open) -> ControlResponse {
         job_revision: 0,
         resume_count: None,
         is_held: false,
+        finish_state: tuplelog_protocol::control::FinishState::Unfinished,
         accepts_divergence: false,
         last_format_2_call: Some(Default::default()),
         memberships: None,

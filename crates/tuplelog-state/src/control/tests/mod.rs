@@ -9,6 +9,7 @@ mod lifecycles;
 mod lineages;
 mod processes;
 mod properties;
+mod retained_handles;
 mod spaces;
 
 use tuplelog_protocol::call::{CallHeader, CheckpointMark};

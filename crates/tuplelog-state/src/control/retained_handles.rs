@@ -1,0 +1,208 @@
+//! Finished further handles whose logs are kept, because a later worker of their owner may open them
+//! again (R31).
+//!
+//! A *retained* handle is in the table of finished processes, but not in the feed, so the shards keep its
+//! log and its checkpoint. The open of a later worker makes it unfinished again. Its *release* publishes
+//! the finish. The version of the feed orders finishes and checkpoint commits.
+
+use std::collections::BTreeSet;
+
+use rangemap::RangeInclusiveSet;
+use serde::{Deserialize, Serialize};
+use tuplelog_protocol::control::RecoveryProgress;
+use tuplelog_protocol::ids::{FeedVersion, Incarnation, ProcessId, SpaceId};
+use tuplelog_protocol::job::{AssignmentId, is_shell_process_name};
+
+use super::{ControlState, Process};
+
+/// The part of a process row that decides when retained handles are released.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Retention {
+    /// The retained handles that it owns.
+    pub handles: BTreeSet<ProcessId>,
+    /// The feed versions of the last three commits of this incarnation, oldest first, or 0.
+    commit_versions: [FeedVersion; 3],
+    /// Whether it was created after its worker had saved a checkpoint, and opened only once. Any other
+    /// handle may be one that the program opens at every start, whichever checkpoint it restores.
+    is_transient: bool,
+    /// The feed version at its last `finish`, if that has retained it.
+    pub finish_version: Option<FeedVersion>,
+}
+
+impl Retention {
+    pub fn start_incarnation(&mut self) {
+        (self.commit_versions, self.is_transient) = Default::default();
+    }
+
+    /// Returns a feed version that precedes the saving of the durable checkpoint. A commit can follow
+    /// the saving by minutes. But each flush starts after the previous commit, with the newest
+    /// checkpoint, so a checkpoint is newer than the second commit before its own.
+    fn get_version_before_checkpoint(&self) -> FeedVersion {
+        self.commit_versions[0]
+    }
+
+    /// The first commit of an incarnation may be that of the checkpoint that it has restored.
+    fn has_saved_checkpoint(&self) -> bool {
+        self.commit_versions[1] > FeedVersion(0)
+    }
+}
+
+impl ControlState {
+    /// Returns a process whose log exists: an unfinished one, or a retained handle.
+    pub(super) fn get_logged_process(&self, id: ProcessId) -> Option<&Process> {
+        let process = self.get_process(id).filter(|process| !process.is_finished());
+        process.or_else(|| self.tables.retained_handles.get(&id))
+    }
+
+    /// Returns the row of process `id`, which may be a retained handle.
+    pub(super) fn get_process_row_mut(&mut self, id: ProcessId) -> Option<&mut Process> {
+        self.tables.processes.get_mut(&id).or_else(|| self.tables.retained_handles.get_mut(&id))
+    }
+
+    /// Returns the retained handle `id`, if an earlier worker of the same owner as `worker` has finished it.
+    pub(super) fn get_reopenable_handle(
+        &self,
+        id: ProcessId,
+        worker: AssignmentId,
+    ) -> Option<&Process> {
+        let handle = self.tables.retained_handles.get(&id)?;
+        let opener = handle.get_opener()?;
+        (opener.process == worker.process && opener.epoch != worker.epoch).then_some(handle)
+    }
+
+    /// Makes process `id` unfinished again, if it is a retained handle.
+    pub(super) fn restore_retained_handle(&mut self, id: ProcessId) {
+        if let Some(handle) = self.remove_retained_handle(id) {
+            self.tables.finished.remove(id);
+            self.tables.processes.insert(id, handle);
+        }
+    }
+
+    fn remove_retained_handle(&mut self, id: ProcessId) -> Option<Process> {
+        let handle = self.tables.retained_handles.remove(&id)?;
+        let owner = handle.worker.and_then(|owner| self.tables.processes.get_mut(&owner));
+        owner.expect("a retained handle has an owner").retention.handles.remove(&id);
+        Some(handle)
+    }
+
+    /// Notes whether the process `id`, which a worker has just opened, is a transient further handle.
+    pub(super) fn classify_opened_handle(&mut self, id: ProcessId) {
+        let Some(owner) = self.get_owner(id).map(|owner| &self.tables.processes[&owner]) else {
+            return;
+        };
+        let handle = &self.tables.processes[&id];
+        let is_transient = handle.incarnation == Incarnation(1)
+            && handle.get_opener() == owner.get_opener()
+            && owner.retention.has_saved_checkpoint();
+        self.tables.processes.entry(id).and_modify(|it| it.retention.is_transient = is_transient);
+    }
+
+    /// Finishes process `id` as a retained handle, if its worker can be restarted. Returns whether it did.
+    pub(super) fn retain_handle(&mut self, id: ProcessId) -> bool {
+        let Some(owner) = self.get_owner(id).filter(|_| self.format >= 5) else { return false };
+        let handle = &self.tables.processes[&id];
+        // A job counts the finish of each member once.
+        if self.tables.processes[&owner].is_finished()
+            || handle.job.is_some()
+            || is_shell_process_name(&handle.name)
+        {
+            return false;
+        }
+        // A repeated `finish` does not wait for a hold, and so may overtake this report.
+        self.advance_verification(id, RecoveryProgress::Live);
+        self.stop_awaiting_verification(id);
+        let job = self.get_supervising_job(id);
+        let mut handle = self.tables.processes[&id].clone();
+        // Agents drop the peer checkpoints of a finished process.
+        handle.stopped_incarnation = handle.incarnation;
+        handle.retention.finish_version = Some(self.feed_version());
+        self.retire_process(id, None);
+        self.tables.retained_handles.insert(id, handle);
+        self.tables.processes.entry(owner).and_modify(|it| _ = it.retention.handles.insert(id));
+        self.stop_awaiting_checkpoint(job, id);
+        true
+    }
+
+    /// Frees the log of process `id`, if it is a retained handle.
+    pub(super) fn release_handle(&mut self, id: ProcessId) {
+        if self.remove_retained_handle(id).is_some() {
+            self.tables.feed.publish_finish(id);
+        }
+    }
+
+    pub(super) fn release_handles_of(&mut self, owner: ProcessId) {
+        let handles = self.get_process(owner).map(|owner| owner.retention.handles.clone());
+        handles.into_iter().flatten().for_each(|id| self.release_handle(id));
+    }
+
+    /// Releases the retained handles that are in `space`, or whose owners are.
+    pub(super) fn release_handles_in(&mut self, space: SpaceId) {
+        let is_selected = |handle: &Process| {
+            let owner = handle.worker.and_then(|owner| self.get_process(owner));
+            handle.space == space || owner.is_some_and(|owner| owner.space == space)
+        };
+        let handles = self.tables.retained_handles.iter();
+        let ids: Vec<_> = handles.filter(|(_, it)| is_selected(it)).map(|(&id, _)| id).collect();
+        ids.into_iter().for_each(|id| self.release_handle(id));
+    }
+
+    /// Learns that process `id` has committed a checkpoint, which is the newest change of the feed.
+    pub(super) fn record_commit(&mut self, id: ProcessId) {
+        let version = self.feed_version();
+        self.tables.processes.entry(id).and_modify(|process| {
+            let [_, older, newer] = process.retention.commit_versions;
+            process.retention.commit_versions = [older, newer, version];
+        });
+        for handle in self.list_obsolete_handles(id) {
+            self.release_handle(handle);
+        }
+    }
+
+    /// Lists the transient handles of `owner` that have finished before every checkpoint from which a
+    /// successor could reach their open: that of `owner`, and those of the older handles of the same worker
+    /// that were open at that `finish`.
+    fn list_obsolete_handles(&self, owner: ProcessId) -> Vec<ProcessId> {
+        let process = &self.tables.processes[&owner];
+        let saved_version = process.retention.get_version_before_checkpoint();
+        let is_of_worker = |handle: &Process| handle.get_opener() == process.get_opener();
+        let is_candidate = |handle: &Process| {
+            handle.retention.is_transient
+                && handle.retention.finish_version.is_some_and(|version| version < saved_version)
+        };
+        let retained = process.retention.handles.iter();
+        let mut handles: Vec<_> =
+            retained.map(|&id| (id, &self.tables.retained_handles[&id])).collect();
+        if !handles.iter().any(|(_, handle)| is_candidate(handle)) {
+            return Vec::new();
+        }
+        handles.extend(self.iter_further_handles(owner));
+        handles.retain(|(_, handle)| is_of_worker(handle) && !is_shell_process_name(&handle.name));
+        handles.sort_unstable_by_key(|&(id, _)| id);
+        // The versions that the replay of a kept handle may span.
+        let mut replayed_versions = RangeInclusiveSet::new();
+        let mut obsolete = Vec::new();
+        for (id, handle) in handles {
+            let finish_version = handle.retention.finish_version;
+            let end = finish_version.filter(|_| self.get_process(id).is_none());
+            let end = end.map_or(u64::MAX, |version| version.0);
+            if is_candidate(handle) && !replayed_versions.contains(&end) {
+                obsolete.push(id);
+            } else {
+                replayed_versions.insert(handle.retention.get_version_before_checkpoint().0..=end);
+            }
+        }
+        obsolete
+    }
+
+    /// Returns a retained handle of `owner` that has finished after the last commit of any of its
+    /// unfinished handles, so that the next worker opens it again.
+    pub(super) fn find_handle_to_replay(&self, owner: ProcessId) -> Option<&Process> {
+        let retained = &self.get_process(owner)?.retention.handles;
+        retained.first()?;
+        let ids = self.iter_further_handles(owner).map(|(id, _)| id).chain([owner]);
+        let commit_version =
+            ids.filter_map(|id| self.tables.feed.checkpoint_versions.get(&id)).max();
+        (retained.iter().map(|id| &self.tables.retained_handles[id]))
+            .find(|handle| handle.retention.finish_version.as_ref() >= commit_version)
+    }
+}

@@ -1,0 +1,259 @@
+//! Finished further handles, whose logs a later worker may replay.
+
+use std::time::Duration;
+
+use tuplelog_protocol::control::{Branch, FinishState, Promotion, Takeover};
+use tuplelog_protocol::job::format_shell_process_name;
+
+use super::*;
+
+/// A job of two workers. The methods act as the first.
+struct Fixture {
+    state: ControlState,
+    worker: Assignment,
+    commit_count: u64,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mut state = create_state();
+        state.add_agent(1, 1, 2);
+        state.submit_spec(1, JobSpec { uses_standbys: true, ..build_job("worker", 2) }).unwrap();
+        let worker = state.list_assignments(1).remove(0);
+        let mut fixture = Self { state, worker, commit_count: 0 };
+        fixture.open_handle("worker-0").unwrap();
+        fixture
+    }
+
+    fn open_handle(&mut self, name: &str) -> Result<Opened, Refusal> {
+        let (worker, worker_epoch) = (Some(self.worker.process), Some(self.worker.epoch));
+        let assignment = worker_epoch.filter(|_| name == self.worker.name);
+        let open = build_open(name, 0, self.worker.epoch.0);
+        let mut open = Open { worker, worker_epoch, assignment, ..open };
+        loop {
+            match self.state.send_request(build_first_open(open.clone()))? {
+                ControlResponse::Opened(opened) => return Ok(opened),
+                ControlResponse::IncarnationChanged(current) => open.expected_incarnation = current,
+                other => panic!("expected `Opened`, got {other:?}"),
+            }
+        }
+    }
+
+    fn open_and_finish(&mut self, name: &str) -> ProcessId {
+        let Opened { process, incarnation, .. } = self.open_handle(name).unwrap();
+        self.state.request_finish(process, incarnation.0).unwrap();
+        process
+    }
+
+    fn commit_checkpoints(&mut self, id: ProcessId, count: u64) {
+        let incarnation = self.state.get_process(id).unwrap().incarnation.0;
+        for _ in 0..count {
+            self.commit_count += 1;
+            self.state
+                .commit_manifest(id, build_manifest(incarnation, self.commit_count, 1))
+                .unwrap();
+        }
+    }
+
+    fn commit_own_checkpoints(&mut self, count: u64) {
+        self.commit_checkpoints(self.worker.process, count);
+    }
+
+    fn restart_worker(&mut self) {
+        self.worker = self.state.exit_worker(&self.worker, ExitCause::Signal(9)).unwrap();
+        self.open_handle("worker-0").unwrap();
+    }
+
+    fn suspend_job(&mut self) {
+        self.state.change_first_job(JobChange::Suspend { timeout: Duration::ZERO }).unwrap();
+        let revision = self.state.get_job().revision;
+        self.state.run_command(ControlCommand::EndSuspension { job: JOB, revision }).unwrap();
+    }
+
+    fn resume_job(&mut self, change: JobChange) {
+        self.state.change_first_job(change).unwrap();
+        self.worker = self.state.list_assignments(1).remove(0);
+    }
+
+    fn has_log(&self, id: ProcessId) -> bool {
+        self.state.assert_invariants();
+        !self.state.read_feed(FeedVersion(0)).finished.iter().any(|range| range.contains(&id.0))
+    }
+}
+
+#[test]
+fn only_a_later_worker_of_the_owner_opens_a_finished_handle() {
+    let mut fixture = Fixture::new();
+    let tile = fixture.open_handle("tile").unwrap().process;
+    fixture.commit_checkpoints(tile, 1);
+    fixture.state.request_finish(tile, 1).unwrap();
+    fixture.state.request_finish(tile, 1).unwrap();
+    assert_eq!(fixture.state.confirm_finish(tile, Incarnation(1)), Ok(()));
+    assert_eq!(fixture.open_handle("tile"), Err(Refusal::Finished));
+    assert_eq!(fixture.state.open_next("tile", None), Err(Refusal::Finished));
+    let owner = std::mem::replace(&mut fixture.worker, fixture.state.list_assignments(1).remove(1));
+    assert_eq!(fixture.open_handle("tile"), Err(Refusal::Finished));
+    fixture.worker = owner;
+    fixture.state = ControlState::restore_snapshot(&fixture.state.encode_snapshot()).unwrap();
+
+    for incarnation in 2..4 {
+        fixture.restart_worker();
+        let opened = fixture.open_handle("tile").unwrap();
+
+        assert_eq!((opened.process, opened.incarnation.0), (tile, incarnation));
+        assert_eq!(opened.finish_state, FinishState::Reopened);
+        assert!(opened.checkpoint.is_some() && fixture.has_log(tile));
+        assert!(fixture.state.request_finish(tile, incarnation - 1).is_err());
+        fixture.state.request_finish(tile, incarnation).unwrap();
+        assert_eq!(fixture.open_handle("tile"), Err(Refusal::Finished));
+    }
+}
+
+#[test]
+fn log_is_freed_when_no_worker_can_open_the_handle() {
+    let cancel = ControlCommand::ChangeJob { job: JOB, revision: 0, change: JobChange::Cancel };
+    let incarnation = Incarnation(1);
+    for command in [
+        ControlCommand::Finish { process: ProcessId(1), incarnation },
+        ControlCommand::UnguardedFinish { process: ProcessId(3), incarnation },
+        ControlCommand::DeleteSpace { space: SpaceId(1) },
+        cancel,
+    ] {
+        let mut fixture = Fixture::new();
+        let tile = fixture.open_and_finish("tile");
+        let shell = fixture.open_and_finish(&format_shell_process_name(1));
+        assert!(fixture.has_log(tile) && !fixture.has_log(shell));
+
+        fixture.state.run_command(command).unwrap();
+
+        assert!(!fixture.has_log(tile));
+    }
+}
+
+#[test]
+fn deletion_of_either_space_frees_the_log() {
+    for space in [SpaceId(1), SpaceId(2)] {
+        let mut fixture = Fixture::new();
+        let (worker, worker_epoch) = (Some(fixture.worker.process), Some(fixture.worker.epoch));
+        let open = Open { space: "other".into(), worker, worker_epoch, ..build_open("tile", 0, 1) };
+        fixture.state.run_command(build_first_open(open)).unwrap();
+        let tile = fixture.state.find_process_id("other", "tile").unwrap();
+        fixture.state.request_finish(tile, 1).unwrap();
+        assert!(fixture.has_log(tile));
+
+        fixture.state.run_command(ControlCommand::DeleteSpace { space }).unwrap();
+
+        assert!(!fixture.has_log(tile));
+    }
+}
+
+#[test]
+fn checkpoint_that_was_saved_after_the_finish_frees_only_a_transient_handle() {
+    let mut fixture = Fixture::new();
+    let setup = fixture.open_and_finish("setup");
+    fixture.commit_own_checkpoints(2);
+    let task = fixture.open_and_finish("task");
+
+    // Both checkpoints may have been saved before the finish.
+    fixture.commit_own_checkpoints(2);
+    assert!(fixture.has_log(task));
+    fixture.commit_own_checkpoints(1);
+
+    assert!(fixture.has_log(setup) && !fixture.has_log(task));
+}
+
+#[test]
+fn checkpoints_of_a_successor_do_not_free_a_handle_that_it_has_yet_to_open() {
+    let mut fixture = Fixture::new();
+    fixture.commit_own_checkpoints(2);
+    let task = fixture.open_and_finish("task");
+    fixture.restart_worker();
+
+    fixture.commit_own_checkpoints(4);
+
+    assert!(fixture.has_log(task));
+}
+
+#[test]
+fn log_is_kept_until_an_enclosing_handle_has_a_later_checkpoint() {
+    let mut fixture = Fixture::new();
+    let thread = fixture.open_handle("thread").unwrap().process;
+    fixture.commit_own_checkpoints(2);
+    let first = fixture.open_and_finish("first");
+    fixture.commit_own_checkpoints(3);
+    assert!(fixture.has_log(first));
+
+    fixture.commit_checkpoints(thread, 3);
+    let second = fixture.open_and_finish("second");
+    fixture.state.request_finish(thread, 1).unwrap();
+    fixture.commit_own_checkpoints(1);
+    let third = fixture.open_and_finish("third");
+    fixture.commit_own_checkpoints(3);
+
+    assert_eq!([first, second, third].map(|id| fixture.has_log(id)), [false, true, false]);
+}
+
+#[test]
+fn standby_replays_a_finished_handle_and_takes_it_over() {
+    let mut fixture = Fixture::new();
+    let process = fixture.open_and_finish("tile");
+    fixture.state.add_agent(2, 2, 1);
+    let epoch = fixture.state.build_next_assignment(fixture.worker.process).unwrap().epoch;
+    let placement = ProcessPlacement {
+        process: fixture.worker.process,
+        epoch,
+        agent: AgentId(2),
+        assignment_bytes: 1,
+        previous_agent: None,
+    };
+    let command = ControlCommand::ChangeStandbys { ended: Vec::new(), started: vec![placement] };
+    fixture.state.run_command(command).unwrap();
+    let standby = fixture.state.list_assignments(2)[0].get_id();
+
+    let description = fixture.state.describe_for_standby(standby, SPACE, "tile");
+    assert!(matches!(description, Ok(ControlResponse::Opened(opened)) if opened.job == Some(JOB)));
+    let takeover =
+        Takeover { process, incarnation: Incarnation(2), token: 9, position: Sequence(0) };
+    let promotion = ControlCommand::Promote(Promotion { standby, takeover: Some(takeover) });
+    fixture.state.run_command(promotion.clone()).unwrap();
+    fixture.state.request_finish(process, 2).unwrap();
+
+    assert_eq!(fixture.state.run_command(promotion), Err(Refusal::Finished));
+    assert!(fixture.has_log(process));
+}
+
+#[test]
+fn accepted_divergence_covers_a_finished_handle() {
+    let mut fixture = Fixture::new();
+    let tile = fixture.open_and_finish("tile");
+    fixture.suspend_job();
+
+    fixture.resume_job(JobChange::ResumeAcceptingDivergence);
+    assert!(fixture.open_handle("tile").unwrap().accepts_divergence);
+    fixture.state.request_finish(tile, 2).unwrap();
+
+    // The job stops within its hold, which reverts the acceptance.
+    fixture.suspend_job();
+    fixture.resume_job(JobChange::Resume);
+    assert!(!fixture.open_handle("tile").unwrap().accepts_divergence);
+}
+
+#[test]
+fn branch_is_refused_if_a_handle_has_finished_since_the_checkpoint() {
+    for commit_count in [0, 1] {
+        let mut fixture = Fixture::new();
+        fixture.commit_own_checkpoints(1);
+        fixture.open_and_finish("tile");
+        fixture.commit_own_checkpoints(commit_count);
+        fixture.suspend_job();
+        let open = Open { space: "copy".into(), ..build_open("worker-0", 0, 1) };
+        let guard = OpenGuard::NewSpace(SpaceTableVersion::default());
+        fixture.state.run_command(ControlCommand::Open(open, guard)).unwrap();
+
+        let (revision, space) = (fixture.state.get_job().revision, SpaceId(2));
+        let branch = Branch { token: 2, source: JOB, revision, space, output_directory: None };
+        let result = fixture.state.run_command(ControlCommand::BranchJob(branch));
+
+        assert_eq!(result.is_ok(), commit_count == 1, "{result:?}");
+    }
+}
