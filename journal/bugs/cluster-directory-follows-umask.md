@@ -17,6 +17,11 @@ directory with mode 1777 was accepted, although any user can add a `store.json` 
 created. A parent below a directory with mode 0700 is accepted, since no other user reaches it. So are `/tmp` as a parent, and `/dev/shm`
 as `--rollback-marker-dir`.
 
+A model that tested this fix found that a cluster directory with mode 0777 was still accepted. Only its creation was checked, so a later `chmod`,
+a copy or an upgrade passed. Servers, agents and `credentials renew` now check the directory of their cluster file at each start
+(`nodes_and_renewals_refuse_an_existing_directory_that_any_user_can_write_or_rename`). Clients do not, since a copy of `client.toml` in `/tmp` would
+stop working. Nor is the owner checked there: one user may create a cluster that another runs.
+
 **Rejected.** Changing the mode of an existing directory: `--data-dir` or `--dir` may name one that has other uses.
 Refusing an existing directory that its group can write: with a group for each user, as on RHEL, that is every
 directory. Project directories are shared with a group on purpose too, so a group that can write stays trusted.

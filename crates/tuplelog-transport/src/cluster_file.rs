@@ -18,7 +18,7 @@ use crate::config_value::{self, deserialize_path, expand_home};
 use crate::credential_files::{AUTHORITY_FILE, FileContents, generate_credential_files};
 use crate::credentials::{Credentials, ROLES, get_role_name};
 use crate::error::ClusterFileError;
-use crate::trusted_directory::create_trusted_directory;
+use crate::trusted_directory::{check_permissions, create_trusted_directory};
 
 const RENDEZVOUS_DIRECTORY: &str = "rendezvous";
 const BOOTSTRAP_TOKEN_FILE: &str = "bootstrap-token";
@@ -223,11 +223,17 @@ impl ClusterFile {
         Ok(Self { path: path.into(), document: document.into(), credentials: credentials.into() })
     }
 
-    /// Like [`load`](Self::load), but fails unless the credential has role `expected`.
+    /// Like [`load`](Self::load), but fails unless the credential has role `expected`. It also
+    /// fails if any user can rename the directory of the file, or add files to it.
     pub fn load_for_role(path: impl AsRef<Path>, expected: Role) -> Result<Self, ClusterFileError> {
         let file = Self::load(path)?;
         match file.role() {
-            actual if actual == expected => Ok(file),
+            actual if actual == expected => {
+                let directory = file.path().parent().expect("the path of a file has a parent");
+                check_permissions(directory, DIRECTORY_MODE)
+                    .map_err(|cause| describe_invalid(file.path(), cause))?;
+                Ok(file)
+            }
             actual => {
                 Err(ClusterFileError::WrongRole { path: file.path().into(), expected, actual })
             }

@@ -5,10 +5,11 @@ use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use crate::cluster_file::{ClusterFile, ClusterPaths};
+use crate::cluster_file::{ClusterFile, ClusterPaths, DIRECTORY_MODE};
 use crate::credentials::{Authority, CLUSTER_ID_PREFIX, ROLES, get_role_name, read_cluster_id};
 use crate::error::ClusterFileError;
 use crate::rendezvous::remove_entries;
+use crate::trusted_directory::check_permissions;
 
 pub(crate) const AUTHORITY_FILE: &str = "authority.pem";
 
@@ -38,6 +39,9 @@ pub fn renew_credentials(
     directory: &Path,
     cluster_id: Option<u128>,
 ) -> Result<Vec<PathBuf>, ClusterFileError> {
+    std::path::absolute(directory)
+        .and_then(|path| check_permissions(&path, DIRECTORY_MODE))
+        .map_err(|cause| ClusterFileError::Write { path: directory.to_owned(), cause })?;
     let cluster_id = match cluster_id {
         Some(id) => format!("{id:032x}"),
         None => read_cluster_id(&directory.join(AUTHORITY_FILE))?,

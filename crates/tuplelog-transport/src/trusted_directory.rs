@@ -36,7 +36,7 @@ pub fn create_trusted_directory(path: &Path, mode: u32) -> io::Result<PathBuf> {
 }
 
 /// Checks the existing part of the absolute `path`, with and without its links resolved.
-fn check_permissions(path: &Path, mode: u32) -> io::Result<()> {
+pub(crate) fn check_permissions(path: &Path, mode: u32) -> io::Result<()> {
     let get_mode = |path: &Path| Some(path.metadata().ok()?.mode());
     let is_renamable = |mode| mode & (WORLD_WRITABLE | STICKY) == WORLD_WRITABLE;
     let is_refused =

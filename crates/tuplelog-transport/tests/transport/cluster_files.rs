@@ -1,11 +1,12 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::time::Duration;
 
 use tempfile::TempDir;
 use tuplelog_protocol::cluster::ClusterSettings;
 use tuplelog_protocol::message::Role;
-use tuplelog_transport::{ClusterFile, ClusterFileError, create_cluster_files};
+use tuplelog_transport::{ClusterFile, ClusterFileError, create_cluster_files, renew_credentials};
 
 use crate::support::Cluster;
 
@@ -95,6 +96,33 @@ fn file_of_another_role_is_refused() {
     let cluster = Cluster::create();
     let error = ClusterFile::load_for_role(&cluster.paths.client_file, Role::Server).unwrap_err();
     assert!(matches!(error, ClusterFileError::WrongRole { actual: Role::Client, .. }));
+}
+
+#[test]
+fn nodes_and_renewals_refuse_an_existing_directory_that_any_user_can_write_or_rename() {
+    let outer = tempfile::tempdir().unwrap();
+    let (parent, directory) = (outer.path().join("parent"), outer.path().join("parent/cluster"));
+    let paths = create_cluster_files(&directory, ClusterSettings::new(3), &[]).unwrap();
+    let set_mode = |path: &Path, mode| fs::set_permissions(path, fs::Permissions::from_mode(mode));
+    set_mode(outer.path(), 0o755).unwrap();
+    for (parent_mode, mode, is_accepted) in [
+        (0o755, 0o777, false),
+        (0o755, 0o1777, false),
+        (0o777, 0o755, false),
+        (0o1777, 0o775, true),
+    ] {
+        set_mode(&parent, parent_mode).and(set_mode(&directory, mode)).unwrap();
+        let errors = [
+            ClusterFile::load_for_role(&paths.server_file, Role::Server).err(),
+            ClusterFile::load_for_role(&paths.agent_file, Role::Agent).err(),
+            renew_credentials(&directory, None).err(),
+        ];
+        for error in errors {
+            assert_eq!(error.is_none(), is_accepted, "{parent_mode:o} {mode:o}: {error:?}");
+            assert!(error.is_none_or(|error| error.to_string().contains("chmod o-w")));
+        }
+        ClusterFile::load(&paths.client_file).unwrap();
+    }
 }
 
 #[test]
