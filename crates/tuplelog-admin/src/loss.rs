@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::control::{ControlRequest, ServerChange};
 use tuplelog_protocol::ids::{ShardId, StoreId};
-use tuplelog_protocol::inspect::{ClusterStatus, ShardSummary};
+use tuplelog_protocol::inspect::{ClusterStatus, ServerState, ServerSummary, ShardSummary};
 use tuplelog_protocol::message::{Response, ServerRequest};
 use tuplelog_protocol::verification::{LossDeclaration, LossScope, VerificationReport};
 use tuplelog_transport::RequestError;
@@ -48,8 +48,9 @@ pub enum LossError {
     OnlyCurrentCopy { store: StoreId, shard: ShardId },
     #[error(
         "shard {shard} has no majority without store {store}, which may have its only current copy; \
-         keep that disk, and start every server whose data still exists. A shard cannot continue \
-         without a majority of its replicas, even with --accept-data-loss"
+         keep that disk, and start every server whose data still exists, or activate it if it is \
+         declared lost. A shard cannot continue without a majority of its replicas, even with \
+         --accept-data-loss. To empty a running server, use `tuplelog node drain`"
     )]
     NoMajority { store: StoreId, shard: ShardId },
     #[error("shard {shard} still waits for store {store}; see the server logs")]
@@ -112,8 +113,7 @@ impl Admin {
         }
         if scope == LossScope::Store {
             let cluster = self.get_cluster_status().await?;
-            let shard = find_shard_without_majority(&cluster, store);
-            if let Some(shard) = shard.filter(|_| !is_running) {
+            if let Some(shard) = find_shard_without_majority(&cluster, store, is_running) {
                 return Err(LossError::NoMajority { store, shard });
             }
             let change = ServerChange::DeclareLost;
@@ -193,17 +193,23 @@ fn has_control_replica(cluster: &ClusterStatus, store: StoreId) -> bool {
         .any(|member| member.store == store)
 }
 
-/// Returns a shard of the stopped `store` that does not serve without it. A member that is down, was
-/// replaced or is still joining is no part of a majority, and only a leader proves that there is one.
-fn find_shard_without_majority(cluster: &ClusterStatus, store: StoreId) -> Option<ShardId> {
+/// Returns a shard of `store` that does not serve without it. A member that is down, declared lost,
+/// replaced or still joining is no part of a majority, and only a leader proves that there is one.
+fn find_shard_without_majority(
+    cluster: &ClusterStatus,
+    store: StoreId,
+    is_running: bool,
+) -> Option<ShardId> {
+    let is_usable = |server: &&ServerSummary| server.is_up && server.state != ServerState::Lost;
     let is_remaining = |member: &&Member| {
         member.store != store
-            && cluster.servers.iter().any(|own| own.is_up && own.descriptor.store == member.store)
+            && (cluster.servers.iter().filter(is_usable))
+                .any(|own| own.descriptor.store == member.store)
     };
     let lacks_majority = |ShardSummary { placement, leader, .. }: &&ShardSummary| {
         let replicas = placement.members.iter().chain(&placement.retiring);
         replicas.clone().any(|member| member.store == store)
-            && (leader.is_none_or(|leader| leader == store)
+            && (leader.is_none_or(|leader| leader == store && !is_running)
                 || replicas.filter(is_remaining).count() <= placement.members.len() / 2)
     };
     cluster.shards.iter().find(lacks_majority).map(|shard| shard.placement.shard)

@@ -1,0 +1,17 @@
+# `node declare-lost` accepted every running server
+
+**Found by** a model that read the command. Another reproduced it with real servers.
+
+**How it showed.** All three servers of a cluster were declared lost, one after the other, and `status` said `healthy`. No replica
+waits for a lost store, so after a reboot none would have had its disk verified. No loss was provoked.
+
+**Cause.** The [check for a remaining majority](declare-lost-guards.md) was skipped for a running server, and counted running servers that were
+already declared lost.
+
+**Fix.** It applies to every server, and counts none that is declared lost.
+
+**Cost.** A running server with the only replica of a shard can no longer be declared lost; `node drain` empties it.
+
+**What remains.** The command makes the check, and not the control shard. So two commands at the same instant can both pass. `node activate` undoes either.
+
+**Test.** `servers_that_are_declared_lost_while_they_run_are_no_part_of_a_majority`.
