@@ -25,6 +25,7 @@ SCRIPTS = [
     "cancelled_put_leaves_chunks",
     "copied_agents_share_id",
     "partial_restore_cannot_be_confirmed",
+    "added_server_starts_before_restored_cluster",
     "batch_exceeds_free_space",
     "blocked_handle_disables_progress_timeout",
     "rebooted_majority_blocks",

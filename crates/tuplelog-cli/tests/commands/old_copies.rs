@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use tuplelog::{ANY, template};
@@ -380,6 +381,18 @@ fn server_is_not_declared_lost_while_a_shard_has_no_majority_without_it() {
 }
 
 #[test]
+fn servers_that_are_declared_lost_while_they_run_are_no_part_of_a_majority() {
+    let cluster = start_with_items("");
+    cluster.expect_exit("node declare-lost server-0", 0);
+
+    let (_, error) = cluster.expect_exit("node declare-lost server-1", 1);
+
+    assert!(error.contains("has no majority without store"), "{error}");
+    cluster.get_json("node activate server-0");
+    cluster.expect_exit("node declare-lost server-1", 0);
+}
+
+#[test]
 fn unreplicated_server_refuses_a_copy_with_empty_segments() {
     let mut cluster =
         TestCluster::start_with(LocalOptions { server_count: 1, ..Default::default() });
@@ -684,6 +697,37 @@ fn restore_stopped_servers(cluster: &mut TestCluster) {
         cluster.0.remove_rollback_markers(name).unwrap();
     }
     cluster.0.start_stopped_nodes().unwrap();
+}
+
+/// Restores three servers from before `server-3` was added, and returns the command that starts that.
+fn restore_backup_without_added_server(cluster: &mut TestCluster, markers: &Path) -> Command {
+    SERVERS.iter().for_each(|name| back_up_server(cluster, name));
+    cluster.0.start_stopped_nodes().unwrap();
+    let mut command = build_command(&format!(
+        "server --cluster server.toml --name server-3 --data-dir added --listen 127.0.0.1:0 \
+         --rollback-marker-dir {}",
+        markers.display()
+    ));
+    let server = Background::spawn(command.current_dir(cluster.0.directory()));
+    wait_for_status(cluster, "server-3 leads a shard", |status| {
+        status.shards.iter().any(|shard| shard.leader.as_deref() == Some("server-3"))
+    });
+    drop(server);
+    cluster.0.kill_all().unwrap();
+    restore_stopped_servers(cluster);
+    command
+}
+
+#[test]
+fn server_that_was_added_after_a_backup_is_refused_by_the_restored_cluster() {
+    let (mut cluster, markers) = (start_with_items(""), tempfile::tempdir_in("/dev/shm").unwrap());
+    let mut command = restore_backup_without_added_server(&mut cluster, markers.path());
+    put_items(&cluster, ITEM_COUNT..2 * ITEM_COUNT);
+
+    let (_, error) = Background::spawn(&mut command).expect_exit(1);
+
+    assert!(error.contains("restored from an older backup"), "{error}");
+    take_items(&cluster, 2 * ITEM_COUNT, get_item_length);
 }
 
 #[test]

@@ -4,14 +4,16 @@
 //! is reopened from them a few times. The host deletes neither: that takes a placement which the
 //! other replicas have carried out.
 
+use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::ids::{ReplicaId, ShardId};
 use tuplelog_state::StateMachine;
-use tuplelog_storage::{CorruptionPolicy, DataLoss, ReadError, RecoveredReplica, Trust};
+use tuplelog_storage::{CorruptionPolicy, DataLoss, LogMark, ReadError, RecoveredReplica, Trust};
 
 use super::ReplicaHost;
 use crate::config::count_ticks;
 use crate::event::StoreFailure;
 use crate::job::{Computed, ReplicaFault, catch_panic};
+use crate::message::{CheckStage, PeerMessage};
 use crate::replica::SavedReplica;
 
 /// The delay before the first reopening. Each later one is 4 times as long.
@@ -106,6 +108,31 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         history.record_fault(self.context.resources.tick);
         let (fault_count, will_reopen) = (history.fault_count, history.reload_tick.is_some());
         tracing::error!(%shard, %fault, fault_count, will_reopen, "stopping a replica");
+    }
+
+    /// Syncs the mark that `from` announces. A stopped replica may vote again, and must then be able
+    /// to prove an old copy of that store old.
+    pub(super) fn announce_to_stopped_replica(
+        &mut self,
+        from: Member,
+        message: &PeerMessage,
+        stage: CheckStage,
+        contained_evidence: Option<LogMark>,
+    ) {
+        if let Some(replica) = self.replicas.get_mut(&message.shard)
+            && replica.is_stopped()
+            && replica.get_id() == message.to
+            && !self.context.has_failed
+        {
+            let resources = &mut self.context.resources;
+            self.is_store_active |= replica.record_announcement(
+                resources,
+                from,
+                message.mark,
+                stage,
+                contained_evidence,
+            );
+        }
     }
 
     /// A reopened Raft node takes its whole log for durable, so the writes have to finish first.

@@ -13,7 +13,7 @@ use std::time::Instant;
 use rustc_hash::FxHashMap;
 use tuplelog_protocol::cluster::{Member, ShardPlacement};
 use tuplelog_protocol::health::EvictionCause;
-use tuplelog_protocol::ids::{PayloadId, ShardId, StoreId};
+use tuplelog_protocol::ids::{PayloadId, PlacementVersion, ShardId, StoreId};
 use tuplelog_protocol::verification::LossDeclaration;
 use tuplelog_state::StateMachine;
 use tuplelog_storage::{
@@ -165,6 +165,11 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         store.release_retired_files();
     }
 
+    /// Lists each replica with the version of the placement that has created it.
+    pub fn list_creation_versions(&self) -> Vec<(ShardId, PlacementVersion)> {
+        self.replicas.iter().map(|(shard, own)| (*shard, own.get_creation_version())).collect()
+    }
+
     /// Stops the replicas that are unverified now from waiting for the data in `declaration`.
     pub fn declare_loss(&mut self, declaration: &LossDeclaration) {
         self.update_all_replicas(|replica, context| {
@@ -181,6 +186,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         }
         if let Body::CheckRequest(stage, contained_evidence) = message.body {
             self.announce_to_unreadable_replica(from, &message, stage, contained_evidence);
+            self.announce_to_stopped_replica(from, &message, stage, contained_evidence);
             self.answer_check_request(from, &message, stage);
         }
         self.update_replica(message.shard, |replica, context| {

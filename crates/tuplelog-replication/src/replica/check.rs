@@ -85,10 +85,37 @@ impl<M: StateMachine, T> Replica<M, T> {
             .unwrap_or(UnverifiedBoot { boot_id, ..Default::default() })
     }
 
-    /// Does what `from`, whose log is at `mark`, needs in `stage`. Later responses have the result.
+    /// Starts to sync the `mark` that `from` announces in `stage`, and returns whether it did. It does
+    /// not use the Raft node, so a stopped replica can call it.
     ///
     /// An announcement replaces only `contained_evidence`. So of two copies of a store that announce
     /// at the same time, one gets the mark of the other and retires.
+    pub fn record_announcement(
+        &mut self,
+        resources: &mut Resources,
+        from: Member,
+        mark: LogMark,
+        stage: CheckStage,
+        contained_evidence: Option<LogMark>,
+    ) -> bool {
+        let evidence = self.peers.marks.get_highest_mark(from);
+        let may_announce = evidence == contained_evidence
+            || evidence.is_some_and(|evidence| evidence.boot_id == mark.boot_id);
+        let mut boot = self.get_unverified_boot(from, mark.boot_id);
+        let is_announcing = matches!(stage, CheckStage::Announcing | CheckStage::CatchingUp(_));
+        if !is_announcing || !may_announce || boot.mark_ticket.is_some() {
+            return false;
+        }
+        self.peers.marks.record_mark(from, mark);
+        self.save_marks(resources);
+        boot.mark_ticket = Some(resources.store.flush_lazy_record(self.address.shard));
+        if let Some(peer) = self.peers.register_peer(from, resources.tick) {
+            peer.unverified_boot = Some(boot);
+        }
+        true
+    }
+
+    /// Does what `from`, whose log is at `mark`, needs in `stage`. Later responses have the result.
     pub(super) fn handle_check_request(
         &mut self,
         resources: &mut Resources,
@@ -97,9 +124,9 @@ impl<M: StateMachine, T> Replica<M, T> {
         stage: CheckStage,
         contained_evidence: Option<LogMark>,
     ) {
-        let evidence = self.peers.marks.get_highest_mark(from);
-        let may_announce = evidence == contained_evidence
-            || evidence.is_some_and(|evidence| evidence.boot_id == mark.boot_id);
+        if self.record_announcement(resources, from, mark, stage, contained_evidence) {
+            return;
+        }
         let mut boot = self.get_unverified_boot(from, mark.boot_id);
         let term = self.node.get_term();
         match stage {
@@ -108,13 +135,6 @@ impl<M: StateMachine, T> Replica<M, T> {
             {
                 let index = self.node.append_entries([Bytes::new()]);
                 boot.barrier = Some(LogPosition { term, index });
-            }
-            CheckStage::Announcing | CheckStage::CatchingUp(_)
-                if may_announce && boot.mark_ticket.is_none() =>
-            {
-                self.peers.marks.record_mark(from, mark);
-                self.save_marks(resources);
-                boot.mark_ticket = Some(resources.store.flush_lazy_record(self.address.shard));
             }
             CheckStage::CatchingUp(previous) => {
                 return self.read_log_tail(resources, from, previous);
@@ -155,8 +175,9 @@ impl<M: StateMachine, T> Replica<M, T> {
             position: self.node.get_last_position(),
             view,
             barrier: boot.barrier.filter(is_committed),
-            needs_announcement: !self.is_stopped
-                && boot.mark_ticket.is_none_or(|ticket| ticket > store.get_durable_ticket()),
+            needs_announcement: boot
+                .mark_ticket
+                .is_none_or(|ticket| ticket > store.get_durable_ticket()),
             peer_marks: self.peers.marks.list_marks(),
         }
     }

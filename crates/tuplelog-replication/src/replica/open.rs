@@ -85,6 +85,10 @@ impl<M: StateMachine, T> Replica<M, T> {
         replica
     }
 
+    pub fn get_creation_version(&self) -> PlacementVersion {
+        self.creation_version
+    }
+
     pub fn recover(context: &mut Context<M, T>, saved: SavedReplica<M>) -> Self {
         let SavedReplica { address, creation, snapshot, marks } = saved;
         let mut replica = Self::new(context, address, creation, snapshot, WriteTicket::default());

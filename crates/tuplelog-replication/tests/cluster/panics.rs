@@ -3,6 +3,7 @@
 use tuplelog_protocol::ids::ShardId;
 
 use crate::machine::{Command, REMAINING_PANIC_COUNT};
+use crate::reboots::verify_shard_blocks;
 use crate::simulation::{Simulation, Token};
 
 /// Makes the next `panic_count` applications of one command of shard 0 panic.
@@ -56,6 +57,29 @@ fn replica_that_panics_again_after_reopening_is_replaced() {
         members.any(|member| member.store == old_member.store && *member != old_member)
     });
     simulation.verify_convergence();
+}
+
+#[test]
+fn replica_that_was_stopped_during_a_move_forms_no_majority_with_the_source() {
+    let mut simulation = Simulation::new(1, 3, &[&[0, 1, 2]]);
+    simulation.run_for(3_000);
+    assert_eq!(simulation.find_leader(0), Some(0));
+    propose_panic(&mut simulation, 1);
+    simulation.kill_node(1);
+    let source = simulation.nodes[1].disk.deep_copy();
+    simulation.nodes[1].disk.remove_rollback_marker();
+    simulation.start_node(1);
+    simulation.run_until(900, |this| this.get_state(1, 0).is_some());
+    assert!(simulation.get_host(0).has_stopped_replica());
+    simulation.kill_node(0);
+    let length = simulation.histories[0].len();
+    simulation.run_until(5_000, |this| this.histories[0].len() > length + 10);
+    (1..3).for_each(|node| simulation.kill_node(node));
+
+    simulation.nodes[1].disk = source;
+    (0..2).for_each(|node| simulation.start_node(node));
+
+    verify_shard_blocks(&mut simulation);
 }
 
 /// It is expected to fail; see journal/bugs/panic-stops-every-replica.md.

@@ -24,7 +24,7 @@ fn declare_lost(simulation: &mut Simulation, node: usize, accepts_data_loss: boo
 }
 
 #[track_caller]
-fn verify_shard_blocks(simulation: &mut Simulation) {
+pub fn verify_shard_blocks(simulation: &mut Simulation) {
     for _ in 0..60 {
         simulation.run_for(50);
         assert_eq!(simulation.find_leader(0), None);

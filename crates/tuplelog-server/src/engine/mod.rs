@@ -145,6 +145,9 @@ pub trait Engine: Send {
     /// Returns whether the driver should hold back requests. It must still deliver other inputs.
     fn is_saturated(&self) -> bool;
 
+    /// Lists each replica with the version of the placement that has created it.
+    fn list_creation_versions(&self) -> Vec<(ShardId, PlacementVersion)>;
+
     /// Lists the replicas that have a state, each with the index of the last entry in it.
     fn list_applied_indexes(&self) -> Vec<(ShardId, LogIndex)>;
 

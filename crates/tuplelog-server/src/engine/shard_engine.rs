@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tuplelog_protocol::cluster::ClusterMap;
 use tuplelog_protocol::codec::Payload;
-use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardId, ShardKind};
+use tuplelog_protocol::ids::{LogIndex, PayloadId, PlacementVersion, ShardId, ShardKind};
 use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
 use tuplelog_protocol::verification::VerificationReport;
 use tuplelog_replication::{Event, HostConfig, ReplicaHost, StoreFailure};
@@ -347,6 +347,10 @@ impl<S: Service> Engine for ShardEngine<S> {
         let service_timeouts = self.services.values().filter_map(S::poll_timeout);
         let flush_timeout = self.flushes.poll_timeout(self.processed_at);
         service_timeouts.chain(flush_timeout).fold(own_timeout, Instant::min)
+    }
+
+    fn list_creation_versions(&self) -> Vec<(ShardId, PlacementVersion)> {
+        self.replicas.host.list_creation_versions()
     }
 
     fn list_applied_indexes(&self) -> Vec<(ShardId, LogIndex)> {

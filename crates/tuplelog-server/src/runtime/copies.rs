@@ -22,7 +22,7 @@ use super::options::ServerConfig;
 
 /// A dead machine or a stalled name service delays a start by this much.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
-const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Within this time, a predecessor in the same directory exits, or goes silent if its disk hangs.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(10);
 /// A moved seed waits this long for elections, and for the status.
@@ -151,7 +151,7 @@ async fn wait_for_other_leaders(client: ClusterClient, store: StoreId) {
 }
 
 /// Does not wait for a lookup or a read that `future` has abandoned.
-fn run_future<T>(future: impl Future<Output = T>) -> Result<T, ServerError> {
+pub(super) fn run_future<T>(future: impl Future<Output = T>) -> Result<T, ServerError> {
     let runtime = (tokio::runtime::Builder::new_current_thread().enable_all().build())
         .map_err(ServerError::from_io("create an event loop"))?;
     let output = runtime.block_on(future);

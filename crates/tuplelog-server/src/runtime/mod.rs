@@ -8,6 +8,7 @@
 //! Imports point one way: `event_loop` drives `clients` and `engine_driver`, which, like the other
 //! threads, communicate only through `mailboxes`.
 
+mod abandoned_store;
 mod bootstrap;
 mod busy_poll;
 mod call_rate;
@@ -126,6 +127,13 @@ fn run_store(
 ) -> Result<(), ServerError> {
     let stop_record = StopRecord::take(cluster, directory, config.settings.replica_count)?;
     let engines = open_engines(config, directory)?;
+    let replicas = engines.iter().flat_map(|(_, engine, _)| engine.list_creation_versions());
+    abandoned_store::refuse_abandoned_store(
+        cluster,
+        config,
+        directory.store(),
+        replicas.collect(),
+    )?;
     if !directory.has_other_store()? {
         directory.commit_store()?;
     }

@@ -1,0 +1,89 @@
+//! Keeps a store out of a cluster that was restored from a backup older than that store.
+//!
+//! Its replicas belong to the history that the restore has abandoned. They would prove the restored
+//! disks old, or replace their logs, and so destroy what has been acknowledged since the restore.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::ids::{PlacementVersion, ShardId, StoreId};
+use tuplelog_protocol::inspect::ClusterStatus;
+use tuplelog_protocol::message::{Response, ServerRequest};
+use tuplelog_transport::{ClusterClient, ClusterFile, Dialer};
+
+use super::copies::{RETRY_INTERVAL, run_future};
+use super::error::ServerError;
+use super::options::ServerConfig;
+
+/// While the control shard is down, a silent machine delays a start by this much, and a silent seed or
+/// name service by twice as much.
+const SERVER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A store that no running control replica knows waits this long for the control shard. Those replicas
+/// may only lag, and need this store for a majority.
+const CONTROL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Fails if the control shard serves, and has never made a placement in `creation_versions`, which has
+/// the version that created each replica of `store`. It must precede every message of those replicas.
+pub(super) fn refuse_abandoned_store(
+    cluster: &ClusterFile,
+    config: &ServerConfig,
+    store: StoreId,
+    creation_versions: BTreeMap<ShardId, PlacementVersion>,
+) -> Result<(), ServerError> {
+    if creation_versions.is_empty() {
+        return Ok(());
+    }
+    let status = run_future(async {
+        let dialer = Dialer::new(cluster.clone(), Some(config.listen_address.ip()));
+        tokio::select! {
+            status = wait_for_status(ClusterClient::new(dialer.clone())) => Some(status),
+            _ = timeout(CONTROL_TIMEOUT, wait_while_unknown(&dialer, store)) => None,
+        }
+    })?;
+    // In one history, only a later placement than the creating one can lack the store.
+    let mut placements = status.iter().flat_map(|status| &status.shards).map(|own| &own.placement);
+    let Some(placement) = placements.find(|placement| {
+        let is_member = placement.members.iter().any(|member| member.store == store);
+        creation_versions.get(&placement.shard).is_some_and(|&version| {
+            version > placement.version || (version == placement.version && !is_member)
+        })
+    }) else {
+        return Ok(());
+    };
+    let problem = format!(
+        "has a replica of shard {} that the running cluster has never placed there, so the other \
+         servers were restored from an older backup; start this server with an empty directory or, \
+         to undo that restore, stop all servers and put their previous directories back",
+        placement.shard
+    );
+    Err(ServerError::DataDirectory { path: config.data_directory.clone(), problem })
+}
+
+async fn wait_for_status(client: ClusterClient) -> ClusterStatus {
+    loop {
+        let response = client.request_control(ControlRequest::GetStatus).await;
+        if let Ok(Some(ControlResponse::Status(status))) = response {
+            return status;
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// Returns once a running control replica lists `store`, or none answers.
+async fn wait_while_unknown(dialer: &Dialer, store: StoreId) {
+    loop {
+        let request = dialer.request_each_server(ServerRequest::GetVerification, SERVER_TIMEOUT);
+        let Ok(Ok(responses)) = timeout(2 * SERVER_TIMEOUT, request).await else { return };
+        let servers =
+            Vec::from_iter(responses.into_iter().flat_map(|(_, response)| match response {
+                Response::Verification(report) => report.known_servers,
+                _ => Vec::new(),
+            }));
+        if servers.is_empty() || servers.iter().any(|server| server.store == store) {
+            return;
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
