@@ -13,10 +13,8 @@ of its agent, so the pause of an agent restarted every worker without a handle.
 starts them when it finds its agent stopped, whether that is its parent or the listener on the socket of the machine.
 
 **Cost.** Nothing signals the stop of a parent, so each shim reads one file in `/proc` every 3 s. With a lease under about 6 s that can be
-too late. While its agent is down, a shim scans `/proc` once a second. An agent that hangs without being stopped is not noticed. A shim
-sends no heartbeats, so with `--standby` a standby can still start for a closed worker.
+too late. While its agent is down, a shim scans `/proc` once a second. [A hung agent and standbys](hung-agent-restarts-closed-worker.md)
+needed a further fix.
 
 **Tests.** `closed_worker_of_a_dead_agent_stays_while_its_shim_renews` and
 `worker_without_a_handle_outlasts_the_pause_of_its_agent_until_it_stops_too`.
-
-`closed_worker_of_a_dead_agent_gets_no_standby_while_its_shim_renews` shows the standby, and is expected to fail.

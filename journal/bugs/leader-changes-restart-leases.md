@@ -15,7 +15,7 @@ count, so an outage of the servers still expires nothing.
 Logging the silences would have cost writes in every network fault. Letting each server measure them would have needed
 the ages of all 6,400 workers from all servers after each election.
 
-**Limit.** A leader that lasts less than a fifth of the lease (2 s) [ends none](short-terms-end-no-lease.md).
+**Limit.** A leader that lasts less than about 1 s [ends none](short-terms-end-no-lease.md).
 
 **Tests.** `changes_of_leader_do_not_postpone_a_lease_without_bound`,
 `new_leader_listens_before_it_ends_an_inherited_lease`.

@@ -32,7 +32,7 @@ assumes one. Each agent of those tests now has one slot.
 
 **What it found.** Each handle of a standby is promoted by itself. One handle can promote the worker, and the other is then refused with `Fenced`. The new worker exits and is
 restarted, and nothing is lost. That happened 5 times in 1,754 seeds with agents. It is refused if the live original has checkpointed that process beyond the replay of the standby (R22).
-[second_handle_of_standby_is_fenced](../../tools/known_issues/second_handle_of_standby_is_fenced.py) shows that on a real cluster, with three workers where two suffice. A fix would have to check the positions of all handles in the first promotion, and was not tried. The simulator counts the case as
+[That is fixed](second-handle-of-standby-fenced.md), except across a change of leader. The simulator counts the case as
 `promoted standby failed on its second handle`, and does not fail.
 
 **What the simulator still accepts.** A silence of half the lease; the loss of heartbeats alone, with which it provokes false suspicions; and the silence of the agent alone

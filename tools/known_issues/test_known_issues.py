@@ -19,7 +19,6 @@ SCRIPTS = [
     "resumed_snapshot_serves_stale_data",
     "sole_replica_serves_live_copy",
     "reinstalled_servers_found_second_cluster",
-    "rebooted_machine_ends_standby",
     "unreadable_last_segment_stops_server",
     "refused_puts_have_no_order",
     "cancelled_put_leaves_chunks",
@@ -31,7 +30,6 @@ SCRIPTS = [
     "rebooted_majority_blocks",
     "equal_ranks_form_arbitrary_groups",
     "mismatch_in_several_groups_not_resumable",
-    "second_handle_of_standby_is_fenced",
     "copies_of_different_ages",
     "output_goes_to_other_user",
 ]

@@ -57,6 +57,9 @@ pub struct WorkerMetadata {
     /// The agent that started the worker. Records up to release 0.3.0 lack it.
     #[serde(default)]
     pub agent: Option<AgentId>,
+    /// Whether the job of the process uses standbys.
+    #[serde(default)]
+    pub uses_standbys: bool,
 }
 
 impl WorkerMetadata {

@@ -21,6 +21,7 @@ fn build_assignment(epoch: u64) -> Assignment {
         launch: Launch::default(),
         output_directory: None,
         is_standby: false,
+        uses_standbys: false,
     }
 }
 

@@ -38,7 +38,7 @@ impl Launcher {
         if let Some(path) = &standby_path {
             environment.push((environment::STANDBY_FILE.into(), path.to_string_lossy().into()));
         }
-        let placement_token = assignment.placement_token;
+        let Assignment { placement_token, uses_standbys, .. } = assignment;
         let Assignment { process, epoch, space, name, launch, output_directory, .. } = assignment;
         let output_directory = match output_directory {
             Some(directory) => PathBuf::from(directory),
@@ -56,6 +56,7 @@ impl Launcher {
             launch,
             standby_path,
             agent: Some(self.agent),
+            uses_standbys,
         }
     }
 

@@ -9,10 +9,10 @@
 //! there, and gets `POLLERR` when the shim has exited. Its standard output is the record.
 //!
 //! Each thread counts against `pid_max`, so it has a second one only while a shared file system could
-//! hang the first: during the start of the worker, and while it copies output. Once its agent has died
-//! or stopped,
-//! another one [renews the lease](renewals).
+//! hang the first: during the start of the worker, and while it copies output. While its agent is dead,
+//! stopped or hung, another one [renews the lease](renewals).
 
+mod agent_monitor;
 mod events;
 mod handle;
 mod relay;
@@ -32,6 +32,7 @@ use nix::sys::signal::SigSet;
 use rustix::process::{RawPid, getpid, getppid};
 use tuplelog_protocol::job::{ExitCause, OpenRecord, environment};
 
+use self::agent_monitor::AgentMonitor;
 use self::events::{Event, EventSource, wait_until_readable};
 pub use self::handle::kill_workers;
 pub(crate) use self::handle::{ShimHandle, spawn_shim};
@@ -39,7 +40,7 @@ use self::relay::OutputTail;
 use crate::core::StopSignal;
 use crate::directory::WorkerMetadata;
 use crate::process::{ProcessHandle, ProcessRecord, Signal};
-use crate::procfs::{is_process_stopped, is_reading_pipe, list_process_trees};
+use crate::procfs::{is_reading_pipe, list_process_trees};
 
 /// The hidden subcommand under which the executable of an agent must call [`run_shim`].
 pub const SHIM_SUBCOMMAND: &str = "shim";
@@ -141,14 +142,21 @@ fn wait_for_worker(
     metadata: &WorkerMetadata,
 ) -> ExitCause {
     let (mut is_terminated, mut needs_renewals, mut is_renewing) = (false, false, false);
+    let (mut monitor, check_interval) =
+        (AgentMonitor::default(), renewals::get_check_interval(metadata));
+    // Later checks compare with this sample.
+    if let Some(pid) = events.agent_pid {
+        monitor.detect_hang(pid.as_raw_pid());
+    }
     loop {
         if needs_renewals && !is_renewing {
-            is_renewing = renewals::start_renewals(metadata, worker.pid() as RawPid).is_ok();
+            is_renewing =
+                renewals::start_renewals(metadata, worker.pid() as RawPid, monitor).is_ok();
         }
-        let timeout = if is_renewing { Duration::MAX } else { renewals::AGENT_CHECK_INTERVAL };
+        let timeout = if is_renewing { Duration::MAX } else { check_interval };
         let Some(event) = events.wait_for_event(timeout) else {
             needs_renewals |=
-                events.agent_pid.is_some_and(|it| is_process_stopped(it.as_raw_pid()));
+                events.agent_pid.is_some_and(|pid| monitor.detect_hang(pid.as_raw_pid()));
             continue;
         };
         match event {

@@ -29,12 +29,16 @@ fn find_agent(cluster: &TestCluster) -> String {
 /// Starts one worker. A standby of it prints a line, creates the returned file, and waits until that is
 /// removed.
 fn spawn_blocking_job(cluster: &TestCluster) -> (Background, PathBuf) {
+    spawn_blocking_job_with(cluster, &get_worker_arguments()[1..])
+}
+
+fn spawn_blocking_job_with(cluster: &TestCluster, arguments: &[String]) -> (Background, PathBuf) {
     let script = r#"if [ -n "$TUPLELOG_STANDBY_FILE" ]; then
         echo early output; touch "$0"; while [ -e "$0" ]; do sleep 0.05; done
     fi; exec "$@""#;
     let path = cluster.0.directory().join("standby-started");
     let mut command = cluster.build_command("run --space test --standby -- sh -c");
-    command.arg(script).arg(&path).args(&get_worker_arguments()[1..]);
+    command.arg(script).arg(&path).args(arguments);
     (Background::spawn(&mut command), path)
 }
 
@@ -152,5 +156,87 @@ fn standby_in_a_container_without_a_writable_bind_keeps_its_output_and_names_the
         let (output, _) = job.expect_exit(0);
         assert!(output.contains("total -1"), "{mount}: {output}");
         assert!(output.contains("bind the --data-dir of the agent"), "{mount}: {output}");
+    }
+}
+
+#[test]
+fn standby_takes_over_although_the_machine_has_returned_without_its_worker() {
+    let mut cluster = start_cluster();
+    let (job, started_path) = spawn_blocking_job(&cluster);
+    assert_eq!(cluster.add_term(0, 1), 1);
+    let agent = find_agent(&cluster);
+    cluster.0.kill_machine(&agent).unwrap();
+    wait_until("a standby runs", || started_path.exists().then_some(()));
+
+    cluster.0.spawn_node(&agent).unwrap();
+    let count_exits = || {
+        let log = std::fs::read_to_string(cluster.0.get_log_path(&agent)).unwrap();
+        log.matches("a worker exited").count()
+    };
+    wait_until("the agent finds its worker dead", || (count_exits() > 0).then_some(()));
+    std::thread::sleep(SILENCE_DURATION);
+    std::fs::remove_file(started_path).unwrap();
+
+    assert_eq!(cluster.add_term(0, 1), 2);
+    cluster.finish_workers(1);
+    let (output, _) = job.expect_exit(0);
+    assert!(output.contains("early output"), "the standby has ended: {output}");
+}
+
+/// Closes its process, creates the file `CLOSED`, and computes.
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_closed_worker() {
+    drop(tuplelog::open().unwrap());
+    std::fs::write(std::env::var("CLOSED").unwrap(), "").unwrap();
+    std::thread::sleep(Duration::from_mins(10));
+}
+
+/// Restarts `agent` with a pipe as its log. The returned function fills that, and makes the agent log.
+pub fn prepare_hang(cluster: &mut TestCluster, agent: &str) -> impl Fn(&TestCluster) + use<> {
+    use rustix::fs::{CWD, Mode, OFlags};
+    let log_path = cluster.0.get_log_path(agent);
+    cluster.0.kill_node(agent).unwrap();
+    std::fs::remove_file(&log_path).unwrap();
+    rustix::fs::mkfifoat(CWD, &log_path, Mode::RWXU).unwrap();
+    let flags = OFlags::RDWR | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let pipe = rustix::fs::open(&log_path, flags, Mode::empty()).unwrap();
+    cluster.0.spawn_node(agent).unwrap();
+    move |cluster| {
+        while rustix::io::write(&pipe, b".").is_ok() {}
+        cluster.expect_exit("run --detach --space other -n 6 -- sleep 600", 0);
+    }
+}
+
+#[test]
+fn closed_worker_gets_a_standby_only_when_it_dies_whatever_its_agent_does() {
+    for fault in ["kill", "pause", "hang"] {
+        let mut cluster = start_cluster();
+        let agents = ["agent-0", "agent-1", "agent-2"];
+        let hangs = agents.map(|agent| prepare_hang(&mut cluster, agent));
+        let closed_path = cluster.0.directory().join("closed");
+        let mut arguments = get_worker_arguments();
+        arguments[3] = "standbys::run_closed_worker".into();
+        arguments.splice(..1, ["env".into(), format!("CLOSED={}", closed_path.display())]);
+        let (_job, started_path) = spawn_blocking_job_with(&cluster, &arguments);
+        wait_until("the worker has closed", || closed_path.exists().then_some(()));
+        let (agent, worker) = (find_agent(&cluster), cluster.find_worker("worker-0"));
+
+        match fault {
+            "kill" => cluster.0.kill_node(&agent).unwrap(),
+            "pause" => cluster.0.pause_node(&agent).unwrap(),
+            _ => hangs[agents.iter().position(|it| *it == agent).unwrap()](&cluster),
+        }
+        std::thread::sleep(SILENCE_DURATION);
+        // A standby that starts on a loaded machine must end.
+        let has_standby =
+            || cluster.get_json("process inspect worker-0")["standby_agent"].is_string();
+        wait_until(&format!("no standby runs after the {fault}"), || {
+            (!has_standby()).then_some(())
+        });
+        let _ = std::fs::remove_file(&started_path);
+
+        worker.handle.send_signal(Signal::KILL);
+        wait_until("a standby runs", || started_path.exists().then_some(()));
     }
 }

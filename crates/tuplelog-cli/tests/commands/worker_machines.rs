@@ -12,6 +12,7 @@ use crate::health::{
     wait_for_steps,
 };
 use crate::network::{PrivateNetwork, run_in_private_network};
+use crate::standbys::prepare_hang;
 use crate::support::{TestCluster, wait_until};
 
 const LEASE: Duration = Duration::from_secs(10);
@@ -277,6 +278,21 @@ fn worker_that_has_not_opened_its_process_outlives_its_agent() {
 #[test]
 fn worker_without_a_handle_outlasts_the_pause_of_its_agent_until_it_stops_too() {
     check_worker_outlives_agent(LocalCluster::pause_node, Signal::STOP);
+}
+
+#[test]
+fn worker_without_a_handle_outlasts_an_agent_that_hangs() {
+    let mut cluster = TestCluster::start(2);
+    let hang_agent = prepare_hang(&mut cluster, "agent-0");
+    cluster.expect_exit("run --detach --space test -n 2 -- sleep 600", 0);
+    wait_until("the worker starts", || cluster.0.list_workers("agent-0").unwrap().pop());
+    hang_agent(&cluster);
+    let is_down =
+        |status: &StatusReport| status.agents.iter().any(|row| row.name == "agent-0" && !row.up);
+    wait_for_status(&cluster, "the lease of the agent has expired", is_down);
+    thread::sleep(LEASE / 2);
+    let workers = cluster.0.list_workers("agent-1").unwrap();
+    assert_eq!(workers.iter().filter(|worker| worker.space == "test").count(), 1);
 }
 
 /// Applies `stop_agent` to the agent of a worker, and after the lease sends `signal` to that worker.

@@ -93,6 +93,8 @@ pub struct Assignment {
     pub output_directory: Option<String>,
     /// Whether another assignment still has the process. A promotion clears this, and keeps `epoch`.
     pub is_standby: bool,
+    /// See [`JobSpec::uses_standbys`].
+    pub uses_standbys: bool,
 }
 
 impl Assignment {

@@ -426,4 +426,6 @@ pub enum BusyCause {
     NoPutRoom { length: u64, room_bytes: u64 },
     #[error("the job of this worker is suspended; resume it")]
     JobSuspended,
+    #[error("the standby of this worker is about to replace it")]
+    StandbyReplaying,
 }

@@ -1,7 +1,8 @@
 //! Carries the leases of silent machines from one control leader to the next.
 //!
 //! The leader tells the servers which part of each has passed, and they repeat that to its successor.
-//! The time between two terms does not count.
+//! The time between two terms does not count. The usage exceeds the lease only through short terms, in
+//! which the leaders may have been unable to end it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,8 +12,13 @@ use tuplelog_protocol::health::HealthReport;
 
 use super::clock::Uptime;
 
-/// A leader listens for this fraction of the lease itself, whatever it has inherited.
+/// A leader listens for this fraction of the lease itself, unless it has inherited [`OVERDUE_LEASE_COUNT`].
 const MIN_OBSERVATION_DIVISOR: u32 = 5;
+/// From this many leases on, a leader listens only for the shortest significant silence.
+const OVERDUE_LEASE_COUNT: u32 = 2;
+/// A shorter silence than this fraction of the lease, or than the duration, may be the gap between heartbeats.
+const MIN_SILENCE_DIVISOR: u32 = 10;
+const MIN_SILENCE_LIMIT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct LeaseUsage {
@@ -46,5 +52,20 @@ impl LeaseUsage {
 
 /// Returns the silence within this term that ends a lease of which `inherited` had passed before it.
 pub(super) fn get_remaining_lease(lease: Duration, inherited: Duration) -> Duration {
+    if inherited >= OVERDUE_LEASE_COUNT * lease {
+        return get_min_silence(lease);
+    }
     lease.saturating_sub(inherited).max(lease / MIN_OBSERVATION_DIVISOR)
+}
+
+/// Returns the shortest significant silence. The servers learn of no shorter one.
+pub(super) fn get_min_silence(lease: Duration) -> Duration {
+    MIN_SILENCE_LIMIT.min(lease / MIN_SILENCE_DIVISOR)
+}
+
+/// Returns the usage after `silence` in this term. A leader that has listened for half the lease has had the
+/// time to end it, so what still waits, as for a slot, is not overdue.
+pub(super) fn add_silence(lease: Duration, inherited: Duration, silence: Duration) -> Duration {
+    let usage = inherited + silence;
+    if silence < lease / 2 { usage } else { usage.min(lease) }
 }

@@ -14,7 +14,7 @@ use tuplelog_state::control::{ControlCommand, ControlState, LeaseExpiry};
 use super::ControlService;
 use super::clock::Uptime;
 use super::health::{HealthTable, Machine};
-use super::lease_usage::{LeaseUsage, get_remaining_lease};
+use super::lease_usage::{LeaseUsage, add_silence, get_min_silence, get_remaining_lease};
 use crate::Leader;
 
 /// After this many leases, an agent is lost even if most others are silent too: the agents of an
@@ -23,9 +23,6 @@ const MAX_LEASE_COUNT: u32 = 2;
 
 /// How long a lost agent without processes stays in the status.
 const LOST_AGENT_RETENTION: Duration = Duration::from_mins(15);
-
-/// The servers learn of a silence once it has lasted for this fraction of the lease.
-const MIN_USAGE_DIVISOR: u32 = 10;
 
 /// Returns the lease of the cluster, or `None` before it has settings.
 pub(super) fn get_lease(state: &ControlState) -> Option<Duration> {
@@ -179,27 +176,30 @@ impl Leases<'_> {
     /// The whole lease of an agent that an earlier leader has found lost has passed.
     fn get_inherited_usage(&self, id: AgentId) -> Duration {
         let is_unheard = self.health.evidence.agents.get_silence(id, self.now).is_none();
+        let inherited = self.usage.get_inherited(LeaseHolder::Agent(id));
         match is_unheard && self.state.agents()[&id].is_lost {
-            true => self.lease,
-            false => self.usage.get_inherited(LeaseHolder::Agent(id)),
+            true => inherited.max(self.lease),
+            false => inherited,
         }
     }
 
     /// Lists the silent agents and their silent processes, each with the part of its lease that has passed.
     fn measure_usage(&self) -> Vec<(LeaseHolder, Duration)> {
         let (agents, now) = (&self.health.evidence.agents, self.now);
-        let (min_usage, mut rows) = (self.lease / MIN_USAGE_DIVISOR, Vec::new());
+        let (min_usage, mut rows) = (get_min_silence(self.lease), Vec::new());
         for (&id, agent) in self.state.agents() {
             let shared_silence = agents.measure_silence(id, now).min(agents.measure_contact(now));
-            let usage = self.get_inherited_usage(id)
-                + agents.measure_own_silence(id, now).max(shared_silence / MAX_LEASE_COUNT);
+            let silence = agents.measure_own_silence(id, now).max(shared_silence / MAX_LEASE_COUNT);
+            let usage = add_silence(self.lease, self.get_inherited_usage(id), silence);
             if usage < min_usage {
                 continue;
             }
-            rows.extend((!agent.is_lost).then_some((LeaseHolder::Agent(id), usage)));
+            let is_awaited = !agent.is_lost || agent.processes().len() > 0;
+            rows.extend(is_awaited.then_some((LeaseHolder::Agent(id), usage)));
             let measure_process = |id| {
                 let holder = LeaseHolder::Process(id, self.state.get_process(id)?.incarnation());
-                let usage = self.usage.get_inherited(holder) + self.measure_process_silence(id);
+                let inherited = self.usage.get_inherited(holder);
+                let usage = add_silence(self.lease, inherited, self.measure_process_silence(id));
                 (usage >= min_usage).then_some((holder, usage))
             };
             rows.extend(agent.processes().filter_map(measure_process));

@@ -289,6 +289,12 @@ impl ControlService {
         request: ControlRequest,
     ) {
         use {ControlCommand as Command, ControlRequest as Request};
+        if let Request::CommitCheckpoint { process, manifest }
+        | Request::CommitDeferredCheckpoint { process, manifest }
+        | Request::CommitFinalCheckpoint { process, manifest } = &request
+        {
+            self.record_checkpoint_commit(leader.state(), *process, manifest.mark.id);
+        }
         let command = match request {
             Request::Open(..) | Request::SubmitJob { .. } | Request::CreateSpace { .. }
                 if !leader.state().cluster().is_initialized() =>
@@ -337,6 +343,9 @@ impl ControlService {
                 else {
                     return leader.reply(origin, Ok(ControlResponse::Restart(None).into()));
                 };
+                if self.standbys.defer_exit(leader.state(), &report) {
+                    return leader.reply(origin, Err(Refusal::Busy(BusyCause::StandbyReplaying)));
+                }
                 self.classify_exit(leader.state(), validation::truncate_report(report))
             }
             Request::ChangeAgent { agent, change } => {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tuplelog_protocol::ids::{AgentId, ProcessId};
+use tuplelog_protocol::ids::{AgentId, CheckpointId, ProcessId};
 use tuplelog_protocol::job::{AssignmentId, ExitReport};
 use tuplelog_state::control::{ControlCommand, ControlState};
 
@@ -24,12 +24,19 @@ const BACKOFF: PenaltyConfig = PenaltyConfig {
 /// in its partition confirm heartbeats. Their senders reach a new leader within this time of its election.
 const MIN_PROMOTION_UPTIME: Duration = Duration::from_millis(1500);
 
+/// An agent that has returned without a worker reports its exit within this time.
+const EXIT_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(super) struct Standbys {
     /// The suspected machines, each with its processes whose standby has exited. Those wait for the
     /// lease, because only a fenced incarnation can report why a replay fails (R21).
     suspects: BTreeMap<AgentId, BTreeSet<ProcessId>>,
     backoffs: BTreeMap<AgentId, Penalty>,
+    /// For each standby, since when the machine of its original has been heard.
+    heard_since: BTreeMap<AssignmentId, Uptime>,
+    /// The standbys whose original has been killed, by the report of its agent.
+    without_original: BTreeSet<AssignmentId>,
     pub is_change_unapplied: bool,
 }
 
@@ -48,6 +55,28 @@ impl Standbys {
             tracing::warn!(%process, ?cause, ?output_tail, "a standby exited before its promotion");
             failed_processes.insert(process);
         }
+    }
+
+    /// Returns whether `report` must wait, because the worker was killed and has a standby. A restart in
+    /// place would begin the replay again. The agent repeats the report, also to the next leader.
+    pub fn defer_exit(&mut self, state: &ControlState, report: &ExitReport) -> bool {
+        let ExitReport { process, epoch, ref cause, .. } = *report;
+        let original = state.get_process(process).filter(|row| row.epoch() == epoch);
+        let standby = original.and_then(|row| row.get_standby()).filter(|_| cause.is_external());
+        self.without_original.extend(standby.map(|(_, epoch)| AssignmentId { process, epoch }));
+        standby.is_some()
+    }
+
+    fn update_originals(&mut self, state: &ControlState, health: &HealthTable, now: Uptime) {
+        self.without_original.retain(|standby| state.get_standby_agent(*standby).is_some());
+        let get_heard_time = |id| {
+            let process = state.get_process(id)?;
+            let standby = AssignmentId { process: id, epoch: process.get_standby()?.1 };
+            (health.is_machine_heard(process.agent()?, Duration::ZERO, now)?)
+                .then(|| (standby, self.heard_since.get(&standby).copied().unwrap_or(now)))
+        };
+        let standbys = state.agents().values().flat_map(|agent| agent.standbys());
+        self.heard_since = standbys.filter_map(get_heard_time).collect();
     }
 
     fn update_suspects(&mut self, state: &ControlState, health: &HealthTable, now: Uptime) {
@@ -79,12 +108,16 @@ impl Standbys {
         let check_standby = |id| {
             let process = state.get_process(id)?;
             let (host, epoch) = process.get_standby()?;
-            let is_original_heard = health.is_machine_heard(process.agent()?, Duration::ZERO, now);
+            let standby = AssignmentId { process: id, epoch };
+            let is_original_alive = !self.without_original.contains(&standby)
+                && self.heard_since.get(&standby).is_some_and(|since| {
+                    now - *since >= EXIT_REPORT_TIMEOUT
+                        || health.evidence.is_worker_heard(&health.config, id, now)
+                });
             let has_host_failed = self.is_suspected(host)
                 || health.is_agent_cut_off(host)
                 || state.agents()[&host].is_lost;
-            (is_original_heard == Some(true) || has_host_failed)
-                .then_some(AssignmentId { process: id, epoch })
+            (is_original_alive || has_host_failed).then_some(standby)
         };
         let standbys = state.agents().values().flat_map(|agent| agent.standbys());
         standbys.filter_map(check_standby).collect()
@@ -101,11 +134,31 @@ impl Standbys {
 }
 
 impl ControlService {
-    /// Returns `false` unless the machine of the original of `standby` is known to be silent. A new
+    /// Ends the standby of a worker with several handles that commits `checkpoint`. That may trim the log
+    /// that one handle of the standby replays, while another handle could still promote it (R22).
+    pub(super) fn record_checkpoint_commit(
+        &mut self,
+        state: &ControlState,
+        id: ProcessId,
+        checkpoint: CheckpointId,
+    ) {
+        if let Some(owner) = state.get_lease_owner(id, checkpoint.incarnation)
+            && state.get_process(owner).is_some_and(|row| row.get_standby().is_some())
+            && state.unfinished_processes().any(|(id, _)| state.get_owner(id) == Some(owner))
+        {
+            self.record_request(state, owner);
+            self.health.evidence.workers.record_message(owner, Duration::ZERO, self.clock.now());
+        }
+    }
+
+    /// Returns `false` unless the original of `standby` is known to be dead, or its machine to be silent. A new
     /// leader does not know that yet. A standby that has ended or been promoted gets its answer from the log.
     pub(super) fn may_promote(&self, state: &ControlState, standby: AssignmentId) -> bool {
         let original = state.get_standby_agent(standby).and(state.get_process(standby.process));
         let Some(agent) = original.and_then(|process| process.agent()) else { return true };
+        if self.standbys.without_original.contains(&standby) {
+            return true;
+        }
         let (evidence, now) = (&self.health.evidence, self.clock.now());
         let timeout = self.health.config.heartbeat_timeout;
         let is_silent = match self.health.is_machine_heard(agent, Duration::ZERO, now) {
@@ -119,12 +172,13 @@ impl ControlService {
         is_silent
             && now >= MIN_PROMOTION_UPTIME
             && !evidence.agents.is_heard_within(agent, timeout, now)
-            && !evidence.processes.is_heard_within(standby.process, timeout, now)
+            && !evidence.is_worker_heard(&self.health.config, standby.process, now)
     }
 
     pub(super) fn check_standbys(&mut self, leader: &mut impl Leader<Self>) {
         let (standbys, state, now) = (&mut self.standbys, leader.state(), self.clock.now());
         standbys.update_suspects(state, &self.health, now);
+        standbys.update_originals(state, &self.health, now);
         if standbys.is_change_unapplied {
             return;
         }

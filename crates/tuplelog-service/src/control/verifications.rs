@@ -69,8 +69,10 @@ impl Verifications {
         // An agent reports each exit at once. One that died with the last that started says nothing.
         let max_silence =
             AGENT_SILENCE_TIMEOUT.min(now - self.agent_started_at.unwrap_or_default());
+        // The exit of a worker that has a standby is not logged.
         let is_running = |process: &Process| {
             process.is_open()
+                && process.get_standby().is_none()
                 && process.agent().is_some_and(|agent| {
                     Some(agent) == standby_agent.or(opener.agent())
                         || health

@@ -133,6 +133,7 @@ impl ControlState {
         id: ProcessId,
         manifest: CheckpointManifest,
     ) -> Result<bool, Refusal> {
+        self.check_no_standby_is_promoted(id)?;
         let mark = manifest.mark;
         let process = self.get_incarnation(id, mark.id.incarnation)?;
         if let Some(current) = process.checkpoint {
@@ -155,5 +156,15 @@ impl ControlState {
         self.tables.feed.publish_checkpoint(id, mark);
         self.record_commit(id);
         Ok(true)
+    }
+
+    /// Refuses a checkpoint of process `id` if a standby has replaced the worker that opened it. Another
+    /// handle has then promoted that standby, and this one may still need the log (R22).
+    fn check_no_standby_is_promoted(&self, id: ProcessId) -> Result<(), Refusal> {
+        let opener = self.get_process(id).and_then(Process::get_opener);
+        let owner = opener.and_then(|opener| self.get_process(opener.process));
+        let is_promoted =
+            owner.is_some_and(|it| it.agent.is_some() && it.epoch == it.standby_epoch);
+        if self.format >= 5 && is_promoted { self.check_opener(id) } else { Ok(()) }
     }
 }

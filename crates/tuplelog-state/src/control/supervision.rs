@@ -181,6 +181,7 @@ impl ControlState {
             launch,
             output_directory: job.output_directory.clone(),
             is_standby: false,
+            uses_standbys: job.uses_standbys,
         })
     }
 }

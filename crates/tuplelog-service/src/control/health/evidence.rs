@@ -40,6 +40,8 @@ pub(in crate::control) struct Evidence {
     pub holders: SilenceTable<AgentId>,
     /// The lease renewals of the current incarnations.
     pub processes: SilenceTable<ProcessId>,
+    /// The heartbeats and the checkpoints of workers, by assigned process.
+    pub workers: SilenceTable<ProcessId>,
     /// The frequent heartbeats of agents and of the workers of jobs with standbys, by machine.
     pub(super) machines: SilenceTable<AgentId>,
     /// The last report of a server that would have heard every running machine. The silence of
@@ -148,13 +150,24 @@ impl Evidence {
                 LeaseHolder::Process(id, incarnation) => (state.get_process(id))
                     .filter(|row| row.incarnation() == incarnation && row.is_open())
                     .and_then(|row| row.agent()),
-                LeaseHolder::Shim(..) => None,
+                LeaseHolder::Shim(id, epoch) => state.get_assigned_agent(id, epoch),
             };
-            machine.into_iter().for_each(|agent| self.machines.record_message(agent, age, now));
+            let Some(agent) = machine else { continue };
+            self.machines.record_message(agent, age, now);
+            if let LeaseHolder::Process(id, _) | LeaseHolder::Shim(id, _) = sender {
+                self.workers.record_message(id, age, now);
+            }
         }
         if report.is_complete {
             self.machines_observed_at = Some(now);
         }
+    }
+
+    /// Returns whether the worker of process `id` has shown within the heartbeat timeout that it runs.
+    pub fn is_worker_heard(&self, config: &HealthConfig, id: ProcessId, now: Uptime) -> bool {
+        let observed_at = self.machines_observed_at.unwrap_or(now);
+        self.workers.is_heard_within(id, config.heartbeat_timeout, observed_at)
+            || self.processes.is_heard_within(id, config.heartbeat_timeout, now)
     }
 
     /// Only servers with replicas and agents that are not lost count: the others have been replaced.
@@ -207,6 +220,7 @@ impl Evidence {
         self.agents.drop_silent_senders(lease, is_registered, now);
         self.machines.drop_silent_senders(lease, is_registered, now);
         self.holders.drop_silent_senders(lease, |_| false, now);
+        self.workers.drop_silent_senders(lease, |_| false, now);
         self.processes.drop_silent_senders(lease, |_| false, now);
         self.reports.retain(|_, (time, _)| now - *time < config.confirmation_time);
         self.stalls.retain(|_, (_, time)| now - *time < STALL_LIFETIME);

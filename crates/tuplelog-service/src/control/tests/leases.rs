@@ -122,17 +122,48 @@ fn changes_of_leader_do_not_postpone_a_lease_without_bound() {
     }
 }
 
+/// Returns how many processes have moved after 45 s of terms of `term_seconds`. One machine is dead, and
+/// only the agent of another.
+fn count_moves_in_short_terms(term_seconds: f64) -> usize {
+    let mut harness = start_job(10);
+    kill_machine(&mut harness, 0);
+    harness.live_holders.remove(&LeaseHolder::Agent(AgentId(1)));
+    for _ in 0..(45.0 / term_seconds) as u32 {
+        harness.change_leader();
+        let agents = harness.live_holders.iter().filter(|it| matches!(it, LeaseHolder::Agent(_)));
+        harness.send_heartbeats(agents.copied().collect());
+        harness.run_for_seconds(term_seconds);
+    }
+    count_moved_processes(&harness)
+}
+
+#[test]
+fn leaders_that_each_last_under_2_s_end_a_lease() {
+    for term_seconds in [0.8, 1.0, 1.5, 1.9, 2.1] {
+        assert_eq!(count_moves_in_short_terms(term_seconds), 8, "terms of {term_seconds} s");
+    }
+}
+
 /// It is expected to fail; see journal/bugs/short-terms-end-no-lease.md.
 #[test]
 #[should_panic(expected = "no lease has ended")]
-fn leaders_that_each_last_under_2_s_end_a_lease() {
-    let mut harness = start_job(10);
-    kill_machine(&mut harness, 0);
-    for _ in 0..40 {
-        harness.change_leader();
-        harness.run_for_seconds(1.5);
-    }
-    assert!(count_moved_processes(&harness) > 0, "no lease has ended in 60 s");
+fn leaders_that_each_last_under_500_ms_end_a_lease() {
+    assert!(count_moves_in_short_terms(0.4) > 0, "no lease has ended in 45 s");
+}
+
+#[test]
+fn new_leader_listens_for_a_machine_whose_processes_have_long_waited_for_a_slot() {
+    let mut harness = start_job(5);
+    let holders = harness.live_holders.clone();
+    (0..3).for_each(|agent| kill_machine(&mut harness, agent));
+    harness.run_for_seconds(60.0);
+    harness.change_leader();
+    harness.start_agent(9);
+    harness.run_for_seconds(1.5);
+    harness.live_holders.extend(holders);
+    (0..3).for_each(|agent| harness.start_agent(agent));
+    harness.run_for_seconds(10.0);
+    assert_eq!(count_moved_processes(&harness), 2);
 }
 
 #[test]

@@ -1,6 +1,9 @@
+use tuplelog_protocol::call::CheckpointMark;
+use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::LivenessReport;
 use tuplelog_protocol::control::Promotion;
-use tuplelog_protocol::job::{ExitCause, ExitReport};
+use tuplelog_protocol::ids::{CheckpointId, Digest, Sequence};
+use tuplelog_protocol::job::{AssignmentId, ExitCause, ExitReport};
 
 use super::*;
 
@@ -199,7 +202,7 @@ fn worker_that_opens_before_its_machine_is_reported_again_gets_no_standby() {
     harness.run_with_reports(0.1);
     let Assignment { process, epoch, name, .. } = harness.list_assignments(0).remove(0);
 
-    let report = ExitReport { process, epoch, cause: ExitCause::Unknown, output_tail: "".into() };
+    let report = ExitReport { process, epoch, cause: ExitCause::Code(1), output_tail: "".into() };
     harness.report_exit(report);
     let open = build_open(&name, Some(harness.list_assignments(0)[0].epoch));
     let open = Open { expected_incarnation: Incarnation(1), token: 2, ..open };
@@ -243,9 +246,7 @@ fn standby_is_not_promoted_while_a_deposed_leader_may_receive_the_heartbeats() {
     assert_eq!(harness.call(request), Err(Refusal::Busy(BusyCause::OriginalAlive)));
 }
 
-/// It is expected to fail; see journal/bugs/dead-agent-restarts-closed-worker.md.
 #[test]
-#[should_panic(expected = "a standby has started")]
 fn closed_worker_of_a_dead_agent_gets_no_standby_while_its_shim_renews() {
     let mut harness = start_job(3, 1);
     let Assignment { process, epoch, .. } = harness.list_assignments(0).remove(0);
@@ -253,4 +254,86 @@ fn closed_worker_of_a_dead_agent_gets_no_standby_while_its_shim_renews() {
     harness.live_holders.insert(LeaseHolder::Shim(process, epoch));
     harness.run_with_reports(3.0);
     assert_eq!(harness.list_standbys(), [], "a standby has started");
+}
+
+/// Returns a cluster in which the agent of a worker with a standby has just returned, that standby, and the
+/// report that the worker has died.
+fn reboot_machine() -> (Harness, AssignmentId, ControlRequest) {
+    let mut harness = start_job(3, 1);
+    let Assignment { process, epoch, placement_token, .. } = harness.list_assignments(0).remove(0);
+    harness.disconnect_machine(0);
+    harness.run_with_reports(20.0);
+    let standby = harness.list_standbys()[0].1.get_id();
+    harness.start_agent(0);
+    harness.run_with_reports(0.5);
+    let report = ExitReport { process, epoch, cause: ExitCause::Unknown, output_tail: "".into() };
+    let history = WorkerHistory { placement_token, last_open: None };
+    (harness, standby, ControlRequest::ReportExit(report, history))
+}
+
+#[test]
+fn standby_outlasts_the_return_of_a_machine_without_its_worker() {
+    let (mut harness, standby, report) = reboot_machine();
+    let promotion = ControlRequest::Promote(Promotion { standby, takeover: None });
+    assert_eq!(harness.call(promotion.clone()), Err(Refusal::Busy(BusyCause::OriginalAlive)));
+    for _ in 0..2 {
+        harness.change_leader();
+        harness.run_with_reports(0.5);
+        assert_eq!(harness.call(report.clone()), Err(Refusal::Busy(BusyCause::StandbyReplaying)));
+        harness.run_with_reports(20.0);
+    }
+    assert_eq!(harness.call_control(promotion), ControlResponse::Promoted);
+    assert_eq!(harness.call_control(report), ControlResponse::Restart(None));
+    assert_eq!(harness.leader.state.get_process(standby.process).unwrap().epoch(), standby.epoch);
+}
+
+#[test]
+fn deferred_exit_restarts_the_worker_in_place_if_its_standby_exits() {
+    let (mut harness, AssignmentId { process, epoch }, report) = reboot_machine();
+    harness.call(report.clone()).unwrap_err();
+    let cause = ExitCause::Code(1);
+    harness.report_exit(ExitReport { process, epoch, cause, output_tail: "".into() });
+    assert!(matches!(harness.call_control(report), ControlResponse::Restart(Some(_))));
+}
+
+#[test]
+fn standby_ends_if_the_returned_agent_reports_no_exit() {
+    let (mut harness, ..) = reboot_machine();
+    harness.run_with_reports(2.0);
+    assert_eq!(harness.list_standbys(), []);
+}
+
+#[test]
+fn promotion_holds_a_job_whose_workers_have_all_died_in_a_reboot() {
+    let (mut harness, standby, report) = reboot_machine();
+    for agent in 1..3 {
+        let Assignment { process, epoch, .. } =
+            harness.list_assignments(agent).into_iter().find(|it| !it.is_standby).unwrap();
+        let cause = ExitCause::Unknown;
+        harness.report_exit(ExitReport { process, epoch, cause, output_tail: "".into() });
+    }
+    harness.call(report).unwrap_err();
+    harness.call_control(ControlRequest::Promote(Promotion { standby, takeover: None }));
+    assert!(harness.leader.state.get_held_revision(JobId(1)).is_some());
+}
+
+#[test]
+fn checkpoint_of_an_otherwise_silent_original_with_two_handles_ends_its_standby() {
+    let mut harness = start_job(3, 1);
+    let Assignment { process, epoch, .. } = harness.list_assignments(0).remove(0);
+    let open =
+        Open { worker: Some(process), worker_epoch: Some(epoch), ..build_open("tile", None) };
+    harness.call_control(ControlRequest::Open(open, GUARD));
+    harness.disconnect_machine(0);
+    harness.run_with_reports(1.5);
+    let standby = harness.list_standbys()[0].1.get_id();
+    let id = CheckpointId { incarnation: Incarnation(1), counter: 1 };
+    let (mark, digest) = (CheckpointMark { id, sequence: Sequence(1) }, Digest([0; 16]));
+    let manifest = CheckpointManifest { mark, call_hash: Default::default(), length: 1, digest };
+    harness.call(ControlRequest::CommitCheckpoint { process, manifest }).unwrap();
+
+    let promotion = ControlRequest::Promote(Promotion { standby, takeover: None });
+    assert_eq!(harness.call(promotion), Err(Refusal::Busy(BusyCause::OriginalAlive)));
+    harness.run_with_reports(0.1);
+    assert_eq!(harness.list_standbys(), []);
 }

@@ -29,16 +29,27 @@ fn get_summary(cluster: &mut Cluster) -> ProcessSummary {
 
 /// Returns a cluster with a job of one process, and the first worker of that.
 fn start_job() -> (Cluster, Client) {
+    let (cluster, [original]) = start_job_with_handles([NAME]);
+    (cluster, original)
+}
+
+fn start_job_with_handles<const COUNT: usize>(names: [&str; COUNT]) -> (Cluster, [Client; COUNT]) {
     let mut cluster = Cluster::default();
     list_assignments(&mut cluster, ORIGINAL_AGENT);
     submit_job(&mut cluster, JobSpec { uses_standbys: true, ..build_job_spec(1) });
     let assignment = list_assignments(&mut cluster, ORIGINAL_AGENT)[0].get_id();
-    let original = cluster.start_open_with(NAME, |options| options.assignment = Some(assignment));
-    assert!(matches!(cluster.poll_event(original), Some(Event::Opened { .. })));
+    let handles = names.map(|name| {
+        let handle = cluster.start_open_with(name, |options| match name {
+            NAME => options.assignment = Some(assignment),
+            _ => options.worker = Some(assignment),
+        });
+        assert!(matches!(cluster.poll_event(handle), Some(Event::Opened { .. })));
+        handle
+    });
     list_assignments(&mut cluster, STANDBY_AGENT);
     // An open counts as a heartbeat for 1 s.
     (0..3).for_each(|_| report_heard_agents(&mut cluster, &[ORIGINAL_AGENT, STANDBY_AGENT]));
-    (cluster, original)
+    (cluster, handles)
 }
 
 /// An agent that the next report omits has then been silent for more than 1 s.
@@ -189,7 +200,10 @@ fn r21_log_that_grows_during_the_gather_has_no_gap() {
 #[test]
 fn r22_promotion_is_refused_if_anything_has_happened_to_the_process() {
     let changes: [fn(&mut Cluster, Client); 5] = [
-        |cluster, _| report_heard_agents(cluster, &[ORIGINAL_AGENT, STANDBY_AGENT]),
+        // The agent has 2 s to report that the original is dead.
+        |cluster, _| {
+            (0..6).for_each(|_| report_heard_agents(cluster, &[ORIGINAL_AGENT, STANDBY_AGENT]))
+        },
         |cluster, _| _ = cluster.open_process(NAME),
         |cluster, original| _ = cluster.run_call(original, Call::Finish).unwrap(),
         |cluster, _| {
@@ -348,6 +362,21 @@ fn second_handle_of_a_standby_replays_and_promotes_before_it_writes() {
 
     assert_eq!(get_summary(&mut cluster).agent, Some(STANDBY_AGENT));
     cluster.put_tuple(standby, &make_item(3));
+    assert_eq!(count_tuples(&mut cluster), 3);
+}
+
+#[test]
+fn r22_original_cannot_trim_the_log_of_a_second_handle_after_the_promotion() {
+    let (mut cluster, [_, original_handle]) = start_job_with_handles([NAME, "second"]);
+    let standby = start_standby(&mut cluster);
+    let handle = open_in_standby(&mut cluster, "second");
+    cluster.put_tuple(standby, &make_item(1));
+
+    cluster.put_tuple(original_handle, &make_item(2));
+    cluster.start_checkpoint(original_handle, "past the standby");
+
+    cluster.put_tuple(handle, &make_item(2));
+    cluster.put_tuple(handle, &make_item(3));
     assert_eq!(count_tuples(&mut cluster), 3);
 }
 
