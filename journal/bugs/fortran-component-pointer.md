@@ -59,7 +59,8 @@ With gfortran, the sources of the module need Fortran 2018. A program that uses 
 
 - A pointer to it or an `associate` name of it is refused if the garbage is a possible `span`.
 - A section of such a pointer can have wrong elements, as in any other statement of the program. The caller computes its address, and for a put
-  its copy, from `span`. The library receives only the result.
+  its copy, from `span`. The library receives only the result. In a program without tuplelog, `sum(view(2:3))` of `[1, 2, 3, 4]` was 2
+  with a `span` of 0, so no change to the binding can fix this.
 
 **Tests.** In `bindings/c/tests/installed/fortran_arguments.rs`: `pointer_to_a_component_has_its_own_elements`,
 `pointer_with_an_undefined_span_has_its_own_elements`, `put_of_a_pointer_with_an_undefined_span_has_its_own_elements`,

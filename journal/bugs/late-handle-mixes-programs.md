@@ -8,17 +8,24 @@ given up on that handle after 30 s, so the new call was logged before the progra
 
 **Cause.** A hold must end although some logs are unchecked. The cluster cannot see which program a worker runs, nor what it will do next.
 
-**Open, because each form has an unchanged twin that looks the same until the hold ends.**
+**Fix, for a job with another command.** There the cluster knows of the change. The hold keeps waiting for each further handle, unless that has
+stopped cooperatively or the operator has accepted a divergence. If its worker waits for the hold, and the handle replays no call for 30 s, the job fails
+with nothing changed, and the error names the handle. Logs of formats before 5 apply as they did.
+
+**Cost.** It refuses a correct update of a program that opens an old handle only after a new call, or computes for over 30 s between its calls while
+another thread waits. That user must finish the handle, or pass `--accept-divergence`, which also turns off the comparison of contents. This was first
+judged too high a price. But the refusal changes nothing, and a mixed job cannot be repaired.
+
+**The rest is open, because each form has an unchanged twin that looks the same until the hold ends.**
 
 | The changed program | Its twin | Holding both would |
 |---|---|---|
-| opens a handle late | opens it only after its new call has returned, or never | block the twin for ever |
+| has the same command, and opens a handle late | opens it only after its new call has returned, or never | block the twin for ever |
 | diverges over 55 s after the crash of all workers | has a long replay | keep the other processes from their 60 s |
 | replaces the file of a running job, and one worker restarts | is a plain crash | stop survivors, whose calls no replay can check |
 
-**Considered, and not built.** After `job update` with a new command the cluster does know of a change, and could fail the job instead of
-giving up on a handle. That misses an edited file, and refuses every correct update of a program with one thread that opens its handles in
-turn. Such a user could only pass `--accept-divergence`, which also turns off the comparison of contents. A digest of the executable
-misses scripts, libraries and input files.
+**Considered, and not built.** A digest of the executable misses scripts, libraries and input files.
 
-**Test.** [`late_handle_mixes_programs.py`](../../tools/known_issues/late_handle_mixes_programs.py), expected to fail.
+**Tests.** `r26_new_command_that_omits_an_old_handle_fails_the_job_and_changes_nothing`, `r26_new_command_stays_held_while_the_replay_of_a_child_advances`
+and `r26_new_command_may_omit_a_handle_that_has_stopped_cooperatively`. [`late_handle_mixes_programs.py`](../../tools/known_issues/late_handle_mixes_programs.py)
+now edits the file of its program, and is expected to fail.

@@ -2,8 +2,8 @@
 
 **Found by** a model that tested jobs, and did not write them.
 
-**How it showed.** A worker used `restore_file` and `checkpoint_file` with a shared path. Its machine was paused for 60 s, and the worker was
-replaced. Each successor was refused the path and exited, which failed a job with `--max-failures 3`. Nothing was lost. NFSv4 keeps the locks of a
+**How it showed.** A worker used `restore_file` and `checkpoint_file` with a shared path. Its machine was paused for 150 s, and the worker was
+replaced. Each successor was refused the path and exited, and after 2 minutes and 29 successors the job failed. Nothing was lost. NFSv4 keeps the locks of a
 dead client for its lease, so a power loss should do the same; that was not tested.
 
 **Cause.** The lock of a path lasts until its OS process exits, and every conflict was an immediate error.
@@ -24,4 +24,4 @@ or of a promoted standby, is anonymous, and is still refused at once.
 
 **Tests.** In `bindings/python/tests/test_checkpoints.py`: `test_restore_waits_for_a_predecessor_that_has_the_path`,
 `test_checkpoint_is_refused_only_once_for_a_predecessor_that_has_the_path` and `test_wait_for_a_predecessor_ends_at_the_deadline`.
-`test_restore_completes_while_a_predecessor_has_the_path` is expected to fail.
+`test_restore_completes_while_a_predecessor_has_the_path` is expected to fail. The paused job now finishes, with one successor.

@@ -1,5 +1,5 @@
-"""A suspended job is updated to a changed program, which opens a further handle only after 40 s and
-then diverges on it.
+"""The program of a suspended job is edited, under the same command. It then opens a further handle
+only after 40 s, and diverges on it.
 
 Expected: the job fails with nothing changed. With `control`, it opens that handle at once.
 """
@@ -7,8 +7,8 @@ Expected: the job fails with nothing changed. With `control`, it opens that hand
 from local_cluster import LocalCluster, run_main, wait_until
 
 WORKER = """
-    import os, sys, threading, time, tuplelog
-    version, delay = sys.argv[1], float(sys.argv[2])
+    import os, threading, time, tuplelog
+    version, delay = "{version}", {delay}
     def run_tile():
         try:
             time.sleep(delay if not os.path.exists("diverged") else 0)
@@ -29,13 +29,13 @@ WORKER = """
 
 def run_scenario(binary, is_control):
     with LocalCluster(binary) as cluster:
-        program = cluster.write_program("worker.py", WORKER)
-        cluster.submit_job("ocean", 1, program, "old", 0, options=["--max-failures", "1"])
+        program = cluster.write_program("worker.py", WORKER.format(version="old", delay=0))
+        cluster.submit_job("ocean", 1, program, options=["--max-failures", "1"])
         for template in [("tile", "str"), ("started",)]:
             wait_until(lambda it=template: cluster.list_tuples("ocean", *it), "the first calls")
         cluster.run_command("job", "suspend", "ocean", "--timeout", "0s")
-        command = [cluster.python, program, "new", 0 if is_control else 40]
-        cluster.run_command("job", "update", "ocean", "--", *command)
+        delay = 0 if is_control else 40
+        cluster.write_program("worker.py", WORKER.format(version="new", delay=delay))
         cluster.run_command("job", "resume", "ocean")
         state = cluster.wait_for_end("ocean", 90)
         results = cluster.list_tuples("ocean", "result", "str")

@@ -115,6 +115,8 @@ pub enum ExitCause {
     BlockedReplay(String),
     /// It exited with 0 after its `finish`, and left its further handle of this name unfinished.
     UnfinishedHandle(String),
+    /// It has a new command, and waited for the hold before its further handle of this name had replayed (R26).
+    UnverifiedHandle(String),
 }
 
 impl ExitCause {
@@ -128,7 +130,7 @@ impl ExitCause {
             Self::Signal(signal) => EXTERNAL_SIGNALS.contains(&signal),
             Self::Code(code) => EXTERNAL_SIGNALS.contains(&code.wrapping_sub(SHELL_SIGNAL_BASE)),
             Self::LaunchFailed(_) | Self::MachineFault(_) | Self::ProgressTimeout(_) => false,
-            Self::BlockedReplay(_) | Self::UnfinishedHandle(_) => false,
+            Self::BlockedReplay(_) | Self::UnfinishedHandle(_) | Self::UnverifiedHandle(_) => false,
             Self::Unknown => true,
         }
     }
@@ -148,6 +150,12 @@ impl fmt::Display for ExitCause {
                 formatter,
                 "Divergence: its handle {name:?} has a new call before the worker has repeated its \
                  logs; resume the old program, or allow that call with --accept-divergence"
+            ),
+            Self::UnverifiedHandle(name) => write!(
+                formatter,
+                "Divergence: the new command has a new call, and has not repeated the log of its \
+                 handle {name:?}; open that handle earlier, resume the old program, or allow that \
+                 call with --accept-divergence"
             ),
             Self::UnfinishedHandle(name) => write!(
                 formatter,

@@ -129,6 +129,12 @@ impl Verifications {
             let called_at = now.saturating_sub(activity.time_since_call);
             hold.stalled_since = hold.stalled_since.map(|since| since.max(called_at));
         }
+        if state.is_required_child(id)
+            && let Some(hold) = state.get_member(id).and_then(|(_, job)| self.holds.get_mut(&job))
+        {
+            let called_at = now.saturating_sub(activity.time_in_call.max(activity.time_since_call));
+            hold.stalled_since = hold.stalled_since.map(|since| since.max(called_at));
+        }
     }
 
     pub fn handle_request(

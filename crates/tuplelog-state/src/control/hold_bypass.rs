@@ -5,7 +5,7 @@
 //! changed one must change nothing, so its job fails instead.
 
 use tuplelog_protocol::event::InterruptionCause;
-use tuplelog_protocol::ids::ProcessId;
+use tuplelog_protocol::ids::{JobId, ProcessId};
 use tuplelog_protocol::job::ExitCause;
 
 use super::ControlState;
@@ -15,12 +15,22 @@ impl ControlState {
     /// recovery from a crash, with the consent of an operator, or if nothing indicates another program.
     pub fn may_bypass_hold(&self, id: ProcessId) -> bool {
         let Some((member, job)) = self.get_member(id) else { return true };
-        let job = &self.tables.jobs.records[&job];
-        let is_command_changed =
-            job.logged_commands.as_ref().is_some_and(|logged| *logged != job.list_commands());
-        job.verification.deadline.is_some()
-            || !job.verification.replaced_acceptances.is_empty()
-            || !(is_command_changed || self.tables.processes[&member].has_only_own_handle)
+        self.is_hold_relaxed(job)
+            || !(self.must_verify_all_logs(job)
+                || self.tables.processes[&member].has_only_own_handle)
+    }
+
+    /// Returns whether the hold of `job` is for a crash, or an operator has accepted a divergence.
+    fn is_hold_relaxed(&self, job: JobId) -> bool {
+        let verification = &self.tables.jobs.records[&job].verification;
+        verification.deadline.is_some() || !verification.replaced_acceptances.is_empty()
+    }
+
+    /// Returns whether `job` has another command than the one that wrote its logs, without an acceptance.
+    pub(super) fn must_verify_all_logs(&self, job: JobId) -> bool {
+        let record = &self.tables.jobs.records[&job];
+        !self.is_hold_relaxed(job)
+            && record.logged_commands.as_ref().is_some_and(|it| *it != record.list_commands())
     }
 
     /// Returns whether a log of its worker may be out of reach while the child `id` is held.
@@ -38,6 +48,10 @@ impl ControlState {
         }
         let (member, _) = self.get_member(id).expect("a held process has a member");
         let cause = ExitCause::BlockedReplay(self.tables.processes[&id].name.to_string());
+        self.fail_held_job(member, cause);
+    }
+
+    pub(super) fn fail_held_job(&mut self, member: ProcessId, cause: ExitCause) {
         self.record_interruption(member, InterruptionCause::Exit(cause.clone()));
         let process = self.tables.processes.get_mut(&member).expect("a member exists");
         process.failures.last_failure = Some(Box::new((cause, String::new())));

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::RecoveryProgress;
 use tuplelog_protocol::ids::{AssignmentEpoch, Incarnation, JobId, ProcessId};
 use tuplelog_protocol::inspect::ProcessState;
-use tuplelog_protocol::job::is_shell_process_name;
+use tuplelog_protocol::job::{ExitCause, is_shell_process_name};
 use tuplelog_protocol::message::{BusyCause, Refusal};
 
 use super::hold_slots::SlotLoans;
@@ -413,8 +413,17 @@ impl ControlState {
         })
     }
 
+    /// Returns whether `id` is a child whose log a new command has yet to check. A cooperative stop leaves no log.
+    pub fn is_required_child(&self, id: ProcessId) -> bool {
+        self.get_awaited_log(id).is_some()
+            && self.tables.processes[&id].state != ProcessState::Suspended
+            && (self.get_member(id))
+                .is_some_and(|(member, job)| member != id && self.must_verify_all_logs(job))
+    }
+
     /// Ends a stall of the hold. Only the program knows whether it will reach a call or open a child
     /// again, so a worker that has a slot is awaited no longer, and gives that slot to one that has none.
+    /// A worker with a [required child](Self::is_required_child) stays awaited, and fails its job if it waits itself.
     pub(super) fn expire_verification(&mut self, job: JobId) {
         let Some(verification) = self.get_verification(job).cloned() else { return };
         let record = &self.tables.jobs.records[&job];
@@ -432,14 +441,25 @@ impl ControlState {
         }) {
             return self.end_verification(job);
         }
-        let mut waiting_members = Vec::new();
-        for member in verification.workers.into_keys() {
+        let (mut waiting_members, mut stalled_members) = (Vec::new(), Vec::new());
+        for (member, worker) in verification.workers {
             if self.tables.agents.is_waiting(job, member) || self.has_lost_worker(member) {
                 waiting_members.push(member);
             } else if self.tables.processes[&member].agent.is_some() {
-                self.abandon_unopened_children(member);
-                self.stop_awaiting_verification(member);
+                match worker.logs.keys().find(|&&id| self.format >= 5 && self.is_required_child(id))
+                {
+                    Some(child) if worker.has_waited => {
+                        let name = self.tables.processes[child].name.to_string();
+                        return self.fail_held_job(member, ExitCause::UnverifiedHandle(name));
+                    }
+                    Some(_) => {}
+                    None => stalled_members.push(member),
+                }
             }
+        }
+        for member in stalled_members {
+            self.abandon_unopened_children(member);
+            self.stop_awaiting_verification(member);
         }
         // A lender would have to recover a second time.
         if verification.deadline.is_none() {

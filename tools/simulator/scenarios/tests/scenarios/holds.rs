@@ -3,7 +3,7 @@
 use tuplelog_protocol::control::{ControlRequest, JobChange};
 use tuplelog_protocol::job::{Assignment, JobSpec, JobState};
 use tuplelog_scenarios::{Client, Cluster};
-use tuplelog_session::{CallOutput, Error};
+use tuplelog_session::{CallOutput, Durability, Error};
 
 use crate::jobs::*;
 use crate::resumes::*;
@@ -94,6 +94,79 @@ fn r26_operator_may_accept_a_new_handle_that_precedes_the_replay() {
     let child = start_put_before_replay(&mut cluster, "prefetch");
 
     assert_eq!(cluster.poll_output(child), Some(Ok(CallOutput::Done)));
+}
+
+/// Resumes with `program` and `change`, and starts a new put in `worker-0` after both workers have replayed.
+fn start_put_after_update(cluster: &mut Cluster, program: &str, change: JobChange) -> [Client; 2] {
+    update_command(cluster, program);
+    change_job(cluster, change);
+    let workers = start_workers::<2>(cluster);
+    workers.iter().for_each(|&worker| cluster.put_tuple(worker, &make_item(1)));
+    start_held_put(cluster, workers[0]);
+    workers
+}
+
+/// Like `stop_job_with_logs`, after `use_child` has run with the handle `tile` of `worker-0`.
+fn stop_job_with_child(use_child: impl FnOnce(&mut Cluster, Client)) -> Cluster {
+    let mut cluster = Cluster::default();
+    submit_job(&mut cluster, build_job_spec(2));
+    let [first, second] = start_workers(&mut cluster);
+    [first, second].iter().for_each(|&worker| cluster.put_tuple(worker, &make_item(1)));
+    let child = open_child(&mut cluster, "tile");
+    use_child(&mut cluster, child);
+    stop_job(&mut cluster, &[first, second, child]);
+    cluster
+}
+
+#[test]
+fn r26_new_command_that_omits_an_old_handle_fails_the_job_and_changes_nothing() {
+    for (program, change) in
+        [("model", JobChange::Resume), ("changed", JobChange::ResumeAcceptingDivergence)]
+    {
+        let mut cluster = stop_job_with_child(|it, child| it.put_tuple(child, &make_item(3)));
+        for _ in 0..2 {
+            let workers = start_put_after_update(&mut cluster, "changed", JobChange::Resume);
+            wait_for_seconds(&mut cluster, 32, 2);
+
+            let state = get_job(&mut cluster).state;
+            assert_eq!((state, count_tuples(&mut cluster)), (JobState::Failed, 3));
+            workers.into_iter().for_each(|worker| cluster.crash_client(worker));
+        }
+
+        let [first, _] = start_put_after_update(&mut cluster, program, change);
+        wait_for_seconds(&mut cluster, 32, 2);
+        assert_eq!(cluster.poll_output(first), Some(Ok(CallOutput::Done)));
+    }
+}
+
+#[test]
+fn r26_new_command_stays_held_while_the_replay_of_a_child_advances() {
+    let mut cluster = stop_job_with_child(|cluster, child| {
+        (0..4).for_each(|index| cluster.put_tuple(child, &make_item(index)));
+    });
+    let [first, _] = start_put_after_update(&mut cluster, "changed", JobChange::Resume);
+    let child = open_child(&mut cluster, "tile");
+
+    for index in 0..4 {
+        assert_eq!(count_tuples(&mut cluster), 6);
+        cluster.put_tuple(child, &make_item(index));
+        wait_for_seconds(&mut cluster, 20, 2);
+    }
+
+    assert_eq!(cluster.poll_output(first), Some(Ok(CallOutput::Done)));
+}
+
+#[test]
+fn r26_new_command_may_omit_a_handle_that_has_stopped_cooperatively() {
+    let mut cluster = stop_job_with_child(|cluster, child| {
+        change_job(cluster, JobChange::Suspend { timeout: std::time::Duration::from_secs(60) });
+        cluster.try_checkpoint(child, "state", Durability::Final).unwrap();
+    });
+    let [first, _] = start_put_after_update(&mut cluster, "changed", JobChange::Resume);
+
+    wait_for_seconds(&mut cluster, 32, 2);
+
+    assert_eq!(cluster.poll_output(first), Some(Ok(CallOutput::Done)));
 }
 
 #[test]
