@@ -203,6 +203,11 @@ impl Session {
         self.failure.as_ref()
     }
 
+    /// Returns whether a call other than `finish` is outstanding.
+    pub fn is_in_call(&self) -> bool {
+        self.get_stage() == Stage::Calling
+    }
+
     /// Returns whether its `finish` has completed.
     pub fn is_finished(&self) -> bool {
         self.get_stage() == Stage::Finished

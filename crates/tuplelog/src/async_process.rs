@@ -78,7 +78,7 @@ impl AsyncProcess {
         let is_read_only_replay = options.mode == OpenMode::ReadOnlyReplay;
         let is_writable = !is_read_only_replay && options.standby.is_none();
         let is_worker = options.worker.is_some();
-        options.is_reopened = closed_handles::is_closed(&options);
+        options.is_reopened = closed_handles::record_open_start(&options);
         let driver =
             SessionDriver::start(dialer, agent_socket, Session::new(options, Instant::now())?);
         let restored_checkpoint =
@@ -114,7 +114,7 @@ impl AsyncProcess {
 
     /// Tells the `finish` of the worker's own process whether this handle has crashed.
     pub(crate) fn record_close(&self, is_unwinding: bool) {
-        self.inspect_session(|session| closed_handles::record_close(session, is_unwinding));
+        self.inspect_session(|session| closed_handles::record_end(session, is_unwinding));
     }
 
     pub(crate) fn finish_withdrawal(&self) -> Option<impl Future<Output = ()> + Send + use<>> {

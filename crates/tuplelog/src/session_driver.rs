@@ -21,7 +21,7 @@ use crate::agent_directory::report_promotion;
 use crate::agent_link::AgentLink;
 use crate::checkpoint_buffer::{CheckpointBuffer, CheckpointPool};
 use crate::replay_result::append_replay_result;
-use crate::{Error, Result};
+use crate::{Error, Result, closed_handles};
 
 /// How long closing a handle waits for the withdrawal of its call: the lowest deadline. Afterwards
 /// the leader withdraws the call, when it sees the connection close or starts its term.
@@ -58,6 +58,8 @@ impl State {
         if let Some(link) = &mut self.agent_link {
             link.deliver_events(&mut self.driver);
         }
+        // The stall monitor wakes a session that is in a call twice a second.
+        closed_handles::fail_orphaned_call(self.driver.endpoint_mut());
         let outcome = self.driver.poll(context);
         let session = self.driver.endpoint_mut();
         if let Some(link) = &mut self.agent_link {
@@ -85,6 +87,7 @@ impl State {
                 Event::CallCompleted(output) => self.progress.output = Some(output),
                 Event::CheckpointCommitted(id) => self.progress.committed_checkpoint = id,
                 Event::Failed(error) => {
+                    closed_handles::record_end(session, false);
                     if let Err(cause) = append_replay_result(session.options(), &error) {
                         report_warning(&format!("cannot report the result of the replay: {cause}"));
                     }
@@ -153,6 +156,7 @@ impl SessionDriver {
     pub fn fail_session(&self, error: Error) {
         let mut state = self.lock();
         state.session_mut().fail(error);
+        closed_handles::record_end(state.session(), false);
         if let Some(waker) = &state.background_waker
             && state.session().is_withdrawing()
         {
@@ -173,7 +177,11 @@ impl SessionDriver {
     ) -> Result<T> {
         let started = {
             let mut state = self.lock();
-            let started = start(state.driver.endpoint_mut())?;
+            let started = start(state.driver.endpoint_mut());
+            if state.session().failure().is_some() {
+                closed_handles::record_end(state.session(), false);
+            }
+            let started = started?;
             state.is_caller_polling = true;
             started
         };

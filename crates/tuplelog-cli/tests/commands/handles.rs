@@ -237,3 +237,51 @@ fn replay_of_a_worker_continues_after_a_finished_further_handle() {
 
     expect_exit(command.output().unwrap(), 0);
 }
+
+/// The handle `tile` diverges in the second worker, and is never dropped.
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_worker_with_failed_open_handle() {
+    let mut process = tuplelog::open().unwrap();
+    let tile = Box::leak(Box::new(OpenOptions::new().name("tile").open().unwrap()));
+    let incarnation = process.incarnation().0;
+    if tile.put(tuple!["step", incarnation == 2]).is_ok() {
+        assert!(incarnation > 1, "the first worker crashes");
+        tile.put(tuple!["result"]).unwrap();
+        tile.finish().unwrap();
+    }
+    process.finish().unwrap();
+}
+
+#[test]
+fn worker_whose_failed_handle_stays_open_is_restarted() {
+    let cluster = TestCluster::start(1);
+    start_worker(&cluster, "", "run_worker_with_failed_open_handle").expect_exit(0);
+
+    let result = cluster.open_process("observer").try_take(&template!["result"]);
+    assert_eq!(result, Ok(Some(tuple!["result"])));
+}
+
+/// The first worker panics, and then joins a thread that waits for a tuple of the own process.
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_worker_with_waiting_thread() {
+    std::thread::scope(|scope| {
+        let mut process = tuplelog::open().unwrap();
+        let thread = scope.spawn(|| {
+            let mut listener = OpenOptions::new().name("listener").open().unwrap();
+            listener.take(&template!["stop"]).unwrap();
+            listener.finish().unwrap();
+        });
+        assert!(process.incarnation().0 > 1, "the first worker crashes");
+        process.put(tuple!["stop"]).unwrap();
+        thread.join().unwrap();
+        process.finish().unwrap();
+    });
+}
+
+#[test]
+fn worker_whose_own_handle_has_crashed_is_restarted_although_a_thread_waits() {
+    let cluster = TestCluster::start(1);
+    start_worker(&cluster, "", "run_worker_with_waiting_thread").expect_exit(0);
+}

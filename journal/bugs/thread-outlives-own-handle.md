@@ -1,0 +1,18 @@
+# A thread on a further handle kept a crashed worker from its restart
+
+**Found by** a model that tested the language bindings, and did not write them.
+
+**How it showed.** The main thread of a Python worker raised an exception, or called `suspend` in a running job. The interpreter
+then joined a thread that waited for a tuple of the main thread, and the job hung.
+
+**Cause.** A worker is restarted only when it exits, and nothing told its further handles that the own one had ended.
+
+**Fix.** From 20 s after the crash or the `suspend` of the own handle, each call of a further handle fails, unless the own
+process has been opened again. Failing them at once would break a program that reopens after an error, and threads that save their
+checkpoints after the `suspend`. Killing the worker would cut off threads that write files.
+
+**Test.** `worker_whose_own_handle_has_crashed_is_restarted_although_a_thread_waits`.
+
+**Cost.** Such a recovery starts 20 s late. A thread that is in a call 20 s after the `suspend` loses its unflushed checkpoint, and replays more.
+
+**Limits.** The library learns of an exception only through `with`, and cannot end a thread that waits for something else.
