@@ -26,5 +26,8 @@ flush no checkpoint before the end of an allocation.
 **Cost.** Control format 5. A job cannot be suspended while it has such a worker. A job that fails still leaves that worker running, and
 so does a suspension after the worker has been silent for the lease.
 
+**Open for a job that fails.** Revoking the handle loses its remaining work. Keeping the job from failing until the handle ends can
+hang for ever, because the handle may wait for the failed process. So it runs on: `failed_job_has_no_running_handle`, expected to fail.
+
 **Tests.** `suspension_is_abandoned_while_a_finished_owner_has_a_handle`, `finished_owner_opens_no_handle_while_its_job_is_suspended` and
 `suspension_fails_while_a_finished_worker_uses_a_further_handle`.

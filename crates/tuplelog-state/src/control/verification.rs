@@ -300,7 +300,7 @@ impl ControlState {
         let held_job = held_job.filter(|&job| self.get_verification(job).is_some());
         self.update_worker_of(id, |it| _ = it.logs.remove(&id));
         let process = self.tables.processes.get_mut(&id).expect("an open process exists");
-        (process.worker, process.worker_epoch) = (worker, epoch);
+        (process.worker, process.worker_epoch, process.abandoning_worker) = (worker, epoch, None);
         let previous = Incarnation(process.incarnation.0 - 1);
         self.await_checkpoint(id);
         self.record_handle_name(id);
@@ -377,7 +377,9 @@ impl ControlState {
             if self.get_process(child).is_none_or(is_unopened) {
                 self.update_worker_of(id, |worker| _ = worker.logs.remove(&child));
                 self.tables.processes.entry(child).and_modify(|process| {
-                    process.abandoning_worker = process.worker.take().filter(|_| self.format >= 5);
+                    // A process whose worker a migration has only presumed may be an outside one.
+                    let is_known = self.format >= 5 && process.worker_epoch.is_some();
+                    process.abandoning_worker = process.worker.take().filter(|_| is_known);
                 });
             }
         }

@@ -251,11 +251,13 @@ fn handle_of_an_earlier_worker_is_a_late_failure_even_after_a_new_name() {
     }
 }
 
-#[test]
-fn handle_that_a_hold_has_abandoned_is_a_late_failure() {
+/// Returns the outcome of a resumed worker that does not open the handle `tile` again.
+fn abandon_handle(is_presumed: bool, is_opened_outside: bool) -> Option<ExitCause> {
     let (mut state, workers) = start_job(1, 1);
     state.open_worker(&workers[0]).unwrap();
     let tile = state.open_handle(&workers[0], "tile").unwrap().process;
+    // That is how the migration of format 2 leaves every process outside a job.
+    state.tables.processes.get_mut(&tile).unwrap().worker_epoch.take_if(|_| is_presumed);
     state.change_first_job(SUSPEND).unwrap();
     state.run_command(ControlCommand::EndSuspension { job: JOB, revision: 1 }).unwrap();
     state.change_first_job(JobChange::Resume).unwrap();
@@ -267,12 +269,22 @@ fn handle_that_a_hold_has_abandoned_is_a_late_failure() {
         .unwrap();
     state.run_command(ControlCommand::ExpireVerification(JOB)).unwrap();
     assert_eq!(state.tables.processes[&tile].worker, None);
+    if is_opened_outside {
+        state.open_next("tile", None).unwrap();
+    }
     state.request_finish(id, incarnation.0).unwrap();
-
     state.exit_worker(&worker, ExitCause::Code(0));
+    state.get_summary(id).last_failure.map(|(cause, _)| cause)
+}
 
-    let cause = state.get_summary(id).last_failure.map(|(cause, _)| cause);
-    assert_eq!(cause, Some(ExitCause::UnfinishedHandle("tile".into())));
+#[test]
+fn handle_that_a_hold_has_abandoned_is_a_late_failure() {
+    assert_eq!(abandon_handle(false, false), Some(ExitCause::UnfinishedHandle("tile".into())));
+}
+
+#[test]
+fn outside_process_is_no_late_failure_of_a_worker() {
+    assert_eq!([abandon_handle(true, false), abandon_handle(false, true)], [None, None]);
 }
 
 #[test]
@@ -333,4 +345,35 @@ fn checkpoint_of_a_further_handle_resets_failures_even_with_the_same_contents() 
         state.commit_manifest(consumer, manifest).unwrap();
         assert_eq!(state.count_crashes(worker.process), 0);
     }
+}
+
+/// It is expected to fail; see journal/bugs/further-handle-hides-crash-loop.md.
+#[test]
+#[should_panic(expected = "the crash loop is not counted")]
+fn heartbeats_of_a_further_handle_do_not_reset_the_failures_of_its_worker() {
+    let (mut state, mut workers) = start_job(1, 1);
+    let mut worker = workers.remove(0);
+    state.open_handle(&worker, "monitor").unwrap();
+    for frontier in [10, 20, 30] {
+        worker = state.exit_worker(&worker, ExitCause::Code(1)).unwrap();
+        let monitor = state.open_handle(&worker, "monitor").unwrap();
+        state.report_frontier(&monitor, frontier);
+    }
+    assert_eq!(state.count_crashes(worker.process), 2, "the crash loop is not counted");
+}
+
+/// It is expected to fail; see journal/bugs/handle-of-finished-owner-outlives-suspension.md.
+#[test]
+#[should_panic(expected = "a handle of the failed job runs on")]
+fn failed_job_has_no_running_handle() {
+    let (mut state, workers) = start_job(2, 2);
+    state.open_worker(&workers[0]).unwrap();
+    state.request_finish(workers[0].process, 1).unwrap();
+    let tile = state.open_handle(&workers[0], "tile").unwrap().process;
+
+    let (Assignment { process, epoch, .. }, action) = (workers[1].clone(), FailureAction::FailJob);
+    state.run_command(ControlCommand::HandleFailures { process, epoch, action }).unwrap();
+
+    let is_failed = state.get_job().state == JobState::Failed;
+    assert!(!is_failed || state.check_opener(tile).is_err(), "a handle of the failed job runs on");
 }
