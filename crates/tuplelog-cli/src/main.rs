@@ -4,6 +4,7 @@ mod commands;
 mod export;
 mod fields;
 mod finished_peers;
+mod finishing_workers;
 mod history;
 mod job_branch;
 mod job_comparison;

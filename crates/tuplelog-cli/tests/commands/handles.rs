@@ -285,3 +285,21 @@ fn worker_whose_own_handle_has_crashed_is_restarted_although_a_thread_waits() {
     let cluster = TestCluster::start(1);
     start_worker(&cluster, "", "run_worker_with_waiting_thread").expect_exit(0);
 }
+
+#[test]
+fn local_stop_waits_for_a_worker_that_has_finished_its_process() {
+    let mut cluster = TestCluster::start(1);
+    start_worker(&cluster, "--detach", "run_finished_worker").expect_exit(0);
+    let mut observer = cluster.open_process("observer");
+    observer.read(&template!["opened"]).unwrap();
+    let stop = format!("local stop --dir {}", cluster.0.directory().display());
+
+    assert!(cluster.expect_exit(&format!("{stop} --timeout 0s"), 1).1.contains("\"worker-0\""));
+
+    let mut stop = Background::spawn(&mut cluster.build_command(&stop));
+    assert!(stop.read_error_line().contains("waiting for 1 finished"));
+    observer.put(tuple!["task"]).unwrap();
+    stop.expect_exit(0);
+    cluster.0.start_stopped_nodes().unwrap();
+    cluster.expect_exit("job attach test", 0);
+}
