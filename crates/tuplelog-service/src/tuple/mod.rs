@@ -3,6 +3,7 @@
 mod admission;
 mod collection;
 mod indexes;
+mod inherited_waiters;
 mod parking;
 mod probes;
 mod responses;
@@ -21,7 +22,7 @@ use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::ids::{LogIndex, PayloadId, ShardKind};
 use tuplelog_protocol::inspect::{Inspection, Report, ShardActivity, ShardStatistics};
 use tuplelog_protocol::limits::{MAX_INLINE_BYTES, MAX_PAGE_LENGTH};
-use tuplelog_protocol::message::{Refusal, Request, Response};
+use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
 use tuplelog_state::session::Delivery;
 use tuplelog_state::tuple::{TupleCommand, TupleOutput, TupleState};
 
@@ -144,6 +145,11 @@ impl TupleService {
         }
         // The put of a repeated call is dropped, and its takes may be what drains a full shard.
         if delivery == Delivery::First && call.operation.adds_payload() {
+            let waiters = &self.withdrawals.inherited_waiters;
+            let mut tuples = call.operation.get_new_tuples().iter();
+            if tuples.any(|tuple| waiters.has_matching_take(call.header.space, &tuple.key)) {
+                return Err(Refusal::Busy(BusyCause::Overloaded));
+            }
             self.admit_put(leader, &call, claim)?;
         }
         let Some(call) = self.indexes.split_if_unindexed(leader, origin, call) else {
@@ -287,7 +293,10 @@ impl Service for TupleService {
         if let Some((_, proposed_at)) = self.timed_call.take_if(|call| Some(call.0) == origin) {
             self.watches.record_commit_latency(leader.now() - proposed_at);
         }
-        unblocked.into_iter().for_each(|process| self.waits.handle_unblocked(leader, process));
+        for process in unblocked {
+            self.withdrawals.inherited_waiters.remove_process(process);
+            self.waits.handle_unblocked(leader, process);
+        }
         match &result {
             Ok(
                 TupleCommand::Call(Call { header, operation })

@@ -13,6 +13,7 @@ use tuplelog_protocol::limits::MAX_PAGE_LENGTH;
 use tuplelog_state::tuple::{TupleCommand, TupleState};
 
 use super::TupleService;
+use super::inherited_waiters::InheritedWaiters;
 use crate::{ConnectionId, Leader, Origin};
 
 #[derive(Debug)]
@@ -23,7 +24,8 @@ pub(super) struct Withdrawals {
     /// The processes whose last request a relay has withdrawn.
     withdrawn_processes: Vec<ProcessId>,
     closed_connections: FxHashSet<ConnectionId>,
-    /// Whether the waiters of earlier terms remain. Their callers may have exited during an outage.
+    pub inherited_waiters: InheritedWaiters,
+    /// Whether the waiters of earlier terms have yet to be examined.
     has_inherited_waiters: bool,
     term_start: Instant,
     unapplied_command_count: usize,
@@ -36,6 +38,7 @@ impl Withdrawals {
             origins,
             withdrawn_processes,
             closed_connections,
+            inherited_waiters: InheritedWaiters::new(term_start),
             has_inherited_waiters: true,
             term_start,
             unapplied_command_count: 0,
@@ -44,6 +47,7 @@ impl Withdrawals {
 
     pub fn record_origin(&mut self, process: ProcessId, origin: Origin) {
         self.origins.insert(process, origin);
+        self.inherited_waiters.remove_process(process);
     }
 
     /// Withdraws the waiters of `process`, unless it has sent a request after that of `origin`.
@@ -64,11 +68,12 @@ impl Withdrawals {
             || !self.closed_connections.is_empty()
             || !self.withdrawn_processes.is_empty())
         .then_some(self.term_start)
+        .or_else(|| self.inherited_waiters.poll_timeout())
     }
 
     /// Must precede every request, so that no put that arrives later is logged first.
     pub fn propose_due(&mut self, leader: &mut impl Leader<TupleService>) {
-        if self.poll_timeout().is_none() {
+        if self.poll_timeout().is_none_or(|due_at| leader.now() < due_at) {
             return;
         }
         let closed = mem::take(&mut self.closed_connections);
@@ -76,8 +81,10 @@ impl Withdrawals {
         let mut processes = mem::take(&mut self.withdrawn_processes);
         processes.extend(disconnected.map(|(process, _)| process));
         if mem::take(&mut self.has_inherited_waiters) {
-            processes.extend(leader.state().iter_waiting_processes());
+            processes.extend(leader.state().iter_parked_processes());
+            self.inherited_waiters.load_waiters(leader.state());
         }
+        processes.extend(self.inherited_waiters.remove_expired(leader.now()));
         processes.sort_unstable();
         processes.dedup();
         for page in processes.chunks(MAX_PAGE_LENGTH) {

@@ -224,14 +224,24 @@ impl TupleState {
 
     /// Iterates over the waiters, oldest first.
     pub fn iter_blocked_calls(&self) -> impl Iterator<Item = BlockedCall> {
-        self.waiters.iter().map(|waiter| BlockedCall {
-            process: waiter.process,
-            template: waiter.template.clone(),
-            access: waiter.access,
-            sequence: self
-                .sessions
-                .get(waiter.process)
-                .map(|session| session.row.last_call.sequence),
+        self.iter_waiters().map(|(_, call)| call)
+    }
+
+    /// Like [`Self::iter_blocked_calls`], with the space of each.
+    pub fn iter_waiters(&self) -> impl Iterator<Item = (SpaceId, BlockedCall)> {
+        self.waiters.iter().map(|waiter| {
+            (
+                waiter.space,
+                BlockedCall {
+                    process: waiter.process,
+                    template: waiter.template.clone(),
+                    access: waiter.access,
+                    sequence: self
+                        .sessions
+                        .get(waiter.process)
+                        .map(|session| session.row.last_call.sequence),
+                },
+            )
         })
     }
 

@@ -311,7 +311,10 @@ fn data_directory_of_format_1_is_readable() {
     }
     let mut store = TestStore::open_directory(directory.path(), u64::MAX);
     let statistics = store.reports[&LAYOUT.get_engine(TUPLE_SHARD)].statistics[&TUPLE_SHARD];
-    // The new leader has withdrawn the two stored waiters, whose clients would send them again.
+    assert_eq!((statistics.tuple_count, statistics.waiter_count), (4, 2));
+    // The new leader withdraws the two stored waiters, because no client sends them again.
+    store.run_for(Duration::from_secs(3));
+    let statistics = store.reports[&LAYOUT.get_engine(TUPLE_SHARD)].statistics[&TUPLE_SHARD];
     assert_eq!((statistics.tuple_count, statistics.waiter_count), (4, 0));
     for run in RUNS {
         store.verify_control_shard(run);

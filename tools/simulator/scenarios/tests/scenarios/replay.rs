@@ -230,7 +230,7 @@ fn put_and_take_each_accepts_large_values_scatters_and_empty_lists() {
 }
 
 #[test]
-fn waiters_keep_their_order_across_a_leader_change_with_one_log_entry_each() {
+fn waiters_keep_their_order_across_a_leader_change_without_a_log_entry() {
     let mut cluster = Cluster::default();
     let producer = cluster.open_process("producer");
     let workers = ["a", "b", "c"].map(|name| cluster.open_process(name));
@@ -240,8 +240,7 @@ fn waiters_keep_their_order_across_a_leader_change_with_one_log_entry_each() {
 
     cluster.change_leader(shard);
 
-    // Each repeated call restores its waiter. The withdrawal shares the entry of the first one.
-    assert_eq!(cluster.get_applied_index(shard).0, index_of_election.0 + workers.len() as u64);
+    assert_eq!(cluster.get_applied_index(shard), index_of_election);
     for (value, &worker) in (0..).zip(workers.iter().rev()) {
         cluster.put_tuple(producer, &make_item(value));
         assert_eq!(cluster.poll_output(worker), Some(expect_match(&make_item(value))));

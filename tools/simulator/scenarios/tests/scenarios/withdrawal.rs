@@ -113,8 +113,10 @@ fn new_leader_gives_no_tuple_to_a_taker_until_it_repeats_its_call() {
     cluster.hold_messages(is_wait);
 
     cluster.change_all_leaders();
-    cluster.put_tuple(producer, &make_item(1));
+    cluster.start_call(producer, make_put(make_item(1)));
+    cluster.advance_time(Duration::from_millis(4250));
 
+    assert_eq!(cluster.poll_output(producer), Some(Ok(CallOutput::Done)));
     assert_eq!(count_tuples(&mut cluster), 1);
     let repetition = cluster.stop_holding();
     cluster.deliver_messages(&repetition);
@@ -129,6 +131,7 @@ fn withdrawn_waiters_keep_their_order_across_snapshots() {
     cluster.hold_messages(is_wait);
     for _ in 0..2 {
         cluster.change_all_leaders();
+        cluster.advance_time(Duration::from_secs(4));
         assert_eq!(cluster.sum_statistic(|statistics| statistics.waiter_count), 0);
     }
     let mut repetitions = cluster.stop_holding();
@@ -164,4 +167,65 @@ fn revocation_without_a_successor_or_on_a_chunk_shard_is_refused() {
         let request = Request::Revoke(Revocation { space: SpaceId(1), incarnations });
         assert!(matches!(cluster.send_request(shard, request), Err(Refusal::Invalid(_))));
     }
+}
+
+#[test]
+fn put_after_a_leader_change_waits_for_the_takers_that_it_matches() {
+    let (mut cluster, producer, _) = open_processes();
+    let takers = ["first", "second", "third"].map(|name| cluster.open_process(name));
+    takers.iter().for_each(|&taker| cluster.start_call(taker, make_take(item_template())));
+    cluster.hold_messages(move |message| message.client == takers[0]);
+    cluster.change_all_leaders();
+    let other_tuple = make_task(&mut cluster, 0, 0);
+    cluster.put_tuple(producer, &other_tuple);
+
+    cluster.start_call(producer, Call::Put((0..3).map(make_item).collect()));
+    cluster.advance_time(Duration::from_secs(3));
+    let repetitions = cluster.stop_holding();
+    cluster.deliver_messages(&repetitions);
+    cluster.advance_time(Duration::from_millis(250));
+
+    for (value, taker) in (0..).zip(takers) {
+        assert_eq!(cluster.poll_output(taker), Some(expect_match(&make_item(value))));
+    }
+}
+
+#[test]
+fn put_after_a_leader_change_does_not_wait_for_a_fenced_taker() {
+    let (mut cluster, producer, taker) = open_processes();
+    cluster.start_call(taker, make_take(item_template()));
+    cluster.hold_messages(is_wait);
+    cluster.change_all_leaders();
+
+    cluster.open_process("taker");
+
+    cluster.put_tuple(producer, &make_item(1));
+}
+
+#[test]
+fn reader_gets_a_tuple_that_is_put_and_taken_before_it_finds_the_new_leader() {
+    let (mut cluster, producer, reader) = open_processes();
+    cluster.start_call(reader, Call::Read { template: item_template(), timeout: None });
+    cluster.hold_messages(move |message| message.client == reader);
+    cluster.change_all_leaders();
+    cluster.advance_time(Duration::from_secs(10));
+
+    cluster.put_tuple(producer, &make_item(1));
+    cluster.take_tuple(producer, &item_template());
+
+    let repetitions = cluster.stop_holding();
+    cluster.deliver_messages(&repetitions);
+    assert_eq!(cluster.poll_output(reader), Some(expect_match(&make_item(1))));
+}
+
+#[test]
+fn new_leader_withdraws_a_reader_that_does_not_return() {
+    let (mut cluster, _, reader) = open_processes();
+    cluster.start_call(reader, Call::Read { template: item_template(), timeout: None });
+    cluster.hold_messages(is_wait);
+
+    cluster.change_all_leaders();
+    cluster.advance_time(Duration::from_secs(30));
+
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.waiter_count), 0);
 }
