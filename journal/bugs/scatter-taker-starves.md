@@ -14,6 +14,6 @@ And a parked taker ignores the invitations of other shards, or it would move fro
 **Rejected.** Parking every scatter costs a cancellation for most tasks ([parked-attempts.md](../parked-attempts.md)). Doubling every lease would let any paused taker that had lost some races hold a task.
 
 **Cost.** One more lookup for each tuple of a put on a shard with watches. An invited taker that is paused can be handed one tuple, as a keyed one can. The share is not equal:
-each shard invites one taker of a template in a second. A scatter read still does not see a tuple that goes straight to a waiting take.
+each shard invites one taker of a template in a second. Scatter reads, and keyed polls as rivals, had [a later fix](scatter-starves-beside-polls.md).
 
 **Test.** `scatter_taker_gets_a_task_although_keyed_takers_wait_for_each` in the scenarios of `parking.rs`.

@@ -192,7 +192,7 @@ impl Watches {
         woken.into_iter().for_each(|id| self.send_hint(leader, id));
     }
 
-    /// Invites a taker to park, if its template gets no hints because waiters are handed the tuples.
+    /// Invites a taker and the readers to park, if their template gets no hints because waiters are handed the tuples.
     /// `key` is that of a tuple that is about to be added. Returns the invited processes.
     pub fn invite_starved_takers(
         &mut self,
@@ -207,6 +207,7 @@ impl Watches {
             {
                 group.served_at = leader.now();
                 invited.extend(self.random.choice(&group.takers));
+                invited.extend_from_slice(&group.readers);
             }
         }
         for &id in &invited {

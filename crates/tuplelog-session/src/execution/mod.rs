@@ -8,6 +8,7 @@ pub(crate) mod live;
 pub(crate) mod long_strings;
 pub(crate) mod plan;
 pub(crate) mod scatter;
+mod starvation;
 pub(crate) mod step;
 pub(crate) mod upload;
 pub(crate) mod watches;

@@ -18,6 +18,7 @@ use tuplelog_protocol::message::Request;
 use tuplelog_protocol::space::Candidates;
 
 use crate::context::{Context, Purpose, StepRequest};
+use crate::execution::starvation::Starvation;
 use crate::execution::watches::Watches;
 
 pub(crate) enum ScatterResult {
@@ -42,6 +43,7 @@ pub(crate) struct Scatter {
     expires_at: Option<Instant>,
     has_expired: bool,
     proof: EmptinessProof,
+    starvation: Starvation,
 }
 
 impl Scatter {
@@ -67,6 +69,7 @@ impl Scatter {
             expires_at: timeout.and_then(|timeout| context.now.checked_add(timeout)),
             has_expired: false,
             proof: EmptinessProof::new(guarantee, candidates),
+            starvation: Starvation::default(),
         }
     }
 
@@ -95,6 +98,12 @@ impl Scatter {
         shard: ShardId,
         result: ProbeResult,
     ) {
+        if self.starvation.get_parking_shard().is_some() {
+            if result == ProbeResult::Match {
+                self.starvation.record_match(shard);
+            }
+            return;
+        }
         self.proof.handle_result(shard, result);
         if result == ProbeResult::Match {
             watches.add_hint(shard);
@@ -106,9 +115,13 @@ impl Scatter {
         if matches!(self.attempt, AttemptState::Parked(_)) {
             watches.ignore_contended_shards(context);
         }
+        if self.has_expired {
+            self.starvation.stop_parking(context);
+        }
+        self.starvation.probe_hints(context, watches, &self.selector.template);
         let result = match std::mem::replace(&mut self.attempt, AttemptState::Pending) {
             AttemptState::Pending => return None,
-            AttemptState::Parked(shard) if self.has_expired || watches.has_hint() => {
+            AttemptState::Parked(shard) if self.should_unpark(watches, shard) => {
                 // The shard decides between a match and the cancellation, in whichever order it
                 // gets the two attempts, and the response to the later one carries that (R11).
                 context.cancel(|purpose| matches!(purpose, Purpose::Step(StepRequest::Attempt)));
@@ -129,13 +142,34 @@ impl Scatter {
         if self.proof.pending_count > 0 {
             context.cancel(|purpose| matches!(purpose, Purpose::Step(_)));
         }
+        self.starvation.stop_parking(context);
         watches.deactivate(context);
         Some(result)
     }
 
+    fn should_unpark(&self, watches: &mut Watches, shard: ShardId) -> bool {
+        match self.starvation.get_parking_shard() {
+            Some(parking_shard) => parking_shard != shard,
+            None => self.has_expired || watches.has_hint(),
+        }
+    }
+
     fn search(&mut self, context: &mut Context, watches: &mut Watches) -> AttemptState {
         watches.watch_unhinted_shards(context);
-        let (hinted_shard, is_contended) = watches.take_hint().unzip();
+        self.starvation.expire_parking(context);
+        let hint = self.starvation.get_parking_shard().is_none().then(|| watches.take_hint());
+        let (hinted_shard, is_contended) = hint.flatten().unzip();
+        if let Some(shard) =
+            hinted_shard.filter(|_| is_contended == Some(false) && !self.has_expired)
+        {
+            self.starvation.follow_hint(context.now, shard);
+        }
+        if let Some(shard) = self.starvation.get_parking_shard() {
+            self.send_attempt(context, shard, Operation::Park);
+            watches.watch_unhinted_shards(context);
+            self.starvation.probe_hints(context, watches, &self.selector.template);
+            return AttemptState::Parked(shard);
+        }
         // The first hint is likely to hit, which saves the probes. Later hints must not delay them,
         // or a taker that keeps losing races would never time out.
         let is_first_attempt = hinted_shard.is_some() && self.last_attempt == AttemptNumber(0);
@@ -178,7 +212,7 @@ impl Scatter {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.expires_at
+        self.expires_at.into_iter().chain(self.starvation.poll_timeout()).min()
     }
 }
 

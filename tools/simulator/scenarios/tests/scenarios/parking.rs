@@ -278,3 +278,106 @@ fn scatter_taker_gets_a_task_although_keyed_takers_wait_for_each() {
         assert!(has_task, "with max_count {max_count} and a put every {put_interval_ms} ms");
     }
 }
+
+/// Puts a task that a keyed poll takes before `scatter` gets any message. Returns whether the poll had it.
+fn put_and_poll(cluster: &mut Cluster, rival: Client, scatter: Client, shard_number: u32) -> bool {
+    let task = make_task(cluster, shard_number, 0);
+    cluster.hold_messages(move |message| message.client == scatter);
+    cluster.put_tuple(rival, &task);
+    let output = cluster.run_call(rival, make_try_take(make_exact_template(&task)));
+    let messages = cluster.take_held_messages();
+    cluster.hold_messages(|_| false);
+    messages.iter().for_each(|message| drop(cluster.deliver_message(message)));
+    output != NO_MATCH
+}
+
+#[test]
+fn scatter_gets_a_task_although_keyed_polls_win_every_race() {
+    let take_many = Call::TakeMany { template: task_template(), max_count: 5 };
+    let read = Call::Read { template: task_template(), timeout: None };
+    for call in [make_take(task_template()), take_many, read] {
+        for put_interval_ms in [0, 50, 10_000] {
+            let mut cluster = Cluster::default();
+            let (rival, scatter) = (cluster.open_process("rival"), cluster.open_process("scatter"));
+            cluster.start_call(scatter, call.clone());
+
+            let has_task = (0..30).any(|index| {
+                (0..put_interval_ms / 50)
+                    .for_each(|_| cluster.advance_time(Duration::from_millis(50)));
+                put_and_poll(&mut cluster, rival, scatter, index % 2);
+                cluster.poll_output(scatter).map(Result::unwrap).is_some()
+            });
+
+            assert!(has_task, "{call:?} with a put every {put_interval_ms} ms");
+            assert_eq!((count_tuples(&mut cluster), count_waiters(&mut cluster)), (0, 0));
+        }
+    }
+}
+
+/// Returns a rival, and a taker that is parked on shard 0 because it has lost every race there.
+fn starve_taker(timeout: Option<Duration>) -> (Cluster, Client, Client) {
+    let mut cluster = Cluster::default();
+    let (rival, taker) = (cluster.open_process("rival"), cluster.open_process("taker"));
+    cluster.start_call(taker, Call::Take { template: task_template(), timeout });
+    (0..9).for_each(|_| assert!(put_and_poll(&mut cluster, rival, taker, 0)));
+    assert_eq!(count_waiters(&mut cluster), 1);
+    (cluster, rival, taker)
+}
+
+#[test]
+fn starved_taker_leaves_its_shard_for_a_task_that_stays() {
+    let (mut cluster, rival, taker) = starve_taker(None);
+    let task = make_task(&mut cluster, 1, 1);
+
+    cluster.put_tuple(rival, &task);
+    cluster.advance_time(Duration::from_millis(10));
+
+    assert_eq!(cluster.poll_output(taker), Some(expect_match(&task)));
+    assert_eq!(count_waiters(&mut cluster), 0);
+}
+
+#[test]
+fn starved_taker_stops_parking_when_the_puts_end() {
+    let (mut cluster, ..) = starve_taker(None);
+
+    cluster.advance_time(Duration::from_secs(2));
+
+    assert_eq!(count_waiters(&mut cluster), 0);
+}
+
+#[test]
+fn probe_of_a_starved_taker_is_no_evidence_for_its_timeout() {
+    let (mut cluster, rival, taker) = starve_taker(Some(Duration::from_millis(20)));
+    assert!(put_and_poll(&mut cluster, rival, taker, 1));
+    cluster.hold_messages(is_probe);
+    cluster.advance_time(Duration::from_millis(10));
+    let early_probes = cluster.take_held_messages();
+    cluster.advance_time(Duration::from_millis(10));
+    let probes = cluster.stop_holding();
+
+    cluster.deliver_messages(&early_probes);
+    cluster.deliver_messages(&probes[1..]);
+
+    assert_eq!(cluster.poll_output(taker), None);
+    cluster.deliver_messages(&probes[..1]);
+    assert_eq!(cluster.poll_output(taker), Some(NO_MATCH));
+    assert_eq!(count_waiters(&mut cluster), 0);
+}
+
+#[test]
+fn scatter_reader_sees_a_task_although_a_keyed_taker_waits_for_each() {
+    let mut cluster = Cluster::default();
+    let [producer, taker, reader] =
+        ["producer", "taker", "reader"].map(|name| cluster.open_process(name));
+    cluster.start_call(reader, Call::Read { template: task_template(), timeout: None });
+    let task = make_task(&mut cluster, 0, 0);
+
+    for _ in 0..5 {
+        cluster.start_call(taker, make_take(make_exact_template(&task)));
+        cluster.advance_time(Duration::from_millis(500));
+        cluster.put_tuple(producer, &task);
+        assert_eq!(cluster.poll_output(taker), Some(expect_match(&task)));
+    }
+
+    assert_eq!(cluster.poll_output(reader), Some(expect_match(&task)));
+}
