@@ -91,6 +91,7 @@ impl Resources {
             to: to.replica,
             mark: self.store.get_mark(),
             pressure: self.get_pressure(),
+            memory_pressure: self.memory_pressure,
             eviction: self.eviction,
             is_trusted: self.store.get_durable_trust() == Trust::Trusted,
             body,

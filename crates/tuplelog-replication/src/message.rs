@@ -20,6 +20,8 @@ pub struct PeerMessage {
     /// How far the log of the sender is synced.
     pub(crate) mark: LogMark,
     pub(crate) pressure: Pressure,
+    /// The part of `pressure` that is due to memory.
+    pub(crate) memory_pressure: Pressure,
     /// Why the sender should not lead, if it should not.
     pub(crate) eviction: Option<EvictionCause>,
     /// Whether the sender could restart without waiting for all its peers.

@@ -38,6 +38,7 @@ pub(crate) struct Peer {
     pub heard_tick: Option<u64>,
     pub applied_index: u64,
     pub pressure: Pressure,
+    pub memory_pressure: Pressure,
     pub eviction: Option<EvictionCause>,
     pub is_trusted: bool,
     /// The last tick at which the peer was in a member list or sent anything.
@@ -75,6 +76,7 @@ impl Peers {
                 heard_tick: None,
                 applied_index: 0,
                 pressure: Pressure::Normal,
+                memory_pressure: Pressure::Normal,
                 eviction: None,
                 is_trusted: false,
                 relevant_tick: tick,

@@ -66,6 +66,11 @@ pub trait Leader<S: Service> {
         Pressure::Normal
     }
 
+    /// Returns the highest pressure on the memory of the replicas of the shard.
+    fn get_shard_memory_pressure(&self) -> Pressure {
+        self.get_memory_pressure()
+    }
+
     /// Returns by how many bytes the state may grow before the memory of this replica is critical.
     fn get_memory_room_bytes(&self) -> u64 {
         u64::MAX

@@ -54,6 +54,9 @@ pub struct Claim {
     pub unstored_bytes: u64,
     /// Whether the control leader has granted a [`PermitRequest`] for the put.
     pub has_permit: bool,
+    /// Whether the put has more tuples than its process has taken for it. Memory grows with their
+    /// number, which `credit` does not count.
+    pub is_expanding: bool,
 }
 
 impl Claim {

@@ -99,6 +99,13 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         self.get_local_pressure().max(peer_pressure.unwrap_or_default())
     }
 
+    /// Like [`Self::get_pressure`], for memory alone.
+    pub fn get_shard_memory_pressure(&self, shard: ShardId) -> Pressure {
+        let (replica, tick) = (self.get_replica(shard), self.context.resources.tick);
+        let peer_pressure = replica.map(|replica| replica.get_peer_memory_pressure(tick));
+        self.get_memory_pressure().max(peer_pressure.unwrap_or_default())
+    }
+
     /// Returns the leader and the voters of `shard`, as its replica here knows them.
     pub fn get_route(&self, shard: ShardId) -> Option<ShardRoute> {
         self.get_replica(shard).map(|replica| replica.get_route(&self.context))

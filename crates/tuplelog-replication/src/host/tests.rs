@@ -127,6 +127,7 @@ fn malformed_messages_do_not_stop_replica() {
                 to,
                 mark,
                 pressure,
+                memory_pressure: pressure,
                 eviction: None,
                 is_trusted: true,
                 body,
@@ -159,8 +160,17 @@ fn exchange_messages(
     let mark = host.context.resources.store.get_mark();
     let (shard, from, to) = (ShardId::CONTROL, ReplicaId(2), ReplicaId(1));
     let pressure = Pressure::Normal;
-    let message =
-        PeerMessage { shard, from, to, mark, pressure, eviction: None, is_trusted: true, body };
+    let message = PeerMessage {
+        shard,
+        from,
+        to,
+        mark,
+        pressure,
+        memory_pressure: pressure,
+        eviction: None,
+        is_trusted: true,
+        body,
+    };
     host.handle_peer_message(StoreId(2), message);
     while host.has_work() {
         host.process();

@@ -44,7 +44,7 @@ impl<M: StateMachine, T> Replica<M, T> {
             return Ok(());
         }
         (peer.heard_tick, peer.pressure) = (Some(tick), message.pressure);
-        peer.eviction = message.eviction;
+        (peer.memory_pressure, peer.eviction) = (message.memory_pressure, message.eviction);
         if let Body::Raft(message) = &message.body {
             peer.applied_index = message.applied_index;
         }

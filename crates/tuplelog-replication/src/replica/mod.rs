@@ -38,7 +38,7 @@ use crate::job::{ReplicaFault, catch_panic};
 use crate::leadership::Leadership;
 use crate::membership::{Health, Membership};
 use crate::message::LogPosition;
-use crate::peers::Peers;
+use crate::peers::{Peer, Peers};
 use crate::transfer::{Import, SnapshotHeader};
 
 /// Whether a replica can do more without a new input.
@@ -183,14 +183,23 @@ impl<M: StateMachine, T> Replica<M, T> {
         LogIndex(self.applied_index)
     }
 
-    /// Returns the highest pressure that a responsive peer has reported, except for those that are
-    /// evicted as full and not needed for a majority.
+    /// Returns the highest pressure that a peer which limits admission has reported.
     pub fn get_peer_pressure(&self, tick: u64) -> Pressure {
+        self.iter_limiting_peers(tick).map(|peer| peer.pressure).max().unwrap_or_default()
+    }
+
+    /// Like [`Self::get_peer_pressure`], for memory alone.
+    pub fn get_peer_memory_pressure(&self, tick: u64) -> Pressure {
+        self.iter_limiting_peers(tick).map(|peer| peer.memory_pressure).max().unwrap_or_default()
+    }
+
+    /// Iterates over the responsive peers, except those that are evicted as full and not needed for a
+    /// majority.
+    fn iter_limiting_peers(&self, tick: u64) -> impl Iterator<Item = &Peer> {
         let needs_every_voter = !self.membership.can_commit_without_one_voter();
-        let peers = (self.peers.iter())
-            .filter(|peer| peer.is_responsive(tick))
-            .filter(|peer| needs_every_voter || peer.eviction != Some(EvictionCause::Full));
-        peers.map(|peer| peer.pressure).max().unwrap_or_default()
+        (self.peers.iter())
+            .filter(move |peer| peer.is_responsive(tick))
+            .filter(move |peer| needs_every_voter || peer.eviction != Some(EvictionCause::Full))
     }
 
     pub fn get_route(&self, context: &Context<M, T>) -> ShardRoute {

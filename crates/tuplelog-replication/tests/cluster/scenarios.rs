@@ -294,6 +294,7 @@ fn leader_reports_memory_pressure_of_follower() {
     simulation.start_node(2);
     simulation.run_for(1_000);
     assert_eq!(simulation.get_host(0).get_pressure(SHARD), Pressure::Depleted);
+    assert_eq!(simulation.get_host(0).get_shard_memory_pressure(SHARD), Pressure::Depleted);
     assert_eq!(simulation.get_host(0).get_local_pressure(), Pressure::Normal);
 }
 

@@ -83,6 +83,10 @@ impl<S: Service> Leader<S> for LedShard<'_, S> {
         self.replicas.host.get_memory_pressure()
     }
 
+    fn get_shard_memory_pressure(&self) -> Pressure {
+        self.replicas.host.get_shard_memory_pressure(self.shard)
+    }
+
     fn get_memory_room_bytes(&self) -> u64 {
         self.replicas.host.get_memory_room_bytes()
     }

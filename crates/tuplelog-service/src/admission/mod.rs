@@ -11,6 +11,8 @@
 //! | `Depleted` | a checkpoint; a put or a read with a permit |
 //! | never | a take; the first reads after a checkpoint; a small checkpoint; trimming |
 //!
+//! If memory is exhausted, a put of more tuples than its process took also waits until a call needs one.
+//!
 //! The control leader grants the permits of puts from the same budget as flushes. A put needs one
 //! to be admitted as overdue, and to store several chunks on a server that may fill meanwhile.
 

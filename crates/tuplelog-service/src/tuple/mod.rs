@@ -26,6 +26,7 @@ use tuplelog_protocol::message::{BusyCause, Refusal, Request, Response};
 use tuplelog_state::session::Delivery;
 use tuplelog_state::tuple::{TupleCommand, TupleOutput, TupleState};
 
+use self::admission::ExpansionLimit;
 use self::collection::GarbageCollector;
 use self::indexes::IndexManager;
 use self::parking::ParkingLeases;
@@ -53,6 +54,7 @@ pub struct TupleService {
     probes: ProbeTrackers,
     sampler: Sampler,
     demand: DemandEstimator,
+    expansion: ExpansionLimit,
     reads: ReadAdmission,
     indexes: IndexManager,
     /// The call whose commit latency is being measured, and when it was proposed.
@@ -268,6 +270,7 @@ impl Service for TupleService {
             probes: ProbeTrackers::default(),
             sampler: Sampler::new(now, random),
             demand: DemandEstimator::default(),
+            expansion: ExpansionLimit::default(),
             reads: ReadAdmission::default(),
             indexes: IndexManager::new(now),
             timed_call: None,

@@ -24,6 +24,7 @@ const PERMIT_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 struct CurrentPut {
     length: u64,
+    tuple_count: usize,
     claim: Claim,
     first_refused_at: Option<Instant>,
     is_querying: bool,
@@ -45,6 +46,11 @@ impl CurrentPut {
 pub(crate) struct Backpressure {
     /// The bytes of the last run of takes, less those that were put since.
     credit_bytes: u64,
+    /// The same in tuples.
+    credit_count: usize,
+    /// The tuples that were taken since the last checkpoint, less those of overdue puts. The next
+    /// checkpoint frees their memory.
+    pinned_count: usize,
     has_put_since_take: bool,
     /// Whether the process has ever taken a tuple.
     has_taken: bool,
@@ -57,13 +63,19 @@ pub(crate) struct Backpressure {
 impl Backpressure {
     pub fn record_take(&mut self, length: usize) {
         if std::mem::take(&mut self.has_put_since_take) {
-            self.credit_bytes = 0;
+            (self.credit_bytes, self.credit_count) = (0, 0);
         }
         self.has_taken = true;
         self.credit_bytes += length as u64 + TAKE_BONUS_BYTES;
+        self.credit_count += 1;
+        self.pinned_count += 1;
     }
 
-    pub fn start_put(&mut self, length: u64) {
+    pub fn record_checkpoint(&mut self) {
+        self.pinned_count = 0;
+    }
+
+    pub fn start_put(&mut self, length: u64, tuple_count: usize) {
         let credit = match self.has_taken {
             false => Credit::None,
             true if length > self.credit_bytes => Credit::Partial,
@@ -71,19 +83,29 @@ impl Backpressure {
         };
         self.credit_bytes = self.credit_bytes.saturating_sub(length);
         self.has_put_since_take = true;
-        self.start_step(length, credit);
+        self.start_step(length, tuple_count, credit);
+        self.credit_count = self.credit_count.saturating_sub(tuple_count);
     }
 
     /// The next checkpoint of the process frees a recorded value, so that is always covered.
     pub fn start_record(&mut self, length: u64) {
-        self.start_step(length, Credit::Full);
+        self.start_step(length, 0, Credit::Full);
     }
 
-    fn start_step(&mut self, length: u64, credit: Credit) {
+    fn start_step(&mut self, length: u64, tuple_count: usize, credit: Credit) {
         let is_overdue = length < self.overdue_budget_bytes;
         self.overdue_budget_bytes = self.overdue_budget_bytes.saturating_sub(length);
-        let claim = Claim { credit, is_overdue, ..Claim::default() };
-        self.put = CurrentPut { length, claim, ..CurrentPut::default() };
+        let is_expanding = tuple_count > self.credit_count.max(self.pinned_count);
+        let claim = Claim { credit, is_expanding, ..Claim::default() };
+        self.put = CurrentPut { length, tuple_count, claim, ..CurrentPut::default() };
+        if is_overdue {
+            self.mark_overdue();
+        }
+    }
+
+    fn mark_overdue(&mut self) {
+        self.put.claim.is_overdue = true;
+        self.pinned_count = self.pinned_count.saturating_sub(self.put.tuple_count);
     }
 
     /// Learns the progress of the chunks. See [`Claim::unstored_bytes`].
@@ -109,10 +131,10 @@ impl Backpressure {
         let put = &mut self.put;
         let first_refused_at = *put.first_refused_at.get_or_insert(now);
         if !put.claim.is_overdue && now >= first_refused_at + TRIM_DELAY {
-            put.claim.is_overdue = true;
             self.overdue_budget_bytes = PRESSURE_RETAINED_BYTES.saturating_sub(put.length);
+            self.mark_overdue();
         }
-        put.get_claim(now)
+        self.put.get_claim(now)
     }
 }
 

@@ -134,7 +134,7 @@ impl LiveStep {
         };
         let tuples: Routed<_> = (0..).zip(tuples).map(encode).collect();
         let length = tuples.iter().map(|(_, tuple)| tuple.body.get_length()).sum();
-        context.backpressure.start_put(length);
+        context.backpressure.start_put(length, tuples.len());
         if upload.is_complete() && self.pending_part_count == 0 {
             self.send_keyed_parts(context, tuples, selectors);
         } else {

@@ -101,6 +101,11 @@ impl TupleState {
         self.store.removed_bytes()
     }
 
+    /// Returns the number of rows of the determinants that are not trimmed.
+    pub fn count_all_determinant_rows(&self) -> u64 {
+        self.determinant_totals.row_count
+    }
+
     /// Returns whether a blocked take or read matches the tuple with `key`.
     pub fn has_waiter(&self, space: SpaceId, key: &TupleKey) -> bool {
         self.waiters.has_recipient(space, key)

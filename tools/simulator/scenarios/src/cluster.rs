@@ -178,6 +178,12 @@ impl Cluster {
         self.list_shards().into_iter().for_each(|shard| self.change_leader(shard));
     }
 
+    /// Like [`Self::set_pressure`], for a pressure that is due to memory.
+    pub fn set_memory_pressure(&mut self, pressure: Pressure) {
+        self.set_pressure(pressure);
+        self.shards.values_mut().for_each(|shard| shard.set_memory_pressure(pressure));
+    }
+
     /// Sets the pressure of every shard.
     pub fn set_pressure(&mut self, pressure: Pressure) {
         self.pressure = pressure;

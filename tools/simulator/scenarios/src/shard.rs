@@ -24,6 +24,7 @@ pub(crate) trait AnyShard {
     /// Continues from a snapshot with a new service and an empty payload cache.
     fn change_leader(&mut self, now: Instant);
     fn set_pressure(&mut self, pressure: Pressure);
+    fn set_memory_pressure(&mut self, pressure: Pressure);
     fn term(&self) -> Term;
     fn applied_index(&self) -> LogIndex;
     fn payload_count(&self) -> usize;
@@ -36,6 +37,7 @@ struct Replica<S: Service> {
     state: S::Machine,
     applied_index: LogIndex,
     pressure: Pressure,
+    memory_pressure: Pressure,
     payloads: BTreeMap<PayloadId, Bytes>,
     /// The payloads up to this one were stored under an earlier leader.
     last_uncached_payload: PayloadId,
@@ -68,6 +70,10 @@ impl<S: Service> Leader<S> for Replica<S> {
 
     fn pressure(&self) -> Pressure {
         self.pressure
+    }
+
+    fn get_memory_pressure(&self) -> Pressure {
+        self.memory_pressure
     }
 
     fn get_cached_payload(&self, payload: PayloadId) -> Option<Bytes> {
@@ -118,6 +124,7 @@ impl<S: Service> Shard<S> {
             state: S::Machine::default(),
             applied_index: LogIndex(1),
             pressure: Pressure::Normal,
+            memory_pressure: Pressure::Normal,
             payloads: BTreeMap::new(),
             last_uncached_payload: PayloadId(0),
             proposals: Vec::new(),
@@ -188,6 +195,10 @@ impl<S: Service> AnyShard for Shard<S> {
 
     fn set_pressure(&mut self, pressure: Pressure) {
         self.replica.pressure = pressure;
+    }
+
+    fn set_memory_pressure(&mut self, pressure: Pressure) {
+        self.replica.memory_pressure = pressure;
     }
 
     fn term(&self) -> Term {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tuplelog_protocol::cluster::Pressure;
+use tuplelog_protocol::key::TupleKey;
 use tuplelog_protocol::tuple;
 use tuplelog_protocol::tuple::Tuple;
 use tuplelog_scenarios::{Client, Cluster};
@@ -128,4 +129,53 @@ fn exhausted_shard_admits_the_next_large_read_when_the_last_reader_has_checkpoin
     cluster.deliver_feed();
 
     assert!(completes_within(&mut cluster, second, 1));
+}
+
+/// Returns a stage that has taken `taken_count` items, and puts three results on their shard.
+fn start_expanding_stage(cluster: &mut Cluster, taken_count: u64) -> (Client, Tuple) {
+    let stage = cluster.open_process("stage");
+    for _ in 0..taken_count {
+        cluster.take_tuple(stage, &item_template());
+    }
+    let routing = cluster.get_routing();
+    let route_tuple = |tuple: &Tuple| routing.route_tuple(&TupleKey::from(tuple));
+    let mut results = (0..).map(|step| tuple![format!("result-{step}"), 0]);
+    let result = results.find(|result| route_tuple(result) == route_tuple(&make_item(0))).unwrap();
+    cluster.start_call(stage, Call::Put(vec![result.clone(); 3]));
+    (stage, result)
+}
+
+#[test]
+fn put_of_more_tuples_than_were_taken_waits_at_exhausted_memory_until_a_take_needs_it() {
+    let mut cluster = create_full_cluster(Pressure::Normal);
+    cluster.set_memory_pressure(Pressure::Exhausted);
+    let (stage, result) = start_expanding_stage(&mut cluster, 1);
+    assert!(!completes_within(&mut cluster, stage, 20));
+
+    start_new_process(&mut cluster, "consumer", make_take(make_exact_template(&result)));
+
+    assert!(completes_within(&mut cluster, stage, 2));
+}
+
+#[test]
+fn put_of_several_tuples_becomes_overdue_on_an_exhausted_disk_or_after_as_many_takes() {
+    for (memory_pressure, taken_count) in [(Pressure::Normal, 1), (Pressure::Exhausted, 3)] {
+        let mut cluster = create_full_cluster(Pressure::Normal);
+        cluster.set_memory_pressure(memory_pressure);
+        cluster.set_pressure(Pressure::Exhausted);
+        let (stage, _) = start_expanding_stage(&mut cluster, taken_count);
+        assert!(completes_within(&mut cluster, stage, 4));
+    }
+}
+
+#[test]
+fn expanding_put_is_admitted_if_idle_consumers_pin_the_memory() {
+    let mut cluster = create_full_cluster(Pressure::Normal);
+    let take_many = Call::TakeMany { template: item_template(), max_count: 1000 };
+    start_new_process(&mut cluster, "consumer", take_many);
+    cluster.set_memory_pressure(Pressure::Exhausted);
+    let (stage, _) = start_expanding_stage(&mut cluster, 1);
+
+    assert!(!completes_within(&mut cluster, stage, 9));
+    assert!(completes_within(&mut cluster, stage, 3));
 }

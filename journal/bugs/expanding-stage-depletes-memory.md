@@ -1,0 +1,25 @@
+# A stage that puts more tuples than it takes deadlocked at the memory limit
+
+**Found by** a model that tested the core, and did not write it.
+
+**How it showed.** A stage took one tuple and put 200, and the next took those and put a sum. With `--memory-limit 8MiB` and a second stage that started late, both blocked for good at about
+125,000 tuples. It needed a tag for each step, or inputs of 8 kB.
+
+**Cause.** Admission ranks puts by bytes and by the queue of their tag, while memory grows with the number of tuples. A new tag is a short queue, and 8 kB cover 200 small tuples. So the puts became overdue,
+their permits count only the disk, and they continued to `Depleted`. That also stops the put of the next stage.
+
+**Fix.** A put is *expanding* if it has more tuples than its process took before it, and than it pins. While a replica's memory is `Exhausted`, such a put waits until a call needs one of its tuples.
+Both pipelines then stopped near 110,000 tuples, and drained with one or eight processes in the second stage.
+
+Blocked consumers cannot checkpoint, and may await a marker that follows the batch. So the put is admitted as before if the shard has had no take for 10 s, and has a determinant row for every eight tuples.
+
+| Rejected, by argument | Why |
+|---|---|
+| Count memory in the permits | They hand out a share of the rest every 3 s, so a stage that is late for long enough still finds none. |
+| Apply the rule to the disk too | Workers that split large tuples of their own tag have no blocked consumer, and need their overdue puts. |
+
+**Cost.** Expanding puts that nobody awaits stop at 1.10 times the limit instead of 1.25. Claims and the messages between replicas have one more field each.
+
+**What remains.** The exception can still deplete the memory, if consumers pin that much and then compute for over 10 s. That was not run.
+
+**Tests.** `put_of_more_tuples_than_were_taken_waits_at_exhausted_memory_until_a_take_needs_it` and the two after it in the scenarios of `admission.rs`.
