@@ -31,9 +31,14 @@ servers of one shard could both do so in one outage.
 
 **Cost.** While a replica is unreadable, its log frees no file from before the start.
 
-**Still open.** A bad sector in the *last* segment hides the manifest, and maybe a vote of any replica of that log. The server exits with its
-files intact, which is the crash of one server, and is rebuilt elsewhere or from an empty directory.
-[`unreadable_last_segment_stops_server.py`](../../tools/known_issues/unreadable_last_segment_stops_server.py) shows it, and is expected to fail.
+**The last segment.** A bad sector there hides the manifest, and maybe a vote of any replica of that log, so the server exited at each start
+until an operator emptied its directory. It now does what was rejected above, but not before it has retried for 15 s. That is longer than the
+status shows a stopped server as up, and every other server of its shards must be up. So of two that fail together, at least one sees the other as
+down. Until then it opens its logs again every 10 s, and serves once the error ends.
+
+That costs the rebuild of the whole store for one sector, or for an outage of 15 s on one server. The only seed finds no other server while it
+retries, unless it has a rendezvous directory, and then still needs the empty directory. A server that had already waited or served in the same process ignores
+SIGTERM during these retries. The tests are `server_with_an_unreadable_last_segment_is_rebuilt` and `majority_with_unreadable_last_segments_keeps_its_stores`.
 
 **Tests.** `replica_that_cannot_read_its_committed_entries_is_replaced`,
 `unreadable_replica_keeps_its_files_and_returns_when_they_are_readable`, `removal_of_an_unreadable_replica_frees_its_files`,

@@ -19,7 +19,6 @@ SCRIPTS = [
     "resumed_snapshot_serves_stale_data",
     "sole_replica_serves_live_copy",
     "reinstalled_servers_found_second_cluster",
-    "unreadable_last_segment_stops_server",
     "refused_puts_have_no_order",
     "cancelled_put_leaves_chunks",
     "copied_agents_share_id",

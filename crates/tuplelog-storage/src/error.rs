@@ -16,6 +16,12 @@ pub struct IoError {
 }
 
 impl IoError {
+    /// Returns whether a read has failed with `EIO`, as for a bad sector.
+    pub fn is_device_read_error(&self) -> bool {
+        self.operation == Operation::Read
+            && self.cause.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
+    }
+
     /// After a failed sync the kernel may have dropped the data, and a retry would report success.
     pub(crate) fn is_sync_failure(&self) -> bool {
         self.operation == Operation::Sync

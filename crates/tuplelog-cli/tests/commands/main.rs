@@ -35,6 +35,7 @@ mod outages;
 mod output;
 mod peer_checkpoints;
 mod placement;
+mod read_errors;
 mod recovery_deadline;
 mod resumes;
 mod running_jobs;

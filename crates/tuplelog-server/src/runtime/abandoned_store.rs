@@ -7,13 +7,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{PlacementVersion, ShardId, StoreId};
-use tuplelog_protocol::inspect::ClusterStatus;
 use tuplelog_protocol::message::{Response, ServerRequest};
 use tuplelog_transport::{ClusterClient, ClusterFile, Dialer};
 
-use super::copies::{RETRY_INTERVAL, run_future};
+use super::copies::{RETRY_INTERVAL, run_future, wait_for_status};
 use super::error::ServerError;
 use super::options::ServerConfig;
 
@@ -37,8 +35,9 @@ pub(super) fn refuse_abandoned_store(
     }
     let status = run_future(async {
         let dialer = Dialer::new(cluster.clone(), Some(config.listen_address.ip()));
+        let client = ClusterClient::new(dialer.clone());
         tokio::select! {
-            status = wait_for_status(ClusterClient::new(dialer.clone())) => Some(status),
+            status = wait_for_status(&client) => Some(status),
             _ = timeout(CONTROL_TIMEOUT, wait_while_unknown(&dialer, store)) => None,
         }
     })?;
@@ -59,16 +58,6 @@ pub(super) fn refuse_abandoned_store(
         placement.shard
     );
     Err(ServerError::DataDirectory { path: config.data_directory.clone(), problem })
-}
-
-async fn wait_for_status(client: ClusterClient) -> ClusterStatus {
-    loop {
-        let response = client.request_control(ControlRequest::GetStatus).await;
-        if let Ok(Some(ControlResponse::Status(status))) = response {
-            return status;
-        }
-        sleep(RETRY_INTERVAL).await;
-    }
 }
 
 /// Returns once a running control replica lists `store`, or none answers.

@@ -12,7 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::ids::{ShardId, StoreId};
-use tuplelog_protocol::inspect::ShardSummary;
+use tuplelog_protocol::inspect::{ClusterStatus, ShardSummary};
 use tuplelog_protocol::message::Channel;
 use tuplelog_transport::{ClusterClient, ClusterFile, Dialer, Listener, Purpose};
 
@@ -138,13 +138,21 @@ async fn wait_for_other_leaders(client: ClusterClient, store: StoreId) {
     };
     let mut reported_shard: Option<ShardId> = None;
     loop {
+        let status = wait_for_status(&client).await;
+        let Some(summary) = status.shards.iter().find(needs_store) else { return };
+        let shard = summary.placement.shard;
+        if reported_shard.replace(shard) != Some(shard) {
+            tracing::warn!(%store, "keeping this store while shard {shard} has no leader without it");
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+pub(super) async fn wait_for_status(client: &ClusterClient) -> ClusterStatus {
+    loop {
         let response = client.request_control(ControlRequest::GetStatus).await;
         if let Ok(Some(ControlResponse::Status(status))) = response {
-            let Some(summary) = status.shards.iter().find(needs_store) else { return };
-            let shard = summary.placement.shard;
-            if reported_shard.replace(shard) != Some(shard) {
-                tracing::warn!(%store, "keeping this store while shard {shard} has no leader without it");
-            }
+            return status;
         }
         sleep(RETRY_INTERVAL).await;
     }

@@ -29,6 +29,7 @@ mod metrics;
 mod options;
 mod pacing;
 mod peers;
+mod read_errors;
 mod record_file;
 mod stall_gate;
 mod stop_record;
@@ -85,6 +86,7 @@ pub fn run_server(cluster_file: &Path, options: ServerOptions) -> Result<(), Ser
             return Ok(());
         }
     }
+    let mut retry_count = 0;
     loop {
         copies::refuse_copy(&cluster, &config, &mut directory)?;
         let Err(error) = run_store(&cluster, &config, &directory) else { return Ok(()) };
@@ -100,6 +102,23 @@ pub fn run_server(cluster_file: &Path, options: ServerOptions) -> Result<(), Ser
                 directory.rollback_marker_directory()
             );
         }
+        if let ServerError::Store { cause: StoreFailure::Open(OpenError::Io(cause)), .. } = &error
+            && cause.is_device_read_error()
+            && config.settings.replica_count > 1
+            // Otherwise the store is new, and the disk has already failed its replacement.
+            && directory.is_committed()
+        {
+            tracing::error!(%store, retry_count, "{error}; retrying");
+            if read_errors::handle_read_error(&cluster, &config, store, retry_count)? {
+                tracing::error!(%store, "retiring this store, because its shards serve without it");
+                directory.retire_store();
+                retry_count = 0;
+            } else {
+                retry_count += 1;
+            }
+            continue;
+        }
+        retry_count = 0;
         match error.get_recovery_action() {
             // With one replica there is nothing to rebuild from, so an operator must decide.
             _ if config.settings.replica_count == 1 => return Err(error),
