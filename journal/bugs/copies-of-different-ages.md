@@ -19,4 +19,7 @@ connections, a write would wait for every shard that its process has ever used. 
 unfinished process, and only since its last checkpoint. It was not built. The servers notice the mixture through their markers and the rendezvous
 directory, which the operator has deleted here, against the manual's "Restore every server from the same backup".
 
+Servers that share no shard could also store each other's start tokens, and refuse a mixture. That was only considered. It is a third
+record of what the deleted ones showed, and whoever must continue from the one copy that is left would need a way to delete it too.
+
 **Test.** [`copies_of_different_ages.py`](../../tools/known_issues/copies_of_different_ages.py), expected to fail.
