@@ -32,7 +32,7 @@ SCRIPTS = [
     "copies_of_different_ages",
     "output_goes_to_other_user",
 ]
-REQUIRED_COMMANDS = ["cc", "ip", "mount", "nft", "tc", "timeout", "tuplelog", "unshare"]
+REQUIRED_COMMANDS = ["ip", "mount", "nft", "tc", "timeout", "tuplelog", "unshare"]
 CONCURRENT_SCRIPT_COUNT = 10
 TOTAL_TIMEOUT_SECONDS = 330
 # The exit or the kill of `unshare` ends every process of the PID namespace, and unmounts /dev/shm.
