@@ -244,6 +244,11 @@ impl Session {
         groups.memberships.is_none().then_some(groups.origin)
     }
 
+    /// Returns whether control format 5 or a later one has created the space.
+    pub fn has_format_5_space(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.executor.space.has_atomic_long_batches)
+    }
+
     /// Returns the job that created the process or its original, itself or through a worker.
     pub fn get_group_job(&self) -> Option<JobId> {
         self.process.as_ref()?.executor.groups.origin.job

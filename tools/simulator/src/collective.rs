@@ -109,7 +109,7 @@ async fn run_collective(
 ) -> Result<Vec<Value>> {
     let Collective { rank, size, operation, root, operand, element_count, .. } = *collective;
     let member =
-        Member { space, group: Group::new(&*collective.group, rank, size)?, version: Version::V3 };
+        Member { space, group: Group::new(&*collective.group, rank, size)?, version: Version::V4 };
     let create_array = |offset: u32| {
         let elements = vec![operand + i64::from(offset); element_count as usize];
         Value::from(Array::from_elements(&[element_count.into()], &elements).expect("it is 1-D"))

@@ -76,7 +76,8 @@ pub struct Space {
     #[serde(with = "AddedIn::<4>")]
     pub ignores_vector_order: bool,
     /// Whether the tuples of a batch for one shard are never split into several calls. It is false for
-    /// a space that an earlier format created, whose logs have those calls.
+    /// a space that an earlier format created, whose logs have those calls. It also selects
+    /// version 4 of the collectives.
     #[serde(with = "AddedIn::<5>")]
     pub has_atomic_long_batches: bool,
 }

@@ -49,7 +49,7 @@ pub(crate) struct CallExecutor {
     /// Whether a standby has reached a step that its log cannot answer (R20).
     pub needs_promotion: bool,
     log: ReplayLog,
-    space: Space,
+    pub space: Space,
     planner: Planner,
     last_call: LastCall,
     /// The hash chain at the last `BeginAttempt`.

@@ -1,5 +1,7 @@
 //! `allgather`.
 
+use std::ops::Range;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tuplelog_protocol::codec;
@@ -21,7 +23,7 @@ impl<S: TupleSpace> Member<'_, S> {
         let max_inline_length =
             MAX_COPIED_BYTES.min(MAX_TUPLE_BYTES / 2 / self.group.size() as usize);
         let length = codec::measure_encoded_length(&value);
-        let is_current = self.version == Version::V3;
+        let is_current = self.version >= Version::V3;
         let limited_length = match is_current {
             true => value.content_length(),
             false => codec::measure_encoded_length(&vec![&value]),
@@ -51,10 +53,14 @@ impl<S: TupleSpace> Member<'_, S> {
 
 impl<S: TupleSpace> Collective<'_, S> {
     /// Limits only the contents of the values. Their encodings may need further rounds.
+    ///
+    /// After an accepted divergence, the first round may be that of another `value` (R25). So it only
+    /// decides who sends in which round, and each encoding gives its own length.
     async fn concatenate_values(&mut self, value: Value, is_inline: bool) -> Result<Vec<Value>> {
-        let encoding = if is_inline { Bytes::new() } else { codec::encode(&value) };
-        let item =
-            if is_inline { Ok(value) } else { Err((value.content_length(), encoding.len())) };
+        let item = match is_inline {
+            true => Ok(value.clone()),
+            false => Err((value.content_length(), codec::measure_encoded_length(&value))),
+        };
         let items = self.concatenate_items(item).await?;
         let lengths = items.iter().map(|item| {
             item.as_ref().map_or_else(|&lengths| lengths, |value| (value.content_length(), 0))
@@ -62,29 +68,37 @@ impl<S: TupleSpace> Collective<'_, S> {
         let (content_lengths, encoded_lengths): (Vec<_>, Vec<_>) = lengths.unzip();
         let total_check = check_total_length(content_lengths.iter().sum());
         self.resolve_outcome(total_check.map_err(Failure::Aborted)).await?;
-        let offset = encoded_lengths.iter().take(self.envelope.group.rank() as usize).sum();
+        let rank = self.envelope.group.rank() as usize;
+        let offset: usize = encoded_lengths.iter().take(rank).sum();
+        let own_range = offset..offset + encoded_lengths.get(rank).unwrap_or(&0);
+        let encoding = if own_range.is_empty() { Bytes::new() } else { codec::encode(&value) };
         let total_length = encoded_lengths.iter().sum();
-        let mut encodings = self.concatenate_bytes(&encoding, offset, total_length).await?;
+        let mut encodings = self.concatenate_bytes(&encoding, own_range, total_length).await?;
         let values = items.into_iter().map(|item| {
-            item.or_else(|(_, length)| {
-                decode_value(&Value::Bytes(encodings.split_to(length.min(encodings.len()))))
+            item.or_else(|_| {
+                let (value, remainder) = codec::decode_prefix(&encodings)?;
+                encodings = remainder;
+                Ok::<_, codec::DecodeError>(value)
             })
         });
-        let values = values.collect::<Result<_, _>>().map_err(Failure::Misaligned);
-        self.resolve_outcome(values).await
+        let values = values.collect::<Result<_, _>>();
+        self.resolve_outcome(values.map_err(|cause| Failure::Misaligned(cause.to_string()))).await
     }
 
-    /// Returns the `total_length` bytes of all members, among which `bytes` start at `offset`.
+    /// Returns the bytes of all members. `own_range` and `total_length` only assign them to rounds.
     async fn concatenate_bytes(
         &mut self,
         bytes: &Bytes,
-        offset: usize,
+        own_range: Range<usize>,
         total_length: usize,
     ) -> Result<Bytes> {
+        let get_index = |position: usize| match position < own_range.end {
+            true => position.saturating_sub(own_range.start).min(bytes.len()),
+            false => bytes.len(),
+        };
         let mut parts = Vec::new();
         for round_start in (0..total_length).step_by(MAX_COMBINED_BYTES) {
-            let [start, end] = [round_start, round_start + MAX_COMBINED_BYTES]
-                .map(|position| position.saturating_sub(offset).min(bytes.len()));
+            let [start, end] = [round_start, round_start + MAX_COMBINED_BYTES].map(get_index);
             let join = |parts: Vec<(u32, Value)>| {
                 join_bytes(parts.into_iter().map(|(_, part)| part).collect()).map(Value::Bytes)
             };

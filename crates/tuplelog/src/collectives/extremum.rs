@@ -20,7 +20,7 @@ impl<S: TupleSpace> Member<'_, S> {
         reduction: Reduction,
     ) -> Result<(Value, Value)> {
         reduction.describe_operand(&value)?;
-        let is_current = self.version == Version::V3;
+        let is_current = self.version >= Version::V3;
         let ranks = match &value {
             Value::Array(array) if is_current && count_elements(array) > MAX_LOCATED_COUNT => {
                 UNKNOWN_RANKS
@@ -53,7 +53,7 @@ impl<S: TupleSpace> Collective<'_, S> {
         operand: Value,
         reduction: Reduction,
     ) -> Result<(Value, Value)> {
-        let is_current = self.envelope.version == Version::V3;
+        let is_current = self.envelope.version >= Version::V3;
         let zero_order = if is_current { ZeroOrder::Equal } else { ZeroOrder::BySign };
         let combine = |operands| {
             fold_operands(operands, |left, _, right| {

@@ -98,6 +98,7 @@ impl Envelope {
             Version::V1 => 1,
             Version::V2(_) => 2,
             Version::V3 => 3,
+            Version::V4 => 4,
         };
         let signature = format!("{call} of {} ranks, version {number}", group.size());
         Self {
@@ -117,7 +118,7 @@ impl Envelope {
             Value::Int(_) | Value::Bool(_) | Value::Str(_) => codec::encode(operand),
             _ => ResultLayout::from(operand).to_string().into(),
         };
-        if self.version == Version::V3 {
+        if self.version >= Version::V3 {
             let digest = u128::from_le_bytes(Digest::compute(&structure).0);
             self.operand_digest = Value::Int(digest as i64);
         }
@@ -156,7 +157,7 @@ impl Envelope {
         if let Value::Str(signature) = &message.0[4]
             && let Err(cause) = self.merge_signature(sender, signature)
         {
-            let is_aligned = self.version == Version::V3
+            let is_aligned = self.version >= Version::V3
                 || (message.0[5] != Value::Int(FAILURE_KIND) && self.has_same_pattern(signature));
             let failure = if is_aligned { Failure::Aborted } else { Failure::Misaligned };
             return Body::Failure(failure(cause));

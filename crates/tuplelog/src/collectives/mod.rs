@@ -53,15 +53,17 @@ const NO_VALUE: Value = Value::Bool(false);
 type Outcome<T = Value> = Result<T, Failure>;
 
 /// The algorithms that a process uses throughout its life.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Version {
     /// Those of control format 2: groups do not form, and a collective is never aborted.
     V1,
     /// Those of control format 3: groups do not form, and only some collectives synchronize. The name
     /// of a group is unique in this job, or else in the space.
     V2(Option<JobId>),
-    /// The current ones.
+    /// Those of a space of control format 4: a leader does not log its own operand.
     V3,
+    /// The current ones.
+    V4,
 }
 
 /// The calls that collectives make. The simulator implements it too.
@@ -103,7 +105,7 @@ impl<'a, S: TupleSpace> Member<'a, S> {
         // Version 1 chooses its leaders by the length, so its operands must have one layout.
         let call = match self.version {
             Version::V1 => format!("allreduce({layout}, {reduction})"),
-            Version::V2(_) | Version::V3 => format!("allreduce({reduction})"),
+            Version::V2(_) | Version::V3 | Version::V4 => format!("allreduce({reduction})"),
         };
         self.reduce_values(&call, value, reduction).await
     }

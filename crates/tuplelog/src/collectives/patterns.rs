@@ -28,7 +28,7 @@ pub(super) struct Collective<'a, S> {
 impl<'a, S: TupleSpace> Collective<'a, S> {
     /// Waits until the group of `envelope` has formed.
     pub async fn join(space: &'a mut S, mut envelope: Envelope) -> Result<Self> {
-        if envelope.version == Version::V3 {
+        if envelope.version >= Version::V3 {
             envelope.group_id = Some(space.join_group(&envelope.group).await?);
         }
         Ok(Self { space, envelope, get_layout: |value| value.into() })
@@ -40,7 +40,7 @@ impl<'a, S: TupleSpace> Collective<'a, S> {
 
     /// Returns whether every collective begins with one pattern, and so can be aborted.
     pub fn is_synchronizing(&self) -> bool {
-        self.envelope.version == Version::V3
+        self.envelope.version >= Version::V3
     }
 
     /// Sends each of `values` to its rank, and returns the value from each of `senders`.
@@ -105,9 +105,9 @@ impl<'a, S: TupleSpace> Collective<'a, S> {
         combine: impl Fn(RankedValues) -> Result<Value, String>,
     ) -> Result<Outcome> {
         // A promoted value may exceed a message, whose refusal the other members would not learn.
-        let is_limited = self.envelope.version == Version::V3 && self.envelope.group.size() > 1;
+        let is_limited = self.envelope.version >= Version::V3 && self.envelope.group.size() > 1;
         // A replay combines again, and the logs of earlier versions hold results in the program's mode.
-        let uses_program_mode = self.envelope.version != Version::V3;
+        let uses_program_mode = self.envelope.version < Version::V3;
         let combine = |values: Outcome<_>| {
             let values = values?;
             let value = if uses_program_mode {
@@ -140,9 +140,27 @@ impl<'a, S: TupleSpace> Collective<'a, S> {
         let followers: Vec<_> = (rank + 1..size.min(rank + block_length)).collect();
         let peers: Vec<_> =
             (0..size).step_by(block_length as usize).filter(|&peer| peer != rank).collect();
-        let subtotal = combine(self.collect_values(Body::Value(value), &followers).await?);
+        let subtotal = combine(self.collect_block(value, &followers).await?);
         let total = self.combine_with_peers(subtotal, &peers, combine).await?;
         self.distribute_outcome(total, &followers).await
+    }
+
+    /// Returns the own `value` of a leader, and those of its `followers`.
+    ///
+    /// In a group that spans several shards, a later call may have reached only some of them before a
+    /// crash. So the leader logs `value`, and a replay with another one sends the same result (R25).
+    async fn collect_block(
+        &mut self,
+        value: Value,
+        followers: &[u32],
+    ) -> Result<Outcome<RankedValues>> {
+        let (rank, size) = (self.envelope.group.rank(), self.envelope.group.size());
+        if self.envelope.version < Version::V4 || size <= MEMBERS_PER_LEADER {
+            return self.collect_values(Body::Value(value), followers).await;
+        }
+        let senders = [&[rank], followers].concat();
+        let bodies = self.exchange_messages(&Body::Value(value), &[rank], &senders).await?;
+        Ok(list_values(senders.into_iter().zip(bodies).collect()))
     }
 
     /// Each leader sends its subtotal to all others. If one is large, it only says so, and all then

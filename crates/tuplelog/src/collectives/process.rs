@@ -30,8 +30,10 @@ impl AsyncProcess {
     /// Prepares a collective over `group`, or else over the group of the process in its job.
     pub(crate) fn create_member(&mut self, group: Option<&Group>) -> Result<Member<'_, Self>> {
         let group = group.cloned().map_or_else(|| Group::from_job(self), Ok)?;
+        let is_new_space = self.inspect_session(Session::has_format_5_space);
+        let latest_version = if is_new_space { Version::V4 } else { Version::V3 };
         let version =
-            self.inspect_session(Session::get_group_origin).map_or(Version::V3, |origin| {
+            self.inspect_session(Session::get_group_origin).map_or(latest_version, |origin| {
                 match origin.job.filter(|_| !group.name().starts_with(SPACE_PREFIX)) {
                     None if origin.is_format_2_space => Version::V1,
                     job => Version::V2(job),

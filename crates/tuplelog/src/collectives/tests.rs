@@ -13,6 +13,8 @@ use crate::{Array, AsyncProcess};
 
 /// The space has 1.0 in its place, as after an accepted divergence.
 const DIVERGED_OPERAND: f64 = 1.25;
+/// The same, but only the shard of the first 128 ranks has the call of the earlier execution.
+const PARTLY_DIVERGED_OPERAND: f64 = 1.5;
 
 #[derive(Default)]
 struct Queue {
@@ -35,6 +37,8 @@ struct Store {
 struct MemorySpace {
     store: Rc<RefCell<Store>>,
     commit_count: usize,
+    /// What an earlier execution has sent in the next call.
+    logged_value: Option<Value>,
 }
 
 fn format_queue_key(fields: &[impl ToString]) -> Vec<String> {
@@ -64,9 +68,15 @@ impl TupleSpace for MemorySpace {
         let hash =
             encoded.iter().fold(0, |hash, &byte| (hash * 257 + u64::from(byte)) % 0xffff_fffb);
         self.store.borrow_mut().call_digest += hash;
+        let logged_value = self.logged_value.take_if(|_| !tuples.is_empty());
         for mut tuple in tuples {
-            if tuple.0[6] == Value::Float(DIVERGED_OPERAND) {
+            let is_on_first_shard = matches!(tuple.0[2], Value::Int(..128));
+            if tuple.0[6] == Value::Float(DIVERGED_OPERAND)
+                || (tuple.0[6] == Value::Float(PARTLY_DIVERGED_OPERAND) && is_on_first_shard)
+            {
                 tuple.0[6] = 1.0.into();
+            } else if let Some(value) = &logged_value {
+                tuple.0[6] = value.clone();
             }
             let mut store = self.store.borrow_mut();
             store.tuple_count += 1;
@@ -109,7 +119,7 @@ struct TestProcess(MemorySpace, Group);
 
 impl TestProcess {
     fn create_member(&mut self) -> Member<'_, MemorySpace> {
-        self.select_version(Version::V3)
+        self.select_version(Version::V4)
     }
 
     fn select_version(&mut self, version: Version) -> Member<'_, MemorySpace> {
@@ -124,7 +134,7 @@ fn run_group(size: u32, program: impl AsyncFn(&mut TestProcess, u32) + Copy + 's
     tokio::task::LocalSet::new().block_on(&runtime, async {
         let mut tasks = tokio::task::JoinSet::new();
         for rank in 0..size {
-            let space = MemorySpace { store: store.clone(), commit_count: 0 };
+            let space = MemorySpace { store: store.clone(), commit_count: 0, logged_value: None };
             let mut process = TestProcess(space, Group::new("test", rank, size).unwrap());
             tasks.spawn_local(async move { program(&mut process, rank).await });
         }
@@ -142,8 +152,8 @@ fn allreduce_has_a_fixed_order_and_bounded_commits_and_tuples() {
         (2, 1, 1, 4),
         (16, 1, 1, 256),
         (17, 17, 2, 33),
-        (129, 65, 3, 260),
-        (6400, 400, 3, 13_040),
+        (129, 65, 3, 262),
+        (6400, 400, 3, 13_056),
     ] {
         let operands: Vec<_> = (0..size).map(get_operand).collect();
         let expected = operands.chunks(block_length).map(|block| block.iter().sum::<f64>()).sum();
@@ -385,7 +395,7 @@ fn rooted_calls_have_bounded_commits_and_tuples() {
         })
     });
     let expected =
-        [[(1, 256); 3], [(2, 255), (3, 383), (3, 383)], [(3, 13_040), (5, 19_440), (5, 19_440)]];
+        [[(1, 256); 3], [(2, 255), (3, 383), (3, 383)], [(3, 13_056), (5, 19_456), (5, 19_456)]];
     assert_eq!(costs, expected);
 }
 
@@ -411,6 +421,69 @@ fn members_agree_when_the_messages_of_an_earlier_execution_stand() {
             assert_eq!(process.create_member().broadcast(Some(value), 0).await, Ok(1.0.into()));
         });
     }
+}
+
+#[test]
+fn members_agree_when_only_one_shard_has_the_messages_of_an_earlier_execution() {
+    for size in [128, 129, 256, 300] {
+        run_group(size, async move |process, rank| {
+            let value = Value::from(if rank == 0 { PARTLY_DIVERGED_OPERAND } else { 0.0 });
+            let sum = process.create_member().allreduce(value.clone(), Reduction::Sum).await;
+            assert_eq!(sum, Ok(1.0.into()));
+            assert_eq!(process.create_member().broadcast(Some(value), 0).await, Ok(1.0.into()));
+        });
+    }
+}
+
+/// It is expected to fail; see journal/bugs/accepted-divergence-splits-allreduce.md.
+#[test]
+#[should_panic(expected = "the totals differ")]
+fn members_of_version_3_agree_when_only_one_shard_has_earlier_messages() {
+    run_group(300, async |process, rank| {
+        let value = Value::from(if rank == 0 { PARTLY_DIVERGED_OPERAND } else { 0.0 });
+        let sum = process.select_version(Version::V3).allreduce(value, Reduction::Sum).await;
+        assert!(sum == Ok(1.0.into()), "the totals differ");
+    });
+}
+
+#[test]
+fn allgather_continues_when_the_length_of_an_earlier_execution_stands() {
+    let lengths = [(70_000, 70_100), (70_000, 69_000), (70_000, 10), (10, 70_000)];
+    for (version, size) in [(Version::V3, 3), (Version::V4, 3), (Version::V4, 17)] {
+        for (old_length, new_length) in lengths {
+            run_group(size, async move |process, rank| {
+                let [old, new, other] = [(1, old_length), (2, new_length), (3, 40_000)]
+                    .map(|(byte, length)| Value::from(vec![byte; length]));
+                let is_inline = old_length < MAX_COPIED_BYTES;
+                let mut expected = vec![other.clone(); size as usize];
+                expected[1] = if is_inline { old.clone() } else { new.clone() };
+                if rank == 1 {
+                    let lengths = (old_length, codec::measure_encoded_length(&old));
+                    let item = if is_inline { Ok(old) } else { Err(lengths) };
+                    process.0.logged_value = encode_value(&vec![item]).ok();
+                }
+                let value = if rank == 1 { new } else { other };
+                let values = process.select_version(version).allgather(value).await;
+                assert!(values.unwrap() == expected);
+            });
+        }
+    }
+}
+
+/// The digests are those from before version 4.
+#[test]
+fn version_3_keeps_its_calls() {
+    let digests = [2, 20, 130].map(|size| {
+        let store = run_group(size, async move |process, _| {
+            for (index, length) in (0..13).flat_map(|index| [(index, 1), (index, 5000)]) {
+                // An `allgather` or an `alltoall` of that many large values would take long.
+                let length = if matches!(index, 10 | 11) && size > 20 { 1 } else { length };
+                run_call(process.select_version(Version::V3), index, length).await.unwrap();
+            }
+        });
+        store.call_digest
+    });
+    assert_eq!(digests, [120_407_781_220, 1_927_983_796_812, 11_842_837_182_189]);
 }
 
 #[test]
