@@ -12,7 +12,7 @@ concatenation at the old length. A value that had been small, and so had travell
 the same, so version 3 has the fix too.
 
 **Limit.** A total within 1 KiB of 64 MiB needs two rounds for the encodings, and one value spans both. If only the first was logged, an accepted
-divergence joins its old start to its new end. This is from reading the code.
+divergence joins its old start to its new end. `allgather_does_not_mix_executions_in_a_value_that_spans_two_rounds` shows that in memory, and is expected to fail.
 
 **Cost.** None.
 

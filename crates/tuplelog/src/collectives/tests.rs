@@ -37,8 +37,8 @@ struct Store {
 struct MemorySpace {
     store: Rc<RefCell<Store>>,
     commit_count: usize,
-    /// What an earlier execution has sent in the next call.
-    logged_value: Option<Value>,
+    /// What an earlier execution has sent in each of the next calls.
+    logged_values: VecDeque<Value>,
 }
 
 fn format_queue_key(fields: &[impl ToString]) -> Vec<String> {
@@ -68,7 +68,7 @@ impl TupleSpace for MemorySpace {
         let hash =
             encoded.iter().fold(0, |hash, &byte| (hash * 257 + u64::from(byte)) % 0xffff_fffb);
         self.store.borrow_mut().call_digest += hash;
-        let logged_value = self.logged_value.take_if(|_| !tuples.is_empty());
+        let logged_value = self.logged_values.pop_front_if(|_| !tuples.is_empty());
         for mut tuple in tuples {
             let is_on_first_shard = matches!(tuple.0[2], Value::Int(..128));
             if tuple.0[6] == Value::Float(DIVERGED_OPERAND)
@@ -134,7 +134,11 @@ fn run_group(size: u32, program: impl AsyncFn(&mut TestProcess, u32) + Copy + 's
     tokio::task::LocalSet::new().block_on(&runtime, async {
         let mut tasks = tokio::task::JoinSet::new();
         for rank in 0..size {
-            let space = MemorySpace { store: store.clone(), commit_count: 0, logged_value: None };
+            let space = MemorySpace {
+                store: store.clone(),
+                commit_count: 0,
+                logged_values: VecDeque::new(),
+            };
             let mut process = TestProcess(space, Group::new("test", rank, size).unwrap());
             tasks.spawn_local(async move { program(&mut process, rank).await });
         }
@@ -460,7 +464,7 @@ fn allgather_continues_when_the_length_of_an_earlier_execution_stands() {
                 if rank == 1 {
                     let lengths = (old_length, codec::measure_encoded_length(&old));
                     let item = if is_inline { Ok(old) } else { Err(lengths) };
-                    process.0.logged_value = encode_value(&vec![item]).ok();
+                    process.0.logged_values.extend(encode_value(&vec![item]));
                 }
                 let value = if rank == 1 { new } else { other };
                 let values = process.select_version(version).allgather(value).await;
@@ -468,6 +472,24 @@ fn allgather_continues_when_the_length_of_an_earlier_execution_stands() {
             });
         }
     }
+}
+
+/// It is expected to fail; see journal/bugs/accepted-divergence-breaks-allgather.md.
+#[test]
+#[should_panic(expected = "the value is of neither execution")]
+fn allgather_does_not_mix_executions_in_a_value_that_spans_two_rounds() {
+    run_group(2, async |process, rank| {
+        let [old, new] =
+            [1, 2].map(|byte| Value::from(vec![byte; MAX_TUPLE_BYTES * rank as usize]));
+        if rank == 1 {
+            let encoding = codec::encode(&old);
+            let item = Err::<Value, _>((MAX_TUPLE_BYTES, encoding.len()));
+            let start = Value::Bytes(encoding.slice(..patterns::MAX_COMBINED_BYTES));
+            process.0.logged_values.extend([encode_value(&vec![item]).unwrap(), start]);
+        }
+        let values = process.create_member().allgather(new.clone()).await.unwrap();
+        assert!([old, new].contains(&values[rank as usize]), "the value is of neither execution");
+    });
 }
 
 /// The digests are those from before version 4.
