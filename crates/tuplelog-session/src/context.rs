@@ -163,6 +163,7 @@ impl Context {
         self.space = opened.space.id;
         self.process = opened.process;
         self.open_token = opened.lineage.get_current_token();
+        self.rollback_detector.opened_incarnation = Some(opened.incarnation);
         self.incarnation =
             if self.is_standby() { opened.incarnation.next() } else { opened.incarnation };
         if opened.is_held && !self.is_read_only() {
@@ -222,8 +223,7 @@ impl Context {
     }
 
     pub fn send_describe(&mut self, purpose: Purpose) {
-        let (space, name) = (self.options.space.clone(), self.get_name());
-        self.send_control(ControlRequest::Describe { space, name }, purpose);
+        self.send_control(ControlRequest::DescribeById(self.process), purpose);
     }
 
     /// Sends a request that the receiving server forwards to the control shard.
@@ -328,9 +328,6 @@ impl Context {
         }
         match (completion.result, purpose) {
             (Ok(response), purpose) => Ok(Some(Reply { shard, purpose, response })),
-            (Err(Refusal::NotFound(_)), Purpose::TrimCheck) => {
-                Err(self.convert_refusal(Refusal::Finished))
-            }
             // A `finish` that has lost its reply must still be acknowledged.
             (Err(Refusal::Finished), purpose @ Purpose::RollbackCheck) => {
                 Ok(Some(Reply { shard, purpose, response: Response::Done }))

@@ -122,6 +122,8 @@ pub enum ControlRequest {
     RestartProcess { process: ProcessId, epoch: AssignmentEpoch },
     /// The response is `Status`.
     GetStatus,
+    /// Like `Describe`, for a session that is open. Its name may since belong to another process.
+    DescribeById(ProcessId),
 }
 
 /// A response of the control shard. Requests whose description names none get `Response::Done`.

@@ -256,6 +256,7 @@ impl ControlRequest {
             | Self::LocateCopies { .. } => role == Role::Agent,
             Self::Open(..)
             | Self::Describe { .. }
+            | Self::DescribeById(_)
             | Self::DescribeForStandby { .. }
             | Self::Promote(_)
             | Self::ReportRecovery { .. }

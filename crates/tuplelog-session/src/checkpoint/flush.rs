@@ -278,15 +278,11 @@ impl Flusher {
             .get_or_insert_with(|| CheckpointUpload::new(context, newest, self.chunk_shard_count));
         match request {
             CheckpointRequest::Admission => {}
-            CheckpointRequest::Chunk => {
-                upload.record_stored_chunk();
-                context.record_checkpoint_chunk();
-            }
+            CheckpointRequest::Chunk => upload.record_stored_chunk(),
             CheckpointRequest::Commit => {
                 let result = (upload.checkpoint.clone(), context.now - flush.requested_at);
                 self.committed_length = result.0.data.len() as u64;
                 self.flush = None;
-                context.record_checkpoint_commit();
                 return Some(result);
             }
         }

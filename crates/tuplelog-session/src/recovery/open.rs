@@ -24,7 +24,8 @@ impl Opening {
             let request = ControlRequest::DescribeForStandby { standby, space, name };
             context.send_control(request, Purpose::Open);
         } else if context.is_read_only() {
-            context.send_describe(Purpose::Open);
+            let (space, name) = (context.options.space.clone(), context.get_name());
+            context.send_control(ControlRequest::Describe { space, name }, Purpose::Open);
         } else {
             opening.send_open(context, Incarnation(0));
         }

@@ -4,10 +4,13 @@
 //! a gap in that log. No connection survives a restore, but the session may not notice that one has
 //! ended. So a write goes only to a verified connection, and a new one is verified in one of two ways:
 //! - a verified connection still answers, so its server has run all the time;
-//! - every shard that has acknowledged a part of the last call still has that part.
+//! - every shard that has acknowledged a part of the last call still has that part, and the control
+//!   shard still has the open. A restored cluster gives the same ids to other processes, so only the
+//!   random token of the open identifies this one.
 //!
 //! The second way says nothing about the chunks of a flush in progress, so that flush starts again.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
@@ -37,6 +40,13 @@ struct AcknowledgedCall {
     determinant_counts: Vec<(ShardId, usize)>,
 }
 
+impl AcknowledgedCall {
+    /// Returns the history that only the control shard confirms, and that every session has.
+    fn create_open() -> Self {
+        Self { determinant_counts: vec![(ShardId::CONTROL, 0)], ..Self::default() }
+    }
+}
+
 #[derive(Default)]
 struct Check {
     ping_ids: Vec<RequestId>,
@@ -48,6 +58,8 @@ struct Check {
 
 #[derive(Default)]
 pub(crate) struct RollbackDetector {
+    /// The incarnation that `Context::open_token` belongs to, once the open has returned.
+    pub opened_incarnation: Option<Incarnation>,
     last_call: AcknowledgedCall,
     /// Whether each connection is verified that has been used since its last disconnect.
     connections: BTreeMap<(StoreId, Channel), bool>,
@@ -98,23 +110,6 @@ impl Context {
         }
     }
 
-    /// A process without a call has only its open as a history, which its stored chunks make worth checking.
-    pub fn record_checkpoint_chunk(&mut self) {
-        let call = &mut self.rollback_detector.last_call;
-        if call.determinant_counts.is_empty() {
-            call.incarnation = self.incarnation;
-            call.determinant_counts.push((ShardId::CONTROL, 0));
-        }
-    }
-
-    /// Undoes [`Self::record_checkpoint_chunk`], so that a first call does not need the control shard.
-    pub fn record_checkpoint_commit(&mut self) {
-        let call = &mut self.rollback_detector.last_call;
-        if call.sequence == Sequence(0) {
-            call.determinant_counts.clear();
-        }
-    }
-
     /// The program is about to see the results in `log`, as if the shards had acknowledged them.
     pub fn record_gathered_log(&mut self, log: &GatheredLog) {
         let sequence = log.rows.values().map(|row| row.sequence).max().unwrap_or_default();
@@ -160,7 +155,10 @@ impl Context {
     fn start_full_check(&mut self) {
         let detector = &mut self.rollback_detector;
         let mut ping_ids = detector.check.take().unwrap_or_default().ping_ids;
-        let unconfirmed = detector.last_call.clone();
+        let mut unconfirmed = detector.last_call.clone();
+        if unconfirmed.determinant_counts.is_empty() {
+            unconfirmed = AcknowledgedCall::create_open();
+        }
         let stores: Vec<_> = (detector.connections.iter())
             .filter(|&(&(_, channel), &is_verified)| is_verified && channel == Channel::Interactive)
             .map(|(&(store, _), _)| store)
@@ -190,7 +188,9 @@ impl Context {
         shard: ShardId,
         response: Response,
     ) -> Result<(), Error> {
-        let check = self.rollback_detector.check.as_mut().expect("a check outlasts its requests");
+        let detector = &mut self.rollback_detector;
+        let is_continuous = detector.last_sender.is_some_and(|store| detector.is_verified(store));
+        let check = detector.check.as_mut().expect("a check outlasts its requests");
         let AcknowledgedCall { sequence, incarnation, ref mut determinant_counts } =
             check.unconfirmed;
         let index = determinant_counts.iter().position(|(other, _)| *other == shard);
@@ -215,27 +215,36 @@ impl Context {
                 let ControlResponse::Opened(row) = expect_control(response)? else {
                     return Err(reject_response(shard, "the row of the process"));
                 };
-                row.process == self.process
-                    && row.last_call.sequence >= sequence
-                    && row.incarnation >= incarnation
+                // A later incarnation fences this one, whichever history it belongs to.
+                let has_open = match Some(row.incarnation).cmp(&detector.opened_incarnation) {
+                    Ordering::Equal => row.lineage.get_current_token() == self.open_token,
+                    ordering => ordering.is_gt(),
+                };
+                has_open && row.space.id == self.space && row.last_call.sequence >= sequence
             }
         };
         if !has_call {
             return Err(Error::Refused(format!(
-                "shard {shard} has lost call {sequence} of process {:?} or its open, so the servers \
+                "shard {shard} has lost the last call of process {:?} or its open, so the servers \
                  were restored from a backup; open the process again to continue from there",
                 self.options.name
             )));
         }
         determinant_counts.swap_remove(index);
-        if determinant_counts.is_empty() {
-            let detector = &mut self.rollback_detector;
-            if !detector.last_sender.is_some_and(|store| detector.is_verified(store)) {
-                detector.discontinuity_count += 1;
-                self.cancel_upload_requests();
-            }
-            self.complete_rollback_check();
+        if !determinant_counts.is_empty() {
+            return Ok(());
         }
+        if !is_continuous {
+            // The control shard is asked last, so that the loss of a rack does not send all workers to it.
+            if shard != ShardId::CONTROL {
+                check.unconfirmed = AcknowledgedCall::create_open();
+                self.send_describe(Purpose::RollbackCheck);
+                return Ok(());
+            }
+            detector.discontinuity_count += 1;
+            self.cancel_upload_requests();
+        }
+        self.complete_rollback_check();
         Ok(())
     }
 
@@ -263,7 +272,7 @@ impl Context {
             if is_released && self.router.get_stall(transmit.message.id).is_none() {
                 continue;
             }
-            let has_no_history = detector.last_call.determinant_counts.is_empty();
+            let has_no_history = detector.opened_incarnation.is_none();
             let connection = (transmit.store, transmit.channel);
             let is_verified = *detector.connections.entry(connection).or_insert(has_no_history);
             if !is_write(&transmit.message.body) {

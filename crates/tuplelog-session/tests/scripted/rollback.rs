@@ -62,6 +62,13 @@ impl Script {
         self.assert_no_call();
     }
 
+    #[track_caller]
+    fn confirm_open(&mut self) {
+        self.assert_no_call();
+        let describe = self.take_request();
+        self.reply(&describe, ControlResponse::Opened(create_opened(1)).into());
+    }
+
     fn move_leader(&mut self, call: &Sent) {
         let (shard, store) = (call.shard, StoreId(2));
         let route = ShardRoute { shard, term: Term(2), leader: Some(store), replicas: vec![store] };
@@ -79,7 +86,28 @@ fn write_continues_after_a_restart_that_lost_nothing() {
     let (_, page) = run_take(&mut script);
     script.break_connection();
     answer_check(&mut script, Response::Gathered(page));
+    script.confirm_open();
     script.take_request().get_call();
+}
+
+#[test]
+fn other_process_with_the_same_ids_and_calls_is_detected() {
+    for has_call in [true, false] {
+        let mut script = Script::open();
+        let mut other = create_opened(1);
+        other.lineage.add_incarnation(7);
+        let page = has_call.then(|| run_take(&mut script).1);
+        script.break_connection();
+        if let Some(page) = page {
+            answer_check(&mut script, Response::Gathered(page));
+            script.assert_no_call();
+            let describe = script.take_request();
+            script.reply(&describe, ControlResponse::Opened(other).into());
+        } else {
+            answer_check(&mut script, ControlResponse::Opened(other).into());
+        }
+        script.assert_restore_detected();
+    }
 }
 
 /// It is expected to fail; see journal/bugs/write-waits-for-restore-check.md.
@@ -154,17 +182,17 @@ fn new_connection_needs_no_shard_while_an_old_one_answers() {
 fn flush_stores_its_chunks_again_if_the_backup_may_lack_them() {
     for has_call in [true, false] {
         let mut script = Script::open();
-        let response = match has_call {
-            true => Response::Gathered(run_take(&mut script).1),
-            false => ControlResponse::Opened(create_opened(1)).into(),
-        };
+        let page = has_call.then(|| run_take(&mut script).1);
         script.session.start_checkpoint(script.now, "state".into(), Durability::Eventual).unwrap();
         let chunks = accept_chunks(&mut script);
         let _lost_commit = script.take_request();
         script.break_connection();
         script.advance_time(Duration::from_secs(1));
-        let check = script.take_request();
-        script.reply(&check, response);
+        if let Some(page) = page {
+            let check = script.take_request();
+            script.reply(&check, Response::Gathered(page));
+        }
+        script.confirm_open();
         assert_eq!(accept_chunks(&mut script), chunks);
         let commit = script.take_request();
         script.reply(&commit, Response::Done);

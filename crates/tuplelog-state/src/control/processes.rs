@@ -383,6 +383,17 @@ impl ControlState {
         self.describe_process_id(id)
     }
 
+    /// Like [`Self::describe_process`], for the `id` that an open has returned.
+    pub fn describe_opened_process(&self, id: ProcessId) -> Result<Opened, Refusal> {
+        if id > self.tables.last_process {
+            return Err(Refusal::NotFound(format!(
+                "the control shard has lost the open of process {id}, so the servers were restored \
+                 from a backup; open the process again to continue from there"
+            )));
+        }
+        self.describe_process_id(id)
+    }
+
     pub(super) fn describe_process_id(&self, id: ProcessId) -> Result<Opened, Refusal> {
         let process = self.get_logged_process(id).ok_or(Refusal::Finished)?;
         let is_retained = self.tables.retained_handles.contains_key(&id);
