@@ -5,9 +5,12 @@ use std::collections::BTreeSet;
 use std::io;
 use std::process::ExitCode;
 use std::rc::Rc;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
+use tokio::sync::oneshot;
 use tuplelog_admin::Admin;
 use tuplelog_admin::status::format_variant;
 use tuplelog_protocol::ids::JobId;
@@ -59,13 +62,39 @@ impl<'a> From<&'a JobSummary> for JobRow<'a> {
     }
 }
 
+struct OutputCopier {
+    reader: OutputReader,
+    sink: Sink,
+    has_failed: bool,
+}
+
+impl OutputCopier {
+    /// Fails only if the reader has closed the pipe, as `head` does. After any other error, such as
+    /// a full disk, the next call tries the same lines again.
+    fn copy_or_warn(&mut self, job: JobId, progress: Progress) -> io::Result<()> {
+        match self.reader.copy_new_lines(&mut self.sink, progress) {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Err(error),
+            Err(error) if !self.has_failed => {
+                self.has_failed = true;
+                print_notice!(
+                    "tuplelog: cannot copy the output: {error}; see `tuplelog job logs {job}`"
+                );
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+fn lock_copier(copier: &Mutex<OutputCopier>) -> MutexGuard<'_, OutputCopier> {
+    copier.lock().expect("the copy does not panic")
+}
+
 /// Follows one job.
 pub struct JobMonitor {
     admin: Admin,
     job: JobId,
-    pub output: OutputReader,
-    sink: Sink,
-    has_copy_failed: bool,
+    copier: Arc<Mutex<OutputCopier>>,
     /// The number of the first event that has not been shown.
     next_event: Rc<Cell<u64>>,
 }
@@ -84,10 +113,12 @@ impl JobMonitor {
         Self {
             admin: admin.with_timeout(Duration::MAX),
             job: job.id,
-            has_copy_failed: false,
             next_event: Rc::new(Cell::new(job.event_count)),
-            output: OutputReader::new(directory, names),
-            sink: if global.json { Sink::new(io::stderr()) } else { Sink::new(io::stdout()) },
+            copier: Arc::new(Mutex::new(OutputCopier {
+                reader: OutputReader::new(directory, names),
+                sink: if global.json { Sink::new(io::stderr()) } else { Sink::new(io::stdout()) },
+                has_failed: false,
+            })),
         }
     }
 
@@ -114,36 +145,35 @@ impl JobMonitor {
         tokio::pin!(stopped);
         loop {
             let start_time = Instant::now();
-            self.copy_or_warn(Progress::Ongoing)?;
+            self.copy_in_thread(Progress::Ongoing).await?;
             // Thousands of files on a shared file system take long to list, so list them less often.
             let delay = (4 * start_time.elapsed()).clamp(POLL_INTERVAL, WARNING_DELAY);
             if let Ok(job) = tokio::time::timeout(delay, &mut stopped).await {
-                self.copy_or_warn(Progress::Ended)?;
+                self.copy_in_thread(Progress::Ended).await?;
                 return job;
             }
         }
     }
 
-    /// Fails only if the reader has closed the pipe, as `head` does. After any other error, such as
-    /// a full disk, the next call tries the same lines again.
-    fn copy_or_warn(&mut self, progress: Progress) -> io::Result<()> {
-        match self.output.copy_new_lines(&mut self.sink, progress) {
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Err(error),
-            Err(error) if !self.has_copy_failed => {
-                self.has_copy_failed = true;
-                let job = self.job;
-                print_notice!(
-                    "tuplelog: cannot copy the output: {error}; see `tuplelog job logs {job}`"
-                );
-            }
-            _ => {}
-        }
-        Ok(())
+    /// Copies in a thread, because a stalled reader must not delay the handling of a signal. The
+    /// runtime would wait for a task of `spawn_blocking` at the exit.
+    async fn copy_in_thread(&self, progress: Progress) -> io::Result<()> {
+        let (copier, job) = (Arc::clone(&self.copier), self.job);
+        let (sender, receiver) = oneshot::channel();
+        thread::Builder::new()
+            .spawn(move || sender.send(lock_copier(&copier).copy_or_warn(job, progress)))?;
+        receiver.await.expect("the copy does not panic")
+    }
+
+    /// Leaves out the output so far.
+    pub fn skip_existing_output(&mut self) {
+        lock_copier(&self.copier).reader.skip_existing_output();
     }
 
     /// Copies the output so far.
     pub fn copy_output(&mut self) -> io::Result<()> {
-        self.output.copy_new_lines(&mut self.sink, Progress::Ended)
+        let OutputCopier { reader, sink, .. } = &mut *lock_copier(&self.copier);
+        reader.copy_new_lines(sink, Progress::Ended)
     }
 
     /// Says how `job` stopped, and returns the exit status of `run` and `job attach`.

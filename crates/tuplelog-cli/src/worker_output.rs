@@ -18,12 +18,12 @@ const PROGRESS_BAR_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Where lines go.
 pub struct Sink {
-    stream: Box<dyn Write>,
+    stream: Box<dyn Write + Send>,
     is_terminal: bool,
 }
 
 impl Sink {
-    pub fn new(stream: impl Write + IsTerminal + 'static) -> Self {
+    pub fn new(stream: impl Write + IsTerminal + Send + 'static) -> Self {
         Self { is_terminal: stream.is_terminal(), stream: Box::new(BufWriter::new(stream)) }
     }
 

@@ -91,7 +91,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         Arguments::Attach(reference) => {
             let job = warn_if_slow(reference.find_job(&admin.with_timeout(Duration::MAX))).await?;
             let mut monitor = JobMonitor::new(global, &admin, &job, BTreeSet::new());
-            monitor.output.skip_existing_output();
+            monitor.skip_existing_output();
             let job = monitor.follow_job().await?;
             return monitor.report_outcome(global, &job).await;
         }

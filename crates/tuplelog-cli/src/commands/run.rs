@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
@@ -141,7 +142,9 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             print_notice!("tuplelog: the job continues; see `tuplelog job attach {}`", job.id);
             return Ok(get_exit_code(signal));
         }
-        print_notice!("tuplelog: suspending job {}", job.id);
+        // Standard error may be the pipe of a stalled reader too.
+        let id = job.id;
+        thread::spawn(move || print_notice!("tuplelog: suspending job {id}"));
         suspension = Some(JobChange::Suspend { timeout: arguments.suspend_timeout });
     }
 }
@@ -274,7 +277,7 @@ async fn start_job(
         return Ok((job, monitor));
     };
     let mut monitor = JobMonitor::new(global, admin, &job, BTreeSet::new());
-    monitor.output.skip_existing_output();
+    monitor.skip_existing_output();
     if !matches!(job.state, JobState::Finished | JobState::Cancelled) {
         job = admin.change_job(&job, JobChange::Resume).await?;
         print_notice!("tuplelog: resumed job {} in space {:?}", job.id, job.space);

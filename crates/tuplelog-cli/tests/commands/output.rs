@@ -1,11 +1,12 @@
 //! The output of a job is its own, and a failure to write it stops nothing.
 
 use std::fs::{self, File};
+use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
 use crate::support::{Background, TestCluster, build_command, wait_until};
 
@@ -179,4 +180,25 @@ fn output_directory_that_another_user_created_first_is_refused() {
     let (_, stderr) = spawn_echo(build_command("run"), &directory, "text").expect_exit(1);
 
     assert!(stderr.contains("belongs to user id 12345"), "{stderr}");
+}
+
+#[test]
+fn sigterm_suspends_the_job_although_the_reader_of_the_output_has_stalled() {
+    let cluster = TestCluster::start(1);
+    let mut command = cluster.build_command("run --space test --suspend-timeout 0s -- sh -c");
+    // One line exceeds the buffer of a pipe, so its first byte shows that the write blocks.
+    let script = r"printf '%900000s\n' > line && cat line && exec sleep 600";
+    let directory = tempfile::tempdir().unwrap();
+    let (mut reader, writer) = std::io::pipe().unwrap();
+    let run = Background::spawn(command.arg(script).current_dir(&directory).stdout(writer));
+    drop(command);
+    reader.read_exact(&mut [0]).unwrap();
+
+    run.send_signal(Signal::TERM);
+
+    let is_suspended = || cluster.get_json("job list")[0]["state"] == "suspended";
+    wait_until("the job is suspended", || is_suspended().then_some(()));
+    let remaining_length = std::io::copy(&mut reader, &mut std::io::sink()).unwrap();
+    assert_eq!(remaining_length, "worker-0] \n".len() as u64 + 900_000);
+    run.expect_exit(75);
 }
