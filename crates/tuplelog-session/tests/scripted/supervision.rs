@@ -59,6 +59,7 @@ fn measure_reported_stall(script: &mut Script) -> Option<Duration> {
 fn worker_reports_the_stall_of_a_call_and_not_that_of_an_upload() {
     let mut script = open_worker(Some(WORKER));
     script.session.start_checkpoint(script.now, vec![1].into(), Durability::Eventual).unwrap();
+    assert_eq!(script.take_requests().len(), 1, "the chunk is sent");
     script.session.handle_disconnect(script.now, StoreId(77), Channel::Interactive);
     assert_eq!(measure_reported_stall(&mut script), Some(Duration::ZERO));
     assert!(!script.session.poll_isolation());

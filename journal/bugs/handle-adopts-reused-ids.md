@@ -1,0 +1,22 @@
+# A handle acted as another process after a restore
+
+**Found by** a model that tested backups, and did not write the check for restores. The model that fixed old copies reproduced it independently.
+
+**How it showed.** A handle was opened after a backup, and ran on while all servers were restored. The next process got the same process id, space id
+and incarnation. The old handle then took a tuple of that other space, which the new process also got, and its put went to the wrong space.
+
+**Cause.** A handle without a call trusted every new connection. One with a call accepted any row with at least its sequence and incarnation.
+Both assumed that ids identify a process, but a restored cluster issues them again.
+
+**Fix.** Unless a verified connection still answers, the check ends with the control shard, which must have the random token of the open, or a later
+incarnation. That includes a handle without a call. The control shard is asked after the tuple shards, so the loss of a rack does not send every worker to it.
+
+The request names the process by id. By name, a deleted space and a restore both give "no such process". That also explains simulator seed 3000700329, in
+which a worker of a deleted space got that refusal instead of `AlreadyFinished`.
+
+**Rejected.** Comparing the call hash of the row. Two processes of one program can make equal calls.
+
+**Cost.** After the loss of all its connections, a handle also waits for the control shard before it writes. The first call to each further server
+waits for one ping, as later calls already did. The wire protocol has a new request.
+
+**Test.** `other_process_with_the_same_ids_and_calls_is_detected`.

@@ -1,0 +1,15 @@
+# A wrapper that drops `TUPLELOG_ASSIGNMENT` hangs its job
+
+**Found by** a model that tested the operator's tools, and did not write them.
+
+**How it shows.** A wrapper such as `docker run -e` passes on only the five variables that the manual named. The agent kills the worker at its `open`,
+and the job stays `running` without an event.
+
+**Cause.** An `open` without an assignment is that of a worker started by hand, which takes the process from the agent. The agent then kills its
+worker, which here is the opener. Nothing supervises a worker that was started by hand.
+
+**Open.** The cluster cannot tell the two apart. Refusing such an `open` until the assigned worker has opened would refuse a start by hand at random
+during a crash loop, which is when it is used. A restart after a silence would fence a worker that is stopped in a debugger. Neither was built.
+The manual now says that a wrapper must pass on every `TUPLELOG_*` variable.
+
+**Test.** [clean_environment_wrapper_hangs_job](../../tools/known_issues/clean_environment_wrapper_hangs_job.py), expected to fail.
