@@ -291,6 +291,7 @@ def check_chunks(history: History) -> Iterator[str]:
 def is_job_exit_correct(history: History, exit_status: int, stderr: str) -> bool:
     """A finished job exits with 1 only for workers that a fault ended between finish and exit."""
     names = re.findall(r"^tuplelog: (\S+) .* after it had called finish", stderr, re.MULTILINE)
+    causes = re.findall(r"^tuplelog: \S+ failed after it had called finish: (.*)", stderr, re.M)
 
     def has_last_worker_failed(name: str) -> bool:
         workers = history.workers_by_process[name]
@@ -299,5 +300,6 @@ def is_job_exit_correct(history: History, exit_status: int, stderr: str) -> bool
     return (
         re.search(r"job \d+ finished: (\d+) of \1 processes", stderr) is not None
         and exit_status == (1 if names else 0)
+        and all(cause == "killed by signal 9" for cause in causes)
         and all(map(has_last_worker_failed, names))
     )

@@ -175,6 +175,13 @@ def check_lossy_machine(space: Space, directory: Path, agent: Node, loss: str) -
             # A worker that waits for a stalled one has no stall of its own until that has moved.
             timeout = (worker_count - 1) * MOVE_LIMIT_SECONDS
             assert wait_until(lambda: count_workers() == 0, timeout), f"workers stay for {loss}"
+            if (move_seconds := time.monotonic() - start_time) > MOVE_LIMIT_SECONDS:
+                rows = [row for row in before if row["agent"] == agent.name]
+                paths = [directory / f"{row['name']}.{row['incarnation']}" for row in rows]
+                last_call_time = max(read_ring_log(path)[-1][0] for path in paths)
+                assert last_call_time >= start_time + LEASE_SECONDS, (
+                    f"all workers of {agent.name} stalled, and moved after {move_seconds:.1f} s"
+                )
         time.sleep(LEASE_SECONDS)
         # The step in progress may have passed the machine already.
         step_count = count_ring_steps(directory) + 2

@@ -271,6 +271,7 @@ def test_loss_of_packets_excuses_only_the_restart_of_a_stalled_worker(
 
 FINISHED_LINE = "tuplelog: job 1 finished: 2 of 2 processes finished, restart count 1\n"
 KILLED_LINE = "tuplelog: {} failed after it had called finish: killed by signal 9\n"
+CRASHED_LINE = "tuplelog: {} failed after it had called finish: exit code 1\n"
 
 
 @pytest.mark.parametrize(
@@ -280,6 +281,7 @@ KILLED_LINE = "tuplelog: {} failed after it had called finish: killed by signal 
         (1, FINISHED_LINE, False),
         (1, KILLED_LINE.format("killed") + FINISHED_LINE, True),
         (0, KILLED_LINE.format("killed") + FINISHED_LINE, False),
+        (1, CRASHED_LINE.format("killed") + FINISHED_LINE, False),
         (1, KILLED_LINE.format("recovered") + FINISHED_LINE, False),
         (1, KILLED_LINE.format("killed") + "tuplelog: job 1 failed: 1 of 2 processes", False),
     ],

@@ -1,5 +1,6 @@
 //! Servers that run out of file descriptors, or cannot write their log.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tuplelog::{Error, OpenOptions};
@@ -34,9 +35,13 @@ fn exceed_descriptor_limit(limit: usize, thread_count: u32, client_count: usize)
         options.name(format!("client-{rank}")).deadline(Duration::from_secs(10)).open()
     };
     // Among hundreds of threads, one may complete no handshake before its deadline, and so get no refusal.
+    let retry_count = AtomicUsize::new(0);
     let open_until_answered = |rank| {
         wait_until("a client is admitted or learns the limit", || match open_client(rank) {
-            Err(error @ Error::Unavailable { .. }) if !error.to_string().contains(&cause) => None,
+            Err(error @ Error::Unavailable { .. }) if !error.to_string().contains(&cause) => {
+                retry_count.fetch_add(1, Ordering::Relaxed);
+                None
+            }
             result => Some(result),
         })
     };
@@ -49,6 +54,8 @@ fn exceed_descriptor_limit(limit: usize, thread_count: u32, client_count: usize)
         threads.into_iter().map(|thread| thread.join().unwrap()).collect()
     });
 
+    let retry_count = retry_count.load(Ordering::Relaxed);
+    assert!(retry_count <= client_count / 20, "{retry_count} opens failed without the cause");
     let errors: Vec<_> = clients.iter().filter_map(|client| client.as_ref().err()).collect();
     assert!((1..client_count - 30).contains(&errors.len()), "{} clients failed", errors.len());
     for error in errors {

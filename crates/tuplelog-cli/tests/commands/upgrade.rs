@@ -204,6 +204,18 @@ fn new_processes_in_the_space_of_a_cancelled_job_of_format_2_form_their_own_grou
     });
 }
 
+#[test]
+fn batch_above_the_atomic_limit_is_split_and_replayed_in_a_space_of_format_4() {
+    let cluster = start_model("format-4/servers.tar.gz", "run_format_4_model");
+    let rows = Vec::from_iter((0..8193).map(|id| tuple!["row", vec![id as u8; 1000 + id % 9]]));
+    for _incarnation in 0..2 {
+        let mut process = cluster.open_process("producer");
+        process.put_many(rows.clone()).unwrap();
+        assert!(process.take_many(&template!["row", ANY], usize::MAX).unwrap() == rows);
+    }
+    assert_eq!(cluster.open_process("observer").try_read(&template!["row", ANY]).unwrap(), None);
+}
+
 /// It is expected to fail; see journal/bugs/rules-of-earlier-releases.md.
 #[test]
 #[should_panic(expected = "the vector does not match")]

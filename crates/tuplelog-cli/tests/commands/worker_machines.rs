@@ -102,6 +102,8 @@ impl RingJob {
     #[track_caller]
     fn assert_restarts_follow_stalls(&self, slow_rank: i64) {
         let restart_count = self.cluster.get_json("job list")[0]["restart_count"].as_u64().unwrap();
+        // The successor runs on a machine without a fault.
+        assert!(restart_count <= 1, "{}", self.cluster.get_json("job events test"));
         for incarnation in 1..=restart_count {
             let opened_at = wait_until("each restart has been one of the slow rank", || {
                 read_call_times(slow_rank, incarnation + 1).first().copied()

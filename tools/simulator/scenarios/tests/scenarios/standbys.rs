@@ -199,7 +199,18 @@ fn r21_log_that_grows_during_the_gather_has_no_gap() {
 
 #[test]
 fn r22_promotion_is_refused_if_anything_has_happened_to_the_process() {
-    let changes: [fn(&mut Cluster, Client); 5] = [
+    let changes: [fn(&mut Cluster, Client); 6] = [
+        // One heartbeat of the original itself ends the standby.
+        |cluster, _| {
+            let ProcessSummary { id, incarnation, .. } = get_summary(cluster);
+            let senders =
+                [LeaseHolder::Process(id, incarnation), LeaseHolder::Agent(STANDBY_AGENT)];
+            let senders = senders.into_iter().map(|sender| (sender, HEARTBEAT_AGE)).collect();
+            let report = LivenessReport { senders, is_complete: true };
+            let request = ControlRequest::ReportLiveness(report);
+            cluster.send_request(ShardId::CONTROL, request.into()).unwrap();
+            cluster.advance_time(Duration::from_millis(400));
+        },
         // The agent has 2 s to report that the original is dead.
         |cluster, _| {
             (0..6).for_each(|_| report_heard_agents(cluster, &[ORIGINAL_AGENT, STANDBY_AGENT]))
