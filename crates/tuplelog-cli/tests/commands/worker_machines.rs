@@ -115,7 +115,11 @@ impl RingJob {
             times.push(opened_at);
             let gaps = times.windows(2).filter(|pair| pair[1] >= min_end);
             let gap = gaps.map(|pair| pair[1].saturating_sub(pair[0])).max().unwrap();
-            assert!(gap >= LEASE, "rank {slow_rank} was restarted after a stall of only {gap:?}");
+            let ages = Vec::from_iter(times.iter().rev().take(12).map(|time| opened_at - *time));
+            assert!(
+                gap >= LEASE,
+                "rank {slow_rank} was restarted after a stall of only {gap:?}: {ages:?}"
+            );
         }
     }
 }

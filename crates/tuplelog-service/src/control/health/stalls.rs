@@ -23,6 +23,8 @@ impl HealthTable {
         let Some((lease, leader_store)) = get_lease(state).zip(self.leader_store) else {
             return Vec::new();
         };
+        // The worker may have completed calls until its next renewal was due, a fifth of the lease later.
+        let silence_limit = lease + lease / 4;
         let agents = self.iter_blamed_agents().filter(|(agent, _)| self.is_agent_cut_off(*agent));
         let list_processes = |(agent, blamed_at): (AgentId, Uptime)| {
             // The confirmation of the blame took the other half of the lease.
@@ -32,7 +34,7 @@ impl HealthTable {
                 let epoch = state.get_process(process).expect("an assigned process exists").epoch();
                 self.evidence.get_call_stall(AssignmentId { process, epoch }) >= lease
                     || is_unsupervised
-                        && self.evidence.processes.measure_silence(process, now) >= lease
+                        && self.evidence.processes.measure_silence(process, now) >= silence_limit
             };
             state
                 .agents()

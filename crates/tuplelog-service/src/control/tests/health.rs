@@ -238,6 +238,22 @@ fn agent_that_misses_the_control_leader_loses_only_its_silent_processes() {
 }
 
 #[test]
+fn silence_on_a_cut_off_machine_counts_from_the_first_missed_renewal() {
+    let mut harness = Harness::start_with_network(5, 3, 3);
+    let worker = harness.list_assignments(1).remove(0);
+    let opened = harness.open_process(&worker.name, Some(worker.epoch));
+    let holder = LeaseHolder::Process(opened.process, opened.incarnation);
+    harness.live_holders.insert(holder);
+    harness.break_links(1, 0..2);
+    harness.run_for_seconds(30.0);
+    harness.live_holders.remove(&holder);
+    harness.run_for_seconds(11.5);
+    assert_eq!(harness.list_moved_processes(), []);
+    harness.run_for_seconds(2.5);
+    assert_eq!(harness.list_moved_processes(), [worker.process]);
+}
+
+#[test]
 fn broken_link_of_a_worker_counts_after_the_loss_of_its_agent() {
     let mut harness = Harness::start_with_network(3, 3, 3);
     let assignment = harness.list_assignments(1).remove(0);
