@@ -15,6 +15,7 @@ import pytest
 # The scripts start in this order, so the longest are first.
 SCRIPTS = [
     "slow_link_delays_recovery",
+    "clean_environment_wrapper_hangs_job",
     "late_handle_mixes_programs",
     "resumed_snapshot_serves_stale_data",
     "sole_replica_serves_live_copy",
