@@ -73,7 +73,7 @@ pub struct Admin {
 impl Admin {
     /// Creates a client whose requests time out after 20 s. Must be called within a tokio runtime.
     pub fn connect(cluster_path: &Path) -> Result<Self, ClusterFileError> {
-        let dialer = Dialer::new(ClusterFile::load(cluster_path)?, None);
+        let dialer = Dialer::new(ClusterFile::load(cluster_path)?, None).with_inherited_addresses();
         Ok(Self { client: ClusterClient::new(dialer.clone()), dialer, timeout: DEFAULT_TIMEOUT })
     }
 

@@ -13,6 +13,7 @@ use rustls::client::UnbufferedClientConnection;
 use rustls::{AlertDescription, Error as TlsError};
 use tokio::time::{Instant, sleep, timeout};
 use tuplelog_protocol::ids::{AgentId, StoreId};
+use tuplelog_protocol::job::environment;
 use tuplelog_protocol::message::{Channel, Role};
 
 use crate::address_book::AddressBook;
@@ -36,6 +37,9 @@ const MIN_RESOLUTION_INTERVAL: Duration = Duration::from_millis(50);
 const SECOND_SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The delay before the next seed is asked while the previous one has not answered.
 const SEED_STAGGER: Duration = Duration::from_millis(100);
+
+/// The most addresses that an agent passes to a worker. Any one that answers names the others.
+const MAX_EXPORTED_ADDRESS_COUNT: usize = 64;
 
 /// Opens connections to the servers of one cluster. Clones share one address book.
 #[derive(Clone, Debug)]
@@ -77,6 +81,40 @@ impl Dialer {
     /// Returns the last known address of `store`, without any I/O.
     pub fn get_address(&self, store: StoreId) -> Option<SocketAddr> {
         self.book().get_address(store)
+    }
+
+    /// Returns known addresses for [`Self::import_addresses`] in another process, if the cluster has seeds.
+    pub fn export_addresses(&self) -> Option<String> {
+        let mut addresses = self.book().list_addresses();
+        fastrand::shuffle(&mut addresses);
+        let entries = addresses.iter().take(MAX_EXPORTED_ADDRESS_COUNT);
+        let entries = entries.map(|(store, address)| format!(" {store}={address}"));
+        Some(self.format_export_prefix()? + &entries.collect::<String>())
+    }
+
+    /// Adds the addresses in `text`, unless it was exported for another cluster or other seeds. A restored
+    /// backup has the id of its original, but other seeds.
+    pub fn import_addresses(&self, text: &str) {
+        let entries = self.format_export_prefix().and_then(|prefix| text.strip_prefix(&prefix));
+        let parse_entry = |entry: &str| {
+            let (store, address) = entry.split_once('=')?;
+            Some((StoreId(u64::from_str_radix(store, 16).ok()?), address.parse().ok()?))
+        };
+        for (store, address) in entries.unwrap_or_default().split(' ').filter_map(parse_entry) {
+            self.book().merge_address(store, address);
+        }
+    }
+
+    /// Calls [`Self::import_addresses`] with what an agent has passed to this process, if anything.
+    #[must_use]
+    pub fn with_inherited_addresses(self) -> Self {
+        self.import_addresses(&std::env::var(environment::SERVER_ADDRESSES).unwrap_or_default());
+        self
+    }
+
+    fn format_export_prefix(&self) -> Option<String> {
+        let (id, seeds) = (self.cluster().cluster_id(), self.cluster().seeds());
+        (!seeds.is_empty()).then(|| format!("{id} {};", seeds.join(",")))
     }
 
     /// Returns the number of stores whose address is known, without any I/O.

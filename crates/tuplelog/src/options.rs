@@ -164,7 +164,7 @@ impl OpenOptions {
 
     fn create_dialer(&self, cluster: ClusterFile) -> Result<Dialer> {
         let default_source_ip = parse_variable(&read_environment, environment::SOURCE_IP)?;
-        Ok(Dialer::new(cluster, self.source_ip.or(default_source_ip)))
+        Ok(Dialer::new(cluster, self.source_ip.or(default_source_ip)).with_inherited_addresses())
     }
 
     /// Returns whether the handle connects to the cluster of the agent that started this program.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tuplelog_protocol::ids::AgentId;
 use tuplelog_protocol::job::{Assignment, Launch, environment};
+use tuplelog_transport::Dialer;
 
 use crate::directory::{DataDirectory, WorkerMetadata};
 use crate::output::format_file_name;
@@ -22,6 +23,7 @@ pub struct Launcher {
     pub directory: Arc<DataDirectory>,
     pub client_file: PathBuf,
     pub cluster_id: String,
+    pub dialer: Dialer,
     pub source_ip: Option<IpAddr>,
     pub has_peer_checkpoints: bool,
 }
@@ -81,9 +83,12 @@ impl Launcher {
             (environment::ASSIGNMENT, assignment.get_id().to_string()),
         ];
         let source_ip = self.source_ip.map(|ip| (environment::SOURCE_IP, ip.to_string()));
+        let addresses =
+            self.dialer.export_addresses().map(|text| (environment::SERVER_ADDRESSES, text));
+        let identity = identity.into_iter().chain(source_ip).chain(addresses);
         (defaults.into_iter())
             .chain(assignment.launch.environment.iter().cloned())
-            .chain(identity.into_iter().chain(source_ip).map(|(name, value)| (name.into(), value)))
+            .chain(identity.map(|(name, value)| (name.into(), value)))
             .collect()
     }
 }

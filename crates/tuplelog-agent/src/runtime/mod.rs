@@ -34,6 +34,8 @@ use crate::shim::{ShimHandle, spawn_shim};
 /// A test cluster has hundreds of agents on one machine, and each thread counts against `pid_max`.
 const MAX_BLOCKING_THREAD_COUNT: usize = 4;
 const FIRST_DISCOVERY_WARNING_DELAY: Duration = Duration::from_secs(5);
+const FIRST_REDISCOVERY_DELAY: Duration = Duration::from_millis(500);
+const REDISCOVERY_COUNT: u32 = 7;
 /// The thread of `watch_machine` stays, because starting it costs more than its work.
 const BLOCKING_THREAD_KEEP_ALIVE: Duration = REPORT_INTERVAL.saturating_mul(2);
 
@@ -57,6 +59,7 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
         directory,
         client_file,
         cluster_id: agent_cluster_id,
+        dialer: dialer.clone(),
         source_ip: options.source_ip,
         has_peer_checkpoints: options.has_peer_checkpoints(),
     };
@@ -68,6 +71,7 @@ pub fn run_agent(cluster_file: &Path, options: &AgentOptions) -> Result<(), Agen
     executor.map_err(AgentError::Runtime)?.block_on(async {
         info!(?descriptor, "the agent has started");
         tokio::spawn(warn_until_discovery(dialer.clone()));
+        tokio::spawn(repeat_first_discovery(dialer.clone()));
         tokio::spawn(maintain_directory(Arc::clone(&launcher.directory)));
         let workers = (records.iter().map(|record| &record.metadata))
             .chain(unlinked_shims.iter().map(|(metadata, _)| metadata))
@@ -130,6 +134,21 @@ async fn warn_until_discovery(dialer: Dialer) {
             cluster.path()
         );
         delay *= 2;
+    }
+}
+
+/// The first seed may answer before the other servers have announced themselves. The probes find those
+/// only after the cluster has formed, which is too late for its first workers.
+async fn repeat_first_discovery(dialer: Dialer) {
+    if dialer.cluster().seeds().is_empty() {
+        return;
+    }
+    while dialer.count_known_stores() == 0 {
+        tokio::time::sleep(FIRST_REDISCOVERY_DELAY).await;
+    }
+    for exponent in 0..REDISCOVERY_COUNT {
+        tokio::time::sleep(FIRST_REDISCOVERY_DELAY * (1 << exponent)).await;
+        let _ = dialer.discover_stores().await;
     }
 }
 

@@ -99,7 +99,11 @@ async fn renew_without_agent(
 fn create_client(metadata: &WorkerMetadata) -> Option<ClusterClient> {
     let cluster = ClusterFile::load(get_variable(metadata, environment::CLUSTER)?).ok()?;
     let source_ip = get_variable(metadata, environment::SOURCE_IP).and_then(|ip| ip.parse().ok());
-    Some(ClusterClient::new(Dialer::new(cluster, source_ip)))
+    let dialer = Dialer::new(cluster, source_ip);
+    dialer.import_addresses(
+        get_variable(metadata, environment::SERVER_ADDRESSES).unwrap_or_default(),
+    );
+    Some(ClusterClient::new(dialer))
 }
 
 /// A later variable overrides an earlier one.

@@ -219,6 +219,35 @@ impl SingleSeedCluster {
 }
 
 #[test]
+fn worker_recovers_while_the_only_seed_is_down() {
+    let cluster = SingleSeedCluster::create();
+    let [seed, _second, _third] = [1, 2, 3].map(|host| cluster.start_server(host));
+    let parent = cluster.directory.path();
+    install_files(parent, "worker", &["agent", "client"]);
+    let agent = Background::spawn(&mut build_machine_command(
+        parent,
+        "worker",
+        "agent",
+        "agent --data-dir data",
+    ));
+    cluster.wait_for_status("it is healthy", |status| status["healthy"] == true);
+    let script = r#"cd "$1"
+        if mkdir started; then until [ -e crash ]; do sleep 0.05; done; exit 1; fi
+        "$0" tuple put item && "$0" job list && touch recovered"#;
+    let mut run =
+        build_machine_command(parent, "operator", "client", "run --detach --space test -- sh -c");
+    expect_exit(run.args([script, EXECUTABLE]).arg(parent).output().unwrap(), 0);
+    wait_until("the worker runs", || parent.join("started").exists().then_some(()));
+
+    drop(seed);
+    fs::write(parent.join("crash"), "").unwrap();
+
+    wait_until("its successor has made a call", || parent.join("recovered").exists().then_some(()));
+    agent.send_signal(rustix::process::Signal::TERM);
+    agent.expect_exit(0);
+}
+
+#[test]
 fn only_seed_is_rebuilt_after_it_has_lost_a_log() {
     let cluster = SingleSeedCluster::create();
     let [seed, _second, _third] = [1, 2, 3].map(|host| cluster.start_server(host));

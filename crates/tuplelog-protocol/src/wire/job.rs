@@ -14,6 +14,8 @@ pub mod environment {
     pub const CLUSTER: &str = "TUPLELOG_CLUSTER";
     /// The id of the cluster of the agent, even if the program changes [`CLUSTER`].
     pub const AGENT_CLUSTER_ID: &str = "TUPLELOG_AGENT_CLUSTER_ID";
+    /// The servers that the agent knew at the start of the worker, for when every seed is down.
+    pub const SERVER_ADDRESSES: &str = "TUPLELOG_SERVER_ADDRESSES";
     /// The name of the space.
     pub const SPACE: &str = "TUPLELOG_SPACE";
     /// The name of the process.
