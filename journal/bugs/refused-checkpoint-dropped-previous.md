@@ -10,11 +10,14 @@ file, the names, the ranks and the bool elements were checked, and also during a
 
 **Fix.** Those checks come first. Python variables that may exceed the limit only with their headers get a new buffer.
 
-**What remains.** A file that changes while it is read, a failed allocation, or an exception during the copy is noticed after the memory has been
-overwritten. Avoiding that needs twice the memory for every checkpoint. The other machine keeps the previous checkpoint, and
-`is_checkpoint_due` is true until the next one. If the holders lose it first, a crash restores the durable checkpoint:
-`checkpoint_is_flushed_although_the_copy_of_the_next_one_has_failed` shows that, and is expected to fail. It passes if the buffer is never reused.
+**A failure during the copy.** A file that changes while it is read, a failed allocation, or an exception during the copy is noticed after the memory has been
+overwritten. Avoiding that needs twice the memory for every checkpoint. So if no checkpoint follows within 10 s, plus 1 s for each 20 MB, the session fetches the previous one
+from its holder and verifies it. It can then be flushed, or sent to another holder. Starting at the next call was rejected: a program may make calls while it fills its buffer.
 
-**Cost.** Python reads a bool array once more; not measured.
+If the holder is lost before that fetch, a crash [restores an older checkpoint](lost-holders-restore-older-checkpoint.md). The expected failure lost the holder at the instant of the
+overwrite, which only a second buffer survives. Its replacement, `checkpoint_is_flushed_although_the_copy_of_the_next_one_has_failed`, loses it after the fetch.
+`suspension_flushes_a_checkpoint_whose_buffer_an_abandoned_one_has_overwritten` runs on real processes.
+
+**Cost.** Python reads a bool array once more; not measured. A copy that is slower than the above causes a needless download, and delays the transfer of its checkpoint.
 
 **Test.** `test_refused_checkpoint_leaves_the_previous_one_to_be_flushed` in `bindings/python/tests/test_checkpoints.py`, with five refusals.

@@ -14,7 +14,9 @@ import pytest
 
 # The scripts start in this order, so the longest are first.
 SCRIPTS = [
+    "second_crash_on_slow_link",
     "slow_link_delays_recovery",
+    "throttled_worker_never_moves",
     "clean_environment_wrapper_hangs_job",
     "late_handle_mixes_programs",
     "resumed_snapshot_serves_stale_data",

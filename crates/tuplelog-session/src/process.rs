@@ -326,9 +326,7 @@ impl Process {
                 let opened = promotion.handle_commit(context, response)?;
                 self.supervision = Supervision::start(context, &opened);
                 // The lineage that the standby saw may have lacked the report of the original (R19).
-                if let Some(CheckpointLabel { open_token, last_call, .. }) = self.restored_label
-                    && !opened.lineage.contains(open_token, last_call.sequence)
-                {
+                if self.restored_label.is_some_and(|label| !opened.is_in_history(&label)) {
                     let current = opened.incarnation;
                     return Err(context.convert_refusal(Refusal::Fenced { current }));
                 }

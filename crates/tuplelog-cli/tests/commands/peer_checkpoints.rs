@@ -24,7 +24,8 @@ const DIRECTORY_VARIABLE: &str = "RESTORED_DIRECTORY";
 const OPEN_BARRIER_FILE: &str = "barrier";
 
 /// Like `support::run_worker`, with a large checkpoint after each term. It writes the sum that it
-/// restored to a file with the name of its incarnation, and crashes at the term 13.
+/// restored to a file with the name of its incarnation, and crashes at the term 13. At the term 7 it
+/// abandons a checkpoint that it has begun to write.
 #[test]
 #[ignore = "this is the worker of the other tests"]
 fn run_worker() {
@@ -46,6 +47,12 @@ fn run_worker() {
     loop {
         match process.take(&template!["term", rank, FieldType::Int]).unwrap().get_int(2).unwrap() {
             0 => return process.finish().unwrap(),
+            7 => {
+                let mut buffer = process.create_checkpoint_buffer();
+                buffer.append_bytes(&[0xff; 8].repeat(REPETITION_COUNT)).unwrap();
+                process.put(tuple!["sum", rank, sum]).unwrap();
+                continue;
+            }
             13 => std::process::exit(1),
             term => sum += term,
         }
@@ -223,6 +230,32 @@ fn suspension_flushes_the_checkpoint_of_a_blocked_process() {
     fixture.cluster.expect_exit("job resume test", 0);
 
     assert_eq!(fixture.wait_for_restored_sum(2), 1);
+}
+
+#[test]
+fn suspension_flushes_a_checkpoint_whose_buffer_an_abandoned_one_has_overwritten() {
+    let fixture = Fixture::start("");
+    fixture.increment_sum(1);
+    assert_eq!(fixture.cluster.add_term(0, 7), 1);
+
+    let _suspend = Background::spawn(&mut fixture.cluster.build_command("job suspend test"));
+
+    wait_until("the checkpoint is durable", || {
+        (fixture.describe_process()["checkpoint_sequence"] == 2).then_some(())
+    });
+}
+
+/// It is expected to fail; see journal/bugs/lost-holders-restore-older-checkpoint.md.
+#[test]
+#[should_panic(expected = "an older checkpoint was restored")]
+fn process_that_is_lost_with_its_holders_resumes_from_its_newest_checkpoint() {
+    let fixture = Fixture::start("");
+    (1..=2).for_each(|sum| fixture.increment_sum(sum));
+    let cluster = &fixture.cluster;
+    for name in list_agents().filter(|name| count_copies(cluster, name) > 0).collect::<Vec<_>>() {
+        cluster.0.kill_machine(&name).unwrap();
+    }
+    assert_eq!(fixture.wait_for_restored_sum(2), 2, "an older checkpoint was restored");
 }
 
 #[test]

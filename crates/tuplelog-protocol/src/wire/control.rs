@@ -21,7 +21,7 @@ use crate::job::{
 use crate::join::{Join, JoinResult};
 use crate::key::{StringDigest, StringTable};
 use crate::lineage::Lineage;
-use crate::peer::{CopyLocation, CopyReport, HolderPlan};
+use crate::peer::{CheckpointLabel, CopyLocation, CopyReport, HolderPlan};
 use crate::recovery_time::SlowRecovery;
 use crate::space::{Space, SpaceLimits, SpaceSettings};
 pub use crate::stored::control::*;
@@ -194,6 +194,9 @@ pub struct Opened {
     pub min_peer_checkpoint: CheckpointId,
     /// The incarnations whose peer checkpoints belong to the log, this one included (R19).
     pub lineage: Lineage,
+    /// The checkpoints that a replay has saved are void up to this incarnation, because a worker has
+    /// failed in a hold (R26).
+    pub void_replay_incarnation: Incarnation,
     /// The last `spawn` of the process (R15).
     pub last_call: LastCall,
     /// How often the job of the process, or else of the worker that has opened it, has been resumed.
@@ -212,6 +215,14 @@ pub struct Opened {
     /// The calls up to this one have the single hash chain of control format 2. `None` stands for the
     /// frontier, until an incarnation has reported that.
     pub last_format_2_call: Option<Sequence>,
+}
+
+impl Opened {
+    /// Returns whether the peer checkpoint of `label` can belong to the history in the log (R19).
+    pub fn is_in_history(&self, label: &CheckpointLabel) -> bool {
+        self.lineage.contains(label.open_token, label.last_call.sequence)
+            && !(label.is_unchecked && label.id.incarnation <= self.void_replay_incarnation)
+    }
 }
 
 /// Whether a process with a log has called `finish`. Only a further handle keeps its log after that (R31).

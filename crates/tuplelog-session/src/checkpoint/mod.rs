@@ -8,6 +8,7 @@ pub(crate) mod flush;
 pub(crate) mod peer_replication;
 pub(crate) mod period;
 pub(crate) mod recovery_monitor;
+mod released;
 mod replay;
 pub(crate) mod schedule;
 pub(crate) mod start_time;
@@ -26,6 +27,7 @@ use crate::agent::AgentEvent;
 use crate::checkpoint::flush::{FlushGoal, Flusher};
 use crate::checkpoint::peer_replication::PeerReplication;
 use crate::checkpoint::recovery_monitor::RecoveryMonitor;
+use crate::checkpoint::released::ReleasedCheckpoint;
 use crate::checkpoint::replay::ReplayedCheckpoint;
 use crate::checkpoint::schedule::{CheckpointSchedule, Usage};
 use crate::context::{CheckpointRequest, Context};
@@ -80,6 +82,12 @@ pub(crate) struct Checkpointer {
     /// The usage after each call of a standby, any of which may become the trim point.
     standby_usages: Vec<(Sequence, Usage)>,
     newest: Option<SavedCheckpoint>,
+    /// The newest checkpoint, while it is unflushed and only other machines have its data.
+    released: Option<ReleasedCheckpoint>,
+    /// Whether the agent has yet to answer the request for that.
+    is_fetching: bool,
+    /// Whether no recovery would use a checkpoint of this replay (R26).
+    is_replay_void: bool,
     /// What the last call has left in the log.
     part_counts: CallPartCounts,
     last_counter: u64,
@@ -110,6 +118,9 @@ impl Checkpointer {
             has_replay_waited: false,
             standby_usages: Vec::new(),
             newest: None,
+            released: None,
+            is_fetching: false,
+            is_replay_void: context.incarnation <= opened.void_replay_incarnation,
             part_counts: CallPartCounts::default(),
             last_counter: 0,
             committed_counter: 0,
@@ -168,6 +179,7 @@ impl Checkpointer {
         let is_deferred = self.sharing.is_some()
             && self.get_unflushed().is_none_or(|checkpoint| checkpoint.is_deferred);
         self.last_counter += 1;
+        self.released = None;
         match &mut self.sharing {
             Some(sharing) => sharing.record_checkpoint(context.now),
             None => self.requested_counter = self.last_counter,
@@ -212,20 +224,16 @@ impl Checkpointer {
 
     /// Offers the newest checkpoint to the agent, and starts its flush, if either is due.
     pub fn advance(&mut self, context: &mut Context) {
+        self.fetch_released_if_due(context);
         if context.is_held {
-            return;
+            return self.offer_newest(context);
         }
         self.flusher.restart_interrupted_upload(context);
         if let Some(monitor) = &mut self.recovery_monitor {
             monitor.check_estimate(context, &self.schedule);
         }
         let is_flushed = self.is_flushed();
-        if let Some(sharing) = &mut self.sharing {
-            let may_share =
-                |newest: &&SavedCheckpoint| is_flushed || newest.durability == Durability::Eventual;
-            let deadline = self.schedule.get_transfer_deadline();
-            sharing.offer_checkpoint(context, self.newest.as_ref().filter(may_share), deadline);
-        }
+        self.offer_newest(context);
         if let Some(newest) = self.newest.as_ref().filter(|_| !is_flushed && self.is_live())
             && let Some(deadline) = self.get_flush_deadline(context)
         {
@@ -237,6 +245,19 @@ impl Checkpointer {
         }
         if let Some(newest) = &self.newest {
             self.flusher.renew_admission(context, newest);
+        }
+    }
+
+    /// A hold shares only the checkpoints of a replay, which its failure voids (R26).
+    fn offer_newest(&mut self, context: &mut Context) {
+        let is_flushed = self.is_flushed();
+        let newest = self.newest.as_ref().filter(|newest| {
+            (is_flushed || newest.durability == Durability::Eventual)
+                && (newest.label.is_unchecked || !context.is_held)
+                && !self.is_fetching
+        });
+        if let Some(sharing) = &mut self.sharing {
+            sharing.offer_checkpoint(context, newest, self.schedule.get_transfer_deadline());
         }
     }
 
@@ -279,10 +300,15 @@ impl Checkpointer {
     pub fn poll_timeout(&self) -> Option<Instant> {
         let monitor = self.recovery_monitor.as_ref();
         let check_time = monitor.and_then(|monitor| monitor.poll_timeout(&self.schedule));
-        [check_time, self.flusher.poll_timeout(), self.poll_sharing_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            check_time,
+            self.flusher.poll_timeout(),
+            self.poll_sharing_timeout(),
+            self.get_fetch_time(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     fn poll_sharing_timeout(&self) -> Option<Instant> {
@@ -300,10 +326,14 @@ impl Checkpointer {
     }
 
     pub fn is_awaiting_agent(&self) -> bool {
-        self.sharing.as_ref().is_some_and(PeerReplication::is_awaiting_answer)
+        self.is_fetching || self.sharing.as_ref().is_some_and(PeerReplication::is_awaiting_answer)
     }
 
-    pub fn handle_agent_event(&mut self, context: &Context, event: AgentEvent) {
+    pub fn handle_agent_event(&mut self, context: &mut Context, event: AgentEvent) {
+        self.is_fetching &= !matches!(event, AgentEvent::Restored(_) | AgentEvent::Disconnected);
+        if let AgentEvent::Restored(Some(copy)) = &event {
+            self.handle_fetched_copy(context, copy);
+        }
         match (&event, &self.sharing) {
             (AgentEvent::StopSharing, Some(_)) => {
                 (self.sharing, self.requested_counter) = (None, self.last_counter);
@@ -334,7 +364,12 @@ impl Checkpointer {
         let is_flush_needed = !self.flusher.is_idle()
             || (self.get_unflushed().is_some() && self.get_flush_deadline(context).is_some());
         let sharing = self.sharing.as_ref().filter(|_| !is_flush_needed);
-        self.newest.take_if(|newest| sharing.is_some_and(|it| it.is_overwritable(newest.label.id)));
+        let is_overwritable = |newest: &mut SavedCheckpoint| {
+            sharing.is_some_and(|it| it.is_overwritable(newest.label.id))
+        };
+        if let Some(checkpoint) = self.newest.take_if(is_overwritable) {
+            self.record_release(context.now, checkpoint);
+        }
         self.replayed.take_if(|replayed| replayed.is_shareable && !self.schedule.is_trim_due());
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A replay flushes nothing (R8). The replay of a job's own process does give its checkpoints to the
 //! agent: restoring one continues that replay, which is checked at the same frontier. If it fails
-//! before that, the control shard voids its checkpoints.
+//! before that, the control shard voids its checkpoints. In a hold, the failure of any worker does (R26).
 
 use std::time::Instant;
 
@@ -41,6 +41,7 @@ impl Checkpointer {
     /// Adopts the trim point of a promotion, which the original may have advanced while this session was
     /// a standby (R23). An older checkpoint is forgotten, because its flush would be refused (R3).
     pub fn handle_promotion(&mut self, opened: &Opened) {
+        self.is_replay_void = opened.incarnation <= opened.void_replay_incarnation;
         let trim_point = opened.checkpoint.map(|manifest| manifest.mark).unwrap_or_default();
         self.restored.take_if(|(copy, _)| copy.header.label.id < opened.min_peer_checkpoint);
         if trim_point != self.opened_trim_point {
@@ -57,7 +58,7 @@ impl Checkpointer {
     fn is_replay_shareable(&self, context: &Context, sequence: Sequence) -> bool {
         self.sharing.is_some()
             && context.options.assignment.is_some()
-            && !context.is_held
+            && !self.is_replay_void
             && sequence > self.restore_point
     }
 

@@ -129,7 +129,7 @@ impl Restore {
             return self.request_copy(context, fetcher);
         }
         self.query.end_id = label.id;
-        if !is_intact || !self.opened.lineage.contains(label.open_token, label.last_call.sequence) {
+        if !is_intact || !self.opened.is_in_history(&label) {
             return self.request_copy(context, fetcher);
         }
         let gather = Gather::start(context, &self.opened, label.last_call);

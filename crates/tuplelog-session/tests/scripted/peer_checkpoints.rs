@@ -433,22 +433,56 @@ fn checkpoint_of_a_replay_goes_to_the_agent() {
     assert!(is_replayed_checkpoint_shared(false));
 }
 
-/// It is expected to fail; see journal/bugs/held-replay-saves-no-checkpoint.md.
 #[test]
-#[should_panic(expected = "a crash repeats the replay")]
 fn checkpoint_of_a_replay_goes_to_the_agent_while_the_job_is_held() {
     assert!(is_replayed_checkpoint_shared(true), "a crash repeats the replay");
 }
 
-/// It is expected to fail; see journal/bugs/refused-checkpoint-dropped-previous.md.
-#[test]
-#[should_panic(expected = "no checkpoint is flushed")]
-fn checkpoint_is_flushed_although_the_copy_of_the_next_one_has_failed() {
+/// Returns a session whose program has overwritten its held checkpoint without saving another, and which
+/// has asked its agent for that checkpoint. Also returns the copy of the holder.
+fn abandon_next_checkpoint() -> (Script, CheckpointCopy) {
     let mut script = open_with_agent();
-    let (id, buffer) = lend_checkpoint(&mut script);
-    report_held(&mut script, id, TransferCost::default());
-    try_overwrite(&mut script, &buffer);
-    script.session.handle_agent_event(script.now, AgentEvent::CopyLost(id));
-    script.advance_time(Duration::from_secs(15));
-    assert!(!accept_chunks(&mut script).is_empty(), "no checkpoint is flushed");
+    start_checkpoint(&mut script);
+    let Some(AgentRequest::Save { label, data, .. }) = script.session.poll_agent_request() else {
+        panic!("expected a save");
+    };
+    let copy = CheckpointCopy { header: CopyHeader::compute(label, &data), data };
+    script.session.handle_agent_event(script.now, AgentEvent::Saved(copy.clone()));
+    report_held(&mut script, label.id, TransferCost::default());
+    script.session.release_checkpoint(script.now);
+    script.advance_time(Duration::from_secs(11));
+    let request = script.session.poll_agent_request();
+    assert!(matches!(request, Some(AgentRequest::Restore(query)) if query.matches(&label)));
+    (script, copy)
+}
+
+#[test]
+fn checkpoint_is_flushed_although_the_copy_of_the_next_one_has_failed() {
+    let (mut script, copy) = abandon_next_checkpoint();
+    let CopyHeader { label, digest, .. } = copy.header;
+    let overwritten = CheckpointCopy { data: "other".into(), ..copy.clone() };
+    script.session.handle_agent_event(script.now, AgentEvent::Restored(Some(overwritten)));
+    let discard = AgentRequest::Discard(label.process, label.id);
+    assert_eq!(script.session.poll_agent_request(), Some(discard));
+    assert!(matches!(script.session.poll_agent_request(), Some(AgentRequest::Restore(_))));
+    script.session.handle_agent_event(script.now, AgentEvent::Restored(Some(copy)));
+
+    script.session.handle_agent_event(script.now, AgentEvent::CopyLost(label.id));
+    assert_eq!(accept_save(&mut script), label.id);
+    script.advance_time(Duration::from_secs(11));
+
+    let ControlRequest::CommitDeferredCheckpoint { manifest, .. } = commit_flush(&mut script)
+    else {
+        panic!("no checkpoint is flushed");
+    };
+    assert_eq!((manifest.mark.id, manifest.digest), (label.id, digest));
+}
+
+#[test]
+fn fetched_checkpoint_does_not_replace_a_newer_one() {
+    let (mut script, copy) = abandon_next_checkpoint();
+    let newer_id = start_checkpoint(&mut script);
+    assert_eq!(script.session.poll_agent_request(), None);
+    script.session.handle_agent_event(script.now, AgentEvent::Restored(Some(copy)));
+    assert_eq!(accept_save(&mut script), newer_id);
 }

@@ -92,6 +92,7 @@ pub fn create_opened(incarnation: u64) -> Opened {
         last_format_2_call: Some(Default::default()),
         memberships: None,
         group_origin: Default::default(),
+        void_replay_incarnation: Incarnation(0),
         min_peer_checkpoint: CheckpointId { incarnation: Incarnation(1), counter: 0 },
         uses_standbys: false,
         lease: Duration::from_secs(10),

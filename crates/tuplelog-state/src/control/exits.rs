@@ -175,6 +175,7 @@ impl ControlState {
                 && process.job.is_some_and(|it| self.get_held_revision(it).is_some())
             {
                 self.tables.processes.get_mut(&id)?.has_exited_in_hold = true;
+                self.void_replays_of_hold(id);
                 self.requeue_process(id);
                 return None;
             }
@@ -188,6 +189,7 @@ impl ControlState {
         self.record_interruption(id, InterruptionCause::Exit(cause.clone()));
         if !cause.is_external() {
             self.record_failure_in_hold(id);
+            self.void_replays_of_hold(id);
         }
         let process = self.tables.processes.get_mut(&id)?;
         // The replay may have diverged, whether or not it has noticed (R8).

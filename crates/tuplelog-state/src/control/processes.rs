@@ -43,6 +43,9 @@ pub struct Process {
     _lineage: RemovedIn<3, Vec<(u64, Option<Sequence>)>>,
     #[serde(with = "AddedIn::<3>")]
     pub(super) lineage: Lineage,
+    /// See [`Opened::void_replay_incarnation`].
+    #[serde(with = "AddedIn::<5>")]
+    pub(super) void_replay_incarnation: Incarnation,
     /// The incarnation at which an operator accepted a divergence, until that log is trimmed (R25).
     #[serde(with = "AddedIn::<3>")]
     pub(super) accepted_incarnation: Option<Incarnation>,
@@ -214,6 +217,7 @@ impl ControlState {
             stopped_incarnation: Incarnation(0),
             _lineage: RemovedIn::default(),
             lineage: Lineage::default(),
+            void_replay_incarnation: Incarnation(0),
             accepted_incarnation: None,
             last_format_2_call: None,
             last_call: LastCall::default(),
@@ -368,6 +372,7 @@ impl ControlState {
         if let Some(job) = process.job.and_then(|job| self.tables.jobs.get_mut(job)) {
             job.restart_count += u64::from(is_restart);
         }
+        self.void_replay_in_failed_hold(id);
         self.record_start(id);
         if !is_restart {
             self.record_recovery(id);
@@ -413,6 +418,10 @@ impl ControlState {
             checkpoint: process.checkpoint,
             min_peer_checkpoint: process.get_min_peer_checkpoint(),
             lineage: process.lineage.clone(),
+            void_replay_incarnation: match self.format < 5 && self.is_held(id) {
+                true => process.incarnation,
+                false => process.void_replay_incarnation,
+            },
             last_call: process.last_call,
             resume_count: owner.map(|job| job.resume_count),
             is_held: self.is_held(id),

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::RecoveryProgress;
+use tuplelog_protocol::format::AddedIn;
 use tuplelog_protocol::ids::{AssignmentEpoch, Incarnation, JobId, ProcessId};
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::{ExitCause, is_shell_process_name};
@@ -36,6 +37,9 @@ pub(super) struct Verification {
     /// The held children that did not belong to the job before.
     pub new_children: BTreeSet<ProcessId>,
     pub loans: SlotLoans,
+    /// Whether a worker has failed in it.
+    #[serde(with = "AddedIn::<5>")]
+    has_failure: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -200,6 +204,32 @@ impl ControlState {
         let process = &self.tables.processes[&member];
         if let Some(job) = process.job.filter(|_| !process.is_live()) {
             self.get_verification_mut(job).deadline = None;
+        }
+    }
+
+    /// Voids the checkpoints of all replays in the hold in which the worker of `member` has failed, if any.
+    /// The program may have changed, and the operator may go back to one that cannot read them.
+    pub(super) fn void_replays_of_hold(&mut self, member: ProcessId) {
+        let job = self.tables.processes[&member].job.filter(|_| self.format >= 5);
+        if let Some(job) = job
+            && self.get_verification(job).is_some_and(|it| !it.has_failure)
+        {
+            self.get_verification_mut(job).has_failure = true;
+            for id in self.tables.jobs.list_remaining(job) {
+                self.void_replay_in_failed_hold(id);
+            }
+        }
+    }
+
+    /// Voids the checkpoints of the replays of process `id` so far, the current one included, in such a hold.
+    pub(super) fn void_replay_in_failed_hold(&mut self, id: ProcessId) {
+        let verification =
+            self.tables.processes[&id].job.and_then(|job| self.get_verification(job));
+        if verification.is_some_and(|it| it.has_failure) {
+            self.tables
+                .processes
+                .entry(id)
+                .and_modify(|it| it.void_replay_incarnation = it.incarnation);
         }
     }
 

@@ -156,6 +156,7 @@ fn answer_open(open: Open) -> ControlResponse {
         group_origin: Default::default(),
         uses_standbys: false,
         lease: Duration::from_secs(10),
+        void_replay_incarnation: Default::default(),
         min_peer_checkpoint: Default::default(),
         lineage: Default::default(),
         checkpoint: None,

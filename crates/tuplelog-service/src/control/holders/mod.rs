@@ -137,14 +137,17 @@ impl Holders {
     }
 
     /// Returns the agent with the newest checked copy of a process that recovers. It gets no checkpoint
-    /// of the replay, which may diverge (R8).
+    /// of the replay, which may diverge (R8) or be void after a failure in the hold (R26).
     fn find_fallback_holder(
         &self,
         state: &ControlState,
         process: ProcessId,
         owner: AgentId,
     ) -> Option<AgentId> {
-        state.get_process(process).filter(|row| row.agent().is_some() && !row.is_live())?;
+        let row = state.get_process(process).filter(|row| row.agent().is_some())?;
+        if row.is_live() && row.job().and_then(|job| state.get_held_revision(job)).is_none() {
+            return None;
+        }
         let copies = self.iterate_copies(process).filter(|(agent, header)| {
             *agent != owner
                 && !header.label.is_unchecked

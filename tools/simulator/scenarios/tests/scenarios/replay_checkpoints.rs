@@ -101,3 +101,49 @@ fn r8_replay_of_a_process_outside_a_job_shares_no_checkpoint() {
     cluster.start_checkpoint(child, "step 1");
     assert!(cluster.peer_copies_mut().is_empty());
 }
+
+fn open_worker(cluster: &mut Cluster, index: usize) -> (Client, Option<Bytes>) {
+    let assignment = list_assignments(cluster, AGENT).remove(index);
+    let id = Some(assignment.get_id());
+    let worker = cluster.start_open_with(&assignment.name, |options| {
+        (options.assignment, options.worker) = (id, id)
+    });
+    let Some(Event::Opened { restored_checkpoint }) = cluster.poll_event(worker) else { panic!() };
+    (worker, restored_checkpoint)
+}
+
+fn end_worker(cluster: &mut Cluster, worker: Client, index: usize, code: i32) {
+    cluster.crash_client(worker);
+    let assignment = list_assignments(cluster, AGENT).remove(index);
+    report_exit(cluster, &assignment, code);
+}
+
+#[test]
+fn r26_checkpoint_of_a_held_replay_is_used_unless_a_worker_has_failed_in_the_hold() {
+    for (exit_code, expected) in [(KILLED, "replayed"), (1, "0")] {
+        let mut cluster = Cluster::with_peer_checkpoints();
+        list_assignments(&mut cluster, AGENT);
+        submit_job(&mut cluster, JobSpec { max_failure_count: 3, ..build_job_spec(2) });
+        for (index, worker) in start_workers::<2>(&mut cluster).into_iter().enumerate() {
+            cluster.start_checkpoint(worker, "0");
+            (1..=STEP_COUNT).for_each(|step| run_step(&mut cluster, worker, step));
+            end_worker(&mut cluster, worker, index, KILLED);
+        }
+        let [mut first, second] = [0, 1].map(|index| open_worker(&mut cluster, index).0);
+        run_step(&mut cluster, first, 1);
+        cluster.start_checkpoint(first, "replayed");
+        end_worker(&mut cluster, second, 1, exit_code);
+
+        // The second replay begins after the failure.
+        for step in [2, 3] {
+            assert!(cluster.get_session(first).is_held());
+            end_worker(&mut cluster, first, 0, KILLED);
+            let checkpoint;
+            (first, checkpoint) = open_worker(&mut cluster, 0);
+            assert_eq!(checkpoint.unwrap(), expected);
+            run_step(&mut cluster, first, if exit_code == KILLED { step } else { 1 });
+            cluster.start_checkpoint(first, "replayed");
+        }
+        assert_eq!(count_chunks(&mut cluster), 0);
+    }
+}

@@ -1,0 +1,73 @@
+//! Fetches the newest checkpoint back from its holder, if no other has followed the release of its buffer.
+//!
+//! The program may have failed while it wrote the next one, and go on. Nothing could then flush the newest
+//! checkpoint, or send it again after the loss of its holder.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tuplelog_protocol::ids::CheckpointId;
+use tuplelog_protocol::peer::{CheckpointCopy, CheckpointLabel, CopyHeader, CopyQuery};
+
+use crate::agent::AgentRequest;
+use crate::checkpoint::{Checkpointer, SavedCheckpoint};
+use crate::context::Context;
+
+/// The program has this long, and the time for a copy at this rate, to save the next checkpoint.
+const FETCH_DELAY: Duration = Duration::from_secs(10);
+const MIN_COPY_BYTES_PER_SECOND: u64 = 20_000_000;
+
+pub(super) struct ReleasedCheckpoint {
+    /// It has no data.
+    checkpoint: SavedCheckpoint,
+    fetch_at: Instant,
+    has_discarded_copy: bool,
+}
+
+impl Checkpointer {
+    pub(super) fn record_release(&mut self, now: Instant, checkpoint: SavedCheckpoint) {
+        let copy_time =
+            Duration::from_secs(checkpoint.data.len() as u64 / MIN_COPY_BYTES_PER_SECOND);
+        self.released = (!self.is_flushed()).then(|| ReleasedCheckpoint {
+            checkpoint: SavedCheckpoint { data: Bytes::new(), ..checkpoint },
+            fetch_at: now + FETCH_DELAY + copy_time,
+            has_discarded_copy: false,
+        });
+    }
+
+    /// A worker has one request to its agent outstanding.
+    pub(super) fn get_fetch_time(&self) -> Option<Instant> {
+        let released = self.released.as_ref()?;
+        (!self.is_awaiting_agent()).then_some(released.fetch_at)
+    }
+
+    pub(super) fn fetch_released_if_due(&mut self, context: &mut Context) {
+        if self.get_fetch_time().is_some_and(|time| time <= context.now)
+            && let Some(released) = &mut self.released
+        {
+            let CheckpointLabel { space, process, id: min_id, .. } = released.checkpoint.label;
+            let end_id = CheckpointId { counter: min_id.counter + 1, ..min_id };
+            let query = CopyQuery { space, process, min_id, end_id };
+            context.agent_requests.push_back(AgentRequest::Restore(query));
+            released.fetch_at = context.now + FETCH_DELAY;
+            self.is_fetching = true;
+        }
+    }
+
+    pub(super) fn handle_fetched_copy(&mut self, context: &mut Context, copy: &CheckpointCopy) {
+        let label = copy.header.label;
+        let Some(mut released) = self.released.take_if(|it| it.checkpoint.label == label) else {
+            return;
+        };
+        if Some(CopyHeader::compute(label, &copy.data).digest) == released.checkpoint.digest {
+            self.newest = Some(SavedCheckpoint { data: copy.data.clone(), ..released.checkpoint });
+            return;
+        }
+        // The copy on this machine is the buffer that the program has overwritten (R28).
+        context.agent_requests.push_back(AgentRequest::Discard(label.process, label.id));
+        if !std::mem::replace(&mut released.has_discarded_copy, true) {
+            released.fetch_at = context.now;
+        }
+        self.released = Some(released);
+    }
+}

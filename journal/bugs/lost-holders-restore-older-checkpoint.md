@@ -1,0 +1,11 @@
+# A worker that is lost with both holders restores an older checkpoint
+
+**Found by** the developers, as the limit of peer checkpoints.
+
+**How it shows.** The machine of a worker and its holders in two other racks are killed together. The successor restores the durable checkpoint, and replays the longer log. Nothing is lost.
+
+**Cause.** A peer checkpoint exists only in the memory of those machines. [A failure in a hold](held-replay-saves-no-checkpoint.md) has a like effect on the checkpoints of its replays.
+
+**Open.** No live machine has the checkpoint, so the only fix is to flush every one to the servers, which peer checkpoints exist to avoid. It was not attempted.
+
+**Test.** `process_that_is_lost_with_its_holders_resumes_from_its_newest_checkpoint`, expected to fail.
