@@ -16,11 +16,14 @@ does not know them.
 - A list in the lock file of the restore path. The program may remove that directory too.
 - A lock on the directory itself, which needs no file. It cannot hold the mark of a restore.
 
-**Fix.** A handle appends each path to `.tuplelog-locks-ID` before it creates the lock file. That list is in the common ancestor of its paths,
-which the program cannot remove while it uses them. A successor looks in the ancestors of its first eight paths, and removes each listed lock
+**Fix.** A handle appends each path to `.tuplelog-locks-ID` before it creates the lock file. That list is in the working directory of its `open`.
+A successor reads it at its first path, and removes each listed lock
 file that it can lock. It tries the others again at each new path. A program with one restore path and no other gets no list.
 
-**Limit.** A lock file stays while a paused predecessor holds it, or if the successor uses no path below the directory of the list.
+**Failed attempt.** The list was first in the common ancestor of the paths. A model that tested that, and did not write it, sorted the entries of
+`restarts/` as integers, and the hidden file failed its job (`test_directory_of_restart_directories_gets_no_hidden_file`).
+
+**Limit.** A lock file stays while a paused predecessor holds it, or if the working directory is read-only or not shared.
 
 **Cost.** One hidden file for a handle with several paths, and one append for each new path; not measured.
 

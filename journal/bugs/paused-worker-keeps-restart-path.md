@@ -19,8 +19,12 @@ waits too, and is then refused, since the predecessor may have written the file.
 - Waiting for every holder. A standby or a worker with the same path never ends, so a clear error would become a hang.
 - The holder in the contents of the lock file. They are written after the lock is taken, and outlast it.
 
-**Cost.** The recovery lasts as long as the pause, so it can miss the 60 s. Only `restart_path` avoids that. The lock of a client from before 0.4.0,
-or of a promoted standby, is anonymous, and is still refused at once.
+**Cost.** The recovery lasts as long as the pause, so it can miss the 60 s. Only `restart_path` avoids that. The lock of a client from before 0.4.0
+is anonymous, and is still refused at once.
+
+**What the first fix missed.** The lock of a standby was anonymous too, and stayed so after its promotion. A model that tested the fix, and did not write it,
+paused such a worker, and the job failed. That lock now names the incarnation that the promotion would start
+(`lock_of_a_standby_names_the_incarnation_of_its_promotion`).
 
 **Tests.** In `bindings/python/tests/test_checkpoints.py`: `test_restore_waits_for_a_predecessor_that_has_the_path`,
 `test_checkpoint_is_refused_only_once_for_a_predecessor_that_has_the_path` and `test_wait_for_a_predecessor_ends_at_the_deadline`.

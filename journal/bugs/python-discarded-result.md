@@ -28,6 +28,11 @@ The expected-failure test called `default_int_handler` as a function, which is a
 **What remains.** The exception of the program's own handler looks like any that the program raises. Seeing it would mean replacing that handler, so the manual says that
 a handler should set a flag. `test_checkpoint_after_a_suppressed_exception_of_a_handler_is_refused` is expected to fail.
 
+A model that tested the counter, and did not write it, found a second gap. `signal.signal` removes the counter even if it restores the default handler, as
+`asyncio.run` does, so a Ctrl-C before the next call is missed. So is `_thread.interrupt_main`. A refusal whenever the counter is gone would hit every program that
+uses `asyncio.run`. A patch of `_signal.signal` would still miss a Ctrl-C within `asyncio.run`. Neither was built, and
+`test_checkpoint_after_a_keyboard_interrupt_under_a_restored_handler_is_refused` is expected to fail.
+
 **Rejected.** Returning the result and keeping the signal for later is impossible: CPython checks right after the call instruction.
 
 **What failed.** The first fix ran pending handlers while `sequence` and `is_replaying` still needed the handle. A model that tested it

@@ -213,6 +213,17 @@ def test_restore_completes_while_a_predecessor_has_the_path(
         assert "True\n" in run_worker(cluster, space, program)
 
 
+def test_directory_of_restart_directories_gets_no_hidden_file(
+    process: Process, tmp_path: Path
+) -> None:
+    names = ["1", "2", "3"]
+    for name in names:
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "model").write_text(name)
+        process.checkpoint_file(tmp_path / name / "model")
+    assert sorted(path.name for path in tmp_path.iterdir()) == names
+
+
 def test_restore_keeps_links_and_permissions(
     process: Process, open_process: Opener, tmp_path: Path
 ) -> None:

@@ -280,3 +280,16 @@ def test_checkpoint_after_a_suppressed_exception_of_a_handler_is_refused(process
     signal.signal(signal.SIGUSR1, previous_handler)
     with pytest.raises(RuntimeError):
         process.checkpoint(b"no task", wait=True)
+
+
+@pytest.mark.xfail(strict=True, reason="see journal/bugs/python-discarded-result.md")
+def test_checkpoint_after_a_keyboard_interrupt_under_a_restored_handler_is_refused(
+    process: Process, default_sigint_handler: None
+) -> None:
+    process.put(("task",))
+    with contextlib.suppress(KeyboardInterrupt):
+        process.take(("task",))
+        signal.signal(signal.SIGINT, signal.signal(signal.SIGINT, signal.SIG_IGN))
+        signal.raise_signal(signal.SIGINT)
+    with pytest.raises(RuntimeError):
+        process.checkpoint(b"no task", wait=True)

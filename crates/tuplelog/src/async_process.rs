@@ -93,8 +93,11 @@ impl AsyncProcess {
         }
         let identity =
             Identity { space, name, id, incarnation, group_position, restored_checkpoint };
-        let restart_files =
-            RestartFiles::new(is_writable.then_some((id, incarnation))).with_lock_list(id);
+        let restart_files = match is_writable || is_read_only_replay {
+            true => RestartFiles::new(is_writable.then_some((id, incarnation))),
+            false => RestartFiles::for_standby((id, incarnation)),
+        };
+        let restart_files = restart_files.with_lock_list(id, std::env::current_dir().ok());
         Ok(Self {
             driver: ProcessLocal::new(driver),
             identity,

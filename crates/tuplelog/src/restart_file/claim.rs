@@ -29,31 +29,30 @@ type ClaimTable = BTreeMap<PathBuf, (Claimant, Option<FileLock>)>;
 pub(super) struct Claimant {
     token: u64,
     incarnation: Option<(ProcessId, Incarnation)>,
+    /// Identifies its locks to other OS processes, or is 0.
+    holder_id: i64,
     opened_at: SystemTime,
 }
 
 impl Claimant {
     pub fn new(incarnation: Option<(ProcessId, Incarnation)>) -> Self {
         let token = getrandom::u64().expect("the operating system provides random numbers");
-        Self { token, incarnation, opened_at: SystemTime::now() }
+        let holder_id = incarnation.and_then(encode_holder_id).unwrap_or(0);
+        Self { token, incarnation, holder_id, opened_at: SystemTime::now() }
+    }
+
+    /// The locks of a standby outlast its promotion, so they name the `incarnation` that it would start.
+    pub fn for_standby(incarnation: (ProcessId, Incarnation)) -> Self {
+        Self { incarnation: None, ..Self::new(Some(incarnation)) }
     }
 
     pub fn is_writable(self) -> bool {
         self.incarnation.is_some()
     }
 
-    /// Returns 0, which is anonymous, unless the handle is writable and its ids fit.
-    fn get_holder_id(self) -> i64 {
-        let encode_ids = |(process, incarnation): (ProcessId, Incarnation)| {
-            let base = i64::try_from(process.0).ok()?.checked_mul(1 << INCARNATION_BIT_COUNT)?;
-            (incarnation.0 >> INCARNATION_BIT_COUNT == 0).then(|| base + incarnation.0 as i64)
-        };
-        self.incarnation.and_then(encode_ids).unwrap_or(0)
-    }
-
     /// Returns whether an earlier incarnation in another OS process has locked the canonical `path`.
     pub fn has_predecessor_lock(self, path: &Path) -> bool {
-        let own_id = self.get_holder_id();
+        let own_id = if self.is_writable() { self.holder_id } else { 0 };
         let earlier_ids = (own_id >> INCARNATION_BIT_COUNT << INCARNATION_BIT_COUNT) + 1..own_id;
         access_table(|table| {
             let mut options = fs::File::options();
@@ -219,6 +218,12 @@ pub(super) fn remove_stale_lock_file(path: &Path, claimant: Claimant) -> io::Res
     })
 }
 
+/// Returns `None` if the ids do not fit.
+fn encode_holder_id((process, incarnation): (ProcessId, Incarnation)) -> Option<i64> {
+    let base = i64::try_from(process.0).ok()?.checked_mul(1 << INCARNATION_BIT_COUNT)?;
+    (incarnation.0 >> INCARNATION_BIT_COUNT == 0).then(|| base + incarnation.0 as i64)
+}
+
 fn access_table<T>(access: impl FnOnce(&mut ClaimTable) -> T) -> T {
     static TABLE: Mutex<Option<ProcessLocal<ClaimTable>>> = Mutex::new(None);
     let _guard = defer_fork();
@@ -237,15 +242,12 @@ fn get_lock_path(path: &Path) -> PathBuf {
 fn lock_file(path: &Path, claimant: Claimant) -> io::Result<FileLock> {
     let lock_path = get_lock_path(path);
     loop {
-        let lock =
-            match FileLock::acquire(FileLock::open_file(&lock_path)?, claimant.get_holder_id()) {
-                Ok(lock) => lock.ok_or_else(create_conflict_error)?,
-                Err(cause) => {
-                    return Err(io::Error::other(format!(
-                        "it cannot be locked: {cause}; {REMEDY}"
-                    )));
-                }
-            };
+        let lock = match FileLock::acquire(FileLock::open_file(&lock_path)?, claimant.holder_id) {
+            Ok(lock) => lock.ok_or_else(create_conflict_error)?,
+            Err(cause) => {
+                return Err(io::Error::other(format!("it cannot be locked: {cause}; {REMEDY}")));
+            }
+        };
         // The previous holder deletes the file before it unlocks it.
         if lock.is_at(&lock_path).unwrap_or(false) {
             return Ok(lock);

@@ -57,9 +57,16 @@ impl RestartFiles {
         }
     }
 
-    /// Makes the handle remove the lock files that crashes of `process` have left.
-    pub fn with_lock_list(self, process: ProcessId) -> Self {
-        Self { lock_list: Some(LockList::new(process, self.claimant)), ..self }
+    /// `incarnation` is the one that the promotion would start.
+    pub fn for_standby(incarnation: (ProcessId, Incarnation)) -> Self {
+        Self { claimant: Claimant::for_standby(incarnation), ..Self::new(None) }
+    }
+
+    /// Makes the handle remove the lock files that crashes of `process` have left. All its incarnations
+    /// must give one `list_directory`.
+    pub fn with_lock_list(self, process: ProcessId, list_directory: Option<PathBuf>) -> Self {
+        let lock_list = list_directory.map(|it| LockList::new(&it, process, self.claimant));
+        Self { lock_list, ..self }
     }
 
     /// Records that the handle was not fenced before its restores, so that it leaves no lock file behind.

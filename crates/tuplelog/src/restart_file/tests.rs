@@ -140,7 +140,7 @@ fn private_directory_is_kept_after_a_cleanup_and_if_it_is_of_another_machine() {
 }
 
 fn open_incarnation(incarnation: u64) -> RestartFiles {
-    RestartFiles::new(Some((ProcessId(1), Incarnation(incarnation)))).with_lock_list(ProcessId(1))
+    RestartFiles::new(Some((ProcessId(1), Incarnation(incarnation))))
 }
 
 fn swap_directories(first: &Path, second: &Path) {
@@ -163,9 +163,11 @@ fn successor_removes_the_lock_files_of_a_crash() {
         for crash_step in [1, 2, 9, 30] {
             let parent = tempfile::tempdir().unwrap();
             let root = parent.path().join("run");
+            fs::create_dir(&root).unwrap();
             let get_directory = |step| root.join(format!("restart-{step}{suffix}"));
             let run_steps = |incarnation, steps: std::ops::RangeInclusive<usize>| {
-                let mut files = open_incarnation(incarnation);
+                let mut files =
+                    open_incarnation(incarnation).with_lock_list(ProcessId(1), Some(root.clone()));
                 let path = restore_path.map(|name| root.join(name));
                 let path = path.unwrap_or_else(|| files.create_private_path().unwrap());
                 files.write_file(&path, b"state").unwrap();
@@ -255,4 +257,13 @@ fn only_the_lock_of_an_earlier_incarnation_in_another_os_process_is_awaited() {
     let mut fenced = open_incarnation(1);
     fenced.claim_path(&path).unwrap();
     assert!(!files.has_predecessor_lock(&path));
+}
+
+#[test]
+fn lock_of_a_standby_names_the_incarnation_of_its_promotion() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut standby = RestartFiles::for_standby((ProcessId(1), Incarnation(2)));
+    standby.claim_path(&directory.path().join("state")).unwrap();
+    let file = FileLock::open_file(&directory.path().join(".state.tuplelog-lock")).unwrap();
+    assert_eq!(FileLock::find_holder_id(&file), Some(0x100_0002));
 }
