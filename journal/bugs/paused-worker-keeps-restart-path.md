@@ -24,7 +24,8 @@ is anonymous, and is still refused at once.
 
 **What the first fix missed.** The lock of a standby was anonymous too, and stayed so after its promotion. A model that tested the fix, and did not write it,
 paused such a worker, and the job failed. That lock now names the incarnation that the promotion would start
-(`lock_of_a_standby_names_the_incarnation_of_its_promotion`).
+(`lock_of_a_standby_names_the_incarnation_of_its_promotion`). The same model found that `--progress-timeout` took the wait for a hang. Each poll now
+restarts that timeout (`test_wait_for_a_predecessor_outlasts_the_progress_timeout`).
 
 **Tests.** In `bindings/python/tests/test_checkpoints.py`: `test_restore_waits_for_a_predecessor_that_has_the_path`,
 `test_checkpoint_is_refused_only_once_for_a_predecessor_that_has_the_path` and `test_wait_for_a_predecessor_ends_at_the_deadline`.

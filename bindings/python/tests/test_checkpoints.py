@@ -194,6 +194,27 @@ def test_checkpoint_is_refused_only_once_for_a_predecessor_that_has_the_path(
         successor.checkpoint_file(path, wait=True)
 
 
+def test_wait_for_a_predecessor_outlasts_the_progress_timeout(
+    job_cluster: Path, space: str, tmp_path: Path
+) -> None:
+    program = """if True:
+        import os, sys, time, tuplelog
+        reader, writer = os.pipe()
+        if os.fork() == 0:
+            process = tuplelog.open()
+            process.restore_file(sys.argv[1])
+            os.write(writer, b"1")
+            time.sleep(15)
+            os._exit(0)
+        os.read(reader, 1)
+        with tuplelog.open() as process:
+            assert process.incarnation == 2, "the worker has been restarted"
+            process.restore_file(sys.argv[1])
+    """
+    options = ["--progress-timeout", "6s", "--max-failures", "1"]
+    run_job(job_cluster, space, *options, "--", sys.executable, "-c", program, tmp_path / "state")
+
+
 def test_wait_for_a_predecessor_ends_at_the_deadline(
     cluster: Path, space: str, tmp_path: Path
 ) -> None:

@@ -276,6 +276,13 @@ impl AsyncProcess {
         self.driver.get().map(|driver| read(driver.lock().session())).unwrap_or_default()
     }
 
+    /// Restarts the progress timeout, during a wait that is no call of the session.
+    pub(crate) fn record_activity(&self) -> Result<()> {
+        let is_computing = self.exchange_start.is_some();
+        self.driver.get()?.lock().session_mut().set_computing(Instant::now(), is_computing);
+        Ok(())
+    }
+
     pub(crate) fn has_background_work(&self) -> bool {
         self.inspect_session(Session::has_background_work)
     }

@@ -45,6 +45,7 @@ impl<'a> PredecessorWait<'a> {
         let (failure, deadline) = (self.process)
             .inspect_session(|session| (session.failure().cloned(), session.options().deadline));
         failure.map_or(Ok(()), Err)?;
+        self.process.record_activity()?;
         let started_at = self.started_at.get_or_insert_with(|| {
             tracing::warn!(
                 "waiting until an earlier incarnation exits and unlocks restart file {:?}; the \
