@@ -247,6 +247,7 @@ fn silence_on_a_cut_off_machine_counts_from_the_first_missed_renewal() {
     harness.break_links(1, 0..2);
     harness.run_for_seconds(30.0);
     harness.live_holders.remove(&holder);
+    harness.send_heartbeats(vec![holder]);
     harness.run_for_seconds(11.5);
     assert_eq!(harness.list_moved_processes(), []);
     harness.run_for_seconds(2.5);
