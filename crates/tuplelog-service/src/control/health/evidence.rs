@@ -221,7 +221,8 @@ impl Evidence {
         self.machines.drop_silent_senders(lease, is_registered, now);
         self.holders.drop_silent_senders(lease, |_| false, now);
         self.workers.drop_silent_senders(lease, |_| false, now);
-        self.processes.drop_silent_senders(lease, |_| false, now);
+        // `list_stalled_processes` measures a silence beyond the lease.
+        self.processes.drop_silent_senders(2 * lease, |_| false, now);
         self.reports.retain(|_, (time, _)| now - *time < config.confirmation_time);
         self.stalls.retain(|_, (_, time)| now - *time < STALL_LIFETIME);
         self.refused_at.take_if(|time| now - *time >= config.confirmation_time);
