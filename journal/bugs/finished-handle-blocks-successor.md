@@ -22,6 +22,15 @@ follows. The repeated `finish` does not wait for the hold after a resume, which 
 
 A read-only replay without a new incarnation was considered. It would have needed a third mode in the session, with no lease renewals.
 
+**Bugs of the first version**, found by a model that tested it and did not write it:
+
+| Bug | Fix |
+|---|---|
+| During a replay, any opener could take the handle over, and got its tuples a second time. | A process that has ever finished is open only to workers of its owner. |
+| A program opened the name again after a checkpoint, and handled the refusal. Its successor was not refused, and diverged. | Once that refusal has happened, the name is open only to a successor whose checkpoint is known to precede the `finish`. Refusing every successor with a later checkpoint would break threads that open their handle at each start. |
+| A changed program opened the handle and diverged, which left it unfinished for the old program. | A resume makes such handles finished again. |
+| `job branch` compared the `finish` with the commit of a checkpoint, not with its saving. | It needs a `suspend` or three commits after the `finish`. |
+
 **Tests.** `successor_replays_a_finished_further_handle` and `replay_of_a_worker_continues_after_a_finished_further_handle` on real
 processes, and `control/tests/retained_handles.rs`.
 
@@ -29,5 +38,6 @@ processes, and `control/tests/retained_handles.rs`.
 so if the worker saves no checkpoints, and for the last handles of each replaced worker. A program that skipped a set-up on
 `AlreadyFinished` now replays it.
 
-**Limits.** A handle that is a member of a job is freed at once. A hold awaits a finished handle only once it is open again, so a changed
+**Limits.** A program that opens a name again after finishing it keeps the old bug, if its successor restores a checkpoint that was saved
+before the `finish` but was not yet durable then. A handle that is a member of a job is freed at once. A hold awaits a finished handle only once it is open again, so a changed
 program that [opens it late](late-handle-mixes-programs.md) can diverge after other processes have continued.

@@ -86,7 +86,7 @@ impl ControlState {
             source.remaining.iter().find_map(|&owner| self.find_handle_to_replay(owner))
         {
             format!(
-                "the handle {:?} has finished since the checkpoint of its worker, and a copy has no \
+                "the handle {:?} may have finished since the checkpoint of its worker, and a copy has no \
                  log to replay; the workers must stop with `suspend`",
                 handle.name
             )

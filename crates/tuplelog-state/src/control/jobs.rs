@@ -292,6 +292,7 @@ impl ControlState {
                     (_, ..4) => self.begin_format_3_hold(job),
                     (_, 4..) => {
                         self.revert_unfinished_hold(job);
+                        self.retain_reopened_handles(job);
                         self.void_peer_checkpoints(job);
                         self.begin_verification(job);
                     }

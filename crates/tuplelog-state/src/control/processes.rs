@@ -320,7 +320,8 @@ impl ControlState {
                 return Ok(ControlResponse::IncarnationChanged(Incarnation(0)));
             }
             None => {
-                let space = self.get_or_create_space(open.space, open.space_settings)?;
+                let space =
+                    self.get_or_create_space(open.space.clone(), open.space_settings.clone())?;
                 let groups = match open.worker.and_then(|id| self.get_process(id)) {
                     Some(worker) => worker.groups.inherit(),
                     None => Groups::new(None),
@@ -328,11 +329,9 @@ impl ControlState {
                 self.create_process(space, &open.name, groups)?
             }
         };
-        if let Some((process, epoch)) = opener.filter(|_| open.assignment.is_none())
-            && let Some(handle) = self.get_reopenable_handle(id, AssignmentId { process, epoch })
-        {
-            if handle.incarnation != open.expected_incarnation {
-                return Ok(ControlResponse::IncarnationChanged(handle.incarnation));
+        if let Some(incarnation) = self.check_open_after_finish(id, &open)? {
+            if incarnation != open.expected_incarnation {
+                return Ok(ControlResponse::IncarnationChanged(incarnation));
             }
             self.restore_retained_handle(id);
         }

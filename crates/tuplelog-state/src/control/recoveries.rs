@@ -120,7 +120,9 @@ impl ControlState {
     ) -> Result<(), Refusal> {
         if self.replace_checkpoint(id, manifest)? && self.tables.processes[&id].is_open() {
             self.end_standby(id);
+            let version = self.feed_version();
             let process = self.get_unfinished(id)?;
+            process.retention.suspend_version = version;
             (process.state, process.is_cooperative) = (ProcessState::Suspended, true);
         }
         Ok(())

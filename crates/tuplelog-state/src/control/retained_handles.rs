@@ -9,9 +9,10 @@ use std::collections::BTreeSet;
 
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
-use tuplelog_protocol::control::RecoveryProgress;
-use tuplelog_protocol::ids::{FeedVersion, Incarnation, ProcessId, SpaceId};
+use tuplelog_protocol::control::{Open, RecoveryProgress};
+use tuplelog_protocol::ids::{CheckpointId, FeedVersion, Incarnation, JobId, ProcessId, SpaceId};
 use tuplelog_protocol::job::{AssignmentId, is_shell_process_name};
+use tuplelog_protocol::message::Refusal;
 
 use super::{ControlState, Process};
 
@@ -27,6 +28,13 @@ pub(super) struct Retention {
     is_transient: bool,
     /// The feed version at its last `finish`, if that has retained it.
     pub finish_version: Option<FeedVersion>,
+    /// The durable checkpoint of its owner at that `finish`.
+    owner_checkpoint: Option<CheckpointId>,
+    /// Whether a worker has tried to open it after its own `finish`. The program then expects a refusal
+    /// from there on.
+    was_refused: bool,
+    /// The feed version of the last commit of a `suspend`, after whose saving the program did nothing.
+    pub suspend_version: FeedVersion,
 }
 
 impl Retention {
@@ -67,7 +75,44 @@ impl ControlState {
     ) -> Option<&Process> {
         let handle = self.tables.retained_handles.get(&id)?;
         let opener = handle.get_opener()?;
-        (opener.process == worker.process && opener.epoch != worker.epoch).then_some(handle)
+        if opener.process != worker.process || opener.epoch == worker.epoch {
+            return None;
+        }
+        let owner = &self.tables.processes[&worker.process];
+        let restored = match owner.replay {
+            // The report is that of the original, and a standby sends none.
+            _ if owner.epoch != worker.epoch => owner.checkpoint.map(|manifest| manifest.mark.id),
+            Some(RecoveryProgress::Replaying { restored, .. }) if owner.is_open() => {
+                restored.map(|(id, _)| id)
+            }
+            _ => None,
+        };
+        let Retention { was_refused, owner_checkpoint, .. } = handle.retention;
+        (!was_refused || restored <= owner_checkpoint).then_some(handle)
+    }
+
+    /// Refuses `open` of process `id` if that has called `finish`, unless the opener may replay it.
+    /// Returns the last incarnation of a retained handle.
+    pub(super) fn check_open_after_finish(
+        &mut self,
+        id: ProcessId,
+        open: &Open,
+    ) -> Result<Option<Incarnation>, Refusal> {
+        let worker = open.worker.zip(open.worker_epoch);
+        let worker = worker.map(|(process, epoch)| AssignmentId { process, epoch });
+        if let Some(handle) = worker.and_then(|worker| self.get_reopenable_handle(id, worker)) {
+            return Ok(Some(handle.incarnation));
+        }
+        if let Some(handle) = self.tables.retained_handles.get_mut(&id) {
+            handle.retention.was_refused |=
+                handle.get_opener() == worker && handle.open_token != Some(open.token);
+            return Err(Refusal::Finished);
+        }
+        let is_foreign = |handle: &Process| {
+            handle.retention.finish_version.is_some()
+                && handle.worker.or(handle.abandoning_worker) != open.worker
+        };
+        if self.get_process(id).is_some_and(is_foreign) { Err(Refusal::Finished) } else { Ok(None) }
     }
 
     /// Makes process `id` unfinished again, if it is a retained handle.
@@ -112,15 +157,37 @@ impl ControlState {
         self.advance_verification(id, RecoveryProgress::Live);
         self.stop_awaiting_verification(id);
         let job = self.get_supervising_job(id);
+        let version = self.feed_version();
+        let checkpoint = self.tables.processes[&owner].checkpoint.map(|manifest| manifest.mark.id);
+        let retention = &mut self.tables.processes.get_mut(&id).expect("it was read").retention;
+        (retention.finish_version, retention.owner_checkpoint) = (Some(version), checkpoint);
+        self.move_to_retained_handles(id, owner);
+        self.stop_awaiting_checkpoint(job, id);
+        true
+    }
+
+    /// Undoes the opens of retained handles by the stopped workers of `job`. The program that resumes it
+    /// may be another one, which does not open them.
+    pub(super) fn retain_reopened_handles(&mut self, job: JobId) {
+        for id in self.list_handles(job) {
+            let handle = &self.tables.processes[&id];
+            if handle.retention.finish_version.is_some()
+                && handle.job.is_none()
+                && let Some(owner) = handle.worker
+                && !self.tables.processes[&owner].is_finished()
+            {
+                self.move_to_retained_handles(id, owner);
+            }
+        }
+    }
+
+    fn move_to_retained_handles(&mut self, id: ProcessId, owner: ProcessId) {
         let mut handle = self.tables.processes[&id].clone();
         // Agents drop the peer checkpoints of a finished process.
         handle.stopped_incarnation = handle.incarnation;
-        handle.retention.finish_version = Some(self.feed_version());
         self.retire_process(id, None);
         self.tables.retained_handles.insert(id, handle);
         self.tables.processes.entry(owner).and_modify(|it| _ = it.retention.handles.insert(id));
-        self.stop_awaiting_checkpoint(job, id);
-        true
     }
 
     /// Frees the log of process `id`, if it is a retained handle.
@@ -194,15 +261,17 @@ impl ControlState {
         obsolete
     }
 
-    /// Returns a retained handle of `owner` that has finished after the last commit of any of its
-    /// unfinished handles, so that the next worker opens it again.
+    /// Returns a retained handle of `owner` that may have finished after the newest checkpoint of its
+    /// worker was saved, so that the next worker opens it again.
     pub(super) fn find_handle_to_replay(&self, owner: ProcessId) -> Option<&Process> {
-        let retained = &self.get_process(owner)?.retention.handles;
-        retained.first()?;
-        let ids = self.iter_further_handles(owner).map(|(id, _)| id).chain([owner]);
-        let commit_version =
-            ids.filter_map(|id| self.tables.feed.checkpoint_versions.get(&id)).max();
-        (retained.iter().map(|id| &self.tables.retained_handles[id]))
-            .find(|handle| handle.retention.finish_version.as_ref() >= commit_version)
+        let process = self.get_process(owner).filter(|it| !it.retention.handles.is_empty())?;
+        let handles = self.iter_further_handles(owner).map(|(_, handle)| handle).chain([process]);
+        let saved_version = handles
+            .map(|it| {
+                it.retention.get_version_before_checkpoint().max(it.retention.suspend_version)
+            })
+            .max();
+        (process.retention.handles.iter().map(|id| &self.tables.retained_handles[id]))
+            .find(|handle| handle.retention.finish_version >= saved_version)
     }
 }

@@ -114,7 +114,12 @@ impl ControlState {
         id: ProcessId,
         standby: AssignmentId,
     ) -> Result<&Process, Refusal> {
-        let process = self.get_process(id).filter(|process| !process.is_finished());
+        let is_open_to_standby = |process: &&Process| {
+            !process.is_finished()
+                && (process.retention.finish_version.is_none()
+                    || process.worker.or(process.abandoning_worker) == Some(standby.process))
+        };
+        let process = self.get_process(id).filter(is_open_to_standby);
         process.or_else(|| self.get_reopenable_handle(id, standby)).ok_or(Refusal::Finished)
     }
 

@@ -12,6 +12,7 @@ struct Fixture {
     state: ControlState,
     worker: Assignment,
     commit_count: u64,
+    open_count: u64,
 }
 
 impl Fixture {
@@ -20,7 +21,7 @@ impl Fixture {
         state.add_agent(1, 1, 2);
         state.submit_spec(1, JobSpec { uses_standbys: true, ..build_job("worker", 2) }).unwrap();
         let worker = state.list_assignments(1).remove(0);
-        let mut fixture = Self { state, worker, commit_count: 0 };
+        let mut fixture = Self { state, worker, commit_count: 0, open_count: 0 };
         fixture.open_handle("worker-0").unwrap();
         fixture
     }
@@ -28,7 +29,8 @@ impl Fixture {
     fn open_handle(&mut self, name: &str) -> Result<Opened, Refusal> {
         let (worker, worker_epoch) = (Some(self.worker.process), Some(self.worker.epoch));
         let assignment = worker_epoch.filter(|_| name == self.worker.name);
-        let open = build_open(name, 0, self.worker.epoch.0);
+        self.open_count += 1;
+        let open = build_open(name, 0, self.open_count);
         let mut open = Open { worker, worker_epoch, assignment, ..open };
         loop {
             match self.state.send_request(build_first_open(open.clone()))? {
@@ -103,6 +105,11 @@ fn only_a_later_worker_of_the_owner_opens_a_finished_handle() {
         assert_eq!((opened.process, opened.incarnation.0), (tile, incarnation));
         assert_eq!(opened.finish_state, FinishState::Reopened);
         assert!(opened.checkpoint.is_some() && fixture.has_log(tile));
+        assert_eq!(fixture.state.open_next("tile", None), Err(Refusal::Finished));
+        let other = fixture.state.list_assignments(1).remove(1);
+        let owner = std::mem::replace(&mut fixture.worker, other);
+        assert_eq!(fixture.open_handle("tile"), Err(Refusal::Finished));
+        fixture.worker = owner;
         assert!(fixture.state.request_finish(tile, incarnation - 1).is_err());
         fixture.state.request_finish(tile, incarnation).unwrap();
         assert_eq!(fixture.open_handle("tile"), Err(Refusal::Finished));
@@ -240,11 +247,19 @@ fn accepted_divergence_covers_a_finished_handle() {
 
 #[test]
 fn branch_is_refused_if_a_handle_has_finished_since_the_checkpoint() {
-    for commit_count in [0, 1] {
+    // A checkpoint that is committed after the finish may have been saved before it.
+    for (commit_count, is_cooperative, is_copied) in
+        [(0, false, false), (2, false, false), (3, false, true), (0, true, true)]
+    {
         let mut fixture = Fixture::new();
         fixture.commit_own_checkpoints(1);
         fixture.open_and_finish("tile");
         fixture.commit_own_checkpoints(commit_count);
+        if is_cooperative {
+            let (process, manifest) = (fixture.worker.process, build_manifest(1, 9, 1));
+            let command = ControlCommand::CommitFinalCheckpoint { process, manifest };
+            fixture.state.run_command(command).unwrap();
+        }
         fixture.suspend_job();
         let open = Open { space: "copy".into(), ..build_open("worker-0", 0, 1) };
         let guard = OpenGuard::NewSpace(SpaceTableVersion::default());
@@ -254,6 +269,49 @@ fn branch_is_refused_if_a_handle_has_finished_since_the_checkpoint() {
         let branch = Branch { token: 2, source: JOB, revision, space, output_directory: None };
         let result = fixture.state.run_command(ControlCommand::BranchJob(branch));
 
-        assert_eq!(result.is_ok(), commit_count == 1, "{result:?}");
+        assert_eq!(result.is_ok(), is_copied, "{result:?}");
     }
+}
+
+#[test]
+fn name_that_was_refused_to_its_worker_is_opened_only_from_a_checkpoint_before_the_finish() {
+    for (is_refused, restored_counter, is_opened) in
+        [(true, 1, true), (true, 2, false), (false, 2, true)]
+    {
+        let mut fixture = Fixture::new();
+        fixture.commit_own_checkpoints(1);
+        fixture.open_and_finish("tile");
+        if is_refused {
+            fixture.open_handle("tile").unwrap_err();
+        }
+        fixture.restart_worker();
+        let manifest = build_manifest(1, restored_counter, 1);
+        let progress = RecoveryProgress::Replaying {
+            frontier: Sequence(1),
+            replay_bytes: 0,
+            restore_point: Sequence(1),
+            restored: Some((manifest.mark.id, manifest.digest)),
+            trailing_miss_count: 0,
+        };
+        let (process, incarnation) = (fixture.worker.process, Incarnation(2));
+        let report = ControlCommand::ReportRecovery { process, incarnation, progress };
+        fixture.state.run_command(report).unwrap();
+
+        assert_eq!(fixture.open_handle("tile").is_ok(), is_opened);
+    }
+}
+
+#[test]
+fn resume_finishes_a_handle_that_the_last_program_has_only_opened_again() {
+    let mut fixture = Fixture::new();
+    let tile = fixture.open_and_finish("tile");
+    fixture.restart_worker();
+    fixture.open_handle("tile").unwrap();
+    fixture.suspend_job();
+
+    fixture.resume_job(JobChange::Resume);
+
+    assert_eq!(fixture.state.get_job().unverified_names, ["worker-0"]);
+    assert_eq!(fixture.state.find_unfinished_handle(fixture.worker.process), None);
+    assert!(fixture.has_log(tile) && fixture.open_handle("tile").is_ok());
 }
