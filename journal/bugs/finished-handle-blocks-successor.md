@@ -30,6 +30,8 @@ A read-only replay without a new incarnation was considered. It would have neede
 | A program opened the name again after a checkpoint, and handled the refusal. Its successor was not refused, and diverged. | Once that refusal has happened, the name is open only to a successor whose checkpoint is known to precede the `finish`. Refusing every successor with a later checkpoint would break threads that open their handle at each start. |
 | A changed program opened the handle and diverged, which left it unfinished for the old program. | A resume makes such handles finished again. |
 | `job branch` compared the `finish` with the commit of a checkpoint, not with its saving. | It needs a `suspend` or three commits after the `finish`. |
+| A worker with a handle for each task filled its quota without any fault: its own log was small, so it flushed too late. | The bytes of finished handles make checkpoints of the own process due, and flush them. |
+| The hold after a resume ended before a changed program diverged on a finished handle. | It awaits the handles that have finished since the last commit of their worker. |
 
 **Tests.** `successor_replays_a_finished_further_handle` and `replay_of_a_worker_continues_after_a_finished_further_handle` on real
 processes, and `control/tests/retained_handles.rs`.
@@ -39,5 +41,5 @@ so if the worker saves no checkpoints, and for the last handles of each replaced
 `AlreadyFinished` now replays it.
 
 **Limits.** A program that opens a name again after finishing it keeps the old bug, if its successor restores a checkpoint that was saved
-before the `finish` but was not yet durable then. A handle that is a member of a job is freed at once. A hold awaits a finished handle only once it is open again, so a changed
+before the `finish` but was not yet durable then. A handle that is a member of a job is freed at once. A hold awaits a handle that finished before the last commit only once it is open again, so a changed
 program that [opens it late](late-handle-mixes-programs.md) can diverge after other processes have continued.

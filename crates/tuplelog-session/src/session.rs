@@ -203,6 +203,19 @@ impl Session {
         self.failure.as_ref()
     }
 
+    /// Returns the bytes of its log and its checkpoint that the servers keep.
+    pub fn measure_stored_bytes(&self) -> u64 {
+        self.process.as_ref().map_or(0, Process::measure_stored_bytes)
+    }
+
+    /// Tells the own process of a worker the sum of [`Self::measure_stored_bytes`] over its finished further
+    /// handles, which must not decrease. It makes checkpoints due that free those (R31).
+    pub fn set_finished_handle_bytes(&self, total_bytes: u64) {
+        if let Some(process) = self.process.as_ref().filter(|_| self.options().assignment.is_some()) {
+            process.set_finished_handle_bytes(total_bytes);
+        }
+    }
+
     /// Returns whether a call other than `finish` is outstanding.
     pub fn is_in_call(&self) -> bool {
         self.get_stage() == Stage::Calling

@@ -84,7 +84,12 @@ impl State {
                     self.progress.opened = Some(restored_checkpoint);
                 }
                 Event::Promoted => report_promotion(),
-                Event::CallCompleted(output) => self.progress.output = Some(output),
+                Event::CallCompleted(output) => {
+                    if session.is_finished() {
+                        closed_handles::record_finish(session);
+                    }
+                    self.progress.output = Some(output);
+                }
                 Event::CheckpointCommitted(id) => self.progress.committed_checkpoint = id,
                 Event::Failed(error) => {
                     closed_handles::record_end(session, false);
@@ -165,7 +170,9 @@ impl SessionDriver {
     }
 
     pub fn lock(&self) -> MutexGuard<'_, State> {
-        lock_state(&self.state)
+        let state = lock_state(&self.state);
+        state.session().set_finished_handle_bytes(closed_handles::get_finished_bytes());
+        state
     }
 
     /// Calls `start`, and then does the I/O of the session in the calling task until `get_result`

@@ -303,3 +303,27 @@ fn local_stop_waits_for_a_worker_that_has_finished_its_process() {
     cluster.0.start_stopped_nodes().unwrap();
     cluster.expect_exit("job attach test", 0);
 }
+
+/// Reads 2 MB through each of its further handles, and saves the checkpoints that are due.
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_worker_with_a_handle_per_task() {
+    let mut process = tuplelog::open().unwrap();
+    process.put(tuple!["input", vec![7u8; 2_000_000]]).unwrap();
+    for index in 0..2 {
+        let mut handle = OpenOptions::new().name(&format!("task-{index}")).open().unwrap();
+        handle.read(&template!["input", FieldType::Bytes]).unwrap();
+        handle.finish().unwrap();
+        for _ in 0..3 {
+            assert!(process.is_checkpoint_due());
+            process.checkpoint_and_wait(vec![index]).unwrap();
+        }
+    }
+    process.finish().unwrap();
+}
+
+#[test]
+fn logs_of_finished_handles_make_checkpoints_of_their_worker_due() {
+    let cluster = TestCluster::start(1);
+    start_worker(&cluster, "--max-failures 1", "run_worker_with_a_handle_per_task").expect_exit(0);
+}

@@ -4,6 +4,7 @@
 //! holder bounds the replay, and a flush is needed only to trim the log (R18), when no holder takes
 //! the checkpoint, and before the job stops.
 
+mod finished_handles;
 pub(crate) mod flush;
 pub(crate) mod peer_replication;
 pub(crate) mod period;
@@ -24,6 +25,7 @@ use tuplelog_protocol::ids::{CheckpointId, Digest, Sequence};
 use tuplelog_protocol::peer::{CallPartCounts, CheckpointCopy, CheckpointLabel};
 
 use crate::agent::AgentEvent;
+use crate::checkpoint::finished_handles::FinishedHandles;
 use crate::checkpoint::flush::{FlushGoal, Flusher};
 use crate::checkpoint::peer_replication::PeerReplication;
 use crate::checkpoint::recovery_monitor::RecoveryMonitor;
@@ -64,6 +66,7 @@ pub(crate) struct SavedCheckpoint {
 
 pub(crate) struct Checkpointer {
     pub schedule: CheckpointSchedule,
+    finished_handles: FinishedHandles,
     flusher: Flusher,
     /// `None` until the process is live.
     recovery_monitor: Option<RecoveryMonitor>,
@@ -108,6 +111,7 @@ impl Checkpointer {
         let opened_trim_point = opened.checkpoint.map(|it| it.mark).unwrap_or_default();
         Self {
             schedule: CheckpointSchedule::new(context, opened),
+            finished_handles: FinishedHandles::default(),
             flusher: Flusher::new(opened.space.chunk_shard_count, length),
             recovery_monitor: None,
             sharing: context.options.peer_checkpoints.map(|_| PeerReplication::default()),
@@ -164,6 +168,9 @@ impl Checkpointer {
         if is_urgent {
             self.urgent_counter = id.counter;
         }
+        if self.is_flush_due_for_handles() {
+            self.requested_counter = id.counter;
+        }
         self.advance(context);
         id
     }
@@ -206,6 +213,14 @@ impl Checkpointer {
             durability: Durability::Eventual,
             usage,
         })
+    }
+
+    pub fn set_finished_handle_bytes(&self, total_bytes: u64) {
+        self.finished_handles.total_bytes.set(total_bytes);
+    }
+
+    fn is_flush_due_for_handles(&self) -> bool {
+        self.finished_handles.is_flush_due(self.schedule.checkpoint_bytes())
     }
 
     /// Returns whether the newest checkpoint has committed.
@@ -392,6 +407,7 @@ impl Checkpointer {
         };
         let id = committed.label.id;
         self.committed_counter = id.counter;
+        self.finished_handles.record_commit();
         self.schedule.record_commit(
             context,
             committed.usage,
@@ -425,6 +441,7 @@ impl Checkpointer {
         let can_use_newer = self.sharing.is_some() || !self.flusher.is_uploading();
         let is_due = self.is_due_for_suspension
             || self.was_released()
+            || (self.requested_counter <= self.committed_counter && self.is_flush_due_for_handles())
             || schedule.is_due_for_retention(None)
             || (can_use_newer && schedule.is_due_for_replay(now))
             || (self.flusher.is_idle() && schedule.is_due_for_space(now, pressure))

@@ -165,7 +165,7 @@ impl ControlState {
     pub(super) fn summarize_job(&self, id: JobId) -> Result<JobSummary, Refusal> {
         let job = self.tables.jobs.get(id)?;
         let unverified = job.verification.iter_awaited().filter(|_| job.is_active());
-        let unverified = unverified.filter_map(|id| self.get_process(id));
+        let unverified = unverified.filter_map(|id| self.get_logged_process(id));
         Ok(JobSummary {
             id,
             revision: job.revision,

@@ -261,6 +261,21 @@ impl ControlState {
         obsolete
     }
 
+    /// Lists the retained handles of `owner` that have finished after every durable checkpoint of its
+    /// worker, each with its incarnation. An unchanged program opens them again after a resume.
+    pub(super) fn list_replayed_handles(&self, owner: ProcessId) -> Vec<(ProcessId, Incarnation)> {
+        let retained = &self.tables.processes[&owner].retention.handles;
+        if retained.is_empty() {
+            return Vec::new();
+        }
+        let ids = self.iter_further_handles(owner).map(|(id, _)| id).chain([owner]);
+        let commit_version = ids.filter_map(|id| self.tables.feed.checkpoint_versions.get(&id)).max();
+        (retained.iter().map(|&id| (id, &self.tables.retained_handles[&id])))
+            .filter(|(_, handle)| handle.retention.finish_version.as_ref() >= commit_version)
+            .map(|(id, handle)| (id, handle.incarnation))
+            .collect()
+    }
+
     /// Returns a retained handle of `owner` that may have finished after the newest checkpoint of its
     /// worker was saved, so that the next worker opens it again.
     pub(super) fn find_handle_to_replay(&self, owner: ProcessId) -> Option<&Process> {

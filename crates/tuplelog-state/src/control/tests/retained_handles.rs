@@ -307,6 +307,7 @@ fn resume_finishes_a_handle_that_the_last_program_has_only_opened_again() {
     let tile = fixture.open_and_finish("tile");
     fixture.restart_worker();
     fixture.open_handle("tile").unwrap();
+    fixture.commit_own_checkpoints(1);
     fixture.suspend_job();
 
     fixture.resume_job(JobChange::Resume);
@@ -314,4 +315,30 @@ fn resume_finishes_a_handle_that_the_last_program_has_only_opened_again() {
     assert_eq!(fixture.state.get_job().unverified_names, ["worker-0"]);
     assert_eq!(fixture.state.find_unfinished_handle(fixture.worker.process), None);
     assert!(fixture.has_log(tile) && fixture.open_handle("tile").is_ok());
+}
+
+#[test]
+fn hold_awaits_a_handle_that_has_finished_since_the_checkpoint() {
+    for is_reopened in [true, false] {
+        let mut fixture = Fixture::new();
+        fixture.open_and_finish("setup");
+        fixture.commit_own_checkpoints(1);
+        let task = fixture.open_and_finish("task");
+        fixture.suspend_job();
+        fixture.resume_job(JobChange::Resume);
+        let Opened { process, incarnation, .. } = fixture.open_handle("worker-0").unwrap();
+        let progress = RecoveryProgress::Live;
+        let report = ControlCommand::ReportRecovery { process, incarnation, progress };
+        fixture.state.run_command(report).unwrap();
+        assert_eq!(fixture.state.get_job().unverified_names, ["task"]);
+
+        if is_reopened {
+            fixture.open_and_finish("task");
+        } else {
+            fixture.state.run_command(ControlCommand::ExpireVerification(JOB)).unwrap();
+        }
+
+        assert_eq!(fixture.state.get_held_revision(JOB), None);
+        assert!(fixture.has_log(task) && fixture.state.find_unfinished_handle(process).is_none());
+    }
 }
