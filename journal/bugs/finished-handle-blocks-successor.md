@@ -32,12 +32,13 @@ A read-only replay without a new incarnation was considered. It would have neede
 | `job branch` compared the `finish` with the commit of a checkpoint, not with its saving. | It needs a `suspend` or three commits after the `finish`. |
 | A worker with a handle for each task filled its quota without any fault: its own log was small, so it flushed too late. | The bytes of finished handles make checkpoints of the own process due, and flush them. |
 | The hold after a resume ended before a changed program diverged on a finished handle. | It awaits the handles that have finished since the last commit of their worker. |
+| The `finish` dropped the peer checkpoints, so a successor replayed a handle for 90 s. | The `finish` flushes the last checkpoint first, unless that saves under 5 s or the cluster is full. |
 
 **Tests.** `successor_replays_a_finished_further_handle` and `replay_of_a_worker_continues_after_a_finished_further_handle` on real
 processes, and `control/tests/retained_handles.rs`.
 
 **Cost.** Format 5 and wire 6 grow. The tuples that a handle took stay on disk for three more flushes, or until the owner finishes: always
-so if the worker saves no checkpoints, and for the last handles of each replaced worker. A program that skipped a set-up on
+so if the worker saves no checkpoints, and for the first and last handles of each worker. `status` does not name these logs. A program that skipped a set-up on
 `AlreadyFinished` now replays it.
 
 **Limits.** A program that opens a name again after finishing it keeps the old bug, if its successor restores a checkpoint that was saved

@@ -28,6 +28,8 @@ use crate::supervision::Supervision;
 /// At this interval the agent is asked whether an unanswered `finish` has committed. It may have, just
 /// before the worker was cut off, and a finished process is never moved to another machine.
 const FINISH_RELAY_INTERVAL: Duration = Duration::from_secs(2);
+/// The `finish` of a further handle waits this long at most for a flush, which a full cluster may refuse.
+const FINISH_FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -41,6 +43,8 @@ pub(crate) enum Stage {
     Held,
     /// The checkpoint of `suspend` is being flushed.
     Suspending,
+    /// The `finish` of a further handle waits for the flush of its checkpoint, until that time (R31).
+    Flushing(Instant),
     Finishing,
     Finished,
 }
@@ -191,7 +195,6 @@ impl Process {
         Ok(())
     }
 
-    /// Cancels everything else, because the shards will refuse it once the finish has committed.
     fn start_finish(&mut self, context: &mut Context) -> Result<(), Error> {
         // A repeated `finish` is part of the log, and the replay of the worker goes on after it (R31).
         let is_logged = self.finish_state != FinishState::Unfinished;
@@ -213,13 +216,25 @@ impl Process {
             return Ok(());
         }
         assert!(!self.is_replaying(context), "a finish would drop logged calls (R9)");
+        // A successor may replay the handle, and agents drop the peer checkpoints of a finished process.
+        if context.options.is_further_handle() && self.checkpointer.is_flush_worth_waiting(context)
+        {
+            self.checkpointer.await_newest();
+            self.stage = Stage::Flushing(context.now + FINISH_FLUSH_TIMEOUT);
+        } else {
+            self.send_finish(context);
+        }
+        Ok(())
+    }
+
+    /// Cancels everything else, because the shards will refuse it once the finish has committed.
+    fn send_finish(&mut self, context: &mut Context) {
         context.cancel(|_| true);
         let Context { process, incarnation, .. } = *context;
         context.send_control(ControlRequest::Finish { process, incarnation }, Purpose::Finish);
         self.stage = Stage::Finishing;
         self.relay_finish_at =
             context.options.has_agent.then(|| context.now + FINISH_RELAY_INTERVAL);
-        Ok(())
     }
 
     fn complete_finish(&mut self, context: &mut Context) {
@@ -260,6 +275,15 @@ impl Process {
             self.supervision.handle_call_start(context);
         }
         Ok(Some(self.checkpointer.start(context, last_call, data, durability)))
+    }
+
+    pub fn measure_stored_bytes(&self) -> u64 {
+        let schedule = &self.checkpointer.schedule;
+        schedule.get_retained_bytes() + schedule.checkpoint_bytes()
+    }
+
+    pub fn set_finished_handle_bytes(&self, total_bytes: u64) {
+        self.checkpointer.set_finished_handle_bytes(total_bytes);
     }
 
     pub fn release_checkpoint(&mut self, context: &Context) {
@@ -480,7 +504,11 @@ impl Process {
                 let is_held = self.has_unflushed_wait && self.has_reported_live && !context.is_held;
                 self.held_output.take_if(|_| !is_held).map(Event::CallCompleted)
             }
-            Stage::Idle | Stage::Held | Stage::Suspending => None,
+            Stage::Flushing(end) if self.checkpointer.is_flushed() || context.now >= end => {
+                self.send_finish(context);
+                return Ok(());
+            }
+            Stage::Idle | Stage::Held | Stage::Suspending | Stage::Flushing(_) => None,
             Stage::Promoting(_) | Stage::Finishing | Stage::Finished => return Ok(()),
         };
         if let Some(event) = event {

@@ -211,7 +211,8 @@ impl Session {
     /// Tells the own process of a worker the sum of [`Self::measure_stored_bytes`] over its finished further
     /// handles, which must not decrease. It makes checkpoints due that free those (R31).
     pub fn set_finished_handle_bytes(&self, total_bytes: u64) {
-        if let Some(process) = self.process.as_ref().filter(|_| self.options().assignment.is_some()) {
+        if let Some(process) = self.process.as_ref().filter(|_| self.options().assignment.is_some())
+        {
             process.set_finished_handle_bytes(total_bytes);
         }
     }

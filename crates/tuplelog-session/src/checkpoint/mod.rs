@@ -39,6 +39,8 @@ use crate::execution::step::Expectation;
 
 /// A call that takes this long while a flush is refused counts as waiting for that flush.
 const BLOCKED_CALL_DURATION: Duration = Duration::from_secs(20);
+/// A `finish` waits for no flush that shortens a replay by less.
+const MIN_SAVED_REPLAY_TIME: Duration = Duration::from_secs(5);
 
 /// Whether the program waits for a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -221,6 +223,16 @@ impl Checkpointer {
 
     fn is_flush_due_for_handles(&self) -> bool {
         self.finished_handles.is_flush_due(self.schedule.checkpoint_bytes())
+    }
+
+    /// Returns whether a flush can start now, and would shorten a replay from the durable checkpoint much.
+    pub fn is_flush_worth_waiting(&self, context: &Context) -> bool {
+        let unflushed = self.get_unflushed().filter(|_| self.is_live() && !context.is_held);
+        context.router.get_pressure(context.now) < Pressure::Full
+            && unflushed.is_some_and(|newest| {
+                self.schedule.describe_untrimmed_log(newest.usage).replay_time
+                    >= MIN_SAVED_REPLAY_TIME
+            })
     }
 
     /// Returns whether the newest checkpoint has committed.
@@ -441,7 +453,8 @@ impl Checkpointer {
         let can_use_newer = self.sharing.is_some() || !self.flusher.is_uploading();
         let is_due = self.is_due_for_suspension
             || self.was_released()
-            || (self.requested_counter <= self.committed_counter && self.is_flush_due_for_handles())
+            || (self.requested_counter <= self.committed_counter
+                && self.is_flush_due_for_handles())
             || schedule.is_due_for_retention(None)
             || (can_use_newer && schedule.is_due_for_replay(now))
             || (self.flusher.is_idle() && schedule.is_due_for_space(now, pressure))

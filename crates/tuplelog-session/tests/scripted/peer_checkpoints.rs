@@ -486,3 +486,25 @@ fn fetched_checkpoint_does_not_replace_a_newer_one() {
     script.session.handle_agent_event(script.now, AgentEvent::Restored(Some(copy)));
     assert_eq!(accept_save(&mut script), newer_id);
 }
+
+#[test]
+fn further_handle_flushes_a_checkpoint_that_saves_a_long_replay_before_its_finish() {
+    for (compute_seconds, is_flushed) in [(1, false), (6, true)] {
+        let worker = Some(AssignmentId { process: 9.into(), epoch: 1.into() });
+        let options = SessionOptions { worker, ..create_peer_options(Duration::ZERO) };
+        let mut script = Script::open_with(options, create_opened(1));
+        script.advance_time(Duration::from_secs(compute_seconds));
+        start_checkpoint(&mut script);
+        let id = accept_save(&mut script);
+        report_held(&mut script, id, TransferCost::default());
+        script.assert_no_request();
+
+        script.start_call(Call::Finish);
+
+        if is_flushed {
+            commit_flush(&mut script);
+        }
+        let finish = script.take_request();
+        assert!(matches!(finish.get_control_request(), ControlRequest::Finish { .. }));
+    }
+}

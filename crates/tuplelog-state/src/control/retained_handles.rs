@@ -269,7 +269,8 @@ impl ControlState {
             return Vec::new();
         }
         let ids = self.iter_further_handles(owner).map(|(id, _)| id).chain([owner]);
-        let commit_version = ids.filter_map(|id| self.tables.feed.checkpoint_versions.get(&id)).max();
+        let commit_version =
+            ids.filter_map(|id| self.tables.feed.checkpoint_versions.get(&id)).max();
         (retained.iter().map(|&id| (id, &self.tables.retained_handles[&id])))
             .filter(|(_, handle)| handle.retention.finish_version.as_ref() >= commit_version)
             .map(|(id, handle)| (id, handle.incarnation))

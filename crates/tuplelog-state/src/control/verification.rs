@@ -146,6 +146,12 @@ impl ControlState {
         *self.get_verification_mut(job) =
             Verification { is_after_resume: true, ..Verification::default() };
         self.await_logs(job);
+        for member in self.tables.jobs.list_remaining(job) {
+            let handles = self.list_replayed_handles(member);
+            if !handles.is_empty() && self.will_run(job, member) {
+                self.update_worker_of(member, |worker| worker.logs.extend(handles));
+            }
+        }
     }
 
     /// Undoes what the last hold of `job` has recorded, if the job stopped before it ended. Nothing was
