@@ -15,4 +15,4 @@ checkpoints after the `suspend`. Killing the worker would cut off threads that w
 
 **Cost.** Such a recovery starts 20 s late. A thread that is in a call 20 s after the `suspend` loses its unflushed checkpoint, and replays more.
 
-**Limits.** The library learns of an exception only through `with`, and cannot end a thread that waits for something else.
+**Limits.** The library learns of an exception only through `with` (`uncaught_exception_joins_blocked_thread.py`, expected to fail), and cannot end a thread that waits for something else.

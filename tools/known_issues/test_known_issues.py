@@ -29,6 +29,7 @@ SCRIPTS = [
     "added_server_starts_before_restored_cluster",
     "batch_exceeds_free_space",
     "blocked_handle_disables_progress_timeout",
+    "uncaught_exception_joins_blocked_thread",
     "rebooted_majority_blocks",
     "equal_ranks_form_arbitrary_groups",
     "mismatch_in_several_groups_not_resumable",

@@ -311,7 +311,7 @@ fn run_worker_with_a_handle_per_task() {
     let mut process = tuplelog::open().unwrap();
     process.put(tuple!["input", vec![7u8; 2_000_000]]).unwrap();
     for index in 0..2 {
-        let mut handle = OpenOptions::new().name(&format!("task-{index}")).open().unwrap();
+        let mut handle = OpenOptions::new().name(format!("task-{index}")).open().unwrap();
         handle.read(&template!["input", FieldType::Bytes]).unwrap();
         handle.finish().unwrap();
         for _ in 0..3 {

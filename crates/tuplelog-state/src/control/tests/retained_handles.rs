@@ -342,3 +342,21 @@ fn hold_awaits_a_handle_that_has_finished_since_the_checkpoint() {
         assert!(fixture.has_log(task) && fixture.state.find_unfinished_handle(process).is_none());
     }
 }
+
+/// It is expected to fail; see journal/bugs/finished-handle-blocks-successor.md.
+#[test]
+#[should_panic(expected = "the successor is refused")]
+fn successor_opens_a_finished_handle_that_has_spawned_in_another_space() {
+    let mut fixture = Fixture::new();
+    let (worker, worker_epoch) = (Some(fixture.worker.process), Some(fixture.worker.epoch));
+    let open = Open { space: "other".into(), worker, worker_epoch, ..build_open("tile", 0, 1) };
+    fixture.state.run_command(build_first_open(open)).unwrap();
+    let tile = fixture.state.find_process_id("other", "tile").unwrap();
+    fixture.state.run_command(build_spawn(tile, 1, 1, "child")).unwrap();
+    fixture.state.request_finish(tile, 1).unwrap();
+    fixture.restart_worker();
+
+    let worker_epoch = Some(fixture.worker.epoch);
+    let open = Open { space: "other".into(), worker, worker_epoch, ..build_open("tile", 1, 2) };
+    fixture.state.run_command(build_first_open(open)).expect("the successor is refused");
+}
