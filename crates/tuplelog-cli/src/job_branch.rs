@@ -87,6 +87,13 @@ async fn check_source(admin: &Admin, job: &JobSummary) -> anyhow::Result<()> {
             job.space
         );
         ensure!(
+            other.id == id || matches!(other.state, JobState::Finished | JobState::Cancelled),
+            "job {} has not ended, and shares space {:?}; a branch would have its processes but \
+             not the job that runs them",
+            other.id,
+            job.space
+        );
+        ensure!(
             other.finishing_count == 0,
             "a worker of job {} still runs after its finish, so a branch would lack its results; \
              wait until `tuplelog job list` shows a finishing count of 0",

@@ -167,3 +167,16 @@ fn branch_is_refused_unless_the_workers_of_finished_processes_have_succeeded() {
 
     assert!(cluster.expect_exit("job branch test copy", 1).1.contains("did not succeed"));
 }
+
+#[test]
+fn branch_is_refused_while_its_space_has_another_job_that_has_not_ended() {
+    let cluster = start_suspended_job("");
+    cluster.expect_exit("run --space test --detach --name other -- true", 0);
+    cluster.expect_exit("job suspend 2", 0);
+
+    let (_, error) = cluster.expect_exit("job branch 1 copy", 1);
+
+    assert!(error.contains("job 2 has not ended"), "{error}");
+    cluster.expect_exit("job cancel 2", 0);
+    cluster.expect_exit("job branch 1 copy", 0);
+}
