@@ -60,6 +60,8 @@ const EAGER_COMMIT_VARIABLE: &str = "MIMALLOC_ARENA_EAGER_COMMIT";
 const START_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a filter such as `| grep` may take to write its buffer, once its input has been killed.
 const FILTER_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long the descendants of a worker that exits with 0 before any open may take to end by themselves.
+const DESCENDANT_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the exit report waits for descendants and output that are stuck on a file system.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(20);
 /// The interval of the scans for descendants, which may fork while they are being killed.
@@ -85,8 +87,11 @@ pub fn run_shim() -> io::Result<()> {
         Ok(Ok((worker, mut events))) => {
             events.agent_pid = agent_pid;
             let cause = wait_for_worker(&worker, &mut events, &metadata);
-            kill_descendants(&mut events);
-            cause
+            // Code 0 would finish the process, although a wrapper may only have detached its program.
+            let is_unopened = cause == ExitCause::Code(0) && read_last_open(&metadata).is_none();
+            let delay = if is_unopened { DESCENDANT_EXIT_TIMEOUT } else { Duration::ZERO };
+            let has_killed = kill_descendants(&mut events, delay);
+            if is_unopened && has_killed { ExitCause::KilledDescendants } else { cause }
         }
         Ok(Err(cause)) => cause,
         Err(error) => ExitCause::MachineFault(format!("cannot start a thread: {error}")),
@@ -176,21 +181,26 @@ fn wait_for_worker(
     }
 }
 
-/// Kills what the worker left behind, and waits until its output is written.
-fn kill_descendants(events: &mut EventSource) {
-    let start_time = Instant::now();
+/// Kills what the worker left behind after `delay`, and waits until its output is written. Returns
+/// whether it has killed a process.
+fn kill_descendants(events: &mut EventSource, delay: Duration) -> bool {
+    let (start_time, mut has_killed) = (Instant::now(), false);
     while !matches!(events.wait_for_event(SCAN_INTERVAL), Some(Event::Drained)) {
         let elapsed = start_time.elapsed();
         // A scan reads every process of the machine, and mostly only the output is left.
-        if events.has_descendants {
+        if events.has_descendants && elapsed >= delay {
             list_descendants()
                 .filter(|process| elapsed >= FILTER_TIMEOUT || !is_reading_pipe(process.pid()))
-                .for_each(|process| process.send_signal(Signal::KILL));
+                .for_each(|process| {
+                    process.send_signal(Signal::KILL);
+                    has_killed = true;
+                });
         }
         if elapsed >= CLEANUP_TIMEOUT {
-            return;
+            break;
         }
     }
+    has_killed
 }
 
 fn list_descendants() -> impl Iterator<Item = ProcessHandle> {

@@ -84,3 +84,23 @@ fn exit_code_0_does_not_finish_a_process_whose_open_a_restore_has_lost() {
     job.expect_exit(0);
     assert_eq!(cluster.get_json("tuple list term int int"), serde_json::json!([]));
 }
+
+#[test]
+fn worker_that_leaves_its_program_running_before_any_open_fails() {
+    let cluster = TestCluster::start(1);
+    let mut command = cluster.build_command("run --space test --max-failures 1 -- sh -c");
+
+    let (_, error) = Background::spawn(command.arg("sleep 600 &")).expect_exit(1);
+
+    assert!(error.contains("run the program in the foreground"), "{error}");
+}
+
+/// It is expected to fail; see journal/bugs/detached-program-reported-as-finished.md.
+#[test]
+#[should_panic(expected = "the job has succeeded")]
+fn worker_killed_inside_a_pipeline_before_its_open_is_not_finished() {
+    let cluster = TestCluster::start(1);
+    let mut command = cluster.build_command("run --space test --max-failures 1 -- sh -c");
+    let output = command.arg("sh -c 'kill -KILL $$' | cat").output().unwrap();
+    assert!(!output.status.success(), "the job has succeeded");
+}

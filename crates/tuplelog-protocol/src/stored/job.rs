@@ -117,6 +117,8 @@ pub enum ExitCause {
     UnfinishedHandle(String),
     /// It has a new command, and waited for the hold before its further handle of this name had replayed (R26).
     UnverifiedHandle(String),
+    /// It exited with 0 before any open, and its descendants, which may be its program, were killed.
+    KilledDescendants,
 }
 
 impl ExitCause {
@@ -130,6 +132,7 @@ impl ExitCause {
             Self::Signal(signal) => EXTERNAL_SIGNALS.contains(&signal),
             Self::Code(code) => EXTERNAL_SIGNALS.contains(&code.wrapping_sub(SHELL_SIGNAL_BASE)),
             Self::LaunchFailed(_) | Self::MachineFault(_) | Self::ProgressTimeout(_) => false,
+            Self::KilledDescendants => false,
             Self::BlockedReplay(_) | Self::UnfinishedHandle(_) | Self::UnverifiedHandle(_) => false,
             Self::Unknown => true,
         }
@@ -143,6 +146,10 @@ impl fmt::Display for ExitCause {
             Self::Code(code) => write!(formatter, "exit code {code}"),
             Self::Signal(signal) => write!(formatter, "killed by signal {signal}"),
             Self::LaunchFailed(reason) | Self::MachineFault(reason) => formatter.write_str(reason),
+            Self::KilledDescendants => formatter.write_str(
+                "exit code 0 before any open, with descendants that had to be killed; run the \
+                 program in the foreground",
+            ),
             Self::ProgressTimeout(timeout) => {
                 write!(formatter, "no call within the progress_timeout of {timeout:?}")
             }

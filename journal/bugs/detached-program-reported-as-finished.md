@@ -1,0 +1,20 @@
+# A job whose wrapper detached its program succeeded without any work
+
+**Found by** a model that tested the operator's tools, as a lead. Another reproduced it on a local cluster.
+
+**How it showed.** `tuplelog run -- setsid python model.py` exited with 0 at once. The program was killed before it opened its process.
+
+**Cause.** Code 0 finishes a process that was never opened, since a worker need not use the space. The shim then kills every descendant, and said nothing of that.
+
+**Fix.** After code 0 without any open, the shim waits 2 s for the descendants. If it has to kill one, the exit is a failure with a cause of its own. The wait
+lets helpers end that only follow their parent, such as the resource tracker of Python.
+
+**Rejected.** Reporting it as a failed launch: once the program has run anywhere, that counts against the machine only, so the job would never fail.
+
+**Cost.** A script that opens nothing and leaves a daemon behind now fails, and must stop the daemon. So does one that leaves a daemon and cannot record its
+opens in the directory of its agent. Format 5 has one more exit cause.
+
+**Still open.** In `model | tee log`, the shell reaps a program that is killed before its open, and exits with 0. The shim sees what it sees of `true`.
+Failing every worker without an open would refuse jobs that work today. `set -o pipefail` avoids it.
+
+**Tests.** `worker_that_leaves_its_program_running_before_any_open_fails`. `worker_killed_inside_a_pipeline_before_its_open_is_not_finished` is expected to fail.
