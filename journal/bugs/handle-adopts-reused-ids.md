@@ -14,9 +14,13 @@ incarnation. That includes a handle without a call. The control shard is asked a
 The request names the process by id. By name, a deleted space and a restore both give "no such process". That also explains simulator seed 3000700329, in
 which a worker of a deleted space got that refusal instead of `AlreadyFinished`.
 
+**A gap of the first fix,** found by a model that tested it: the request had only the id. Once the process that reused the id had finished, the answer was
+`Finished`, and the `finish` of the old handle returned success. The request now has the name and the space too.
+
 **Rejected.** Comparing the call hash of the row. Two processes of one program can make equal calls.
 
 **Cost.** After the loss of all its connections, a handle also waits for the control shard before it writes. The first call to each further server
 waits for one ping, as later calls already did. The wire protocol has a new request.
 
-**Test.** `other_process_with_the_same_ids_and_calls_is_detected`.
+**Tests.** `other_process_with_the_same_ids_and_calls_is_detected`,
+`session_is_not_described_as_the_finished_process_that_has_reused_its_id`.

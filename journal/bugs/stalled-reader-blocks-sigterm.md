@@ -6,8 +6,9 @@
 
 **Cause.** The blocking write ran on the only thread of the runtime, which also receives the signals.
 
-**Fix.** Each copy runs in its own thread, and so does the notice of the suspension. `run` still exits only when the reader has taken the output.
+**Fix.** Each copy runs in its own thread, and so does each notice of a signal: the first fix missed two, which blocked with `2>&1`. After a suspension, `run` exits only when the reader has taken the output.
 
 **Cost.** One short thread for each poll of the output, at most 20 per second.
 
-**Test.** `sigterm_suspends_the_job_although_the_reader_of_the_output_has_stalled` times out without the fix.
+**Tests.** `sigterm_suspends_the_job_although_the_reader_of_the_output_has_stalled` and
+`sigint_ends_run_although_the_reader_of_both_streams_has_stalled` time out without the fix.

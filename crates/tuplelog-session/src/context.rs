@@ -223,7 +223,8 @@ impl Context {
     }
 
     pub fn send_describe(&mut self, purpose: Purpose) {
-        self.send_control(ControlRequest::DescribeById(self.process), purpose);
+        let (process, space, name) = (self.process, self.space, self.get_name());
+        self.send_control(ControlRequest::DescribeById { process, space, name }, purpose);
     }
 
     /// Sends a request that the receiving server forwards to the control shard.

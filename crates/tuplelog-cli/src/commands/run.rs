@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
@@ -135,18 +136,26 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             signal = signals.receive_signal() => signal,
         };
         if temporary_cluster.is_some() {
-            print_notice!("tuplelog: stopping the job and removing its temporary cluster");
+            print_signal_notice("stopping the job and removing its temporary cluster".into());
             return Ok(get_exit_code(signal));
         }
         if signal == Signal::INT {
-            print_notice!("tuplelog: the job continues; see `tuplelog job attach {}`", job.id);
+            print_signal_notice(format!("the job continues; see `tuplelog job attach {}`", job.id));
             return Ok(get_exit_code(signal));
         }
-        // Standard error may be the pipe of a stalled reader too.
-        let id = job.id;
-        thread::spawn(move || print_notice!("tuplelog: suspending job {id}"));
+        print_signal_notice(format!("suspending job {}", job.id));
         suspension = Some(JobChange::Suspend { timeout: arguments.suspend_timeout });
     }
+}
+
+/// Waits at most 1 s for the notice, because standard error may be the pipe of a stalled reader.
+fn print_signal_notice(notice: String) {
+    let (sender, receiver) = mpsc::channel();
+    thread::spawn(move || {
+        print_notice!("tuplelog: {notice}");
+        sender.send(())
+    });
+    let _ = receiver.recv_timeout(Duration::from_secs(1));
 }
 
 /// What the command line and the job file ask for.

@@ -1,7 +1,7 @@
 //! The output of a job is its own, and a failure to write it stops nothing.
 
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{PipeReader, Read};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
@@ -182,17 +182,36 @@ fn output_directory_that_another_user_created_first_is_refused() {
     assert!(stderr.contains("belongs to user id 12345"), "{stderr}");
 }
 
-#[test]
-fn sigterm_suspends_the_job_although_the_reader_of_the_output_has_stalled() {
-    let cluster = TestCluster::start(1);
+/// Returns `run` once it blocks in a write to the pipe that it also returns.
+fn start_blocked_run(cluster: &TestCluster, is_stderr_piped: bool) -> (Background, PipeReader) {
     let mut command = cluster.build_command("run --space test --suspend-timeout 0s -- sh -c");
     // One line exceeds the buffer of a pipe, so its first byte shows that the write blocks.
     let script = r"printf '%900000s\n' > line && cat line && exec sleep 600";
-    let directory = tempfile::tempdir().unwrap();
     let (mut reader, writer) = std::io::pipe().unwrap();
-    let run = Background::spawn(command.arg(script).current_dir(&directory).stdout(writer));
-    drop(command);
-    reader.read_exact(&mut [0]).unwrap();
+    if is_stderr_piped {
+        command.stderr(writer.try_clone().unwrap());
+    }
+    command.arg(script).current_dir(cluster.0.directory()).stdout(writer);
+    let run = Background::spawn(&mut command);
+    let mut byte = [0];
+    while byte != *b"[" {
+        reader.read_exact(&mut byte).unwrap();
+    }
+    (run, reader)
+}
+
+#[test]
+fn sigint_ends_run_although_the_reader_of_both_streams_has_stalled() {
+    let cluster = TestCluster::start(1);
+    let (run, _reader) = start_blocked_run(&cluster, true);
+    run.send_signal(Signal::INT);
+    run.expect_exit(130);
+}
+
+#[test]
+fn sigterm_suspends_the_job_although_the_reader_of_the_output_has_stalled() {
+    let cluster = TestCluster::start(1);
+    let (run, mut reader) = start_blocked_run(&cluster, false);
 
     run.send_signal(Signal::TERM);
 

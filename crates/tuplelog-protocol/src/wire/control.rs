@@ -122,8 +122,9 @@ pub enum ControlRequest {
     RestartProcess { process: ProcessId, epoch: AssignmentEpoch },
     /// The response is `Status`.
     GetStatus,
-    /// Like `Describe`, for a session that is open. Its name may since belong to another process.
-    DescribeById(ProcessId),
+    /// Like `Describe`, for a session that is open. It gets `Finished` if `space` is deleted, and
+    /// `NotFound` if a restore has given its ids to another process or to none.
+    DescribeById { process: ProcessId, space: SpaceId, name: String },
 }
 
 /// A response of the control shard. Requests whose description names none get `Response::Done`.

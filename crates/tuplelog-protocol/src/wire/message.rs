@@ -256,7 +256,7 @@ impl ControlRequest {
             | Self::LocateCopies { .. } => role == Role::Agent,
             Self::Open(..)
             | Self::Describe { .. }
-            | Self::DescribeById(_)
+            | Self::DescribeById { .. }
             | Self::DescribeForStandby { .. }
             | Self::Promote(_)
             | Self::ReportRecovery { .. }

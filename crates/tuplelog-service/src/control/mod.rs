@@ -218,8 +218,8 @@ impl Service for ControlService {
             ControlRequest::Describe { space, name } => {
                 state.describe_process(&space, &name).map(ControlResponse::Opened)
             }
-            ControlRequest::DescribeById(process) => {
-                state.describe_opened_process(process).map(ControlResponse::Opened)
+            ControlRequest::DescribeById { process, space, name } => {
+                state.describe_opened_process(process, space, &name).map(ControlResponse::Opened)
             }
             ControlRequest::ListProcesses { filter, after } => state
                 .list_processes(&filter, after)
@@ -444,7 +444,7 @@ impl ControlService {
                 return leader.reply(origin, Ok(ControlResponse::Feed(update).into()));
             }
             Request::Describe { .. }
-            | Request::DescribeById(_)
+            | Request::DescribeById { .. }
             | Request::DescribeForStandby { .. }
             | Request::ListJobs(_)
             | Request::ListJobEvents { .. }

@@ -133,7 +133,7 @@ fn payload_that_no_replica_has_reveals_a_newer_incarnation() {
         reply_with_tuples(&mut script, &sent, &[None]);
         script.advance_time(Duration::from_millis(100));
     };
-    assert!(matches!(describe.get_control_request(), ControlRequest::DescribeById(_)));
+    assert!(matches!(describe.get_control_request(), ControlRequest::DescribeById { .. }));
     script.reply(&describe, ControlResponse::Opened(create_opened(2)).into());
     let expected = Error::Fenced { process: "worker".into(), current: Incarnation(2) };
     assert_eq!(script.take_failure(), expected);

@@ -388,10 +388,19 @@ impl ControlState {
     }
 
     /// Like [`Self::describe_process`], for the `id` that an open has returned.
-    pub fn describe_opened_process(&self, id: ProcessId) -> Result<Opened, Refusal> {
-        if id > self.tables.last_process {
+    pub fn describe_opened_process(
+        &self,
+        id: ProcessId,
+        space: SpaceId,
+        name: &str,
+    ) -> Result<Opened, Refusal> {
+        let has_open = match self.tables.spaces.get(space) {
+            Ok(_) => self.process_ids.get(&space).and_then(|ids| ids.get(name)) == Some(&id),
+            Err(_) => space <= self.tables.spaces.last_id && id <= self.tables.last_process,
+        };
+        if !has_open {
             return Err(Refusal::NotFound(format!(
-                "the control shard has lost the open of process {id}, so the servers were restored \
+                "the control shard has lost the open of process {name:?}, so the servers were restored \
                  from a backup; open the process again to continue from there"
             )));
         }

@@ -102,3 +102,22 @@ fn job_event_keeps_its_time_across_an_outage_of_all_servers() {
     let events = state.list_job_events(state.list_jobs()[0].id, 0, restart_time).unwrap();
     assert!(events[0].1.time < Some(restart_time), "the event has the time of the restart");
 }
+
+#[test]
+fn session_is_not_described_as_the_finished_process_that_has_reused_its_id() {
+    let mut harness = Harness::start(1);
+    let Opened { process, incarnation, space, .. } = harness.open_process("later", None);
+    harness.call(ControlRequest::Finish { process, incarnation }).unwrap();
+    let describe = |harness: &mut Harness, space, name: &str| {
+        harness
+            .call(ControlRequest::DescribeById { process, space, name: name.into() })
+            .unwrap_err()
+    };
+
+    assert_eq!(describe(&mut harness, space.id, "later"), Refusal::Finished);
+    for (space, name) in [(space.id, "stale"), (space.id.next(), "later")] {
+        assert!(describe(&mut harness, space, name).to_string().contains("restored"));
+    }
+    harness.call(ControlRequest::DeleteSpace { space: space.id }).unwrap();
+    assert_eq!(describe(&mut harness, space.id, "later"), Refusal::Finished);
+}
