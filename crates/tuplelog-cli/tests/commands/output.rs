@@ -197,6 +197,8 @@ fn start_blocked_run(cluster: &TestCluster, is_stderr_piped: bool) -> (Backgroun
     while byte != *b"[" {
         reader.read_exact(&mut byte).unwrap();
     }
+    let is_full = || rustix::io::ioctl_fionread(&reader).unwrap() > 56 << 10;
+    wait_until("the pipe is full", || is_full().then_some(()));
     (run, reader)
 }
 
