@@ -13,13 +13,23 @@ Both pipelines then stopped near 110,000 tuples, and drained with one or eight p
 
 Blocked consumers cannot checkpoint, and may await a marker that follows the batch. So the put is admitted as before if the shard has had no take for 10 s, and has a determinant row for every eight tuples.
 
+**That was not enough,** as runs by the model that fixed it showed.
+
+| Run, at 8 MiB | Why it deadlocked | Further fix |
+|---|---|---|
+| Eight consumers took a few steps of 1,000 tuples, and then paused for 2 minutes. | The exception admitted a batch every 10 s, up to `Depleted`. | It ends when the shard has grown by 1/32. 1/16 did not help steps of 3,000. |
+| 8 or 24 consumers each took 3,000 tuples at once. | A take adds a determinant, so the takes depleted the memory, and the put before each checkpoint waited. | Depleted memory admits an overdue put of one tuple for every four that its process pins. Its permit protects the disk. |
+
+Both then drained.
+
 | Rejected, by argument | Why |
 |---|---|
 | Count memory in the permits | They hand out a share of the rest every 3 s, so a stage that is late for long enough still finds none. |
 | Apply the rule to the disk too | Workers that split large tuples of their own tag have no blocked consumer, and need their overdue puts. |
 
-**Cost.** Expanding puts that nobody awaits stop at 1.10 times the limit instead of 1.25. Claims and the messages between replicas have one more field each.
+**Cost.** Expanding puts that nobody awaits stop at 1.10 times the limit instead of 1.25. A program that never checkpoints can exceed 1.25 times the limit by a quarter of the tuples that it pins.
+Claims have two more fields, and the messages between replicas one.
 
-**What remains.** The exception can still deplete the memory, if consumers pin that much and then compute for over 10 s. That was not run.
+**What remains.** One step of all processes must still fit the memory, waiters included. A stage that puts as many tuples as it took still waits at `Depleted`.
 
-**Tests.** `put_of_more_tuples_than_were_taken_waits_at_exhausted_memory_until_a_take_needs_it` and the two after it in the scenarios of `admission.rs`.
+**Tests.** `put_of_more_tuples_than_were_taken_waits_at_exhausted_memory_until_a_take_needs_it` and the four after it in the scenarios of `admission.rs`.

@@ -57,6 +57,8 @@ pub struct Claim {
     /// Whether the put has more tuples than its process has taken for it. Memory grows with their
     /// number, which `credit` does not count.
     pub is_expanding: bool,
+    /// Whether the next checkpoint of its process frees several times as many tuples as the put has.
+    pub is_shrinking: bool,
 }
 
 impl Claim {

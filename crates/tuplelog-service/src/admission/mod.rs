@@ -12,6 +12,7 @@
 //! | never | a take; the first reads after a checkpoint; a small checkpoint; trimming |
 //!
 //! If memory is exhausted, a put of more tuples than its process took also waits until a call needs one.
+//! Depleted memory still admits a put with a permit, if its process pins several times as many tuples.
 //!
 //! The control leader grants the permits of puts from the same budget as flushes. A put needs one
 //! to be admitted as overdue, and to store several chunks on a server that may fill meanwhile.

@@ -17,28 +17,39 @@ use crate::admission::check_claim;
 const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(10);
 /// With more live tuples than this for each determinant row, their checkpoints would free too little.
 const MAX_TUPLES_PER_ROW: u64 = 8;
+/// A shard may then grow by this fraction, which is about a quarter of what lies between `Exhausted` and `Depleted`.
+const GROWTH_DIVISOR: u64 = 32;
 
 /// Keeps the memory above `Exhausted` for the later stages of a pipeline, whose puts precede their next takes.
 #[derive(Debug, Default)]
 pub(super) struct ExpansionLimit {
     /// The removed bytes of the shard, and when a limited put first saw that value.
     last_removal: Option<(u64, Instant)>,
+    /// The live tuples at the first limited put since the memory became exhausted.
+    initial_tuple_count: Option<u64>,
 }
 
 impl ExpansionLimit {
-    /// Returns whether an expanding put must wait until a call needs one of its tuples.
-    fn is_limited(&mut self, leader: &impl Leader<TupleService>) -> bool {
+    /// Returns whether the put with `claim` must wait until a call needs one of its tuples.
+    fn is_limited(&mut self, leader: &impl Leader<TupleService>, claim: Claim) -> bool {
+        if !claim.is_expanding && self.last_removal.is_none() {
+            return false;
+        }
         if leader.get_shard_memory_pressure() < Pressure::Exhausted {
-            self.last_removal = None;
+            *self = Self::default();
             return false;
         }
         let (state, now) = (leader.state(), leader.now());
         self.last_removal.take_if(|(removed_bytes, _)| *removed_bytes != state.removed_bytes());
         let (_, removed_at) = *self.last_removal.get_or_insert((state.removed_bytes(), now));
+        let (tuple_count, row_count) =
+            (state.get_statistics().tuple_count, state.count_all_determinant_rows());
+        let initial_count = *self.initial_tuple_count.get_or_insert(tuple_count);
         // Blocked consumers cannot checkpoint, and may await a tuple that follows this put.
-        now < removed_at + DEADLOCK_TIMEOUT
-            || state.get_statistics().tuple_count
-                >= MAX_TUPLES_PER_ROW * state.count_all_determinant_rows()
+        let is_exempt = now >= removed_at + DEADLOCK_TIMEOUT
+            && tuple_count < MAX_TUPLES_PER_ROW * row_count
+            && tuple_count <= initial_count + (initial_count + row_count) / GROWTH_DIVISOR;
+        claim.is_expanding && !is_exempt
     }
 }
 
@@ -49,8 +60,14 @@ impl TupleService {
         Call { header, operation }: &Call,
         mut claim: Claim,
     ) -> Result<(), Refusal> {
-        let pressure = leader.pressure();
-        let needs_consumer = claim.is_expanding && self.expansion.is_limited(leader);
+        // Takes deplete memory too, and only a checkpoint after this put frees theirs. It still needs
+        // a permit, which protects the disk.
+        let pressure =
+            match claim.is_shrinking && leader.get_shard_memory_pressure() == Pressure::Depleted {
+                true => Pressure::Exhausted,
+                false => leader.pressure(),
+            };
+        let needs_consumer = self.expansion.is_limited(leader, claim);
         if needs_consumer || check_claim(pressure, u64::MAX, claim).is_err() {
             let keys = operation.get_new_tuples().iter().map(|tuple| &tuple.key);
             let demand = self.estimate_demand(leader, header.space, header.process, keys);

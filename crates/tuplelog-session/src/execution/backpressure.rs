@@ -18,6 +18,9 @@ use crate::context::{Context, Purpose, StepRequest};
 /// What a take earns beyond its length, so that a result with a longer tag or one more field than
 /// its task is still covered.
 const TAKE_BONUS_BYTES: u64 = 32;
+/// A shrinking put uses up this many pinned tuples for each of its own. That bounds what a process which
+/// never checkpoints can add to depleted memory.
+const SHRINK_FACTOR: usize = 4;
 const PERMIT_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The put or `record` that is executing.
@@ -48,7 +51,7 @@ pub(crate) struct Backpressure {
     credit_bytes: u64,
     /// The same in tuples.
     credit_count: usize,
-    /// The tuples that were taken since the last checkpoint, less those of overdue puts. The next
+    /// The tuples that were taken since the last checkpoint, less those that overdue puts have used up. The next
     /// checkpoint frees their memory.
     pinned_count: usize,
     has_put_since_take: bool,
@@ -89,14 +92,16 @@ impl Backpressure {
 
     /// The next checkpoint of the process frees a recorded value, so that is always covered.
     pub fn start_record(&mut self, length: u64) {
-        self.start_step(length, 0, Credit::Full);
+        self.start_step(length, 1, Credit::Full);
+        self.put.claim.is_expanding = false;
     }
 
     fn start_step(&mut self, length: u64, tuple_count: usize, credit: Credit) {
         let is_overdue = length < self.overdue_budget_bytes;
         self.overdue_budget_bytes = self.overdue_budget_bytes.saturating_sub(length);
         let is_expanding = tuple_count > self.credit_count.max(self.pinned_count);
-        let claim = Claim { credit, is_expanding, ..Claim::default() };
+        let is_shrinking = SHRINK_FACTOR * tuple_count <= self.pinned_count;
+        let claim = Claim { credit, is_expanding, is_shrinking, ..Claim::default() };
         self.put = CurrentPut { length, tuple_count, claim, ..CurrentPut::default() };
         if is_overdue {
             self.mark_overdue();
@@ -105,7 +110,8 @@ impl Backpressure {
 
     fn mark_overdue(&mut self) {
         self.put.claim.is_overdue = true;
-        self.pinned_count = self.pinned_count.saturating_sub(self.put.tuple_count);
+        let factor = if self.put.claim.is_shrinking { SHRINK_FACTOR } else { 1 };
+        self.pinned_count = self.pinned_count.saturating_sub(factor * self.put.tuple_count);
     }
 
     /// Learns the progress of the chunks. See [`Claim::unstored_bytes`].

@@ -179,3 +179,37 @@ fn expanding_put_is_admitted_if_idle_consumers_pin_the_memory() {
     assert!(!completes_within(&mut cluster, stage, 9));
     assert!(completes_within(&mut cluster, stage, 3));
 }
+
+#[test]
+fn pinned_memory_admits_expanding_puts_only_until_the_shard_has_grown_by_a_fraction() {
+    let mut cluster = create_full_cluster(Pressure::Normal);
+    let take_many = Call::TakeMany { template: item_template(), max_count: 1000 };
+    start_new_process(&mut cluster, "consumer", take_many);
+    cluster.set_memory_pressure(Pressure::Exhausted);
+    let (stage, result) = start_expanding_stage(&mut cluster, 1);
+    assert!(completes_within(&mut cluster, stage, 12));
+
+    for is_admitted in [true, true, false] {
+        cluster.start_call(stage, Call::Put(vec![result.clone(); 50]));
+        assert_eq!(completes_within(&mut cluster, stage, 15), is_admitted);
+    }
+}
+
+#[test]
+fn depleted_memory_admits_one_tuple_for_every_four_that_its_process_pins() {
+    for (memory_pressure, expected_count) in [(Pressure::Depleted, 2), (Pressure::Normal, 0)] {
+        let mut cluster = create_full_cluster(Pressure::Normal);
+        let take_many = Call::TakeMany { template: item_template(), max_count: 11 };
+        let stage = start_new_process(&mut cluster, "stage", take_many);
+        assert!(completes_within(&mut cluster, stage, 0));
+        cluster.set_memory_pressure(memory_pressure);
+        cluster.set_pressure(Pressure::Depleted);
+
+        let admitted = (0..5).take_while(|_| {
+            cluster.start_call(stage, make_put(tuple!["sum", 0]));
+            completes_within(&mut cluster, stage, 5)
+        });
+
+        assert_eq!(admitted.count(), expected_count);
+    }
+}
