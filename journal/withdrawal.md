@@ -46,7 +46,7 @@ So leaders also withdraw waiters: when the connection of the last request closes
 |---|---|
 | A grace period | The puts that the outage held up arrive exactly in it. |
 | A grace period in which matching puts wait | Every failover with a dead taker would stall its producers. |
-| Withdraw at once, and keep the waiter id in the session | Chosen. Clients repeat their calls to a new leader anyway. The snapshot encoding is unchanged. |
+| Withdraw at once, and keep the waiter id in the session | Chosen, and [later replaced](bugs/leader-change-reorders-waiters.md) by the row above. Clients repeat their calls to a new leader anyway. The snapshot encoding is unchanged. |
 
 The cost is one command per term and one per blocked call, where a leader change used to log none. Takers keep their order,
 but a put that arrives before the oldest one has repeated its call goes to the oldest that has.

@@ -13,7 +13,10 @@ nothing, so it delays no put, gets its tuple in its absence, and is withdrawn af
 **A wrong guess.** 2 s seemed enough, and passed after a kill and after SIGTERM. After SIGSTOP, 3 of 10 runs failed: a long call asks for its leader every 2 s, and then needs a second server.
 With 4 s, 12 of 12 passed at a load of 250 on 32 cores. The slowest put took 4.5 s from the signal.
 
-**Cost.** After a leader change, a matching put waits for the slowest of its takers. If one died with the leader, that is 4 s, which can pass a deadline of 3 s. Leaders that each last under 4 s
+**A regression.** A model that tested the fix, and did not write it, paused the takers and terminated a server. A put with a deadline of 3 s then failed on a healthy shard, and blamed an overload.
+The refusal now has a cause of its own, which restarts the time of the deadline. The test is `wait_of_a_put_for_an_absent_taker_does_not_count_toward_its_deadline`.
+
+**Cost.** After a leader change, a matching put waits for the slowest of its takers. If one died with the leader, that is 4 s. Leaders that each last under 4 s
 never admit such a put, until the taker is fenced. A reader that exited in the outage can still get a determinant. A leader change no longer logs an entry for each waiter.
 
 **What remains.** A taker that is silent for those 4 s, or whose connection closes, looks like one that has exited. Puts pass it until it returns to its position.

@@ -51,6 +51,8 @@ pub(crate) struct PendingRequest {
     /// The last target that answered `NotLeader`.
     pub refused_by: Option<(StoreId, Term)>,
     pub busy_cause: Option<BusyCause>,
+    /// When a healthy leader last refused it for the sake of another client.
+    pub postponed_at: Option<Instant>,
     pub failure_count: u32,
     pub timeout_count: u32,
     pub forward_count: u32,
@@ -72,6 +74,7 @@ impl PendingRequest {
             healthy_at: now,
             refused_by: None,
             busy_cause: None,
+            postponed_at: None,
             failure_count: 0,
             timeout_count: 0,
             forward_count: 0,

@@ -295,7 +295,9 @@ impl Context {
     /// not been seen healthy and, unless it may block, the time since which its answer is due.
     pub fn list_stalls(&self) -> impl Iterator<Item = (&Purpose, Stall, Option<Instant>)> {
         self.pending.iter().filter_map(|(id, request)| {
-            let due_since = request.unanswered_since.map(|since| since.max(self.last_progress_at));
+            let postponed_at = self.router.get_postponement_time(*id);
+            let progress_at = postponed_at.into_iter().fold(self.last_progress_at, Instant::max);
+            let due_since = request.unanswered_since.map(|since| since.max(progress_at));
             Some((&request.purpose, self.router.get_stall(*id)?, due_since))
         })
     }

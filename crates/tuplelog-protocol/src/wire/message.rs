@@ -429,4 +429,6 @@ pub enum BusyCause {
     JobSuspended,
     #[error("the standby of this worker is about to replace it")]
     StandbyReplaying,
+    #[error("its new leader waits for a blocked take that matches the put to be repeated")]
+    AwaitingTaker,
 }

@@ -18,7 +18,7 @@ use tuplelog_protocol::cluster::{Pressure, ShardRoute};
 use tuplelog_protocol::datagram::PathSample;
 use tuplelog_protocol::ids::{ShardId, StoreId, Term};
 use tuplelog_protocol::message::{
-    Channel, ClientMessage, ClientMessageBody, Refusal, Request, RequestId, Response,
+    BusyCause, Channel, ClientMessage, ClientMessageBody, Refusal, Request, RequestId, Response,
     ServerMessage, ServerRequest,
 };
 
@@ -177,6 +177,11 @@ impl Router {
         self.pending.get(&id.0)?.get_stall()
     }
 
+    /// Returns when a healthy leader last postponed the request `id`. No answer was due before then.
+    pub fn get_postponement_time(&self, id: RequestId) -> Option<Instant> {
+        self.pending.get(&id.0)?.postponed_at
+    }
+
     /// Adopts routes that the server of `from` reported, and redirects the affected requests.
     pub fn handle_routes(&mut self, now: Instant, from: StoreId, routes: Vec<ShardRoute>) {
         let mut led_shards = Vec::new();
@@ -317,6 +322,9 @@ impl Router {
             }
             Err(Refusal::Busy(cause)) => {
                 request.busy_cause = Some(cause);
+                if cause == BusyCause::AwaitingTaker {
+                    (request.healthy_at, request.postponed_at) = (now, Some(now));
+                }
                 request.back_off(&self.config, now, &mut self.random);
                 request.query_at = request.send_at + self.config.min_query_interval;
                 None

@@ -54,7 +54,22 @@ impl ExpansionLimit {
 }
 
 impl TupleService {
+    /// The takes of a refused exchange have no waiters, so they count as polls. Otherwise exchanges that
+    /// await each other would all be refused.
     pub(super) fn admit_put(
+        &mut self,
+        leader: &impl Leader<Self>,
+        call: &Call,
+        claim: Claim,
+    ) -> Result<(), Refusal> {
+        self.check_put(leader, call, claim).inspect_err(|_| {
+            for selector in call.operation.get_selectors() {
+                self.demand.record_missed_poll(leader.now(), call.header.space, &selector.template);
+            }
+        })
+    }
+
+    fn check_put(
         &mut self,
         leader: &impl Leader<Self>,
         Call { header, operation }: &Call,

@@ -150,7 +150,7 @@ impl TupleService {
             let waiters = &self.withdrawals.inherited_waiters;
             let mut tuples = call.operation.get_new_tuples().iter();
             if tuples.any(|tuple| waiters.has_matching_take(call.header.space, &tuple.key)) {
-                return Err(Refusal::Busy(BusyCause::Overloaded));
+                return Err(Refusal::Busy(BusyCause::AwaitingTaker));
             }
             self.admit_put(leader, &call, claim)?;
         }

@@ -21,6 +21,9 @@ const TAKE_BONUS_BYTES: u64 = 32;
 /// A shrinking put uses up this many pinned tuples for each of its own. That bounds what a process which
 /// never checkpoints can add to depleted memory.
 const SHRINK_FACTOR: usize = 4;
+/// How many more tuples than it took a process may put without expanding. Peers that each put before they
+/// take would otherwise wait for each other.
+const SPARE_TUPLE_COUNT: usize = 64;
 const PERMIT_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The put or `record` that is executing.
@@ -28,6 +31,8 @@ const PERMIT_RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 struct CurrentPut {
     length: u64,
     tuple_count: usize,
+    /// Its part of `SPARE_TUPLE_COUNT`, if it becomes overdue.
+    spare_count: usize,
     claim: Claim,
     first_refused_at: Option<Instant>,
     is_querying: bool,
@@ -54,6 +59,8 @@ pub(crate) struct Backpressure {
     /// The tuples that were taken since the last checkpoint, less those that overdue puts have used up. The next
     /// checkpoint frees their memory.
     pinned_count: usize,
+    /// The part of `SPARE_TUPLE_COUNT` that overdue puts have used, and later takes have not returned.
+    used_spare_count: usize,
     has_put_since_take: bool,
     /// Whether the process has ever taken a tuple.
     has_taken: bool,
@@ -72,6 +79,7 @@ impl Backpressure {
         self.credit_bytes += length as u64 + TAKE_BONUS_BYTES;
         self.credit_count += 1;
         self.pinned_count += 1;
+        self.used_spare_count = self.used_spare_count.saturating_sub(1);
     }
 
     pub fn record_checkpoint(&mut self) {
@@ -99,10 +107,12 @@ impl Backpressure {
     fn start_step(&mut self, length: u64, tuple_count: usize, credit: Credit) {
         let is_overdue = length < self.overdue_budget_bytes;
         self.overdue_budget_bytes = self.overdue_budget_bytes.saturating_sub(length);
-        let is_expanding = tuple_count > self.credit_count.max(self.pinned_count);
+        let is_covered = tuple_count <= self.credit_count.max(self.pinned_count);
+        let is_expanding = !is_covered && self.used_spare_count + tuple_count > SPARE_TUPLE_COUNT;
+        let spare_count = if is_covered || is_expanding { 0 } else { tuple_count };
         let is_shrinking = SHRINK_FACTOR * tuple_count <= self.pinned_count;
         let claim = Claim { credit, is_expanding, is_shrinking, ..Claim::default() };
-        self.put = CurrentPut { length, tuple_count, claim, ..CurrentPut::default() };
+        self.put = CurrentPut { length, tuple_count, spare_count, claim, ..CurrentPut::default() };
         if is_overdue {
             self.mark_overdue();
         }
@@ -110,6 +120,7 @@ impl Backpressure {
 
     fn mark_overdue(&mut self) {
         self.put.claim.is_overdue = true;
+        self.used_spare_count += self.put.spare_count;
         let factor = if self.put.claim.is_shrinking { SHRINK_FACTOR } else { 1 };
         self.pinned_count = self.pinned_count.saturating_sub(factor * self.put.tuple_count);
     }

@@ -131,7 +131,7 @@ fn exhausted_shard_admits_the_next_large_read_when_the_last_reader_has_checkpoin
     assert!(completes_within(&mut cluster, second, 1));
 }
 
-/// Returns a stage that has taken `taken_count` items, and puts three results on their shard.
+/// Returns a stage that has taken `taken_count` items, and puts 65 results on their shard.
 fn start_expanding_stage(cluster: &mut Cluster, taken_count: u64) -> (Client, Tuple) {
     let stage = cluster.open_process("stage");
     for _ in 0..taken_count {
@@ -141,7 +141,7 @@ fn start_expanding_stage(cluster: &mut Cluster, taken_count: u64) -> (Client, Tu
     let route_tuple = |tuple: &Tuple| routing.route_tuple(&TupleKey::from(tuple));
     let mut results = (0..).map(|step| tuple![format!("result-{step}"), 0]);
     let result = results.find(|result| route_tuple(result) == route_tuple(&make_item(0))).unwrap();
-    cluster.start_call(stage, Call::Put(vec![result.clone(); 3]));
+    cluster.start_call(stage, Call::Put(vec![result.clone(); 65]));
     (stage, result)
 }
 
@@ -159,7 +159,7 @@ fn put_of_more_tuples_than_were_taken_waits_at_exhausted_memory_until_a_take_nee
 
 #[test]
 fn put_of_several_tuples_becomes_overdue_on_an_exhausted_disk_or_after_as_many_takes() {
-    for (memory_pressure, taken_count) in [(Pressure::Normal, 1), (Pressure::Exhausted, 3)] {
+    for (memory_pressure, taken_count) in [(Pressure::Normal, 1), (Pressure::Exhausted, 65)] {
         let mut cluster = create_full_cluster(Pressure::Normal);
         cluster.set_memory_pressure(memory_pressure);
         cluster.set_pressure(Pressure::Exhausted);
@@ -189,10 +189,9 @@ fn pinned_memory_admits_expanding_puts_only_until_the_shard_has_grown_by_a_fract
     let (stage, result) = start_expanding_stage(&mut cluster, 1);
     assert!(completes_within(&mut cluster, stage, 12));
 
-    for is_admitted in [true, true, false] {
-        cluster.start_call(stage, Call::Put(vec![result.clone(); 50]));
-        assert_eq!(completes_within(&mut cluster, stage, 15), is_admitted);
-    }
+    cluster.start_call(stage, Call::Put(vec![result; 65]));
+
+    assert!(!completes_within(&mut cluster, stage, 30));
 }
 
 #[test]
@@ -211,5 +210,35 @@ fn depleted_memory_admits_one_tuple_for_every_four_that_its_process_pins() {
         });
 
         assert_eq!(admitted.count(), expected_count);
+    }
+}
+
+#[test]
+fn exchanges_that_await_each_other_complete_at_exhausted_memory() {
+    let mut cluster = create_full_cluster(Pressure::Normal);
+    cluster.set_memory_pressure(Pressure::Exhausted);
+
+    let members = [("left", -1, -2), ("right", -2, -1)].map(|(name, sent, expected)| {
+        let templates = vec![make_exact_template(&make_item(expected))];
+        start_new_process(
+            &mut cluster,
+            name,
+            Call::PutAndTakeEach(vec![make_item(sent); 65], templates),
+        )
+    });
+
+    assert!(members.iter().all(|&member| completes_within(&mut cluster, member, 5)));
+}
+
+#[test]
+fn each_process_may_put_a_few_more_tuples_than_it_took_at_exhausted_memory() {
+    let mut cluster = create_full_cluster(Pressure::Normal);
+    let worker = cluster.open_process("worker");
+    cluster.take_tuple(worker, &item_template());
+    cluster.set_memory_pressure(Pressure::Exhausted);
+
+    for is_admitted in [true, true, false] {
+        cluster.start_call(worker, Call::Put(vec![tuple!["message", 0]; 30]));
+        assert_eq!(completes_within(&mut cluster, worker, 5), is_admitted);
     }
 }

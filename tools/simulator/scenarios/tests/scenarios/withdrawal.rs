@@ -229,3 +229,19 @@ fn new_leader_withdraws_a_reader_that_does_not_return() {
 
     assert_eq!(cluster.sum_statistic(|statistics| statistics.waiter_count), 0);
 }
+
+#[test]
+fn wait_of_a_put_for_an_absent_taker_does_not_count_toward_its_deadline() {
+    let (mut cluster, _, taker) = open_processes();
+    let deadline = Some(Duration::from_secs(3));
+    let producer = cluster.start_open_with("limited", |options| options.deadline = deadline);
+    cluster.poll_event(producer).expect("the open is complete");
+    cluster.start_call(taker, make_take(item_template()));
+    cluster.hold_messages(is_wait);
+    cluster.change_all_leaders();
+
+    cluster.start_call(producer, make_put(make_item(1)));
+    cluster.advance_time(Duration::from_millis(4250));
+
+    assert_eq!(cluster.poll_output(producer), Some(Ok(CallOutput::Done)));
+}
