@@ -134,6 +134,8 @@ cluster still counts them.
 
 ## Still open
 
+- 7200000025, at 79604c43, the only failure among 3,100 new seeds: a worker is replaced without a cause that the checker knows. By its log it had borrowed a slot in a
+  stalled hold, checked its log, and returned the slot before any new call. The checker excuses only the lender. It was not changed.
 - 2500001206: the server with the slow disk gives up its leaderships within a second, and the job has its full speed for 35 to 50 s. Meanwhile that disk fills, presumably because
   its cleaner is as slow as its other jobs. In one run its pressure was `High` after 13 s, `Full` after 43 s and `Critical` after 52 s. The job then stood still for 6 s, until the
   server was bypassed. Such stalls took 3 to 7 s in four of five traced runs, of the 60 s that are measured. Just before d9d29ff, two of four variations had 68 and 82%

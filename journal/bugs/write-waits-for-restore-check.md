@@ -2,7 +2,7 @@
 
 **Found by** the model that wrote [the check for restores](restore-check-had-gaps.md), as its cost.
 
-**How it shows.** A handle loses every connection. Its next write, to a healthy shard, waits until each shard of its last call and [the control shard](handle-adopts-reused-ids.md) answer. It was shown with a
+**How it shows.** A handle loses every connection. Its next write, to a healthy shard, waits until each shard of its last call answers, and [the control shard](handle-adopts-reused-ids.md) if the server of the write has restarted. It was shown with a
 scripted session.
 
 **Cause.** To a handle, a broken network, a restart of the servers and a restore look the same. Only the shards of the last call can show that it is still there.

@@ -108,6 +108,8 @@ pub enum ServerRequest {
     GetVerification,
     /// Ends the wait of the unverified replicas of the server for a peer. The response is `Done`.
     DeclareLoss(LossDeclaration),
+    /// The response is `Uptime`.
+    GetUptime,
 }
 
 /// A request to a shard. Only the leader answers, except for the two fetches.
@@ -366,6 +368,8 @@ pub enum Response {
     },
     /// The control leader does not answer the server, so a renewal or a heartbeat may not reach it.
     NotForwarded,
+    /// The time since the server started. No restore has changed its data since.
+    Uptime(Duration),
 }
 
 impl From<ControlResponse> for Response {

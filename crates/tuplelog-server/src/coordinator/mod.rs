@@ -72,6 +72,7 @@ pub enum CoordinatorEvent {
 pub struct Coordinator {
     /// See [`VerificationReport::is_latest_copy`].
     pub is_latest_copy: bool,
+    started_at: Instant,
     server: ServerDescriptor,
     settings: ClusterSettings,
     router: Router,
@@ -114,6 +115,7 @@ impl Coordinator {
             reports: BTreeMap::new(),
             renewals: BTreeMap::new(),
             is_latest_copy: false,
+            started_at: now,
             is_bootstrapped: false,
             checkpoint_reserve_bytes: 0,
             pending_heartbeat: None,
@@ -149,6 +151,7 @@ impl Coordinator {
                 self.handle_link_report(reporter, report)
             }
             ServerRequest::Echo(payload) => Response::Payloads(vec![Some(payload)]),
+            ServerRequest::GetUptime => Response::Uptime(now - self.started_at),
             ServerRequest::GetVerification => {
                 let mut merged = VerificationReport {
                     is_latest_copy: self.is_latest_copy,

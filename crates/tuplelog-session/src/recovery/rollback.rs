@@ -6,7 +6,8 @@
 //! - a verified connection still answers, so its server has run all the time;
 //! - every shard that has acknowledged a part of the last call still has that part, and the control
 //!   shard still has the open. A restored cluster gives the same ids to other processes, so only the
-//!   random token of the open identifies this one.
+//!   random token of the open identifies this one. A server that is older than the last verification
+//!   stands in for the control shard, so that calls continue without it (P5).
 //!
 //! The second way says nothing about the chunks of a flush in progress, so that flush starts again.
 
@@ -30,6 +31,9 @@ use crate::recovery::gather::GatheredLog;
 /// How long a check waits for one server before it asks all others, and the shards of the last call.
 const FIRST_PING_TIMEOUT: Duration = Duration::from_millis(50);
 
+/// The clock of a server runs at most this much faster than that of a client.
+const MAX_CLOCK_RATE_RATIO: f64 = 1.01;
+
 /// What the shards have acknowledged of one call.
 #[derive(Clone, Default)]
 struct AcknowledgedCall {
@@ -47,8 +51,9 @@ impl AcknowledgedCall {
     }
 }
 
-#[derive(Default)]
 struct Check {
+    started_at: Instant,
+    uptime_request_ids: Vec<RequestId>,
     ping_ids: Vec<RequestId>,
     /// When the first ping times out, until it has.
     timeout_at: Option<Instant>,
@@ -56,8 +61,26 @@ struct Check {
     unconfirmed: AcknowledgedCall,
 }
 
+impl Check {
+    fn new(started_at: Instant) -> Self {
+        Self {
+            started_at,
+            uptime_request_ids: Vec::new(),
+            ping_ids: Vec::new(),
+            timeout_at: None,
+            unconfirmed: AcknowledgedCall::default(),
+        }
+    }
+
+    fn awaits_only_open(&self) -> bool {
+        self.unconfirmed.sequence == Sequence(0) && !self.unconfirmed.determinant_counts.is_empty()
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct RollbackDetector {
+    /// When the last completed check started. No restore precedes that.
+    verified_at: Option<Instant>,
     /// The incarnation that `Context::open_token` belongs to, once the open has returned.
     pub opened_incarnation: Option<Incarnation>,
     last_call: AcknowledgedCall,
@@ -122,15 +145,22 @@ impl Context {
         };
     }
 
-    /// Ends the check if `message` answers one of its pings.
+    /// Ends the check if `message` answers one of its pings, or shows that its server is old enough.
     pub fn record_message(&mut self, from: StoreId, message: &ServerMessage) {
         let detector = &mut self.rollback_detector;
         detector.last_sender = Some(from);
-        if let (Some(check), ServerMessage::Reply { id, .. }) = (&detector.check, message)
-            && check.ping_ids.contains(id)
-            && detector.is_verified(from)
-        {
+        let (Some(check), ServerMessage::Reply { id, result, .. }) = (&detector.check, message)
+        else {
+            return;
+        };
+        let unverified_time = self.now - detector.verified_at.unwrap_or(self.created_at);
+        if check.ping_ids.contains(id) && detector.is_verified(from) {
             self.complete_rollback_check();
+        } else if let Ok(Response::Uptime(uptime)) = result
+            && check.uptime_request_ids.contains(id)
+            && *uptime > unverified_time.mul_f64(MAX_CLOCK_RATE_RATIO)
+        {
+            self.complete_check_after_discontinuity();
         }
     }
 
@@ -148,13 +178,13 @@ impl Context {
         self.rollback_detector.check = Some(Check {
             ping_ids: vec![self.send_ping(store)],
             timeout_at: Some(self.now + FIRST_PING_TIMEOUT),
-            ..Check::default()
+            ..Check::new(self.now)
         });
     }
 
     fn start_full_check(&mut self) {
         let detector = &mut self.rollback_detector;
-        let mut ping_ids = detector.check.take().unwrap_or_default().ping_ids;
+        let mut check = detector.check.take().unwrap_or_else(|| Check::new(self.now));
         let mut unconfirmed = detector.last_call.clone();
         if unconfirmed.determinant_counts.is_empty() {
             unconfirmed = AcknowledgedCall::create_open();
@@ -163,7 +193,7 @@ impl Context {
             .filter(|&(&(_, channel), &is_verified)| is_verified && channel == Channel::Interactive)
             .map(|(&(store, _), _)| store)
             .collect();
-        ping_ids.extend(stores.into_iter().map(|store| self.send_ping(store)));
+        check.ping_ids.extend(stores.into_iter().map(|store| self.send_ping(store)));
         for &(shard, _) in &unconfirmed.determinant_counts {
             if shard == ShardId::CONTROL {
                 self.send_describe(Purpose::RollbackCheck);
@@ -172,7 +202,21 @@ impl Context {
                 self.request_determinants(shard, start);
             }
         }
-        self.rollback_detector.check = Some(Check { ping_ids, timeout_at: None, unconfirmed });
+        self.rollback_detector.check = Some(Check { timeout_at: None, unconfirmed, ..check });
+        self.request_uptimes(0);
+    }
+
+    /// Asks the servers of the deferred writes from `start_index` on, if only the open is unconfirmed.
+    fn request_uptimes(&mut self, start_index: usize) {
+        let detector = &mut self.rollback_detector;
+        let Some(check) = detector.check.as_mut().filter(|check| check.awaits_only_open()) else {
+            return;
+        };
+        for write in detector.deferred_writes.range(start_index..) {
+            check
+                .uptime_request_ids
+                .push(self.router.send_once(write.store, ServerRequest::GetUptime));
+        }
     }
 
     fn send_ping(&mut self, store: StoreId) -> RequestId {
@@ -234,18 +278,23 @@ impl Context {
         if !determinant_counts.is_empty() {
             return Ok(());
         }
-        if !is_continuous {
+        if is_continuous {
+            self.complete_rollback_check();
+        } else if shard == ShardId::CONTROL {
+            self.complete_check_after_discontinuity();
+        } else {
             // The control shard is asked last, so that the loss of a rack does not send all workers to it.
-            if shard != ShardId::CONTROL {
-                check.unconfirmed = AcknowledgedCall::create_open();
-                self.send_describe(Purpose::RollbackCheck);
-                return Ok(());
-            }
-            detector.discontinuity_count += 1;
-            self.cancel_upload_requests();
+            check.unconfirmed = AcknowledgedCall::create_open();
+            self.send_describe(Purpose::RollbackCheck);
+            self.request_uptimes(0);
         }
-        self.complete_rollback_check();
         Ok(())
+    }
+
+    fn complete_check_after_discontinuity(&mut self) {
+        self.rollback_detector.discontinuity_count += 1;
+        self.cancel_upload_requests();
+        self.complete_rollback_check();
     }
 
     fn cancel_upload_requests(&mut self) {
@@ -257,7 +306,8 @@ impl Context {
     fn complete_rollback_check(&mut self) {
         self.cancel_rollback_check();
         let detector = &mut self.rollback_detector;
-        (detector.check, detector.deferred_since) = (None, None);
+        detector.verified_at = detector.check.take().map(|check| check.started_at);
+        detector.deferred_since = None;
         detector.connections.values_mut().for_each(|is_verified| *is_verified = true);
         let writes = detector.deferred_writes.iter();
         detector.connections.extend(writes.map(|write| ((write.store, write.channel), true)));
@@ -295,6 +345,8 @@ impl Context {
             detector.deferred_since.get_or_insert(self.now);
             if detector.check.is_none() {
                 self.start_rollback_check();
+            } else {
+                self.request_uptimes(self.rollback_detector.deferred_writes.len() - 1);
             }
         }
     }

@@ -91,6 +91,23 @@ fn write_continues_after_a_restart_that_lost_nothing() {
 }
 
 #[test]
+fn write_needs_no_control_shard_if_its_server_is_older_than_the_open() {
+    for (has_call, uptime_seconds) in [(true, 11), (false, 11), (true, 9), (false, 9)] {
+        let mut script = Script::open();
+        let page = has_call.then(|| run_take(&mut script).1);
+        script.advance_time(Duration::from_secs(10));
+        script.server_uptime = Duration::from_secs(uptime_seconds);
+        script.break_connection();
+        match page {
+            Some(page) => answer_check(&mut script, Response::Gathered(page)),
+            None => script.start_call(Call::Put(vec![tuple!["lock", 2]])),
+        }
+        let calls = script.take_matching(|request| matches!(request, Request::Call(_)));
+        assert_eq!(calls.len(), usize::from(uptime_seconds > 10));
+    }
+}
+
+#[test]
 fn other_process_with_the_same_ids_and_calls_is_detected() {
     for has_call in [true, false] {
         let mut script = Script::open();

@@ -54,6 +54,7 @@ pub struct Script {
     pub pressure: Pressure,
     /// Whether the server answers queries for routes.
     pub is_reachable: bool,
+    pub server_uptime: Duration,
     /// Whether its leaders leave health checks unanswered.
     pub is_hung: bool,
     /// Whether it loses the queries for routes alone.
@@ -137,6 +138,7 @@ impl Script {
             pressure: Pressure::Normal,
             is_reachable: true,
             is_hung: false,
+            server_uptime: Duration::ZERO,
             loses_route_queries: false,
             lease_renewals: Vec::new(),
             sent: Vec::new(),
@@ -185,6 +187,9 @@ impl Script {
                     if self.is_reachable && !self.loses_route_queries =>
                 {
                     self.deliver(id, Ok(Response::Routes(list_routes())));
+                }
+                ClientMessageBody::Server(ServerRequest::GetUptime) => {
+                    self.deliver(id, Ok(Response::Uptime(self.server_uptime)));
                 }
                 ClientMessageBody::Shard(_, Request::Inspect(_))
                     if self.is_reachable && !self.is_hung =>

@@ -254,6 +254,8 @@ impl Cluster {
             ClientMessageBody::Server(ServerRequest::GetRoutes(_)) => {
                 Response::Routes(self.list_routes())
             }
+            // This model does not keep the start times of servers.
+            ClientMessageBody::Server(ServerRequest::GetUptime) => Response::Uptime(Duration::ZERO),
             ClientMessageBody::Server(
                 ServerRequest::ReportLinks(..)
                 | ServerRequest::Echo(_)
