@@ -16,3 +16,6 @@ checkpoints after the `suspend`. Killing the worker would cut off threads that w
 **Cost.** Such a recovery starts 20 s late. A thread that is in a call 20 s after the `suspend` loses its unflushed checkpoint, and replays more.
 
 **Limits.** The library learns of an exception only through `with` (`uncaught_exception_joins_blocked_thread.py`, expected to fail), and cannot end a thread that waits for something else.
+
+**A regression,** found by a model that tested this fix: a child that was forked between the crash of the own handle and its reopening inherited the
+timeout, and lost its handles after 20 s. The timeout now applies only in the process that started it.

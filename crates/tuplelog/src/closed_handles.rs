@@ -31,8 +31,9 @@ struct Handle {
 #[derive(Default)]
 struct Handles {
     records: BTreeMap<Key, Handle>,
-    /// When the own handle crashed or suspended, unless it has been opened since.
-    orphaned_at: Option<Instant>,
+    /// When the own handle crashed or suspended, unless it has been opened since. The process id
+    /// excludes a forked child, which would not learn of that open.
+    orphaned_at: Option<(u32, Instant)>,
 }
 
 static HANDLES: Mutex<Handles> =
@@ -103,7 +104,7 @@ impl Handles {
         if options.assignment.is_none() {
             handle.has_crashed |= has_crashed;
         } else if has_crashed || matches!(failure, Some(Error::Suspended { .. })) {
-            self.orphaned_at.get_or_insert(now);
+            self.orphaned_at.get_or_insert((std::process::id(), now));
         }
     }
 
@@ -113,7 +114,8 @@ impl Handles {
     }
 
     fn is_orphan_timeout_over(&self, now: Instant) -> bool {
-        self.orphaned_at.is_some_and(|time| now >= time + ORPHAN_TIMEOUT)
+        self.orphaned_at
+            .is_some_and(|(pid, time)| pid == std::process::id() && now >= time + ORPHAN_TIMEOUT)
     }
 }
 
@@ -261,6 +263,9 @@ mod tests {
         let end_time = Instant::now() + ORPHAN_TIMEOUT;
         assert!(!handles.is_orphan_timeout_over(start_time));
         assert!(handles.is_orphan_timeout_over(end_time));
+        let orphaned_at = handles.orphaned_at.map(|(pid, time)| (pid + 1, time));
+        let forked_child = Handles { orphaned_at, ..Handles::default() };
+        assert!(!forked_child.is_orphan_timeout_over(end_time));
 
         handles.record_open_start(&options);
 
