@@ -155,3 +155,22 @@ Three probes were changed after they had failed: those of replays, `probe_second
 | `probe_second_crash` | As strict. Every restore line is still compared, and every traceback must be a `FencedError`. |
 | `probe_partial_exchange` | Stricter: nine exchanges instead of three, with the same assertions. |
 | `probes/replays.py` | Narrower. With a surviving rank, it no longer covers a job that loses all its workers, whose held replay saves no checkpoint and is repeated after a second crash. |
+
+## The changes of 0.4.0
+
+Models that had written none of them read every change to an existing test or checker. Six had become weaker, and got their strictness back:
+
+| Test | What had been lost |
+|---|---|
+| `job_progresses_while_a_machine_loses_most_packets` | The limit of one restart. |
+| The audit's small MTU | Each further worker had another 15 s to move, even if all had stalled at once. |
+| The descriptor limit | Every concurrent client could fail without the cause. Now 5% may. |
+| The audit's exit status | Any failure after `finish` was excused, not only a kill. |
+| `batches_longer_than_one_call…` | Nothing split a long batch in an old space on real servers. |
+| `r22_promotion_is_refused…` | The case of a single report. |
+
+As strict: the replayed bytes of `rack_failure`, the check of seed 2500001207, the tests of formations, `worker_that_opens_before_its_machine…`, and the four
+tests of withdrawals at a leader change. Those four were right for the earlier design, and no longer assert that a put does not wait for a dead taker.
+
+Gaps that remain: the simulator only counts a promoted standby that fails on its second handle. And the scripts for a DNS outage, a failed sync, a slow
+download, a slow holder and a partitioned server ran real processes, while the tests that replaced them use models.
