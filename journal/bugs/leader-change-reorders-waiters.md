@@ -16,6 +16,10 @@ With 4 s, 12 of 12 passed at a load of 250 on 32 cores. The slowest put took 4.5
 **A regression.** A model that tested the fix, and did not write it, paused the takers and terminated a server. A put with a deadline of 3 s then failed on a healthy shard, and blamed an overload.
 The refusal now has a cause of its own, which restarts the time of the deadline. The test is `wait_of_a_put_for_an_absent_taker_does_not_count_toward_its_deadline`.
 
+**It was incomplete.** The same model stopped one rack of nine servers. Live takers then needed up to 5.9 s to find their leader, and up to 5 of 40 queues were out of order. A call that has blocked for a second
+now connects to the followers of its shard, where the successor announces itself. That is at most one more connection from a process to each server. A longer timeout would have delayed every put beside a dead taker.
+The test is `blocked_take_connects_once_to_each_follower_so_that_a_successor_can_announce_itself`.
+
 **Cost.** After a leader change, a matching put waits for the slowest of its takers. If one died with the leader, that is 4 s. Leaders that each last under 4 s
 never admit such a put, until the taker is fenced. A reader that exited in the outage can still get a determinant. A leader change no longer logs an entry for each waiter.
 

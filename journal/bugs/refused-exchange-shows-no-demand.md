@@ -10,6 +10,7 @@
 
 **Cost.** A template for each refused take, for up to 15 s. Each process can add 64 tuples to exhausted memory.
 
-**What remains.** Peers that each put more than that in separate calls, before any of them takes, wait until other takes free memory.
+**What remains.** Peers that each put more than that in separate calls, before any of them takes, wait until other takes free memory. No shard can tell them from a stage
+whose consumer is late. `peers_that_put_many_tuples_before_they_take_complete_at_exhausted_memory` shows it, and is expected to fail.
 
 **Tests.** `exchanges_that_await_each_other_complete_at_exhausted_memory` and `each_process_may_put_a_few_more_tuples_than_it_took_at_exhausted_memory` in the scenarios of `admission.rs`.

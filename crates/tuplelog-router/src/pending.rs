@@ -139,6 +139,14 @@ impl PendingRequest {
         }
     }
 
+    /// Returns whether the request is a keyed take or read that may block.
+    pub fn is_keyed_wait(&self) -> bool {
+        let ClientMessageBody::Shard(_, request) = &self.message.body else { return false };
+        request.get_call().is_some_and(|call| {
+            matches!(call.operation, Operation::Wait(_) | Operation::PutAndWait(..))
+        })
+    }
+
     /// Returns whether the time that the request takes is a measure of its server.
     pub fn is_latency_sample(&self) -> bool {
         self.get_call().is_some_and(|call| !call.operation.may_block())

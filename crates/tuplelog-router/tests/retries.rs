@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tuplelog_protocol::call::{CallHeader, Fence};
+use tuplelog_protocol::call::{Call, CallHeader, Fence, Operation};
 use tuplelog_protocol::chunk::{ChunkId, ChunkOwner, StoreChunk};
 use tuplelog_protocol::claim::{Claim, Demand, PutPart};
 use tuplelog_protocol::cluster::{Pressure, ShardRoute};
@@ -29,13 +29,20 @@ struct Fixture {
     now: Instant,
     route: ShardRoute,
     silent_store: Option<StoreId>,
+    queried_stores: Vec<StoreId>,
 }
 
 impl Fixture {
     fn new() -> Self {
         let (mut router, now) = (Router::new(1), Instant::now());
         router.handle_servers(now, STORES.to_vec());
-        Self { router, now, route: create_route(1, Some(STORES[0])), silent_store: None }
+        Self {
+            router,
+            now,
+            route: create_route(1, Some(STORES[0])),
+            silent_store: None,
+            queried_stores: Vec::new(),
+        }
     }
 
     fn send(&mut self, request: Request) -> RequestId {
@@ -58,6 +65,7 @@ impl Fixture {
                 if matches!(transmit.message.body, ClientMessageBody::Shard(..)) {
                     receivers.push(transmit.store);
                 } else if Some(transmit.store) != self.silent_store {
+                    self.queried_stores.push(transmit.store);
                     let routes = Response::Routes(vec![self.route.clone()]);
                     self.reply(transmit.store, transmit.message.id, Ok(routes));
                 }
@@ -395,4 +403,19 @@ fn fetch_that_prefers_the_leader_avoids_the_followers_until_the_leader_fails() {
     fixture.silent_store = Some(STORES[0]);
     assert_eq!(list_receivers(&mut fixture).len(), 2);
     (0..3).for_each(|_| assert_ne!(list_receivers(&mut fixture)[0], STORES[0]));
+}
+
+#[test]
+fn blocked_take_connects_once_to_each_follower_so_that_a_successor_can_announce_itself() {
+    let (space, process, incarnation, sequence, call_hash) = Default::default();
+    let header = CallHeader { space, process, incarnation, sequence, call_hash };
+    let mut fixture = Fixture::new();
+    fixture.router.handle_routes(fixture.now, STORES[0], vec![fixture.route.clone()]);
+    fixture.send(Request::Call(Call { header, operation: Operation::Wait(Vec::new().into()) }));
+
+    for expected_stores in [&[][..], &STORES[1..], &[]] {
+        fixture.advance(950);
+        fixture.queried_stores.retain(|&store| store != STORES[0]);
+        assert_eq!(std::mem::take(&mut fixture.queried_stores), expected_stores);
+    }
 }

@@ -396,6 +396,7 @@ impl Endpoint for Router {
     fn handle_disconnect(&mut self, now: Instant, store: StoreId, channel: Channel) {
         self.abandon_server(now, store);
         self.record_failed_connection(now, store);
+        self.queries.connected_followers.remove(&store);
         let is_query_lost = channel == Channel::Interactive && self.queries.cancel_query(store);
         for request in self.pending.values_mut() {
             if request.is_sent_to(store) && request.get_channel() == channel {

@@ -1,5 +1,6 @@
 //! Asks who leads the shards whose requests are overdue.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use tuplelog_protocol::cluster::ShardRoute;
@@ -9,8 +10,13 @@ use tuplelog_protocol::message::ServerRequest;
 use super::Router;
 use crate::config::RouterConfig;
 
+/// After this long, a keyed take or read counts as blocked.
+const BLOCKED_CALL_AGE: Duration = Duration::from_secs(1);
+
 #[derive(Debug, Default)]
 pub(super) struct RouteQueries {
+    /// The followers to which a blocked call has opened a connection.
+    pub connected_followers: BTreeSet<StoreId>,
     /// The server that has not yet answered the last route query, and when it was asked.
     unanswered_query: Option<(StoreId, Instant)>,
     /// How long that server may take. It grows with each failure, because the next server needs a
@@ -85,8 +91,32 @@ impl Router {
         self.abandon_server(now, store);
     }
 
+    /// Connects to the followers of the shards with blocked calls, so that a successor announces itself.
+    /// Queries alone can take longer than a new leader keeps the position of a taker.
+    fn connect_followers(&mut self, now: Instant) {
+        let mut followers = Vec::new();
+        for request in self.pending.values() {
+            if let (Some(shard), Some((leader, _))) = (request.get_shard(), request.target)
+                && request.is_keyed_wait()
+                && now - request.created_at >= BLOCKED_CALL_AGE
+                && let Some(route) = self.routes.get(shard)
+            {
+                let stores = route.replicas.iter().filter(|&&store| {
+                    store != leader
+                        && !self.detector.is_suspected(now, store)
+                        && self.queries.connected_followers.insert(store)
+                });
+                followers.extend(stores.map(|&store| (store, shard)));
+            }
+        }
+        for (store, shard) in followers {
+            self.send_untracked(store, ServerRequest::GetRoutes(vec![shard]));
+        }
+    }
+
     /// Asks one server for the routes of every shard with an overdue request.
     pub(super) fn query_routes(&mut self, now: Instant) {
+        self.connect_followers(now);
         let mut shards = Vec::new();
         let (mut fetch_targets, mut targets) = (Vec::new(), Vec::new());
         for request in self.pending.values_mut() {

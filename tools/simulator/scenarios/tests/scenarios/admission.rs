@@ -242,3 +242,19 @@ fn each_process_may_put_a_few_more_tuples_than_it_took_at_exhausted_memory() {
         assert_eq!(completes_within(&mut cluster, worker, 5), is_admitted);
     }
 }
+
+#[test]
+#[should_panic(expected = "each peer waits for the take of the other")]
+fn peers_that_put_many_tuples_before_they_take_complete_at_exhausted_memory() {
+    let mut cluster = create_full_cluster(Pressure::Normal);
+    let peers = ["left", "right"].map(|name| cluster.open_process(name));
+    cluster.set_memory_pressure(Pressure::Exhausted);
+    for peer in peers {
+        cluster.take_tuple(peer, &item_template());
+        cluster.start_call(peer, Call::Put(vec![tuple!["message", 0]; 65]));
+    }
+
+    let has_completed = peers.iter().any(|&peer| completes_within(&mut cluster, peer, 30));
+
+    assert!(has_completed, "each peer waits for the take of the other");
+}
