@@ -10,6 +10,10 @@ already declared lost.
 
 **Fix.** It applies to every server, and counts none that is declared lost.
 
+**Failed attempt.** A model that tested the fix declared a running server lost while another was rebuilding its damaged replicas in place. Those counted,
+since their server was up, and the leader proved nothing, since the declared server was in its majority. The current voters must now be a majority without every
+running server that is lost (`replica_that_is_rebuilt_in_place_is_no_part_of_the_majority_without_a_running_store`). A server that crashed a second ago still counts.
+
 **Cost.** A running server with the only replica of a shard can no longer be declared lost; `node drain` empties it.
 
 **What remains.** The command makes the check, and not the control shard. So two commands at the same instant can both pass. `node activate` undoes either.

@@ -113,7 +113,9 @@ impl Admin {
         }
         if scope == LossScope::Store {
             let cluster = self.get_cluster_status().await?;
-            if let Some(shard) = find_shard_without_majority(&cluster, store, is_running) {
+            if let Some(shard) =
+                find_shard_without_majority(&cluster.servers, &cluster.shards, store, is_running)
+            {
                 return Err(LossError::NoMajority { store, shard });
             }
             let change = ServerChange::DeclareLost;
@@ -196,21 +198,75 @@ fn has_control_replica(cluster: &ClusterStatus, store: StoreId) -> bool {
 /// Returns a shard of `store` that does not serve without it. A member that is down, declared lost,
 /// replaced or still joining is no part of a majority, and only a leader proves that there is one.
 fn find_shard_without_majority(
-    cluster: &ClusterStatus,
+    servers: &[ServerSummary],
+    shards: &[ShardSummary],
     store: StoreId,
     is_running: bool,
 ) -> Option<ShardId> {
     let is_usable = |server: &&ServerSummary| server.is_up && server.state != ServerState::Lost;
     let is_remaining = |member: &&Member| {
         member.store != store
-            && (cluster.servers.iter().filter(is_usable))
-                .any(|own| own.descriptor.store == member.store)
+            && (servers.iter().filter(is_usable)).any(|own| own.descriptor.store == member.store)
     };
-    let lacks_majority = |ShardSummary { placement, leader, .. }: &&ShardSummary| {
+    // Such a member may be in the majority of the leader, which then proves nothing of the others.
+    let is_lost_but_running = |member: &&Member| {
+        let is_lost = |own: &&ServerSummary| own.is_up && own.state == ServerState::Lost;
+        (member.store == store && is_running)
+            || servers.iter().filter(is_lost).any(|own| own.descriptor.store == member.store)
+    };
+    let lacks_majority = |summary: &&ShardSummary| {
+        let ShardSummary { placement, leader, current_replica_count, .. } = summary;
         let replicas = placement.members.iter().chain(&placement.retiring);
+        let lost_count = replicas.clone().filter(is_lost_but_running).count();
+        let current_count = (*current_replica_count as usize).saturating_sub(lost_count);
         replicas.clone().any(|member| member.store == store)
             && (leader.is_none_or(|leader| leader == store && !is_running)
+                || (lost_count > 0 && current_count <= placement.members.len() / 2)
                 || replicas.filter(is_remaining).count() <= placement.members.len() / 2)
     };
-    cluster.shards.iter().find(lacks_majority).map(|shard| shard.placement.shard)
+    shards.iter().find(lacks_majority).map(|shard| shard.placement.shard)
+}
+
+#[cfg(test)]
+mod tests {
+    use tuplelog_protocol::cluster::{Pressure, ServerDescriptor, ShardPlacement};
+    use tuplelog_protocol::ids::{PlacementVersion, ReplicaId};
+
+    use super::*;
+
+    fn create_server(id: u64) -> ServerSummary {
+        ServerSummary {
+            descriptor: ServerDescriptor { store: StoreId(id), name: "".into(), rack: "".into() },
+            state: ServerState::Active,
+            is_up: true,
+            eviction: None,
+            copied_bytes: 0,
+            disk_used_bytes: 0,
+            disk_capacity_bytes: 0,
+            pressure: Pressure::Normal,
+        }
+    }
+
+    #[test]
+    fn replica_that_is_rebuilt_in_place_is_no_part_of_the_majority_without_a_running_store() {
+        let servers = [1, 2, 3].map(create_server);
+        for (current_replica_count, expected) in [(3, None), (2, Some(ShardId::CONTROL))] {
+            let members = [1, 2, 3].map(|id| Member { replica: ReplicaId(id), store: StoreId(id) });
+            let placement = ShardPlacement {
+                shard: ShardId::CONTROL,
+                version: PlacementVersion(2),
+                members: members.into(),
+                retiring: Vec::new(),
+                preferred_leader: None,
+            };
+            let leader = Some(StoreId(2));
+            let shards = [ShardSummary {
+                placement,
+                leader,
+                current_replica_count,
+                target_replica_count: 3,
+            }];
+            assert_eq!(find_shard_without_majority(&servers, &shards, StoreId(1), true), expected);
+        }
+    }
 }
