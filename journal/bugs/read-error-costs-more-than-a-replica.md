@@ -36,6 +36,11 @@ until an operator emptied its directory. It now does what was rejected above, bu
 status shows a stopped server as up, and every other server of its shards must be up. So of two that fail together, at least one sees the other as
 down. Until then it opens its logs again every 10 s, and serves once the error ends.
 
+A model that tested this fix found that it left a cluster degraded for good on disks that were 60% full. The retired store stays until all its replicas
+are rebuilt, so the new one did not fit, and the old one, readable again, was never opened. The server now keeps retrying unless twice the size of its store is free
+(`server_without_room_for_a_second_store_keeps_its_unreadable_one`). A user quota counts only if `--disk-quota` states it. Deleting each log of the old store
+once it is rebuilt would lower that need, and was not tried.
+
 That costs the rebuild of the whole store for one sector, or for an outage of 15 s on one server. The only seed finds no other server while it
 retries, unless it has a rendezvous directory, and then still needs the empty directory. A server that had already waited or served in the same process ignores
 SIGTERM during these retries. The tests are `server_with_an_unreadable_last_segment_is_rebuilt` and `majority_with_unreadable_last_segments_keeps_its_stores`.

@@ -31,7 +31,11 @@ fn read_store_id(cluster: &TestCluster, name: &str) -> String {
 }
 
 /// Returns the file whose removal ends the error.
-fn restart_with_unreadable_segment(cluster: &mut TestCluster, name: &str) -> PathBuf {
+fn restart_with_unreadable_segment(
+    cluster: &mut TestCluster,
+    name: &str,
+    arguments: &[&str],
+) -> PathBuf {
     cluster.0.kill_node(name).unwrap();
     let list_paths = |path| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
     let logs = list_paths(get_data_directory(cluster, name)).map(|path| path.join("tuple-0"));
@@ -39,7 +43,7 @@ fn restart_with_unreadable_segment(cluster: &mut TestCluster, name: &str) -> Pat
     let segment = files.filter(|path| path.extension().is_some_and(|it| it == "log")).max();
     let flag_path = segment.unwrap().with_extension("log.unreadable");
     fs::write(&flag_path, "").unwrap();
-    cluster.0.spawn_node(name).unwrap();
+    cluster.0.spawn_node_with_arguments(name, arguments).unwrap();
     flag_path
 }
 
@@ -52,7 +56,7 @@ fn server_with_an_unreadable_last_segment_is_rebuilt() {
     let (mut cluster, _directories) = start_cluster();
     let store_id = read_store_id(&cluster, "server-0");
 
-    restart_with_unreadable_segment(&mut cluster, "server-0");
+    restart_with_unreadable_segment(&mut cluster, "server-0", &[]);
 
     wait_until("server-0 has a new store", || {
         (read_store_id(&cluster, "server-0") != store_id).then_some(())
@@ -70,7 +74,7 @@ fn majority_with_unreadable_last_segments_keeps_its_stores() {
     let store_ids = SERVERS.map(|name| read_store_id(&cluster, name));
     let names = &SERVERS[..2];
     let flag_paths = Vec::from_iter(
-        names.iter().map(|name| restart_with_unreadable_segment(&mut cluster, name)),
+        names.iter().map(|name| restart_with_unreadable_segment(&mut cluster, name, &[])),
     );
     for name in names {
         wait_until(&format!("{name} keeps its store"), || {
@@ -82,4 +86,27 @@ fn majority_with_unreadable_last_segments_keeps_its_stores() {
 
     take_items(&cluster, ITEM_COUNT, get_item_length);
     assert_eq!(SERVERS.map(|name| read_store_id(&cluster, name)), store_ids);
+}
+
+#[test]
+fn server_without_room_for_a_second_store_keeps_its_unreadable_one() {
+    let (mut cluster, _directories) = start_cluster();
+    let mut producer = open_process(&cluster, "large-producer");
+    for index in 0..100 {
+        producer.put(tuplelog::tuple!["large", index, vec![1_u8; 1 << 20]]).unwrap();
+    }
+    wait_for_status(&cluster, "every replica is current", |status| status.healthy);
+    let store_id = read_store_id(&cluster, "server-0");
+
+    let flag_path =
+        restart_with_unreadable_segment(&mut cluster, "server-0", &["--disk-quota", "256MiB"]);
+
+    wait_until("server-0 keeps its store", || {
+        assert!(!has_logged(&cluster, "server-0", "retiring this store"));
+        has_logged(&cluster, "server-0", "no room for a second one").then_some(())
+    });
+    fs::remove_file(flag_path).unwrap();
+    cluster.0.kill_node("server-1").unwrap();
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+    assert_eq!(read_store_id(&cluster, "server-0"), store_id);
 }

@@ -109,7 +109,7 @@ pub fn run_server(cluster_file: &Path, options: ServerOptions) -> Result<(), Ser
             && directory.is_committed()
         {
             tracing::error!(%store, retry_count, "{error}; retrying");
-            if read_errors::handle_read_error(&cluster, &config, store, retry_count)? {
+            if read_errors::handle_read_error(&cluster, &config, &directory, retry_count)? {
                 tracing::error!(%store, "retiring this store, because its shards serve without it");
                 directory.retire_store();
                 retry_count = 0;

@@ -4,8 +4,10 @@
 //! hits other servers too, and the retirement of a store is final. So the server retries, and gives up
 //! its store only while it is the only one that its shards lack.
 
-use std::thread;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::Duration;
+use std::{fs, io, thread};
 
 use tokio::time::timeout;
 use tuplelog_protocol::cluster::Member;
@@ -14,6 +16,7 @@ use tuplelog_protocol::inspect::{ClusterStatus, ShardSummary};
 use tuplelog_transport::{ClusterClient, ClusterFile, Dialer};
 
 use super::copies::{run_future, wait_for_status};
+use super::data_directory::DataDirectory;
 use super::error::ServerError;
 use super::options::ServerConfig;
 
@@ -29,16 +32,26 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 /// The delay before each later retry. An open reads every log.
 const BLOCKED_RETRY_DELAY: Duration = Duration::from_secs(10);
 
-/// Returns true if `store` should be retired. Otherwise it waits until the next open is due.
-/// `retry_count` earlier opens of `store` have failed with a read error.
+/// Returns true if the store of `directory` should be retired. Otherwise it waits until the next open is due.
+/// `retry_count` earlier opens of it have failed with a read error.
 pub(super) fn handle_read_error(
     cluster: &ClusterFile,
     config: &ServerConfig,
-    store: StoreId,
+    directory: &DataDirectory,
     retry_count: usize,
 ) -> Result<bool, ServerError> {
     if let Some(delay) = RETRY_DELAYS.get(retry_count) {
         thread::sleep(*delay);
+        return Ok(false);
+    }
+    let store = directory.store();
+    if !has_room_for_rebuild(config, &directory.get_store_path()).unwrap_or(false) {
+        tracing::warn!(
+            %store,
+            "keeping this store, because the disk has no room for a second one; repair the file \
+             system or, while every shard serves, start this server with an empty directory"
+        );
+        thread::sleep(BLOCKED_RETRY_DELAY);
         return Ok(false);
     }
     let status = run_future(async {
@@ -51,6 +64,24 @@ pub(super) fn handle_read_error(
     tracing::warn!(%store, "keeping this store while one of its shards lacks a leader or another server");
     thread::sleep(BLOCKED_RETRY_DELAY);
     Ok(false)
+}
+
+/// The retired store stays until all its replicas are rebuilt. The new one must fit beside it, with as
+/// much again for reserves and new writes.
+fn has_room_for_rebuild(config: &ServerConfig, store_path: &Path) -> io::Result<bool> {
+    let used_bytes = measure_used_bytes(store_path)?;
+    let statistics = rustix::fs::statvfs(store_path)?;
+    let quota_bytes = config.disk_quota.map_or(u64::MAX, |quota| quota.0);
+    let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    Ok(free_bytes.min(quota_bytes.saturating_sub(used_bytes)) >= 2 * used_bytes)
+}
+
+fn measure_used_bytes(path: &Path) -> io::Result<u64> {
+    let metadata = path.symlink_metadata()?;
+    match metadata.is_dir() {
+        true => fs::read_dir(path)?.map(|entry| measure_used_bytes(&entry?.path())).sum(),
+        false => Ok(metadata.blocks() * 512),
+    }
 }
 
 fn is_only_missing_store(status: &ClusterStatus, store: StoreId) -> bool {
