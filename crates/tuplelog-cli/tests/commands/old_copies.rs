@@ -573,6 +573,28 @@ fn sole_replica_starts_after_a_failed_start_of_its_copy() {
 }
 
 #[test]
+fn sole_replica_is_refused_if_a_copy_starts_while_it_opens_its_logs() {
+    let mut cluster = start_sole_replica();
+    cluster.0.kill_all().unwrap();
+    let path = list_run_records(&cluster).remove(0);
+    let (own_record, later_record) = (fs::read(&path).unwrap(), "started-0123456789abcdef\n");
+    fs::remove_file(&path).unwrap();
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let writer = std::thread::spawn(move || {
+        // This returns once the server reads the record.
+        let mut fifo = fs::File::options().write(true).open(&path).unwrap();
+        fs::remove_file(&path).and_then(|()| fs::write(&path, later_record)).unwrap();
+        std::io::Write::write_all(&mut fifo, &own_record).unwrap();
+        path
+    });
+
+    let error = cluster.0.start_stopped_nodes().unwrap_err().to_string();
+
+    assert!(error.contains("the store has started later"), "{error}");
+    assert_eq!(fs::read_to_string(writer.join().unwrap()).unwrap(), later_record);
+}
+
+#[test]
 fn sole_replica_replaces_a_damaged_start_record() {
     let mut cluster = start_sole_replica();
     back_up_server(&cluster, "server-0");

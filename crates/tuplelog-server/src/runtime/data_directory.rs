@@ -122,13 +122,6 @@ impl DataDirectory {
         self.epoch.check().map_err(describe_io("use the data directory", &self.path))
     }
 
-    /// Replaces the file at `path` atomically and durably, unless another server has taken over.
-    pub fn replace_file(&self, path: &Path, content: &[u8]) -> io::Result<()> {
-        self.epoch.cancel_replacements(path)?;
-        self.epoch.replace_file(path, content)?;
-        File::open(path.with_file_name(""))?.sync_all()
-    }
-
     pub fn store(&self) -> StoreId {
         self.identity.store
     }

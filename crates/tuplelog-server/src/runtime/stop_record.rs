@@ -9,10 +9,11 @@
 //! instead of removing it, so a store that lacks the recorded token is an old copy, even after a crash.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use tempfile::NamedTempFile;
 use tuplelog_storage::fs::{FenceDirectory, ignore_not_found};
 use tuplelog_transport::ClusterFile;
 
@@ -55,7 +56,7 @@ impl StopRecord {
                     .and_then(|()| File::open(rendezvous)?.sync_all())
                     .map_err(ServerError::from_io(format!("remove the stop record {path:?}")))?;
             } else if !is_latest_copy {
-                refuse_old_copy(directory, path, String::from_utf8_lossy(&record).trim_end())?;
+                refuse_old_copy(directory, path, &record)?;
             }
         }
         let is_latest_copy = is_latest_copy.into();
@@ -68,10 +69,26 @@ impl StopRecord {
         let Some(path) = self.rendezvous_path.as_ref().filter(|_| self.is_sole_replica) else {
             return Ok(());
         };
-        write_start_token(directory, path).map_err(ServerError::from_io(format!(
-            "record this start in {:?} and {path:?}",
-            directory.get_store_path()
-        )))
+        let store_path = directory.get_store_path();
+        let describe_io =
+            || ServerError::from_io(format!("record this start in {store_path:?} and {path:?}"));
+        // The ownership is checked after it, so this listing has no token of a successor.
+        let names = store_path.as_path().list_names().map_err(describe_io())?;
+        let replacement = prepare_start_record(&store_path, path).map_err(describe_io())?;
+        // A copy may have started since `take`. One that starts after this read removes `replacement`.
+        match fs::read(path) {
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => {}
+            Err(cause) => return Err(describe_io()(cause)),
+            Ok(record) if fs::read(&self.store_path).is_ok_and(|token| token == record) => {}
+            Ok(record) => refuse_old_copy(directory, path, &record)?,
+        }
+        directory.check_ownership()?;
+        let commit = || {
+            replacement.persist(path)?;
+            File::open(path.with_file_name(""))?.sync_all()?;
+            remove_files(&store_path, names.iter().filter(|it| it.starts_with(START_TOKEN_PREFIX)))
+        };
+        commit().map_err(describe_io())
     }
 
     pub fn is_latest_copy(&self) -> bool {
@@ -93,13 +110,15 @@ impl StopRecord {
     }
 }
 
-/// Fails unless `token`, which is in `record_path` and is not the stop token of the store, is its start
+/// Fails unless `record`, which is in `record_path` and is not the stop token of the store, is its start
 /// token. A damaged record shows as little as a missing one.
 fn refuse_old_copy(
     directory: &DataDirectory,
     record_path: &Path,
-    token: &str,
+    record: &[u8],
 ) -> Result<(), ServerError> {
+    let text = String::from_utf8_lossy(record);
+    let token = text.trim_end();
     let (event, digits) = match token.strip_prefix(START_TOKEN_PREFIX) {
         Some(digits) => ("started", digits),
         None => ("stopped", token),
@@ -119,15 +138,29 @@ fn refuse_old_copy(
     Err(ServerError::DataDirectory { path, problem })
 }
 
-/// After a crash at any step, the store has the token that is in `record_path`.
-fn write_start_token(directory: &DataDirectory, record_path: &Path) -> io::Result<()> {
-    let store_path = directory.get_store_path();
-    // The replacement checks the ownership, so this listing has no token of a successor.
-    let names = store_path.as_path().list_names()?;
+/// Adds a new start token to the store, and returns the file that is to replace `record_path`. After a
+/// crash at any step, the store has the token that is in `record_path`.
+///
+/// It then removes the unfinished replacements of other servers. So of two that start together, one fails
+/// to rename its file, or reads the record of the other.
+fn prepare_start_record(store_path: &Path, record_path: &Path) -> io::Result<NamedTempFile> {
     let token = format!("{START_TOKEN_PREFIX}{:016x}", fastrand::u64(..));
     File::create(store_path.join(&token))?.sync_all()?;
-    File::open(&store_path)?.sync_all()?;
-    directory.replace_file(record_path, format!("{token}\n").as_bytes())?;
-    let mut old_tokens = names.iter().filter(|name| name.starts_with(START_TOKEN_PREFIX));
-    old_tokens.try_for_each(|name| ignore_not_found(fs::remove_file(store_path.join(name))))
+    File::open(store_path)?.sync_all()?;
+    let rendezvous = record_path.with_file_name("");
+    let prefix = format!(".{}.new-", record_path.file_name().unwrap_or_default().display());
+    let mut file = NamedTempFile::with_prefix_in(&prefix, &rendezvous)?;
+    file.write_all(format!("{token}\n").as_bytes())?;
+    file.as_file().sync_all()?;
+    let names = rendezvous.as_path().list_names()?;
+    let others = names.iter().filter(|it| it.starts_with(&prefix) && !file.path().ends_with(it));
+    remove_files(&rendezvous, others)?;
+    Ok(file)
+}
+
+fn remove_files<'a>(
+    directory: &Path,
+    mut names: impl Iterator<Item = &'a String>,
+) -> io::Result<()> {
+    names.try_for_each(|name| ignore_not_found(fs::remove_file(directory.join(name))))
 }
