@@ -245,6 +245,33 @@ def test_directory_of_restart_directories_gets_no_hidden_file(
     assert sorted(path.name for path in tmp_path.iterdir()) == names
 
 
+@pytest.mark.parametrize(
+    "machine",
+    [
+        "first",
+        pytest.param(
+            "second",
+            marks=pytest.mark.xfail(
+                strict=True, reason="see journal/bugs/crash-leaves-restart-lock-files.md"
+            ),
+        ),
+    ],
+)
+def test_recovery_removes_lock_files_and_leaves_the_working_directory_unchanged(
+    cluster: Path, space: str, tmp_path: Path, machine: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for name in ["first", "second", "inputs", "1", "2"]:
+        (tmp_path / name).mkdir()
+    monkeypatch.chdir(tmp_path / "inputs")
+    for step, name in [("1", "first"), ("2", machine)]:
+        path = tmp_path / step / "model"
+        path.write_text(step)
+        program = f"process.checkpoint_file({str(path)!r}, wait=True); os.kill(os.getpid(), 9)"
+        assert run_worker(cluster, space, program, TMPDIR=str(tmp_path / name)) == ""
+        assert list(Path.cwd().iterdir()) == []
+    assert [path.name for path in (tmp_path / "1").iterdir()] == ["model"]
+
+
 def test_restore_keeps_links_and_permissions(
     process: Process, open_process: Opener, tmp_path: Path
 ) -> None:

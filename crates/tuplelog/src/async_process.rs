@@ -97,7 +97,7 @@ impl AsyncProcess {
             true => RestartFiles::new(is_writable.then_some((id, incarnation))),
             false => RestartFiles::for_standby((id, incarnation)),
         };
-        let restart_files = restart_files.with_lock_list(id, std::env::current_dir().ok());
+        let restart_files = restart_files.with_lock_list(id, &std::env::temp_dir());
         Ok(Self {
             driver: ProcessLocal::new(driver),
             identity,

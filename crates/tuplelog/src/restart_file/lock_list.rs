@@ -1,7 +1,7 @@
 //! A file that lists the paths for which a process has lock files, so that its next incarnation can remove
 //! those that a crash has left.
 //!
-//! The program may list or remove the directories of its paths, so the list is in the working directory.
+//! The program may list or remove any of its directories, so the list is in `TMPDIR`.
 //! It only serves the cleanup: its errors fail no call.
 
 use std::collections::BTreeSet;
@@ -12,7 +12,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use tuplelog_protocol::ids::ProcessId;
+use tuplelog_protocol::ids::{Digest, ProcessId};
 
 use super::claim::{Claimant, list_locked_paths, remove_stale_lock_file};
 
@@ -28,9 +28,13 @@ pub(super) struct LockList {
 
 impl LockList {
     pub fn new(directory: &Path, process: ProcessId, claimant: Claimant) -> Self {
+        // The processes of different clusters can have one id.
+        let working_directory = std::env::current_dir().unwrap_or_default();
+        let digest =
+            u128::from_le_bytes(Digest::compute(working_directory.as_os_str().as_bytes()).0);
         Self {
             claimant,
-            list_path: directory.join(format!(".tuplelog-locks-{}", process.0)),
+            list_path: directory.join(format!(".tuplelog-locks-{}-{digest:032x}", process.0)),
             inherited_paths: BTreeSet::new(),
             added_count: 0,
             next_compaction: 0,

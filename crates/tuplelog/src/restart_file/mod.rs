@@ -64,9 +64,8 @@ impl RestartFiles {
 
     /// Makes the handle remove the lock files that crashes of `process` have left. All its incarnations
     /// must give one `list_directory`.
-    pub fn with_lock_list(self, process: ProcessId, list_directory: Option<PathBuf>) -> Self {
-        let lock_list = list_directory.map(|it| LockList::new(&it, process, self.claimant));
-        Self { lock_list, ..self }
+    pub fn with_lock_list(self, process: ProcessId, list_directory: &Path) -> Self {
+        Self { lock_list: Some(LockList::new(list_directory, process, self.claimant)), ..self }
     }
 
     /// Records that the handle was not fenced before its restores, so that it leaves no lock file behind.

@@ -166,8 +166,7 @@ fn successor_removes_the_lock_files_of_a_crash() {
             fs::create_dir(&root).unwrap();
             let get_directory = |step| root.join(format!("restart-{step}{suffix}"));
             let run_steps = |incarnation, steps: std::ops::RangeInclusive<usize>| {
-                let mut files =
-                    open_incarnation(incarnation).with_lock_list(ProcessId(1), Some(root.clone()));
+                let mut files = open_incarnation(incarnation).with_lock_list(ProcessId(1), &root);
                 let path = restore_path.map(|name| root.join(name));
                 let path = path.unwrap_or_else(|| files.create_private_path().unwrap());
                 files.write_file(&path, b"state").unwrap();
