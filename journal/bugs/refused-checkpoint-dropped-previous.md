@@ -12,12 +12,12 @@ file, the names, the ranks and the bool elements were checked, and also during a
 
 **A failure during the copy.** A file that changes while it is read, a failed allocation, or an exception during the copy is noticed after the memory has been
 overwritten. Avoiding that needs twice the memory for every checkpoint. So if no checkpoint follows within 10 s, plus 1 s for each 20 MB, the session fetches the previous one
-from its holder and verifies it. It can then be flushed, or sent to another holder. Starting at the next call was rejected: a program may make calls while it fills its buffer.
+from its holder and verifies it. It is then flushed. A first version only kept it, and a model that tested that found that it was never sent again: the agent reports no lost holder for a copy that it has discarded. Starting at the next call was rejected: a program may make calls while it fills its buffer.
 
-If the holder is lost before that fetch, a crash [restores an older checkpoint](lost-holders-restore-older-checkpoint.md). The expected failure lost the holder at the instant of the
-overwrite, which only a second buffer survives. Its replacement, `checkpoint_is_flushed_although_the_copy_of_the_next_one_has_failed`, loses it after the fetch.
-`suspension_flushes_a_checkpoint_whose_buffer_an_abandoned_one_has_overwritten` runs on real processes.
+If the holder is lost before that fetch, a crash [restores an older checkpoint](lost-holders-restore-older-checkpoint.md). Only a second buffer survives that, and
+`checkpoint_is_flushed_although_its_holder_is_lost_just_after_a_failed_overwrite` is expected to fail. `checkpoint_is_flushed_although_the_copy_of_the_next_one_has_failed` shows the fetch, and
+`checkpoint_whose_buffer_an_abandoned_one_has_overwritten_is_flushed` does on real processes.
 
-**Cost.** Python reads a bool array once more; not measured. A copy that is slower than the above causes a needless download, and delays the transfer of its checkpoint.
+**Cost.** Python reads a bool array once more; not measured. A copy that is slower than the above causes a needless download and flush, and delays the transfer of its checkpoint.
 
 **Test.** `test_refused_checkpoint_leaves_the_previous_one_to_be_flushed` in `bindings/python/tests/test_checkpoints.py`, with five refusals.

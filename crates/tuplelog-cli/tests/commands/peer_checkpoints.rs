@@ -233,12 +233,10 @@ fn suspension_flushes_the_checkpoint_of_a_blocked_process() {
 }
 
 #[test]
-fn suspension_flushes_a_checkpoint_whose_buffer_an_abandoned_one_has_overwritten() {
+fn checkpoint_whose_buffer_an_abandoned_one_has_overwritten_is_flushed() {
     let fixture = Fixture::start("");
     fixture.increment_sum(1);
     assert_eq!(fixture.cluster.add_term(0, 7), 1);
-
-    let _suspend = Background::spawn(&mut fixture.cluster.build_command("job suspend test"));
 
     wait_until("the checkpoint is durable", || {
         (fixture.describe_process()["checkpoint_sequence"] == 2).then_some(())

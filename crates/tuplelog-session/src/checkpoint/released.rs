@@ -1,4 +1,5 @@
-//! Fetches the newest checkpoint back from its holder, if no other has followed the release of its buffer.
+//! Fetches the newest checkpoint from its holder and flushes it, if no other has followed the release of
+//! its buffer.
 //!
 //! The program may have failed while it wrote the next one, and go on. Nothing could then flush the newest
 //! checkpoint, or send it again after the loss of its holder.
@@ -61,6 +62,8 @@ impl Checkpointer {
         };
         if Some(CopyHeader::compute(label, &copy.data).digest) == released.checkpoint.digest {
             self.newest = Some(SavedCheckpoint { data: copy.data.clone(), ..released.checkpoint });
+            // The agent has discarded its copy, and so would not report the loss of the holder.
+            self.requested_counter = self.last_counter;
             return;
         }
         // The copy on this machine is the buffer that the program has overwritten (R28).
