@@ -32,7 +32,8 @@ A read-only replay without a new incarnation was considered. It would have neede
 | `job branch` compared the `finish` with the commit of a checkpoint, not with its saving. | It needs a `suspend` or three commits after the `finish`. |
 | A worker with a handle for each task filled its quota without any fault: its own log was small, so it flushed too late. | The bytes of finished handles make checkpoints of the own process due, and flush them. |
 | The hold after a resume ended before a changed program diverged on a finished handle. | It awaits the handles that have finished since the last commit of their worker. |
-| The `finish` dropped the peer checkpoints, so a successor replayed a handle for 90 s. | The `finish` flushes the last checkpoint first, unless that saves under 5 s or the cluster is full. |
+| The `finish` dropped the peer checkpoints, so a successor replayed a handle for 90 s. | The `finish` flushes the last checkpoint first, unless that saves under 20 s or the pressure is above normal. |
+| With a threshold of 5 s, those flushes filled a quota of 256 MiB for good: 4 workers, tasks of 7 s, 15 MB each. | The 20 s above. The condition on the pressure alone still hung in 1 of 2 runs. Longer tasks can still fill disks that do not hold five checkpoints for each worker; that is open. |
 
 **Tests.** `successor_replays_a_finished_further_handle` and `replay_of_a_worker_continues_after_a_finished_further_handle` on real
 processes, and `control/tests/retained_handles.rs`.

@@ -23,6 +23,7 @@ WRAPPER = """
     if sys.argv[2] == "all":
         names = [name for name in os.environ if name.startswith("TUPLELOG_")]
     environment = {name: os.environ[name] for name in names}
+    environment["PYTHONPATH"] = os.environ.get("PYTHONPATH", "")
     os.execve(sys.executable, [sys.executable, sys.argv[1]], environment)
 """
 PROGRAM = """

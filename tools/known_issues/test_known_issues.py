@@ -18,6 +18,7 @@ SCRIPTS = [
     "slow_link_delays_recovery",
     "throttled_worker_never_moves",
     "clean_environment_wrapper_hangs_job",
+    "finished_handles_fill_the_disk",
     "late_handle_mixes_programs",
     "resumed_snapshot_serves_stale_data",
     "sole_replica_serves_live_copy",
@@ -35,6 +36,7 @@ SCRIPTS = [
     "mismatch_in_several_groups_not_resumable",
     "copies_of_different_ages",
     "output_goes_to_other_user",
+    "full_rendezvous_stops_server",
 ]
 REQUIRED_COMMANDS = ["ip", "mount", "nft", "tc", "timeout", "tuplelog", "unshare"]
 CONCURRENT_SCRIPT_COUNT = 10

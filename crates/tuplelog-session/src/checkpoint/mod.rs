@@ -39,8 +39,9 @@ use crate::execution::step::Expectation;
 
 /// A call that takes this long while a flush is refused counts as waiting for that flush.
 const BLOCKED_CALL_DURATION: Duration = Duration::from_secs(20);
-/// A `finish` waits for no flush that shortens a replay by less.
-const MIN_SAVED_REPLAY_TIME: Duration = Duration::from_secs(5);
+/// A `finish` waits for no flush that shortens a replay by less. The recovery deadline allows such a
+/// replay, and each flushed checkpoint takes disk space until the worker has saved three more.
+const MIN_SAVED_REPLAY_TIME: Duration = Duration::from_secs(20);
 
 /// Whether the program waits for a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -228,7 +229,7 @@ impl Checkpointer {
     /// Returns whether a flush can start now, and would shorten a replay from the durable checkpoint much.
     pub fn is_flush_worth_waiting(&self, context: &Context) -> bool {
         let unflushed = self.get_unflushed().filter(|_| self.is_live() && !context.is_held);
-        context.router.get_pressure(context.now) < Pressure::Full
+        context.router.get_pressure(context.now) == Pressure::Normal
             && unflushed.is_some_and(|newest| {
                 self.schedule.describe_untrimmed_log(newest.usage).replay_time
                     >= MIN_SAVED_REPLAY_TIME

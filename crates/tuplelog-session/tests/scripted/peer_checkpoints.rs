@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tuplelog_protocol::call::{Gathered, LastCall};
+use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::{ControlRequest, Opened};
 use tuplelog_protocol::ids::{CheckpointId, JobId};
 use tuplelog_protocol::job::AssignmentId;
@@ -498,11 +499,18 @@ fn fetched_checkpoint_does_not_replace_a_newer_one() {
 
 #[test]
 fn further_handle_flushes_a_checkpoint_that_saves_a_long_replay_before_its_finish() {
-    for (compute_seconds, is_flushed) in [(1, false), (6, true)] {
+    for (compute_seconds, pressure, is_flushed) in
+        [(6, Pressure::Normal, false), (21, Pressure::Normal, true), (21, Pressure::High, false)]
+    {
         let worker = Some(AssignmentId { process: 9.into(), epoch: 1.into() });
         let options = SessionOptions { worker, ..create_peer_options(Duration::ZERO) };
         let mut script = Script::open_with(options, create_opened(1));
         script.advance_time(Duration::from_secs(compute_seconds));
+        script.pressure = pressure;
+        script.start_call(Call::Put(vec![tuple!["step"]]));
+        let put = script.take_request();
+        script.reply(&put, Response::Determinants(Vec::new()));
+        script.take_output();
         start_checkpoint(&mut script);
         let id = accept_save(&mut script);
         report_held(&mut script, id, TransferCost::default());
