@@ -17,4 +17,7 @@ opens in the directory of its agent. Format 5 has one more exit cause.
 **Still open.** In `model | tee log`, the shell reaps a program that is killed before its open, and exits with 0. The shim sees what it sees of `true`.
 Failing every worker without an open would refuse jobs that work today. `set -o pipefail` avoids it.
 
+A model that tested the fix found two more forms, for which no fix was tried yet. The open of any handle, also by `tuplelog tuple put`, disables the check.
+And the shim ignores the status of a detached program that fails within the 2 s. [detached_program_still_succeeds](../../tools/known_issues/detached_program_still_succeeds.py) shows both.
+
 **Tests.** `worker_that_leaves_its_program_running_before_any_open_fails`. `worker_killed_inside_a_pipeline_before_its_open_is_not_finished` is expected to fail.

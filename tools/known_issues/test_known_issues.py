@@ -36,6 +36,7 @@ SCRIPTS = [
     "mismatch_in_several_groups_not_resumable",
     "copies_of_different_ages",
     "output_goes_to_other_user",
+    "detached_program_still_succeeds",
     "full_rendezvous_stops_server",
 ]
 REQUIRED_COMMANDS = ["ip", "mount", "nft", "tc", "timeout", "tuplelog", "unshare"]

@@ -215,10 +215,11 @@ fn find_shard_without_majority(
             || servers.iter().filter(is_lost).any(|own| own.descriptor.store == member.store)
     };
     let lacks_majority = |summary: &&ShardSummary| {
-        let ShardSummary { placement, leader, current_replica_count, .. } = summary;
+        let ShardSummary { placement, leader, current_voters, .. } = summary;
         let replicas = placement.members.iter().chain(&placement.retiring);
-        let lost_count = replicas.clone().filter(is_lost_but_running).count();
-        let current_count = (*current_replica_count as usize).saturating_sub(lost_count);
+        let is_current = |member: &&Member| current_voters.contains(&member.store);
+        let lost_count = replicas.clone().filter(is_lost_but_running).filter(is_current).count();
+        let current_count = current_voters.len().saturating_sub(lost_count);
         replicas.clone().any(|member| member.store == store)
             && (leader.is_none_or(|leader| leader == store && !is_running)
                 || (lost_count > 0 && current_count <= placement.members.len() / 2)
@@ -250,7 +251,9 @@ mod tests {
     #[test]
     fn replica_that_is_rebuilt_in_place_is_no_part_of_the_majority_without_a_running_store() {
         let servers = [1, 2, 3].map(create_server);
-        for (current_replica_count, expected) in [(3, None), (2, Some(ShardId::CONTROL))] {
+        for (current_ids, expected) in
+            [(&[1, 2, 3][..], None), (&[2, 3], None), (&[1, 2], Some(ShardId::CONTROL))]
+        {
             let members = [1, 2, 3].map(|id| Member { replica: ReplicaId(id), store: StoreId(id) });
             let placement = ShardPlacement {
                 shard: ShardId::CONTROL,
@@ -263,7 +266,7 @@ mod tests {
             let shards = [ShardSummary {
                 placement,
                 leader,
-                current_replica_count,
+                current_voters: current_ids.iter().copied().map(StoreId).collect(),
                 target_replica_count: 3,
             }];
             assert_eq!(find_shard_without_majority(&servers, &shards, StoreId(1), true), expected);

@@ -58,7 +58,7 @@ impl Operator {
             *sent_at > since
                 && status.is_initialized
                 && status.shards.iter().all(|shard| {
-                    shard.current_replica_count >= shard.target_replica_count
+                    shard.current_voters.len() as u32 >= shard.target_replica_count
                         && shard.placement.retiring.is_empty()
                         && shard
                             .placement

@@ -112,7 +112,7 @@ fn describe_shard(
         available: if id == ShardId::CONTROL { cluster.is_some() } else { statistics.is_some() },
         leader: summary.and_then(|summary| get_name(summary.leader?)),
         servers: members.filter_map(|member| get_name(member.store)).collect(),
-        current_replica_count: summary.map_or(0, |summary| summary.current_replica_count),
+        current_replica_count: summary.map_or(0, |summary| summary.current_voters.len() as u32),
         target_replica_count: summary.map_or(0, |summary| summary.target_replica_count),
         statistics,
     }

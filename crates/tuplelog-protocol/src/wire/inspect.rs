@@ -92,8 +92,8 @@ pub struct ShardSummary {
     pub placement: ShardPlacement,
     /// Its leader, if one has reported recently.
     pub leader: Option<StoreId>,
-    /// The number of voters that respond and are up to date.
-    pub current_replica_count: u32,
+    /// The voters that respond and are up to date.
+    pub current_voters: Vec<StoreId>,
     /// The number of voters that it should have.
     pub target_replica_count: u32,
 }

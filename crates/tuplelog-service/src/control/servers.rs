@@ -373,8 +373,7 @@ impl ServerMonitor {
             ShardSummary {
                 placement: record.placement.clone(),
                 leader: report.and_then(|report| report.route.leader),
-                current_replica_count: report
-                    .map_or(0, |report| report.current_voters.len() as u32),
+                current_voters: report.map(|it| it.current_voters.clone()).unwrap_or_default(),
                 target_replica_count: planner::get_target_replica_count(cluster, &servers, record)
                     as u32,
             }

@@ -302,7 +302,8 @@ impl Run<'_> {
         self.world.operator.status.as_ref().is_some_and(|(status, requested_at)| {
             let mut shards = status.shards.iter();
             *requested_at > since
-                && shards.all(|shard| shard.current_replica_count >= shard.target_replica_count)
+                && shards
+                    .all(|shard| shard.current_voters.len() as u32 >= shard.target_replica_count)
         })
     }
 

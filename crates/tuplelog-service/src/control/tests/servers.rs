@@ -13,7 +13,7 @@ fn change_server(harness: &mut Harness, store: u64, change: ServerChange) -> Res
 
 fn is_fully_replicated(harness: &mut Harness) -> bool {
     let shards = harness.get_status().shards;
-    shards.iter().all(|shard| shard.current_replica_count == shard.target_replica_count)
+    shards.iter().all(|shard| shard.current_voters.len() as u32 == shard.target_replica_count)
 }
 
 #[test]
