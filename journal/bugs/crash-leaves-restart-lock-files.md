@@ -16,15 +16,16 @@ does not know them.
 - A list in the lock file of the restore path. The program may remove that directory too.
 - A lock on the directory itself, which needs no file. It cannot hold the mark of a restore.
 
-**Fix.** A handle appends each path to `.tuplelog-locks-*` before it creates the lock file. That list is in `TMPDIR`.
+**Fix.** A handle appends each path to `.tuplelog-locks-*` before it creates the lock file. That list is in the directory of the agent.
 A successor reads it at its first path, and removes each listed lock
 file that it can lock. It tries the others again at each new path. A program with one restore path and no other gets no list.
 
 **Failed attempt.** The list was first in the common ancestor of the paths. A model that tested that, and did not write it, sorted the entries of
 `restarts/` as integers, and the hidden file failed its job (`test_directory_of_restart_directories_gets_no_hidden_file`). The working directory was worse: another
-model took its inputs from a listing of that, which the list shifted after a restart, so the job finished with a wrong result. No directory of the program will do.
+model took its inputs from a listing of that, which the list shifted after a restart, so the job finished with a wrong result. `TMPDIR` was
+the third attempt, and a third model staged its inputs there: the sum was 11211 instead of 11111. No directory of the program will do.
 
-**Limit.** A lock file stays while a paused predecessor holds it, or if the successor has another `TMPDIR`, as on another machine.
+**Limit.** A lock file stays while a paused predecessor holds it, or if the successor runs on another agent, or without one.
 That case of `test_recovery_removes_lock_files_and_leaves_the_working_directory_unchanged` is expected to fail.
 
 **Cost.** One hidden file for a handle with several paths, and one append for each new path; not measured.

@@ -37,6 +37,7 @@ SCRIPTS = [
     "copies_of_different_ages",
     "output_goes_to_other_user",
     "detached_program_still_succeeds",
+    "cooperative_stop_skips_further_handle",
     "full_rendezvous_stops_server",
 ]
 REQUIRED_COMMANDS = ["ip", "mount", "nft", "tc", "timeout", "tuplelog", "unshare"]

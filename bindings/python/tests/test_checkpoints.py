@@ -263,11 +263,13 @@ def test_recovery_removes_lock_files_and_leaves_the_working_directory_unchanged(
     for name in ["first", "second", "inputs", "1", "2"]:
         (tmp_path / name).mkdir()
     monkeypatch.chdir(tmp_path / "inputs")
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "inputs"))
     for step, name in [("1", "first"), ("2", machine)]:
         path = tmp_path / step / "model"
         path.write_text(step)
         program = f"process.checkpoint_file({str(path)!r}, wait=True); os.kill(os.getpid(), 9)"
-        assert run_worker(cluster, space, program, TMPDIR=str(tmp_path / name)) == ""
+        agent_file = str(tmp_path / name / "open")
+        assert run_worker(cluster, space, program, TUPLELOG_LAST_OPEN_FILE=agent_file) == ""
         assert list(Path.cwd().iterdir()) == []
     assert [path.name for path in (tmp_path / "1").iterdir()] == ["model"]
 

@@ -1,7 +1,7 @@
 //! The files in the directory of the agent, which a worker in a container may not see or change.
 
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{env, fs, io};
 
@@ -53,6 +53,11 @@ pub(crate) fn is_promoted(standby_path: &Path) -> bool {
     IS_PROMOTED.load(Ordering::Relaxed)
         || (matches!(standby_path.try_exists(), Ok(false))
             && standby_path.parent().is_some_and(Path::exists))
+}
+
+/// Returns the directory that the agent shares with its workers, or `None` outside a worker.
+pub(crate) fn get_agent_directory() -> Option<PathBuf> {
+    Path::new(&env::var_os(environment::LAST_OPEN_FILE)?).parent().map(Path::to_owned)
 }
 
 /// Leaves `open` for the exit report of this worker, by which restored servers notice that they lack it.

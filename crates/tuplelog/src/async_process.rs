@@ -11,7 +11,7 @@ use tuplelog_protocol::job::OpenRecord;
 use tuplelog_session::{Call, CallOutput, Durability, OpenMode, Session, SessionOptions};
 use tuplelog_transport::Dialer;
 
-use crate::agent_directory::report_open;
+use crate::agent_directory::{get_agent_directory, report_open};
 use crate::collectives::{TupleSpace, check_take_templates};
 use crate::fork::ProcessLocal;
 use crate::options::{GroupPosition, WorkerEnvironment};
@@ -97,7 +97,10 @@ impl AsyncProcess {
             true => RestartFiles::new(is_writable.then_some((id, incarnation))),
             false => RestartFiles::for_standby((id, incarnation)),
         };
-        let restart_files = restart_files.with_lock_list(id, &std::env::temp_dir());
+        let restart_files = match get_agent_directory() {
+            Some(directory) => restart_files.with_lock_list(id, &directory),
+            None => restart_files,
+        };
         Ok(Self {
             driver: ProcessLocal::new(driver),
             identity,

@@ -1,7 +1,7 @@
 //! A file that lists the paths for which a process has lock files, so that its next incarnation can remove
 //! those that a crash has left.
 //!
-//! The program may list or remove any of its directories, so the list is in `TMPDIR`.
+//! The program may list or remove any of its directories, even `TMPDIR`, so the list is in that of the agent.
 //! It only serves the cleanup: its errors fail no call.
 
 use std::collections::BTreeSet;
