@@ -777,6 +777,8 @@ for name in TUPLELOG_{SERVER,SLOT,MAX_IDLE_ALLOCATION}_COUNT TUPLELOG_{SUSPEND,H
     [[ ${!name:-1} =~ ^[1-9][0-9]*$ ]] ||
         exit_with_usage_error "$name is '${!name}'; expected a positive integer"
 done
+# `sbatch --export` sets it, and the `srun` of a worker would then drop the variables of that worker.
+unset SLURM_EXPORT_ENV
 directory=$(realpath "$1")
 # What the allocations of one submission share.
 state_directory=$directory/slurm/job-$(get_slurm_job_id)

@@ -75,6 +75,14 @@ assert hosts == [socket.gethostname()] * 4, hosts
 assert "SLURM_JOB_ID" in os.environ
 process.finish()
 """
+SRUN_PROGRAM = f"""{PROLOGUE}
+import subprocess
+command = ["srun", "--overlap", "--ntasks=1", "/usr/bin/env"]
+lines = subprocess.check_output(command, text=True, timeout=120).splitlines()
+for name in ["PATH", "TUPLELOG_SPACE"]:
+    assert name + "=" + os.environ[name] in lines, name
+process.finish()
+"""
 
 
 def register_scenario(scenario: Callable[[], None]) -> Callable[[], None]:
@@ -143,6 +151,13 @@ def steps_get_environment_despite_export_none() -> None:
     SlurmCluster(1)
     # `sbatch --export=NONE` sets this for a batch script that loads its modules and calls slurm.sh.
     complete_job(start_job(PROGRAM, 1, SLURM_EXPORT_ENV="NONE"))
+
+
+@register_scenario
+def srun_of_worker_passes_environment_despite_export_none() -> None:
+    SlurmCluster(1)
+    job = wait_for_end(start_job(SRUN_PROGRAM, 1, SLURM_EXPORT_ENV="NONE"))
+    assert job["JobState"] == "COMPLETED", job
 
 
 @register_scenario
