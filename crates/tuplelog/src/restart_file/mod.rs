@@ -120,7 +120,7 @@ impl RestartFiles {
     /// are created: the program may have done that only on the machine of its last incarnation.
     pub fn write_file(&mut self, path: &Path, data: &[u8]) -> Result<()> {
         let mut write_target = || -> io::Result<()> {
-            let target = resolve_links(path, |parent| fs::create_dir_all(parent))?;
+            let target = resolve_links(path, create_directories)?;
             self.claim_target(&target, true)?;
             let mut file = tempfile::NamedTempFile::new_in(target.parent().unwrap_or(&target))?;
             if let Ok(metadata) = fs::metadata(&target) {
@@ -182,6 +182,19 @@ impl RestartFiles {
             claim.remove_lock_file();
         }
     }
+}
+
+/// Like `create_dir_all`, but also creates the target of a dangling symbolic link in `path`.
+fn create_directories(path: &Path) -> io::Result<()> {
+    // A cycle of links has another error, which ends the recursion.
+    let is_dangling = |link: &&Path| {
+        link.is_symlink() && link.metadata().is_err_and(|cause| cause.kind() == ErrorKind::NotFound)
+    };
+    // With a trailing slash, `path` would name the target of a symbolic link.
+    if let Some(link) = path.components().as_path().ancestors().find(is_dangling) {
+        create_directories(&link.with_file_name(fs::read_link(link)?))?;
+    }
+    fs::create_dir_all(path)
 }
 
 /// Like `canonicalize`, but the file need not exist. `prepare_parent` gets each directory on the way.

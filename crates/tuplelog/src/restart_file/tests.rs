@@ -124,6 +124,21 @@ fn restore_creates_the_directory_of_its_file() {
 }
 
 #[test]
+fn restore_creates_the_target_of_a_dangling_link_to_its_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let get_path = |name| directory.path().join(name);
+    let links = [("output", "scratch/run/"), ("scratch", "disk/user"), ("loop", "new/../loop/run")];
+    for (link, target) in links {
+        std::os::unix::fs::symlink(target, get_path(link)).unwrap();
+    }
+
+    RestartFiles::new(None).write_file(&get_path("output/day/restart"), b"state").unwrap();
+
+    assert_eq!(fs::read(get_path("disk/user/run/day/restart")).unwrap(), b"state");
+    assert!(RestartFiles::new(None).write_file(&get_path("loop/restart"), b"state").is_err());
+}
+
+#[test]
 fn private_directory_is_kept_after_a_cleanup_and_if_it_is_of_another_machine() {
     let parent = tempfile::tempdir().unwrap();
     let live = PrivateDirectory::create(parent.path()).unwrap();
