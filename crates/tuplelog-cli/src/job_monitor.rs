@@ -97,6 +97,7 @@ pub struct JobMonitor {
     copier: Arc<Mutex<OutputCopier>>,
     /// The number of the first event that has not been shown.
     next_event: Rc<Cell<u64>>,
+    is_broken_pipe_ignored: bool,
 }
 
 impl JobMonitor {
@@ -114,6 +115,7 @@ impl JobMonitor {
             admin: admin.with_timeout(Duration::MAX),
             job: job.id,
             next_event: Rc::new(Cell::new(job.event_count)),
+            is_broken_pipe_ignored: false,
             copier: Arc::new(Mutex::new(OutputCopier {
                 reader: OutputReader::new(directory, names),
                 sink: if global.json { Sink::new(io::stderr()) } else { Sink::new(io::stdout()) },
@@ -162,7 +164,18 @@ impl JobMonitor {
         let (sender, receiver) = oneshot::channel();
         thread::Builder::new()
             .spawn(move || sender.send(lock_copier(&copier).copy_or_warn(job, progress)))?;
-        receiver.await.expect("the copy does not panic")
+        self.filter_write_error(receiver.await.expect("the copy does not panic"))
+    }
+
+    /// Makes the monitor follow and report the job even if the reader has closed the pipe.
+    pub fn ignore_broken_pipe(&mut self) {
+        self.is_broken_pipe_ignored = true;
+    }
+
+    fn filter_write_error(&self, result: io::Result<()>) -> io::Result<()> {
+        let is_broken_pipe =
+            result.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::BrokenPipe);
+        if is_broken_pipe && self.is_broken_pipe_ignored { Ok(()) } else { result }
     }
 
     /// Leaves out the output so far.
@@ -198,7 +211,7 @@ impl JobMonitor {
             format_variant(job.state)
         );
         if global.json {
-            global.print_record(&JobRow::from(job))?;
+            self.filter_write_error(global.print_record(&JobRow::from(job)))?;
         }
         Ok(match job.state {
             JobState::Finished if !processes.iter().any(has_failed) => ExitCode::SUCCESS,

@@ -24,7 +24,6 @@ mod space_options;
 mod worker_output;
 
 use std::any::TypeId;
-use std::io::{self, ErrorKind::BrokenPipe};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -97,7 +96,7 @@ fn main() -> ExitCode {
     setup::seed_random_numbers();
     command.execute(&global).unwrap_or_else(|error| {
         // A reader such as `head` has seen enough.
-        if error.downcast_ref().is_some_and(|error: &io::Error| error.kind() == BrokenPipe) {
+        if signals::is_broken_pipe(&error) {
             return signals::get_exit_code(Signal::PIPE);
         }
         match global.log_format {

@@ -52,6 +52,11 @@ impl StopSignals {
     }
 }
 
+/// Returns whether `error` is that of a write to a pipe without a reader.
+pub fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(|error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe)
+}
+
 /// Returns the status that a shell reports for a command that `signal` ended.
 pub fn get_exit_code(signal: Signal) -> ExitCode {
     ExitCode::from(128 + signal.as_raw() as u8)

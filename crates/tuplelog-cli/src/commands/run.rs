@@ -27,10 +27,13 @@ use crate::output_directory::{
     choose_directory, format_current_time, generate_default_directory, release_directory,
 };
 use crate::report::print_notice;
-use crate::signals::{StopSignals, get_exit_code};
+use crate::signals::{StopSignals, get_exit_code, is_broken_pipe};
 use crate::space_options::SpaceOptions;
 
 const DEFAULT_MAX_FAILURE_COUNT: u32 = 5;
+/// A signal to all processes of `run | tee` may end `tee` first, so `run` waits this long for its own
+/// signal after a broken pipe.
+const BROKEN_PIPE_SIGNAL_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -132,7 +135,13 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             monitor.follow_job().await
         };
         let signal = tokio::select! {
-            job = follow_job => return monitor.report_outcome(global, &job?).await,
+            result = follow_job => match result {
+                Err(error) if is_broken_pipe(&error) => {
+                    let signal = signals.receive_signal();
+                    tokio::time::timeout(BROKEN_PIPE_SIGNAL_TIMEOUT, signal).await.or(Err(error))?
+                }
+                job => return monitor.report_outcome(global, &job?).await,
+            },
             signal = signals.receive_signal() => signal,
         };
         if temporary_cluster.is_some() {
@@ -144,6 +153,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
             return Ok(get_exit_code(signal));
         }
         print_signal_notice(format!("suspending job {}", job.id));
+        monitor.ignore_broken_pipe();
         suspension = Some(JobChange::Suspend { timeout: arguments.suspend_timeout });
     }
 }

@@ -223,3 +223,36 @@ fn sigterm_suspends_the_job_although_the_reader_of_the_output_has_stalled() {
     assert_eq!(remaining_length, "worker-0] \n".len() as u64 + 900_000);
     run.expect_exit(75);
 }
+
+/// A SIGTERM to the process group of `run | tee` also ends `tee`.
+#[test]
+fn sigterm_suspends_the_job_although_it_also_ends_the_reader_of_the_output() {
+    for is_reader_first in [false, true] {
+        let cluster = TestCluster::start(1);
+        let (run, reader) = start_blocked_run(&cluster, true);
+        let is_suspended = || cluster.get_json("job list")[0]["state"] == "suspended";
+
+        if is_reader_first {
+            run.send_signal(Signal::STOP);
+            drop(reader);
+            run.send_signal(Signal::TERM);
+            run.send_signal(Signal::CONT);
+        } else {
+            run.send_signal(Signal::TERM);
+            wait_until("the job is suspended", || is_suspended().then_some(()));
+            drop(reader);
+        }
+
+        run.expect_exit(75);
+        assert!(is_suspended());
+    }
+}
+
+#[test]
+fn closed_pipe_without_a_signal_ends_run_and_the_job_continues() {
+    let cluster = TestCluster::start(1);
+    let (run, reader) = start_blocked_run(&cluster, true);
+    drop(reader);
+    run.expect_exit(141);
+    assert_eq!(cluster.get_json("job list")[0]["state"], "running");
+}
