@@ -39,6 +39,7 @@ SCRIPTS = [
     "detached_program_still_succeeds",
     "cooperative_stop_skips_further_handle",
     "full_rendezvous_stops_server",
+    "branch_shares_spawned_child",
 ]
 REQUIRED_COMMANDS = ["ip", "mount", "nft", "tc", "timeout", "tuplelog", "unshare"]
 CONCURRENT_SCRIPT_COUNT = 10

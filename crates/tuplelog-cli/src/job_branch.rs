@@ -1,5 +1,6 @@
 //! Copies a stopped job that has nothing to replay, with its tuples and checkpoints, to a new space.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -113,7 +114,8 @@ async fn check_workers(admin: &Admin, job: &JobSummary) -> anyhow::Result<()> {
             row.name
         );
     }
-    for row in admin.list_processes(ProcessFilter::Unfinished).await? {
+    let unfinished = admin.list_processes(ProcessFilter::Unfinished).await?;
+    for row in &unfinished {
         let is_reopened = row.owner.is_some_and(|owner| owner.job == job.id && !owner.has_ended)
             && !is_shell_process_name(&row.name);
         ensure!(
@@ -124,6 +126,40 @@ async fn check_workers(admin: &Admin, job: &JobSummary) -> anyhow::Result<()> {
             row.space,
             job.space
         );
+    }
+    check_children(admin, job, &unfinished).await
+}
+
+/// Fails if a worker of `job` has spawned a process in another space, which is among `unfinished`.
+///
+/// Such a child is in an implicit job, which has no groups. It has the origin of the processes of `job`,
+/// as have the members of other branches.
+async fn check_children(
+    admin: &Admin,
+    job: &JobSummary,
+    unfinished: &[ProcessSummary],
+) -> anyhow::Result<()> {
+    // The children of an implicit job cannot be told from its branches, which have no groups either.
+    if admin.get_job_spec(job.id).await?.groups.is_empty() {
+        return Ok(());
+    }
+    let members = unfinished.iter().filter(|row| row.job == Some(job.id));
+    let origins: BTreeSet<_> = members.filter_map(|row| row.origin_job).collect();
+    let mut checked_jobs = BTreeSet::new();
+    for row in unfinished.iter().filter(|row| row.space != job.space) {
+        if let Some(other) = row.job
+            && row.origin_job.is_some_and(|origin| origins.contains(&origin))
+            && checked_jobs.insert(other)
+        {
+            ensure!(
+                !admin.get_job_spec(other).await?.groups.is_empty(),
+                "a worker has spawned the unfinished process {:?} of job {other} in space {:?}, \
+                 which a branch would share with its original; only space {:?} is copied",
+                row.name,
+                row.space,
+                job.space
+            );
+        }
     }
     Ok(())
 }

@@ -130,10 +130,33 @@ fn run_worker() {
     process.suspend("state").unwrap();
 }
 
+/// Spawns a child in the space `other` if it takes a request for that. Then it puts `ready`.
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_spawning_worker() {
+    let mut process = tuplelog::open().unwrap();
+    if process.try_take(&template!["spawn"]).unwrap().is_some() {
+        let name = format!("launcher-{}", std::env::var("TUPLELOG_SPACE").unwrap());
+        let mut launcher = OpenOptions::new().space("other").name(&name).open().unwrap();
+        launcher.spawn(&format!("child-of-{name}"), ["sleep", "600"]).unwrap();
+        launcher.finish().unwrap();
+    }
+    assert!(!process.is_suspend_requested().unwrap());
+    process.put(tuple!["ready"]).unwrap();
+    while !process.is_suspend_requested().unwrap() {
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    process.suspend("state").unwrap();
+}
+
 fn submit_workers(cluster: &TestCluster, options: &str) {
+    submit_program(cluster, options, "copies::run_worker");
+}
+
+fn submit_program(cluster: &TestCluster, options: &str, test_name: &str) {
     let mut command = cluster.build_command(&format!("run --space test --detach {options} --"));
     command.arg(std::env::current_exe().unwrap());
-    Background::spawn(command.args(["--exact", "copies::run_worker", "--ignored"])).expect_exit(0);
+    Background::spawn(command.args(["--exact", test_name, "--ignored"])).expect_exit(0);
 }
 
 #[test]
@@ -148,6 +171,37 @@ fn branch_is_refused_while_a_further_handle_is_in_another_space() {
         cluster.expect_exit("job branch test copy", 1).1.contains(r#""tile" in space "other""#)
     );
     assert!(!cluster.expect_exit("space list", 0).0.contains("copy"));
+}
+
+#[test]
+fn branch_is_refused_while_a_spawned_child_is_in_another_space() {
+    let cluster = TestCluster::start(1);
+    let suspend_when_ready = |space: &str| {
+        cluster.expect_exit(&format!("tuple take --space {space} ready"), 0);
+        cluster.expect_exit(&format!("job suspend {space}"), 0);
+    };
+    submit_program(&cluster, "", "copies::run_spawning_worker");
+    suspend_when_ready("test");
+    // Neither the child of an unrelated process nor another branch prevents a branch.
+    let options = OpenOptions::new().cluster(cluster.0.cluster_file()).space("unrelated");
+    let mut driver = options.name("driver").open().unwrap();
+    driver.spawn("child", ["sleep", "600"]).unwrap();
+    driver.finish().unwrap();
+    cluster.expect_exit("job branch test first", 0);
+    cluster.expect_exit("job branch test second", 0);
+
+    for space in ["test", "first"] {
+        cluster.expect_exit(&format!("tuple put --space {space} spawn"), 0);
+        cluster.expect_exit(&format!("job resume {space}"), 0);
+        suspend_when_ready(space);
+
+        let (_, error) = cluster.expect_exit(&format!("job branch {space} copy-of-{space}"), 1);
+
+        assert!(error.contains(&format!("child-of-launcher-{space}")), "{error}");
+        assert!(!cluster.expect_exit("space list", 0).0.contains(&format!("copy-of-{space}")));
+        cluster.expect_exit("job cancel other", 0);
+        cluster.expect_exit(&format!("job branch {space} copy-of-{space}"), 0);
+    }
 }
 
 #[test]

@@ -152,6 +152,9 @@ pub struct ProcessSummary {
     pub name: String,
     /// Its job.
     pub job: Option<JobId>,
+    /// The submitted job that created it or its original, itself or through a worker. `None` once it
+    /// is retired.
+    pub origin_job: Option<JobId>,
     /// Present for an unfinished process that the worker of another one has opened.
     pub owner: Option<OwnerSummary>,
     /// The rank and the size that agents give it, until it has finished.
