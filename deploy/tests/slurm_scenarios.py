@@ -28,7 +28,11 @@ from slurm_cluster import (
 
 SCENARIOS: dict[str, Callable[[], None]] = {}
 # The scenarios of open bugs, which exit with KNOWN_BUG_STATUS while the bug shows.
-KNOWN_BUGS = ("batch_host_loss_before_first_step_requeues", "late_operator_suspension_is_kept")
+KNOWN_BUGS = (
+    "batch_host_loss_before_first_step_requeues",
+    "late_operator_suspension_is_kept",
+    "child_in_another_space_is_resumed",
+)
 KNOWN_BUG_STATUS = 10
 THREE_SERVER_VARIABLES = {
     "TUPLELOG_SERVER_COUNT": "3",
@@ -56,6 +60,20 @@ process.is_suspend_requested()
 Path("cooperative").touch()
 wait_for_file("stop")
 process.suspend(b"state")
+"""
+# The worker waits for the result of a child in the space "side".
+SPAWNING_PROGRAM = """
+import os, sys, time, tuplelog
+with tuplelog.open() as process:
+    if sys.argv[1:] == ["child"]:
+        open("started", "w").close()
+        while not os.path.exists("stop"):
+            time.sleep(0.2)
+        process.put(("result", 1))
+    else:
+        with tuplelog.open(space="side", name="parent") as handle:
+            handle.spawn("child", [sys.executable, os.path.abspath(__file__), "child"])
+            handle.take(("result", int))
 """
 # Rank 0 finishes at once, and writes its result when the file "write" exists.
 WRITING_PROGRAM = f"""{PROLOGUE}
@@ -636,6 +654,22 @@ def late_operator_suspension_is_kept() -> None:
     wait_until(lambda: "resumed job" in read_output() or get_job(job_id)["JobState"] == "FAILED")
     if "resumed job" in read_output():
         sys.exit(KNOWN_BUG_STATUS)
+
+
+@register_scenario
+def child_in_another_space_is_resumed() -> None:
+    SlurmCluster(1)
+    write_job(SPAWNING_PROGRAM, 1)
+    job_id = submit_job()
+    wait_until(Path("started").exists)
+    request_requeue(job_id)
+    wait_for_output("resumed job")
+    deadline = time.monotonic() + 30
+    while any(job["state"] == "suspended" for job in query_cluster("job", "list")):
+        if time.monotonic() > deadline:
+            sys.exit(KNOWN_BUG_STATUS)
+        time.sleep(1)
+    complete_job(job_id)
 
 
 if __name__ == "__main__":

@@ -17,7 +17,8 @@ which a restore uses again.
 the report carries it, with the placement token. The leader ignores a report for a current assignment with another token. If it lacks the open, it logs an
 unknown exit instead of code 0, so the worker starts again, or counts as failed if its own process has finished.
 
-The last open suffices. A backup that has it has all earlier ones, and shows each of those processes as finished or as unfinished.
+A backup that has the last open has all earlier ones, and shows each of those processes as finished or as unfinished. That the last open
+therefore suffices was wrong: [an open after the restore](later-open-hides-restore.md) replaces the record. That is open.
 
 **Wrong guess.** [The earlier fix](stale-agent-records.md) suggested that a token in the report would do. In the first two ways the backup has the same token, and
 the same list of assignments.

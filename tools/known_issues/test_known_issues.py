@@ -15,8 +15,11 @@ import pytest
 # The scripts start in this order, so the longest are first.
 SCRIPTS = [
     "second_crash_on_slow_link",
+    "finished_handles_add_their_replays",
     "slow_link_delays_recovery",
     "throttled_worker_never_moves",
+    "listener_pins_finished_handles",
+    "handles_of_child_fill_the_disk",
     "clean_environment_wrapper_hangs_job",
     "finished_handles_fill_the_disk",
     "late_handle_mixes_programs",
@@ -26,11 +29,16 @@ SCRIPTS = [
     "refused_puts_have_no_order",
     "cancelled_put_leaves_chunks",
     "copied_agents_share_id",
+    "first_of_two_declarations_fails",
+    "hold_awaits_enclosed_handle",
     "partial_restore_cannot_be_confirmed",
     "added_server_starts_before_restored_cluster",
     "batch_exceeds_free_space",
     "blocked_handle_disables_progress_timeout",
     "uncaught_exception_joins_blocked_thread",
+    "newer_checkpoint_leaves_handle_unfinished",
+    "later_open_hides_restore",
+    "paused_task_handle_fails_job",
     "rebooted_majority_blocks",
     "equal_ranks_form_arbitrary_groups",
     "mismatch_in_several_groups_not_resumable",
@@ -38,11 +46,12 @@ SCRIPTS = [
     "output_goes_to_other_user",
     "detached_program_still_succeeds",
     "cooperative_stop_skips_further_handle",
+    "replay_ignores_daemon_handle",
     "full_rendezvous_stops_server",
     "branch_shares_spawned_child",
 ]
 REQUIRED_COMMANDS = ["ip", "mount", "nft", "tc", "timeout", "tuplelog", "unshare"]
-CONCURRENT_SCRIPT_COUNT = 10
+CONCURRENT_SCRIPT_COUNT = 12
 TOTAL_TIMEOUT_SECONDS = 330
 # The exit or the kill of `unshare` ends every process of the PID namespace, and unmounts /dev/shm.
 # bash stays as process 1, which reaps the killed nodes.

@@ -1,0 +1,14 @@
+# The hold awaits a handle that an enclosing handle has checkpointed past
+
+**Open.** Found by a model that tested recovery and further handles, and did not write them.
+
+**How it shows.** A further handle runs a task on another handle, saves a durable checkpoint after it, and finishes. The job is suspended and resumed.
+The unchanged program does not open the handle of the task again, and the hold waits 30 s for it. That timeout restarts at each crash and each change
+of the control leader, so the tester's fault campaign stalled twice for over 70 s.
+
+**Cause.** `list_replayed_handles` compares each `finish` with the commits of the own process and of the unfinished handles. It ignores the commits of
+retained handles.
+
+**No fix was tried.** Without the checkpoint of the enclosing handle, the successor replays the task and the hold ends.
+
+**Test.** `tools/known_issues/hold_awaits_enclosed_handle.py`, which is expected to fail.

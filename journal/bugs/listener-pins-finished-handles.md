@@ -1,0 +1,14 @@
+# A blocked handle keeps the logs of all later handles
+
+**Open.** Found by a model that tested the Python client, and did not write it.
+
+**How it shows.** A worker opens a further handle for each task of 1 MB, and saves every due checkpoint. One of its threads waits in `take` on an
+older handle. Without any fault, and with at most ten live tasks, a quota of 256 MiB fills, and the job stops for good after 247 of 400 tasks.
+`status` shows 0 B as pinned.
+
+**Cause.** `list_obsolete_handles` keeps every handle that finished while an older one was open, until that one has [three
+commits](finished-handle-blocks-successor.md). A blocked handle has none.
+
+**No fix was tried.** The job finishes without that thread.
+
+**Test.** `tools/known_issues/listener_pins_finished_handles.py`, which is expected to fail.
