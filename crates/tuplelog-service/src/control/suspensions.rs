@@ -1,6 +1,6 @@
 //! Decides when a suspension stops waiting for checkpoints.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tuplelog_protocol::ids::{JobId, ProcessId};
@@ -19,12 +19,13 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 /// progress. A process that has stopped may just have unblocked them.
 const IDLE_TIME: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy)]
 struct Progress {
     /// When this leader first saw the suspension.
     started_at: Uptime,
     last_progress_at: Uptime,
-    awaited_count: usize,
+    /// The awaited processes whose checkpoints count as progress. None is added after the timeout,
+    /// because workers may open new ones without end.
+    tracked: BTreeSet<ProcessId>,
     timeout: Duration,
     /// When that timeout passes. A lower one counts from when this leader first saw it.
     timeout_at: Uptime,
@@ -47,22 +48,22 @@ impl Suspensions {
         workers: &ProgressMonitor,
         now: Uptime,
     ) -> Vec<(JobId, u64)> {
-        let (known, mut ended) = (std::mem::take(&mut self.0), Vec::new());
+        let (mut known, mut ended) = (std::mem::take(&mut self.0), Vec::new());
         let lease = get_lease(state).unwrap_or_default();
         for (job, revision, timeout) in state.suspensions() {
             let awaited = state.get_awaited_processes(job).expect("the job is suspending");
-            let new = Progress {
+            let timeout_at = now.saturating_add(timeout);
+            let mut progress = known.remove(&(job, revision)).unwrap_or_else(|| Progress {
                 started_at: now,
                 last_progress_at: now,
-                awaited_count: 0,
+                tracked: awaited.clone(),
                 timeout,
-                timeout_at: now.saturating_add(timeout),
+                timeout_at,
                 pending_count: 0,
                 pending_changed_at: now,
-            };
-            let mut progress = known.get(&(job, revision)).copied().unwrap_or(new);
+            });
             if std::mem::replace(&mut progress.timeout, timeout) > timeout {
-                progress.timeout_at = progress.timeout_at.min(new.timeout_at);
+                progress.timeout_at = progress.timeout_at.min(timeout_at);
             }
             let is_pending = |id: &ProcessId| {
                 state.get_process(*id).is_some_and(|process| match process.agent() {
@@ -78,9 +79,15 @@ impl Suspensions {
             if std::mem::replace(&mut progress.pending_count, pending_count) != pending_count {
                 progress.pending_changed_at = now;
             }
-            if std::mem::replace(&mut progress.awaited_count, awaited.len()) > awaited.len() {
+            let previous_count = progress.tracked.len();
+            if now >= progress.timeout_at {
+                progress.tracked.retain(|id| awaited.contains(id));
+            } else if progress.tracked != *awaited {
+                progress.tracked.clone_from(awaited);
+            }
+            if progress.tracked.len() < previous_count {
                 progress.last_progress_at = now;
-            } else if awaited.iter().any(|&process| flushes.is_flushing(process)) {
+            } else if progress.tracked.iter().any(|&process| flushes.is_flushing(process)) {
                 // A flush that waits behind those of other jobs advances with each of their chunks.
                 progress.last_progress_at = progress.last_progress_at.max(flushes.last_stored_at());
             }

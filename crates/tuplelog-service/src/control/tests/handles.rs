@@ -195,3 +195,29 @@ fn suspension_waits_until_its_timeout_for_an_idle_handle_of_a_finished_worker() 
         assert_eq!(harness.leader.state.get_job_state(worker.job), Some(expected));
     }
 }
+
+#[test]
+fn handles_that_open_and_finish_do_not_extend_a_suspension() {
+    let (mut harness, worker, tile) = start_worker(None);
+    let change = JobChange::Suspend { timeout: Duration::from_secs(5) };
+    harness.call_control(ControlRequest::ChangeJob { job: worker.job, revision: 0, change });
+
+    for index in 0..20 {
+        if harness.leader.state.get_job_state(worker.job) == Some(JobState::Suspended) {
+            assert!(index >= 5, "the suspension ended after {index} s");
+            return;
+        }
+        report_activity(&mut harness, tile, build_activity(0));
+        let open = build_open(&format!("task-{index}"), None);
+        let open = Open { worker: Some(worker.process), worker_epoch: Some(worker.epoch), ..open };
+        let ControlResponse::Opened(Opened { process, incarnation, .. }) =
+            harness.call_control(ControlRequest::Open(open, GUARD))
+        else {
+            panic!("the open of task {index} failed");
+        };
+        harness.run_for_seconds(0.5);
+        let _ = harness.call(ControlRequest::Finish { process, incarnation });
+        harness.run_for_seconds(0.5);
+    }
+    panic!("the suspension has not ended after 20 s");
+}
