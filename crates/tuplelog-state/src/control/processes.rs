@@ -346,6 +346,7 @@ impl ControlState {
             if open.assignment.is_none() {
                 self.unassign_process(id);
             }
+            self.detach_retained_handles(id);
             self.start_incarnation(id, open.token)?;
             match self.format {
                 ..4 => self.set_format_3_worker(id, open.worker),

@@ -10,7 +10,9 @@ use std::collections::BTreeSet;
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 use tuplelog_protocol::control::{Open, RecoveryProgress};
-use tuplelog_protocol::ids::{CheckpointId, FeedVersion, Incarnation, JobId, ProcessId, SpaceId};
+use tuplelog_protocol::ids::{
+    AssignmentEpoch, CheckpointId, FeedVersion, Incarnation, JobId, ProcessId, SpaceId,
+};
 use tuplelog_protocol::job::{AssignmentId, is_shell_process_name};
 use tuplelog_protocol::message::Refusal;
 
@@ -113,6 +115,19 @@ impl ControlState {
                 && handle.worker.or(handle.abandoning_worker) != open.worker
         };
         if self.get_process(id).is_some_and(is_foreign) { Err(Refusal::Finished) } else { Ok(None) }
+    }
+
+    /// Lets the next incarnation of `owner` open the handles that were finished beside the current one,
+    /// even under the same epoch. A program can open its own process again, and an agent that has lost the
+    /// record of a worker starts it again. No worker has epoch 0.
+    pub(super) fn detach_retained_handles(&mut self, owner: ProcessId) {
+        let process = &self.tables.processes[&owner];
+        for id in &process.retention.handles {
+            if self.tables.retained_handles[id].get_opener() == process.get_opener() {
+                let handle = self.tables.retained_handles.get_mut(id).expect("it was read");
+                handle.worker_epoch = Some(AssignmentEpoch(0));
+            }
+        }
     }
 
     /// Makes process `id` unfinished again, if it is a retained handle.

@@ -360,3 +360,18 @@ fn successor_opens_a_finished_handle_that_has_spawned_in_another_space() {
     let open = Open { space: "other".into(), worker, worker_epoch, ..build_open("tile", 1, 2) };
     fixture.state.run_command(build_first_open(open)).expect("the successor is refused");
 }
+
+#[test]
+fn next_incarnation_of_the_owner_opens_a_finished_handle_under_the_same_epoch() {
+    let mut fixture = Fixture::new();
+    let tile = fixture.open_and_finish("tile");
+    fixture.commit_own_checkpoints(1);
+
+    for _ in 0..2 {
+        fixture.open_handle("worker-0").unwrap();
+
+        assert_eq!(fixture.open_and_finish("tile"), tile);
+        assert!(fixture.has_log(tile));
+    }
+    assert_eq!(fixture.open_handle("tile"), Err(Refusal::Finished));
+}
