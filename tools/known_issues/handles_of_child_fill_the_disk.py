@@ -8,7 +8,7 @@ import time
 
 from local_cluster import LocalCluster, run_main
 
-TASK_COUNT, TIMEOUT = 400, 150
+TASK_COUNT, TIMEOUT = 400, 90
 WORKER = """
     import multiprocessing, os, sys, tuplelog
 

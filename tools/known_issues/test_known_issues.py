@@ -16,10 +16,12 @@ import pytest
 SCRIPTS = [
     "second_crash_on_slow_link",
     "finished_handles_add_their_replays",
+    "pressure_drops_checkpoint_of_finished_handle",
     "slow_link_delays_recovery",
     "throttled_worker_never_moves",
     "listener_pins_finished_handles",
     "handles_of_child_fill_the_disk",
+    "local_start_stops_before_declaration",
     "clean_environment_wrapper_hangs_job",
     "finished_handles_fill_the_disk",
     "late_handle_mixes_programs",
@@ -39,6 +41,7 @@ SCRIPTS = [
     "newer_checkpoint_leaves_handle_unfinished",
     "later_open_hides_restore",
     "paused_task_handle_fails_job",
+    "forked_pool_keeps_restart_file_open",
     "rebooted_majority_blocks",
     "equal_ranks_form_arbitrary_groups",
     "mismatch_in_several_groups_not_resumable",
@@ -47,11 +50,12 @@ SCRIPTS = [
     "detached_program_still_succeeds",
     "cooperative_stop_skips_further_handle",
     "replay_ignores_daemon_handle",
+    "finish_frees_needed_handle",
     "full_rendezvous_stops_server",
     "branch_shares_spawned_child",
 ]
 REQUIRED_COMMANDS = ["ip", "mount", "nft", "tc", "timeout", "tuplelog", "unshare"]
-CONCURRENT_SCRIPT_COUNT = 12
+CONCURRENT_SCRIPT_COUNT = 14
 TOTAL_TIMEOUT_SECONDS = 330
 # The exit or the kill of `unshare` ends every process of the PID namespace, and unmounts /dev/shm.
 # bash stays as process 1, which reaps the killed nodes.

@@ -1,0 +1,14 @@
+# A forked child keeps a closed restart file open
+
+**Open.** Found by a model that tested the Python client, and did not write it.
+
+**How it shows.** A worker writes, closes and stores its restart file, while another thread forks a `multiprocessing.Pool` whose children only
+compute. `checkpoint_file` refused 8 and 10 of 2,000 checkpoints as open for writing. A worker that does not catch that `ValueError` crashes, and
+recovers. None was refused with `subprocess.run` instead of the pool.
+
+**Cause.** A child that is forked during the write has a copy of the descriptor for its whole life, and `stable_read.rs` waits only 200 ms for a
+writer.
+
+**No fix was tried.** The tester suggested a sentence in the manual, which now has it.
+
+**Test.** `tools/known_issues/forked_pool_keeps_restart_file_open.py`, which is expected to fail.
