@@ -24,6 +24,7 @@ SCRIPTS = [
     "local_start_stops_before_declaration",
     "clean_environment_wrapper_hangs_job",
     "finished_handles_fill_the_disk",
+    "closed_worker_fails_as_divergent",
     "late_handle_mixes_programs",
     "resumed_snapshot_serves_stale_data",
     "sole_replica_serves_live_copy",
