@@ -132,6 +132,10 @@ A seed repeats its run only at its own commit, so each was run with variations, 
 over from a destroyed one 30 s later. The limit for one server now leaves out the shards that it takes over from another lost server. The limit for the whole
 cluster still counts them.
 
+## The last seeds of 0.4.0
+
+At 64e1fba6, none of 4,600 new seeds failed: 3,000 from 8100000, and 800 each from 1008100000 and 3008100000. The stability class was not run.
+
 ## Still open
 
 - 7200000025, at 79604c43, the only failure among 3,100 new seeds: a worker is replaced without a cause that the checker knows. By its log it had borrowed a slot in a

@@ -27,3 +27,6 @@ unfinished handle. The branch and its original had the same tuples and exit code
 job's processes only as finished names, so `process list` shows no failure for them there.
 
 **Test.** `branch_is_refused_while_a_spawned_child_is_in_another_space` fails without the fix.
+
+**A false refusal is open**, found by a model that tested this fix, and did not write it. After a branch of the child's job, its suspended copy counts as a child, so the
+parent cannot be branched although its own child has finished (`branched_child_blocks_branch`). `job cancel` of the copy lifts the refusal.

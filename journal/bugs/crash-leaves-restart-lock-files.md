@@ -26,6 +26,7 @@ model took its inputs from a listing of that, which the list shifted after a res
 the third attempt, and a third model staged its inputs there: the sum was 11211 instead of 11111. No directory of the program will do.
 
 **Limit.** A lock file stays while a paused predecessor holds it, or if the successor runs on another agent, or without one.
+That includes another agent of the same machine, which `TMPDIR` had covered (`other_agent_keeps_lock_files`).
 That case of `test_recovery_removes_lock_files_and_leaves_the_working_directory_unchanged` is expected to fail.
 
 **Cost.** One hidden file for a handle with several paths, and one append for each new path; not measured.

@@ -15,3 +15,10 @@ returned after 60 s, and the job ran on. Under Slurm, the time limit would have 
 the testers' jobs took 7.9 and 10.9 s with a timeout of 5 s, and 13 s with one of 10 s.
 
 **Test.** `handles_that_open_and_finish_do_not_extend_a_suspension`.
+
+**Still open**, found by a model that tested this fix, and did not write it. Both occurred before it too, and no fix was tried:
+
+- A cooperative worker stays awaited after its commit, so each of its later flushes extends the timeout. With a waited checkpoint at each step, a timeout of 10 s
+  had not ended the suspension after 60 s (`cooperative_flushes_extend_suspension`).
+- Before the timeout, each `finish` restarts the 2 s after which a handle without checkpoints is ignored, so the suspension takes its whole timeout
+  (`task_handles_use_whole_timeout`).

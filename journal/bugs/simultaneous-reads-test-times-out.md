@@ -12,5 +12,6 @@ whole test. Nothing had stalled: the warnings at about 30, 60 and 90 s came from
 **Failed reproductions.** On one core the test took 61 s, and 51 s beside eight busy loops of one session. Beside 24 loops, each in a session of its own, it failed as before.
 
 **Fix.** A reader that reaches its deadline opens its process again, if another read has completed meanwhile. A deadline without any completed read still fails the test,
-and the bound on the memory is unchanged. The test no longer limits the duration of a single call.
-It passed in 348 s on that starved core, with a peak of 141 MB.
+and the bound on the memory is unchanged. The test no longer limits the duration of a single call, so it misses a starved read that a new open cures.
+A model that had not written the change read it, and found that a failed reader counted as progress; now only a completed read does.
+Before that correction it passed in 348 s on that starved core, with a peak of 141 MB.

@@ -25,6 +25,9 @@ SCRIPTS = [
     "clean_environment_wrapper_hangs_job",
     "finished_handles_fill_the_disk",
     "closed_worker_fails_as_divergent",
+    "reopened_worker_pins_handles",
+    "cooperative_flushes_extend_suspension",
+    "task_handles_use_whole_timeout",
     "late_handle_mixes_programs",
     "resumed_snapshot_serves_stale_data",
     "sole_replica_serves_live_copy",
@@ -54,6 +57,8 @@ SCRIPTS = [
     "finish_frees_needed_handle",
     "full_rendezvous_stops_server",
     "branch_shares_spawned_child",
+    "branched_child_blocks_branch",
+    "other_agent_keeps_lock_files",
 ]
 REQUIRED_COMMANDS = ["ip", "mount", "nft", "tc", "timeout", "tuplelog", "unshare"]
 CONCURRENT_SCRIPT_COUNT = 14

@@ -263,12 +263,13 @@ fn run_readers(memory_limit: &str, reader_count: usize, ids: Range<i64>) -> u64 
     let open_reader = |rank| open_process(&cluster, &format!("reader-{rank}"));
     let readers: Vec<_> = (0..reader_count).map(open_reader).collect();
     let reading_count = AtomicI64::new(reader_count as i64);
+    let completed_count = AtomicI64::new(0);
     let run_reader = |rank, mut reader: Process| {
         // The last reader waits for all others. So a deadline is a failure only if none has completed.
         let cells = loop {
-            let previous_count = reading_count.load(Ordering::Relaxed);
+            let previous_count = completed_count.load(Ordering::Relaxed);
             let cells = reader.read_all(&template!["cell", FieldType::Int, FieldType::Int], None);
-            let has_progress = reading_count.load(Ordering::Relaxed) < previous_count;
+            let has_progress = completed_count.load(Ordering::Relaxed) > previous_count;
             match cells {
                 Err(Error::Unavailable { .. }) if has_progress => reader = open_reader(rank),
                 cells => break cells,
@@ -276,6 +277,7 @@ fn run_readers(memory_limit: &str, reader_count: usize, ids: Range<i64>) -> u64 
         };
         reading_count.fetch_sub(1, Ordering::Relaxed);
         let cells = cells.unwrap();
+        completed_count.fetch_add(1, Ordering::Relaxed);
         let id_sum: i64 = cells.into_iter().map(|cell| cell.get_int(1).unwrap()).sum();
         assert_eq!(id_sum, ids.clone().sum::<i64>());
         // Only checkpoints free the determinants while others still read.

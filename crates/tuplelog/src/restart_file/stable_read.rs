@@ -190,6 +190,7 @@ fn create_writer_error() -> io::Error {
 #[cfg(test)]
 mod tests {
     use std::io::Write;
+    use std::os::unix::process::CommandExt;
     use std::process::{Command, Stdio};
 
     use super::*;
@@ -197,7 +198,13 @@ mod tests {
     #[test]
     fn descriptor_of_another_process_is_found_without_a_lease() {
         let (writer, path) = tempfile::NamedTempFile::new().unwrap().into_parts();
-        let mut child = Command::new("cat").stdin(Stdio::piped()).stdout(writer).spawn().unwrap();
+        let mut command = Command::new("cat");
+        // With a hook, `spawn` calls `fork`, which the other tests defer while a lock file is open. The
+        // child of `posix_spawn` would keep their locks until its `exec`.
+        // SAFETY: the hook does nothing.
+        unsafe { command.pre_exec(|| Ok(())) };
+        let mut child = command.stdin(Stdio::piped()).stdout(writer).spawn().unwrap();
+        drop(command);
         let reader = File::open(&path).unwrap();
         assert!(has_local_writer(&reader).unwrap());
         child.wait().unwrap();
