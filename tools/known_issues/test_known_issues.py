@@ -18,7 +18,6 @@ SCRIPTS = [
     "finished_handles_add_their_replays",
     "pressure_drops_checkpoint_of_finished_handle",
     "slow_link_delays_recovery",
-    "isolated_worker_never_moves",
     "throttled_worker_never_moves",
     "listener_pins_finished_handles",
     "handles_of_child_fill_the_disk",

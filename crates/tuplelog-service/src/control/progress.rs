@@ -22,8 +22,11 @@ type WorkerId = (AssignmentEpoch, Incarnation);
 
 struct Observation {
     worker: WorkerId,
-    /// When `activity` arrived, or when this leader first saw the worker.
+    /// When `activity` arrived, or when this leader first saw the worker. It advances during a fault of
+    /// the network, which does not count toward the progress timeout.
     time: Uptime,
+    /// When the process last began or ended a call, by `activity`.
+    called_at: Option<Uptime>,
     activity: Option<WorkerActivity>,
 }
 
@@ -61,13 +64,14 @@ impl ProgressMonitor {
         activity: &WorkerActivity,
         now: Uptime,
     ) {
+        let called_at = now.saturating_sub(activity.time_in_call.max(activity.time_since_call));
         // A replaced worker has the current incarnation until its successor opens.
         if let LeaseHolder::Process(id, incarnation) = holder
             && state.get_process(id).is_some_and(|process| process.is_open())
             && let Some(worker) = get_worker(state, id).filter(|worker| worker.1 == incarnation)
         {
-            self.observations
-                .insert(id, Observation { worker, time: now, activity: Some(activity.clone()) });
+            let (called_at, activity) = (Some(called_at), Some(activity.clone()));
+            self.observations.insert(id, Observation { worker, time: now, called_at, activity });
         }
         // A handle of a standby has the next incarnation, also after another one has promoted the worker.
         if let LeaseHolder::Process(id, incarnation) = holder
@@ -80,7 +84,6 @@ impl ProgressMonitor {
             && let Some((epoch, _)) = get_worker(state, owner)
         {
             let time_since_call = activity.time_since_call;
-            let called_at = now.saturating_sub(activity.time_in_call.max(time_since_call));
             let last = self.further_call_times.entry(owner).or_default();
             *last = (epoch, if activity.is_opening { Uptime::ZERO } else { called_at }).max(*last);
             let call = FurtherCall { epoch, reported_at: now, time_since_call };
@@ -107,10 +110,10 @@ impl ProgressMonitor {
 
     /// Returns when process `id` last began or ended a call, by its last report.
     pub fn get_last_call_time(&self, state: &ControlState, id: ProcessId) -> Option<Uptime> {
-        let row =
-            self.observations.get(&id).filter(|row| get_worker(state, id) == Some(row.worker))?;
-        let activity = row.activity.as_ref()?;
-        Some(row.time.saturating_sub(activity.time_in_call.max(activity.time_since_call)))
+        self.observations
+            .get(&id)
+            .filter(|row| get_worker(state, id) == Some(row.worker))?
+            .called_at
     }
 
     /// Returns whether the worker of `id` has further handles, and any of its handles has begun or ended
@@ -151,7 +154,7 @@ impl ProgressMonitor {
         start: Uptime,
         duration: Duration,
     ) -> bool {
-        let Some(Observation { worker, time, activity: Some(activity) }) =
+        let Some(Observation { worker, time, activity: Some(activity), .. }) =
             self.observations.get(&id)
         else {
             return false;
@@ -169,7 +172,7 @@ impl ProgressMonitor {
         now: Uptime,
     ) -> Vec<ProcessSummary> {
         for row in &mut page {
-            if let Some(Observation { worker, time, activity: Some(activity) }) =
+            if let Some(Observation { worker, time, activity: Some(activity), .. }) =
                 self.observations.get(&row.id)
                 && *worker == (row.epoch, row.incarnation)
                 && row.job.is_some()
@@ -206,7 +209,7 @@ impl ProgressMonitor {
         let mut reports = Vec::new();
         for (process, agent, timeout) in state.progress_timeouts() {
             let worker = get_worker(state, process).expect("an assigned process exists");
-            let unobserved = Observation { worker, time: now, activity: None };
+            let unobserved = Observation { worker, time: now, called_at: None, activity: None };
             let standby = state.get_process(process).and_then(|row| row.get_standby());
             let agent = standby.map_or(agent, |(host, _)| host);
             let observation = self.observations.entry(process).or_insert(unobserved);

@@ -221,3 +221,18 @@ fn handles_that_open_and_finish_do_not_extend_a_suspension() {
     }
     panic!("the suspension has not ended after 20 s");
 }
+
+#[test]
+fn stalled_worker_with_a_further_handle_moves_despite_a_progress_timeout() {
+    let (mut harness, worker, tile) = start_worker(Some(Duration::from_secs(600)));
+    let own = harness.open_process(&worker.name, Some(worker.epoch));
+    for holder in [LeaseHolder::Process(own.process, own.incarnation), tile] {
+        report_activity(&mut harness, holder, build_activity(0));
+    }
+    harness.break_links(0, 1..3);
+    harness.stall_workers(0, 60);
+
+    harness.run_for_seconds(20.0);
+
+    assert!(!is_assigned(&harness, &worker));
+}
