@@ -1,17 +1,35 @@
-# The test of simultaneous reads timed out on a busy machine
+# A full shard starved large reads
 
-**Found by** a run of all tests at a load average of 200, on 32 cores.
+**Found by** a run of all tests at a load average of 200, on 32 cores, and then by a model that read the admission of reads.
 
 **How it showed.** In `simultaneous_reads_of_all_tuples_stay_within_the_memory_limit`, a `read_all` reached its deadline of 120 s. Alone, the test takes 12 s.
 
-**Cause.** The memory limit admits a few of the 60 readers at a time, so the last one waits for all others. The deadline of one call was thus a limit for the
-whole test. Nothing had stalled: the warnings at about 30, 60 and 90 s came from fewer readers each time.
+**A wrong fix.** The test was changed to repeat such a read if another had completed meanwhile. That loosened a test instead of fixing the system, and would have hidden
+the first cause below. The change is reverted, so each read has 120 s again.
 
-**Wrong guess.** The waits seemed to end in rounds of 30 s, as if a timer freed the memory. That is only the period of the warning.
+**Causes.** Two defects were found. The original run was not traced, so their part in it is not known.
 
-**Failed reproductions.** On one core the test took 61 s, and 51 s beside eight busy loops of one session. Beside 24 loops, each in a session of its own, it failed as before.
+- A shard admitted the refused readers by their ids alone. While twelve readers with lower ids kept reading, a thirteenth was not admitted in 20 s of a scenario, and nothing limited that wait.
+- A shard forgot a reader whose repetition was 300 ms late, and the backoff alone takes up to 250 ms. Under load, the shards could thus give their permits to different readers.
+  None of those can complete its call, and the permits last for up to 10 s.
 
-**Fix.** A reader that reaches its deadline opens its process again, if another read has completed meanwhile. A deadline without any completed read still fails the test,
-and the bound on the memory is unchanged. The test no longer limits the duration of a single call, so it misses a starved read that a new open cures.
-A model that had not written the change read it, and found that a failed reader counted as progress; now only a completed read does.
-Before that correction it passed in 348 s on that starved core, with a peak of 141 MB.
+**Fix.** A reader that arrives 10 s after the oldest one is behind it. A reader keeps its position for twice its last interval, from 2 to 10 s.
+Order of arrival alone was rejected: it differs between the shards, whose memory would fill with parts of calls. Where two shards still disagree, the lowest id takes the permit over.
+
+**Cost.** A refused reader that crashes holds up the next large read of an exhausted shard for 2 to 10 s, instead of 0.6 s. No format changes.
+
+| Run of the test, on a machine with a load of 150 to 570 | Before | After |
+|---|---|---|
+| All cores, both at once | 14.3, 15.0 s | 16.7, 14.9 s |
+| One core each | 23.1, 25.1, 21.0 s | 19.3, 20.3, 18.6 s |
+| Both on one core, beside four busy loops: readers that missed their deadline | 30, 31, 27 | 15, 29, 22 |
+| One core each, beside 24 busy loops, stopped after 200 s: the same | 0 | 1 |
+| `hundreds_of_large_reads_fit_servers_of_one_gibibyte`, one after the other, while the load doubled | 59 s | 75 s |
+
+**What remains.** The test needs 17 s of processor time, and its profile is flat: no function outside the kernel has 2%. With less than a seventh of one core,
+the last reader misses its deadline in any order.
+
+**Wrong guesses.** The waits seemed to end in rounds of 30 s, which is only the period of the warning. Each refusal counts up to 1,025 matches, but that is not among the top entries of the profile.
+
+**Tests.** `large_read_is_admitted_although_lower_ids_keep_reading` and `large_reads_keep_their_order_although_a_repetition_is_late` failed before.
+`crashed_reader_delays_the_next_large_read_briefly` limits the cost.

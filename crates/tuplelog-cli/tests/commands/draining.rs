@@ -6,7 +6,7 @@ use std::sync::{Arc, Barrier};
 use std::thread;
 use std::time::Duration;
 
-use tuplelog::{Bytes, Error, FieldType, OpenOptions, Process, template, tuple};
+use tuplelog::{Bytes, FieldType, OpenOptions, Process, template, tuple};
 
 use crate::backlog::*;
 use crate::support::{TestCluster, wait_until};
@@ -263,22 +263,10 @@ fn run_readers(memory_limit: &str, reader_count: usize, ids: Range<i64>) -> u64 
     let open_reader = |rank| open_process(&cluster, &format!("reader-{rank}"));
     let readers: Vec<_> = (0..reader_count).map(open_reader).collect();
     let reading_count = AtomicI64::new(reader_count as i64);
-    let completed_count = AtomicI64::new(0);
-    let run_reader = |rank, mut reader: Process| {
-        // The last reader waits for all others. So a deadline is a failure only if none has completed.
-        let cells = loop {
-            let previous_count = completed_count.load(Ordering::Relaxed);
-            let cells = reader.read_all(&template!["cell", FieldType::Int, FieldType::Int], None);
-            let has_progress = completed_count.load(Ordering::Relaxed) > previous_count;
-            match cells {
-                Err(Error::Unavailable { .. }) if has_progress => reader = open_reader(rank),
-                cells => break cells,
-            }
-        };
+    let run_reader = |mut reader: Process| {
+        let cells = reader.read_all(&template!["cell", FieldType::Int, FieldType::Int], None);
         reading_count.fetch_sub(1, Ordering::Relaxed);
-        let cells = cells.unwrap();
-        completed_count.fetch_add(1, Ordering::Relaxed);
-        let id_sum: i64 = cells.into_iter().map(|cell| cell.get_int(1).unwrap()).sum();
+        let id_sum: i64 = cells.unwrap().into_iter().map(|cell| cell.get_int(1).unwrap()).sum();
         assert_eq!(id_sum, ids.clone().sum::<i64>());
         // Only checkpoints free the determinants while others still read.
         while reading_count.load(Ordering::Relaxed) > 0 {
@@ -288,8 +276,8 @@ fn run_readers(memory_limit: &str, reader_count: usize, ids: Range<i64>) -> u64 
         reader.finish().unwrap();
     };
     thread::scope(|scope| {
-        for (rank, reader) in readers.into_iter().enumerate() {
-            scope.spawn(move || run_reader(rank, reader));
+        for reader in readers {
+            scope.spawn(|| run_reader(reader));
         }
     });
     assert_servers_intact(&cluster);

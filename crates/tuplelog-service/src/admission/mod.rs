@@ -18,6 +18,7 @@
 //! to be admitted as overdue, and to store several chunks on a server that may fill meanwhile.
 
 mod demand;
+mod reader_queue;
 mod reads;
 
 use tuplelog_protocol::claim::Claim;

@@ -116,9 +116,8 @@ fn worker_that_pins_tuples_completes_an_overdue_put_on_an_exhausted_shard() {
 #[test]
 fn exhausted_shard_admits_the_next_large_read_when_the_last_reader_has_checkpointed() {
     let mut cluster = create_full_cluster(Pressure::Exhausted);
-    let read_all = Call::ReadAll { template: item_template(), max_count: None };
     let [first, second] =
-        ["first", "second"].map(|name| start_new_process(&mut cluster, name, read_all.clone()));
+        ["first", "second"].map(|name| start_new_process(&mut cluster, name, make_large_read()));
     let read = Call::Read { template: item_template(), timeout: None };
     let small_reader = start_new_process(&mut cluster, "small", read);
     assert!(completes_within(&mut cluster, small_reader, 0));
@@ -129,6 +128,57 @@ fn exhausted_shard_admits_the_next_large_read_when_the_last_reader_has_checkpoin
     cluster.deliver_feed();
 
     assert!(completes_within(&mut cluster, second, 1));
+}
+
+fn make_large_read() -> Call {
+    Call::ReadAll { template: item_template(), max_count: None }
+}
+
+/// Shards that chose different readers would fill their memory with parts of calls that cannot complete.
+#[test]
+fn large_reads_keep_their_order_although_a_repetition_is_late() {
+    let mut cluster = create_full_cluster(Pressure::Exhausted);
+    let [first, second] =
+        ["first", "second"].map(|name| start_new_process(&mut cluster, name, make_large_read()));
+    cluster.hold_messages(move |message| message.client == first);
+    assert!(!completes_within(&mut cluster, second, 1));
+
+    let repetitions = cluster.stop_holding();
+    cluster.deliver_messages(&repetitions);
+
+    assert!(completes_within(&mut cluster, first, 0));
+}
+
+#[test]
+fn large_read_is_admitted_although_lower_ids_keep_reading() {
+    for pressure in [Pressure::Critical, Pressure::Exhausted] {
+        let mut cluster = create_full_cluster(pressure);
+        let mut readers = Vec::from_iter((0..13).map(|rank| {
+            start_new_process(&mut cluster, &format!("reader-{rank}"), make_large_read())
+        }));
+        let last_reader = readers.pop().unwrap();
+        let is_complete = (0..2000).any(|_| {
+            cluster.advance_time(Duration::from_millis(10));
+            for &reader in &readers {
+                if completes_within(&mut cluster, reader, 0) {
+                    cluster.commit_checkpoint(reader, "after the read");
+                    cluster.deliver_feed();
+                    cluster.start_call(reader, make_large_read());
+                }
+            }
+            completes_within(&mut cluster, last_reader, 0)
+        });
+        assert!(is_complete, "the read is still refused after 20 s at {pressure:?}");
+    }
+}
+
+#[test]
+fn crashed_reader_delays_the_next_large_read_briefly() {
+    let mut cluster = create_full_cluster(Pressure::Exhausted);
+    let [first, second] =
+        ["first", "second"].map(|name| start_new_process(&mut cluster, name, make_large_read()));
+    cluster.crash_client(first);
+    assert!(completes_within(&mut cluster, second, 3));
 }
 
 /// Returns a stage that has taken `taken_count` items, and puts 65 results on their shard.
