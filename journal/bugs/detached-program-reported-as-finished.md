@@ -17,7 +17,12 @@ opens in the directory of its agent. Format 5 has one more exit cause.
 **Still open.** In `model | tee log`, the shell reaps a program that is killed before its open, and exits with 0. The shim sees what it sees of `true`.
 Failing every worker without an open would refuse jobs that work today. `set -o pipefail` avoids it.
 
-A model that tested the fix found two more forms, for which no fix was tried yet. The open of any handle, also by `tuplelog tuple put`, disables the check.
-And the shim ignores the status of a detached program that fails within the 2 s. [detached_program_still_succeeds](../../tools/known_issues/detached_program_still_succeeds.py) shows both.
+**Two more forms,** found by a model that tested the fix. The open of any handle, also by `tuplelog tuple put`, disabled the check. And the shim ignored the
+status of a detached program that failed within the 2 s. Now only an open of the worker's own process disables the check, and an orphan that fails from 2 s
+before the exit on counts like one that had to be killed. SIGTERM, SIGINT, SIGHUP, SIGKILL and SIGPIPE do not count, since a script stops its daemons with those.
 
-**Tests.** `worker_that_leaves_its_program_running_before_any_open_fails`. `worker_killed_inside_a_pipeline_before_its_open_is_not_finished` is expected to fail.
+Counting every failed orphan was rejected: a helper that failed on the first day would fail a long job at its end. The cost is that a worker which uses only
+further handles or shell commands must stop its daemons too, and fails if one then exits with a code of its own.
+
+**Tests.** `worker_that_leaves_its_program_running_before_any_open_fails`, `worker_that_detaches_its_program_after_a_shell_command_fails` and
+`failure_of_a_detached_program_fails_its_worker_but_a_stopped_daemon_does_not` fail without their fixes. `worker_killed_inside_a_pipeline_before_its_open_is_not_finished` is expected to fail.

@@ -18,15 +18,14 @@ the report carries it, with the placement token. The leader ignores a report for
 unknown exit instead of code 0, so the worker starts again, or counts as failed if its own process has finished.
 
 A backup that has the last open has all earlier ones, and shows each of those processes as finished or as unfinished. That the last open
-therefore suffices was wrong: [an open after the restore](later-open-hides-restore.md) replaces the record. That is open.
+therefore suffices was wrong: [an open after the restore](later-open-hides-restore.md) replaced the record.
 
 **Wrong guess.** [The earlier fix](stale-agent-records.md) suggested that a token in the report would do. In the first two ways the backup has the same token, and
 the same list of assignments.
 
 **Rejected.** Distrusting code 0 after every loss of all connections: a plain restart of the servers would run finished programs again.
 
-**What remains.** A worker that cannot write to the directory of its agent leaves no record; it warns of that directory. Another client that gets the id of
-the lost further handle before the report arrives hides the loss of that handle.
+**What remains.** A worker that cannot write to the directory of its agent leaves no record; it warns of that directory.
 
 **Cost.** One write of 16 bytes in each `open` of a worker; not measured. The wire changes, and no stored format.
 

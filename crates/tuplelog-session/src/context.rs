@@ -9,7 +9,7 @@ use tuplelog_protocol::call::{CallHeader, LastCall, Revocation};
 use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::health::Reporter;
 use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence, ShardId, SpaceId};
-use tuplelog_protocol::job::AssignmentId;
+use tuplelog_protocol::job::{AssignmentId, OpenRecord};
 use tuplelog_protocol::message::{BusyCause, Refusal, Request, RequestId, Response, ServerRequest};
 use tuplelog_router::{Router, Stall};
 
@@ -103,6 +103,8 @@ pub(crate) struct Context {
     pub router: Router,
     pub backpressure: Backpressure,
     pub rollback_detector: RollbackDetector,
+    /// See [`Session::with_last_open_reader`](crate::Session::with_last_open_reader).
+    pub read_last_open: fn() -> Option<OpenRecord>,
     pub random: fastrand::Rng,
     pub events: VecDeque<Event>,
     pub agent_requests: VecDeque<AgentRequest>,
@@ -149,6 +151,7 @@ impl Context {
             router,
             backpressure: Backpressure::default(),
             rollback_detector: RollbackDetector::default(),
+            read_last_open: || None,
             options,
             random,
             events: VecDeque::new(),
@@ -224,7 +227,11 @@ impl Context {
 
     pub fn send_describe(&mut self, purpose: Purpose) {
         let (process, space, name) = (self.process, self.space, self.get_name());
-        self.send_control(ControlRequest::DescribeById { process, space, name }, purpose);
+        let last_open = (self.read_last_open)();
+        self.send_control(
+            ControlRequest::DescribeById { process, space, name, last_open },
+            purpose,
+        );
     }
 
     /// Sends a request that the receiving server forwards to the control shard.

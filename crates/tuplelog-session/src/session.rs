@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tuplelog_protocol::control::{FinishState, GroupOrigin};
 use tuplelog_protocol::datagram::PathSample;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation, JobId, ProcessId, Sequence, StoreId};
+use tuplelog_protocol::job::OpenRecord;
 use tuplelog_protocol::limits::MAX_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::{Channel, Refusal, ServerMessage};
 use tuplelog_protocol::tuple::{ArgumentError, validate_name};
@@ -40,9 +41,20 @@ pub struct Session {
 impl Session {
     /// Starts to open the process. [`Event::Opened`] or [`Event::Failed`] follows.
     pub fn new(options: SessionOptions, now: Instant) -> Result<Self, Error> {
+        Self::with_last_open_reader(options, now, || None)
+    }
+
+    /// Like [`Self::new`]. `read_last_open` returns the newest record of any handle of the worker, and the
+    /// session fails before it writes to restored servers that lack that.
+    pub fn with_last_open_reader(
+        options: SessionOptions,
+        now: Instant,
+        read_last_open: fn() -> Option<OpenRecord>,
+    ) -> Result<Self, Error> {
         validate_name(&options.space)?;
         validate_name(&options.name)?;
         let mut context = Context::new(options, now);
+        context.read_last_open = read_last_open;
         let opening = Opening::start(&mut context);
         let mut stall_monitor = StallMonitor::default();
         stall_monitor.start_checking(now);

@@ -1,17 +1,23 @@
 //! The files in the directory of the agent, which a worker in a container may not see or change.
 
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{env, fs, io};
 
 use rustix::fs::{Access, Mode, OFlags};
+use tuplelog_protocol::ids::Incarnation;
 use tuplelog_protocol::job::{OpenRecord, PROMOTION_WARNING, environment};
+use tuplelog_session::{OpenMode, Session};
 
 use crate::session_driver::{print_warning, report_warning};
 
 const BIND_ADVICE: &str =
     "in a container, bind the --data-dir of the agent at the same path, writable";
+
+/// How often a record with a wrong checksum is read. Another handle may be writing it.
+const MAX_RECORD_READ_COUNT: usize = 100;
 
 /// Whether a handle of this program has promoted it.
 static IS_PROMOTED: AtomicBool = AtomicBool::new(false);
@@ -60,16 +66,44 @@ pub(crate) fn get_agent_directory() -> Option<PathBuf> {
     Path::new(&env::var_os(environment::LAST_OPEN_FILE)?).parent().map(Path::to_owned)
 }
 
-/// Leaves `open` for the exit report of this worker, by which restored servers notice that they lack it.
-pub(crate) fn report_open(open: OpenRecord) {
-    let Some(path) = env::var_os(environment::LAST_OPEN_FILE) else { return };
+fn open_record_file(flags: OFlags) -> Option<OwnedFd> {
+    let path = env::var_os(environment::LAST_OPEN_FILE)?;
     // Another user can create the path once the directory of the agent has been removed.
-    let flags =
-        OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC | OFlags::NOFOLLOW | OFlags::NONBLOCK;
-    // `check_agent_directory` has warned if the directory is not writable.
-    if let Ok(file) = rustix::fs::open(&path, flags, Mode::from_raw_mode(0o644)) {
-        let _ = rustix::io::write(file, &open.to_bytes());
+    let flags = flags | OFlags::CLOEXEC | OFlags::NOFOLLOW | OFlags::NONBLOCK;
+    rustix::fs::open(&path, flags, Mode::from_raw_mode(0o644)).ok()
+}
+
+/// Leaves the `open` or `finish` that `session` has just completed for the other handles and the exit report of
+/// this worker, by which restored servers notice that they lack it.
+pub(crate) fn report_open(session: &Session) {
+    let options = session.options();
+    if options.worker.is_none() || options.mode == OpenMode::ReadOnlyReplay {
+        return;
     }
+    // `check_agent_directory` has warned if the directory is not writable.
+    let Some(file) = open_record_file(OFlags::WRONLY | OFlags::CREATE) else { return };
+    let record = OpenRecord {
+        process: session.process_id(),
+        // Only its promotion starts the incarnation of a standby.
+        incarnation: Incarnation(session.incarnation().0 - u64::from(session.is_standby())),
+        name_hash: OpenRecord::hash_name(&options.space, &options.name),
+        is_finished: session.is_finished(),
+        has_opened_own_process: options.assignment.is_some(),
+    };
+    let _ = rustix::io::pwrite(&file, &record.to_bytes(), 0);
+    if record.has_opened_own_process {
+        let _ = rustix::io::pwrite(&file, &[1], OpenRecord::ENCODED_LENGTH as u64);
+    }
+}
+
+/// Returns the last record of [`report_open`] in any OS process of this worker.
+pub(crate) fn read_last_open() -> Option<OpenRecord> {
+    let file = open_record_file(OFlags::RDONLY)?;
+    (0..MAX_RECORD_READ_COUNT).find_map(|_| {
+        let mut bytes = [0; OpenRecord::ENCODED_LENGTH + 1];
+        let length = rustix::io::pread(&file, &mut bytes, 0).ok()?;
+        OpenRecord::from_bytes(&bytes[..length])
+    })
 }
 
 /// Tells the shim and the other handles of this worker that it has been promoted.

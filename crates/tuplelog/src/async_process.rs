@@ -7,11 +7,10 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use tuplelog_protocol::ids::{CheckpointId, Incarnation, ProcessId, Sequence};
-use tuplelog_protocol::job::OpenRecord;
 use tuplelog_session::{Call, CallOutput, Durability, OpenMode, Session, SessionOptions};
 use tuplelog_transport::Dialer;
 
-use crate::agent_directory::{get_agent_directory, report_open};
+use crate::agent_directory::{get_agent_directory, read_last_open, report_open};
 use crate::collectives::{TupleSpace, check_take_templates};
 use crate::fork::ProcessLocal;
 use crate::options::{GroupPosition, WorkerEnvironment};
@@ -77,20 +76,18 @@ impl AsyncProcess {
         let (space, name) = (options.space.clone(), options.name.clone());
         let is_read_only_replay = options.mode == OpenMode::ReadOnlyReplay;
         let is_writable = !is_read_only_replay && options.standby.is_none();
-        let is_worker = options.worker.is_some();
+        let read_last_open = if options.worker.is_some() { read_last_open } else { || None };
         options.is_reopened = closed_handles::record_open_start(&options);
-        let driver =
-            SessionDriver::start(dialer, agent_socket, Session::new(options, Instant::now())?);
+        let session = Session::with_last_open_reader(options, Instant::now(), read_last_open)?;
+        let driver = SessionDriver::start(dialer, agent_socket, session);
         let restored_checkpoint =
             driver.run(|_| Ok(()), |_, progress| progress.opened.take()).await?;
         let (id, incarnation) = {
             let state = driver.lock();
             closed_handles::record_open(state.session());
+            report_open(state.session());
             (state.session().process_id(), state.session().incarnation())
         };
-        if is_worker && is_writable {
-            report_open(OpenRecord { process: id, incarnation });
-        }
         let identity =
             Identity { space, name, id, incarnation, group_position, restored_checkpoint };
         let restart_files = match is_writable || is_read_only_replay {

@@ -17,7 +17,7 @@ use tuplelog_protocol::job::environment;
 use tuplelog_session::{CallOutput, Event, Session};
 use tuplelog_transport::{ConnectError, Dialer, Driver};
 
-use crate::agent_directory::report_promotion;
+use crate::agent_directory::{report_open, report_promotion};
 use crate::agent_link::AgentLink;
 use crate::checkpoint_buffer::{CheckpointBuffer, CheckpointPool};
 use crate::replay_result::append_replay_result;
@@ -87,6 +87,7 @@ impl State {
                 Event::CallCompleted(output) => {
                     if session.is_finished() {
                         closed_handles::record_finish(session);
+                        report_open(session);
                     }
                     self.progress.output = Some(output);
                 }

@@ -46,6 +46,8 @@ pub(super) struct EventSource {
     /// Present from the start of the worker until it is reaped, when its id may be reused.
     pub worker_pid: Option<Pid>,
     pub has_descendants: bool,
+    /// When an orphaned descendant last failed, other than by a signal with which a script stops a daemon.
+    pub descendant_failed_at: Option<Instant>,
     /// Present until [`Event::Orphaned`]. The parent death signal must be `SIGCHLD`.
     pub agent_pid: Option<Pid>,
     output: PipeReader,
@@ -65,6 +67,7 @@ impl EventSource {
             sigterm: SignalFd::with_flags(&Signal::SIGTERM.into(), flags)?,
             worker_pid: None,
             has_descendants: true,
+            descendant_failed_at: None,
             agent_pid: None,
             output: relay.pipe.try_clone()?,
             relay_state: if relay.is_withholding() { RelayState::Due } else { RelayState::Idle },
@@ -153,8 +156,13 @@ impl EventSource {
                 break;
             };
             let (pid, status) = child?;
+            let cause = convert_wait_status(status);
             if self.worker_pid.take_if(|worker_pid| *worker_pid == pid).is_some() {
-                return Some(convert_wait_status(status));
+                return Some(cause);
+            }
+            let is_stopped = cause.is_external() || cause == ExitCause::Signal(libc::SIGPIPE);
+            if cause != ExitCause::Code(0) && !is_stopped {
+                self.descendant_failed_at = Some(Instant::now());
             }
         }
         None

@@ -60,7 +60,8 @@ const EAGER_COMMIT_VARIABLE: &str = "MIMALLOC_ARENA_EAGER_COMMIT";
 const START_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a filter such as `| grep` may take to write its buffer, once its input has been killed.
 const FILTER_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long the descendants of a worker that exits with 0 before any open may take to end by themselves.
+/// How long the descendants of a worker that exits with 0 without opening its process may take to end by
+/// themselves. The failure of one counts from as long before that exit.
 const DESCENDANT_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the exit report waits for descendants and output that are stuck on a file system.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -88,10 +89,13 @@ pub fn run_shim() -> io::Result<()> {
             events.agent_pid = agent_pid;
             let cause = wait_for_worker(&worker, &mut events, &metadata);
             // Code 0 would finish the process, although a wrapper may only have detached its program.
-            let is_unopened = cause == ExitCause::Code(0) && read_last_open(&metadata).is_none();
+            let is_unopened = cause == ExitCause::Code(0)
+                && read_last_open(&metadata).is_none_or(|open| !open.has_opened_own_process);
             let delay = if is_unopened { DESCENDANT_EXIT_TIMEOUT } else { Duration::ZERO };
+            events.descendant_failed_at.take_if(|time| time.elapsed() > DESCENDANT_EXIT_TIMEOUT);
             let has_killed = kill_descendants(&mut events, delay);
-            if is_unopened && has_killed { ExitCause::KilledDescendants } else { cause }
+            let is_incomplete = has_killed || events.descendant_failed_at.is_some();
+            if is_unopened && is_incomplete { ExitCause::KilledDescendants } else { cause }
         }
         Ok(Err(cause)) => cause,
         Err(error) => ExitCause::MachineFault(format!("cannot start a thread: {error}")),
@@ -106,7 +110,7 @@ pub fn run_shim() -> io::Result<()> {
 
 fn read_last_open(metadata: &WorkerMetadata) -> Option<OpenRecord> {
     let path = renewals::get_variable(metadata, environment::LAST_OPEN_FILE)?;
-    Some(OpenRecord::from_bytes(fs::read(path).ok()?.try_into().ok()?))
+    OpenRecord::from_bytes(&fs::read(path).ok()?)
 }
 
 fn record_exit(mut record: &File, cause: &ExitCause, tail: &OutputTail) -> io::Result<()> {

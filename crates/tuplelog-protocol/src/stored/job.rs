@@ -117,7 +117,8 @@ pub enum ExitCause {
     UnfinishedHandle(String),
     /// It has a new command, and waited for the hold before its further handle of this name had replayed (R26).
     UnverifiedHandle(String),
-    /// It exited with 0 before any open, and its descendants, which may be its program, were killed.
+    /// It exited with 0 without opening its process, and a descendant, which may be its program, was killed or
+    /// has failed.
     KilledDescendants,
 }
 
@@ -147,8 +148,8 @@ impl fmt::Display for ExitCause {
             Self::Signal(signal) => write!(formatter, "killed by signal {signal}"),
             Self::LaunchFailed(reason) | Self::MachineFault(reason) => formatter.write_str(reason),
             Self::KilledDescendants => formatter.write_str(
-                "exit code 0 before any open, with descendants that had to be killed; run the \
-                 program in the foreground",
+                "exit code 0 without an open of its process, with descendants that failed or had to \
+                 be killed; run the program in the foreground",
             ),
             Self::ProgressTimeout(timeout) => {
                 write!(formatter, "no call within the progress_timeout of {timeout:?}")

@@ -16,7 +16,8 @@ use crate::ids::{
 };
 use crate::inspect::{ClusterStatus, JobSummary, ProcessFilter, ProcessSummary};
 use crate::job::{
-    AgentDescriptor, Assignment, AssignmentId, AssignmentList, ExitReport, JobSpec, WorkerHistory,
+    AgentDescriptor, Assignment, AssignmentId, AssignmentList, ExitReport, JobSpec, OpenRecord,
+    WorkerHistory,
 };
 use crate::join::{Join, JoinResult};
 use crate::key::{StringDigest, StringTable};
@@ -123,8 +124,11 @@ pub enum ControlRequest {
     /// The response is `Status`.
     GetStatus,
     /// Like `Describe`, for a session that is open. It gets `Finished` if `space` is deleted, and
-    /// `NotFound` if a restore has given its ids to another process or to none.
-    DescribeById { process: ProcessId, space: SpaceId, name: String },
+    /// `NotFound` if a restore has given its ids to another process or to none, or has lost `last_open`.
+    DescribeById { process: ProcessId, space: SpaceId, name: String, last_open: Option<OpenRecord> },
+    /// Like `Open`, for a worker that has opened a process before. It gets `NotFound` if a restore has lost
+    /// that record.
+    OpenAfter(OpenRecord, Open, OpenGuard),
 }
 
 /// A response of the control shard. Requests whose description names none get `Response::Done`.

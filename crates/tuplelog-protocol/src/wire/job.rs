@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::ids::{AssignmentEpoch, Incarnation, JobId, ProcessId};
 pub use crate::stored::job::*;
@@ -39,7 +40,8 @@ pub mod environment {
     pub const SOURCE_IP: &str = "TUPLELOG_SOURCE_IP";
     /// A file that a worker creates to tell its agent that it reaches no server.
     pub const ISOLATION_FILE: &str = "TUPLELOG_ISOLATION_FILE";
-    /// A file that each `open` of the worker overwrites with its [`OpenRecord`](super::OpenRecord).
+    /// A file that each `open` and `finish` of the worker overwrites with its [`OpenRecord`](super::OpenRecord).
+    /// One more byte follows that once the worker has opened its own process.
     pub const LAST_OPEN_FILE: &str = "TUPLELOG_LAST_OPEN_FILE";
     /// If set, `open` replays the recorded log without fencing the process or changing anything.
     pub const READ_ONLY_REPLAY: &str = "TUPLELOG_READ_ONLY_REPLAY";
@@ -126,26 +128,51 @@ impl FromStr for AssignmentId {
     }
 }
 
-/// A committed `open` of a worker, of its own process or of a further handle.
+/// A committed `open` or `finish` of a worker, of its own process or of a further handle. Servers that lack
+/// it were restored from a backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenRecord {
     /// The process.
     pub process: ProcessId,
     /// The incarnation that it started.
     pub incarnation: Incarnation,
+    /// The result of [`Self::hash_name`]. A restored cluster gives the same id to another process.
+    pub name_hash: u64,
+    /// Whether that incarnation has finished the process.
+    pub is_finished: bool,
+    /// Whether the worker has ever opened its own process. It is no part of [`Self::to_bytes`], but any byte
+    /// after those.
+    pub has_opened_own_process: bool,
 }
 
 impl OpenRecord {
-    /// Returns the contents of [`environment::LAST_OPEN_FILE`]. Their length is fixed, so that one write
-    /// replaces them.
-    pub fn to_bytes(self) -> [u8; 16] {
-        (u128::from(self.process.0) << 64 | u128::from(self.incarnation.0)).to_be_bytes()
+    /// The length of [`Self::to_bytes`]. It is fixed, so that one write replaces a record.
+    pub const ENCODED_LENGTH: usize = 40;
+
+    /// Returns the `name_hash` of the process `name` in `space`.
+    pub fn hash_name(space: &str, name: &str) -> u64 {
+        xxh3_64_with_seed(name.as_bytes(), xxh3_64(space.as_bytes()))
     }
 
-    /// The inverse of [`Self::to_bytes`].
-    pub fn from_bytes(bytes: [u8; 16]) -> Self {
-        let bits = u128::from_be_bytes(bytes);
-        Self { process: ProcessId((bits >> 64) as u64), incarnation: Incarnation(bits as u64) }
+    /// Returns the start of [`environment::LAST_OPEN_FILE`]. It has a checksum, because a concurrent read
+    /// can see a part of a write.
+    pub fn to_bytes(self) -> [u8; Self::ENCODED_LENGTH] {
+        let mut words =
+            [self.process.0, self.incarnation.0, self.name_hash, self.is_finished.into(), 0];
+        words[4] = xxh3_64(bytemuck::bytes_of(&words));
+        bytemuck::bytes_of(&words).try_into().expect("the length is that of five words")
+    }
+
+    /// Returns the record at the start of `bytes`, unless that is incomplete or has a wrong checksum.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let has_opened_own_process = bytes.len() > Self::ENCODED_LENGTH;
+        let bytes = bytes.get(..Self::ENCODED_LENGTH)?;
+        let [process, incarnation, name_hash, is_finished, _]: [u64; 5] =
+            bytemuck::pod_read_unaligned(bytes);
+        let (process, incarnation) = (ProcessId(process), Incarnation(incarnation));
+        let is_finished = is_finished != 0;
+        let record = Self { process, incarnation, name_hash, is_finished, has_opened_own_process };
+        (record.to_bytes() == bytes).then_some(record)
     }
 }
 

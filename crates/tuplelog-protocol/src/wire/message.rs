@@ -257,6 +257,7 @@ impl ControlRequest {
             | Self::ConfirmFinish { .. }
             | Self::LocateCopies { .. } => role == Role::Agent,
             Self::Open(..)
+            | Self::OpenAfter(..)
             | Self::Describe { .. }
             | Self::DescribeById { .. }
             | Self::DescribeForStandby { .. }

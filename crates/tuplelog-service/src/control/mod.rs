@@ -218,8 +218,16 @@ impl Service for ControlService {
             ControlRequest::Describe { space, name } => {
                 state.describe_process(&space, &name).map(ControlResponse::Opened)
             }
-            ControlRequest::DescribeById { process, space, name } => {
-                state.describe_opened_process(process, space, &name).map(ControlResponse::Opened)
+            ControlRequest::DescribeById { process, space, name, last_open } => {
+                validation::check_last_open(state, last_open)
+                    .and_then(|()| state.describe_opened_process(process, space, &name))
+                    .map(ControlResponse::Opened)
+            }
+            request @ ControlRequest::OpenAfter(last_open, ..) => {
+                return match validation::check_last_open(state, Some(last_open)) {
+                    Ok(()) => self.dispatch_request(leader, origin, request),
+                    Err(refusal) => leader.reply(origin, Err(refusal)),
+                };
             }
             ControlRequest::ListProcesses { filter, after } => state
                 .list_processes(&filter, after)
@@ -303,6 +311,16 @@ impl ControlService {
                 if !leader.state().cluster().is_initialized() =>
             {
                 return leader.reply(origin, Err(Refusal::Busy(BusyCause::Initializing)));
+            }
+            Request::OpenAfter(last_open, ..) if !leader.state().has_applied_open(last_open) => {
+                // A deposed leader may lack it too.
+                return leader.confirm(origin, request.into());
+            }
+            Request::OpenAfter(last_open, open, guard) => {
+                if last_open.has_opened_own_process {
+                    self.verifications.record_later_open(leader.state(), &open, self.clock.now());
+                }
+                return self.dispatch_request(leader, origin, Request::Open(open, guard));
             }
             Request::Open(open, guard) => {
                 if let Some(member) = open.worker {

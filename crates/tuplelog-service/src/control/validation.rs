@@ -9,7 +9,7 @@ use tuplelog_protocol::control::ControlRequest;
 use tuplelog_protocol::flush::FlushRequest;
 use tuplelog_protocol::inspect::ProcessFilter;
 use tuplelog_protocol::job::{
-    AssignmentId, ExitCause, ExitReport, JobSpec, Launch, ProcessGroup, WorkerHistory,
+    AssignmentId, ExitCause, ExitReport, JobSpec, Launch, OpenRecord, ProcessGroup, WorkerHistory,
 };
 use tuplelog_protocol::join::Join;
 use tuplelog_protocol::key::{MAX_REPORTED_STRING_COUNT, is_reportable_string};
@@ -35,7 +35,7 @@ const MAX_DURATION: Duration = Duration::from_secs(365 * 24 * 3600);
 
 pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> {
     match request {
-        ControlRequest::Open(open, _) => {
+        ControlRequest::Open(open, _) | ControlRequest::OpenAfter(_, open, _) => {
             validate_name("process", &open.name)?;
             validate_space(&open.space, &open.space_settings)
         }
@@ -128,6 +128,19 @@ pub(super) fn check_history(
         report.output_tail += "\ntuplelog: the servers were restored from a backup that lacks the work of this worker\n";
     }
     Some(report)
+}
+
+/// Refuses a request of a worker whose `last_open` a restore has lost. `state` must be current.
+pub(super) fn check_last_open(
+    state: &ControlState,
+    last_open: Option<OpenRecord>,
+) -> Result<(), Refusal> {
+    let Some(open) = last_open.filter(|&open| !state.has_applied_open(open)) else { return Ok(()) };
+    Err(Refusal::NotFound(format!(
+        "the servers were restored from a backup that lacks the work of this worker in process {}; \
+         exit, and the next worker continues from the backup",
+        open.process
+    )))
 }
 
 fn validate_name(kind: &str, name: &str) -> Result<(), Refusal> {

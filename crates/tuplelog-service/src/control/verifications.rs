@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tuplelog_protocol::cluster::WorkerActivity;
+use tuplelog_protocol::control::Open;
 use tuplelog_protocol::ids::{Incarnation, JobId, ProcessId};
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::message::Response;
@@ -94,6 +95,18 @@ impl Verifications {
                 None => SilenceCause::Outage,
             };
             leader.propose(ControlCommand::HoldSilentJob(job, cause), None);
+        }
+    }
+
+    /// Counts `open` as a renewal of the own process of its worker, which has opened that before and may have
+    /// closed it since.
+    pub fn record_later_open(&mut self, state: &ControlState, open: &Open, now: Uptime) {
+        if let Some(member) = open.worker
+            && let Some(process) = state.get_process(member)
+            && (process.is_open() || process.is_finished())
+            && Some(process.epoch()) == open.worker_epoch
+        {
+            self.record_renewal(state, member, process.incarnation(), now);
         }
     }
 

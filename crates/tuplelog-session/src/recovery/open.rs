@@ -82,6 +82,10 @@ impl Opening {
             (None, Some(assignment)) => OpenGuard::Process(assignment.process),
             (None, None) => OpenGuard::Spaces(self.spaces_version),
         };
-        context.send_control(ControlRequest::Open(open, guard), Purpose::Open);
+        let request = match (context.read_last_open)() {
+            Some(last_open) => ControlRequest::OpenAfter(last_open, open, guard),
+            None => ControlRequest::Open(open, guard),
+        };
+        context.send_control(request, Purpose::Open);
     }
 }

@@ -46,9 +46,19 @@ impl ControlState {
 
     /// Returns whether `open` has been applied. That of a deleted space counts.
     pub fn has_applied_open(&self, open: OpenRecord) -> bool {
-        let incarnation = (self.get_process(open.process).map(Process::incarnation))
-            .or_else(|| Some(self.tables.finished.get(open.process)?.incarnation));
-        incarnation.map_or(open.process <= self.tables.last_process, |it| it >= open.incarnation)
+        let row = self.get_process(open.process).map(|it| {
+            let has_finished = it.is_finished() || it.retention.finish_version.is_some();
+            (it.space, &it.name, (it.incarnation, has_finished))
+        });
+        let finished = self.tables.finished.get(open.process);
+        let Some((space, name, progress)) =
+            row.or(finished.map(|it| (it.space, &it.name, (it.incarnation, true))))
+        else {
+            return open.process <= self.tables.last_process;
+        };
+        progress >= (open.incarnation, open.is_finished)
+            && (self.tables.spaces.get(space).ok())
+                .is_none_or(|it| OpenRecord::hash_name(&it.space.name, name) == open.name_hash)
     }
 
     /// Returns what [`Self::get_failure_history`] will after `report`, if that is a new failure.

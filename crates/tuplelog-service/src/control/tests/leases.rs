@@ -1,5 +1,6 @@
 use tuplelog_protocol::control::{JobChange, RecoveryProgress};
 use tuplelog_protocol::job::JobState;
+use tuplelog_protocol::job::OpenRecord;
 
 use super::*;
 
@@ -299,6 +300,48 @@ fn start_hold_with_one_slot(seconds: f64) -> Harness {
     harness.send(ControlRequest::AwaitVerification(process, incarnation));
     assert!(harness.leader.state.get_held_revision(job).is_some());
     harness
+}
+
+#[test]
+fn open_by_a_worker_that_has_closed_its_process_neither_begins_nor_awaits_a_hold() {
+    type Event = fn(&mut Harness, Open);
+    let events: [Event; 3] = [
+        |_, _| {},
+        |harness, _| harness.change_leader(),
+        // The first open of another worker begins a hold.
+        |harness, open| _ = harness.call_control(ControlRequest::Open(open, GUARD)),
+    ];
+    // An agent that has lost the record of a worker starts another one under the same epoch.
+    for (event, is_same_worker) in events.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut harness = Harness::start(1);
+        harness.start_agent(0);
+        harness.call_control(ControlRequest::SubmitJob { token: 1, spec: build_job(2) });
+        let workers = harness.list_assignments(0);
+        let [own_open, other_open] = [0, 1].map(|rank| {
+            let Assignment { process, epoch, ref name, .. } = workers[rank];
+            Open {
+                worker: Some(process),
+                worker_epoch: Some(epoch),
+                ..build_open(name, Some(epoch))
+            }
+        });
+        harness.call_control(ControlRequest::Open(own_open.clone(), GUARD));
+        harness.run_for_seconds(60.0);
+        event(&mut harness, other_open);
+        let last_open = OpenRecord {
+            process: workers[0].process,
+            incarnation: Incarnation(1),
+            name_hash: OpenRecord::hash_name(SPACE, &own_open.name),
+            is_finished: false,
+            has_opened_own_process: is_same_worker,
+        };
+
+        let open = Open { name: "marker".into(), assignment: None, ..own_open };
+        harness.call_control(ControlRequest::OpenAfter(last_open, open, GUARD));
+
+        harness.run_for_seconds(0.2);
+        assert_eq!(harness.leader.state.get_held_revision(JobId(1)).is_none(), is_same_worker);
+    }
 }
 
 #[test]

@@ -64,14 +64,25 @@ fn long_output_is_cut_at_character_boundary() {
 
 #[test]
 fn exit_code_0_finishes_a_process_only_if_the_servers_have_the_history_of_its_worker() {
-    let build_open =
-        |process| OpenRecord { process: ProcessId(process), incarnation: Incarnation(1) };
+    let build_open = |process, name| OpenRecord {
+        process: ProcessId(process),
+        incarnation: Incarnation(1),
+        name_hash: OpenRecord::hash_name(&build_job(1).space, name),
+        is_finished: false,
+        has_opened_own_process: false,
+    };
     // Process 1 is the worker's own, 2 has been opened, and 3 does not exist.
     for (token_offset, last_open, expected_epochs) in [
         (0, None, vec![]),
-        (0, Some(build_open(2)), vec![]),
-        (0, Some(build_open(1)), vec![AssignmentEpoch(2)]),
-        (0, Some(build_open(3)), vec![AssignmentEpoch(2)]),
+        (0, Some(build_open(2, "other")), vec![]),
+        (0, Some(build_open(2, "lost")), vec![AssignmentEpoch(2)]),
+        (
+            0,
+            Some(OpenRecord { is_finished: true, ..build_open(2, "other") }),
+            vec![AssignmentEpoch(2)],
+        ),
+        (0, Some(build_open(1, "worker-0")), vec![AssignmentEpoch(2)]),
+        (0, Some(build_open(3, "lost")), vec![AssignmentEpoch(2)]),
         (1, None, vec![AssignmentEpoch(1)]),
     ] {
         let mut harness = Harness::start(1);
@@ -110,7 +121,12 @@ fn session_is_not_described_as_the_finished_process_that_has_reused_its_id() {
     harness.call(ControlRequest::Finish { process, incarnation }).unwrap();
     let describe = |harness: &mut Harness, space, name: &str| {
         harness
-            .call(ControlRequest::DescribeById { process, space, name: name.into() })
+            .call(ControlRequest::DescribeById {
+                process,
+                space,
+                name: name.into(),
+                last_open: None,
+            })
             .unwrap_err()
     };
 
