@@ -129,11 +129,11 @@ impl ProgressMonitor {
         })
     }
 
-    /// Returns whether the current incarnation of process `id` has reported that it uses no checkpoints.
-    pub fn is_stateless(&self, state: &ControlState, id: ProcessId) -> bool {
+    /// Returns whether the handle of `id` has used or asked about checkpoints, or `None` before its first report.
+    pub fn get_checkpoint_usage(&self, state: &ControlState, id: ProcessId) -> Option<bool> {
         let row =
             self.observations.get(&id).filter(|row| get_worker(state, id) == Some(row.worker));
-        row.and_then(|row| row.activity.as_ref()).is_some_and(|it| !it.uses_checkpoints)
+        row.and_then(|row| row.activity.as_ref()).map(|it| it.uses_checkpoints)
     }
 
     /// Returns for how long the worker of `id` had been in one call when it last reported.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tuplelog_protocol::ids::{JobId, ProcessId};
+use tuplelog_protocol::ids::{CheckpointId, Incarnation, JobId, ProcessId};
 use tuplelog_state::control::{ControlState, Process};
 
 use super::clock::Uptime;
@@ -26,12 +26,44 @@ struct Progress {
     /// The awaited processes whose checkpoints count as progress. None is added after the timeout,
     /// because workers may open new ones without end.
     tracked: BTreeSet<ProcessId>,
+    /// The awaited processes at `started_at`.
+    initially_awaited: BTreeSet<ProcessId>,
+    /// After the timeout: the last checkpoint of each tracked process, and how many more of its flushes
+    /// count as progress.
+    remaining_flushes: BTreeMap<ProcessId, (Option<CheckpointId>, u8)>,
     timeout: Duration,
     /// When that timeout passes. A lower one counts from when this leader first saw it.
     timeout_at: Uptime,
     /// The awaited members without a slot, and when their number last changed.
     pending_count: usize,
     pending_changed_at: Uptime,
+}
+
+impl Progress {
+    /// Returns whether a flush is running that counts as progress. A cooperative process stays awaited
+    /// after its commits, so from the timeout on it gets its current flush and one more, for its `suspend`.
+    fn check_flushes(
+        &mut self,
+        state: &ControlState,
+        flushes: &FlushAdmission,
+        now: Uptime,
+    ) -> bool {
+        if now < self.timeout_at {
+            return self.tracked.iter().any(|&id| flushes.is_flushing(id));
+        }
+        let mut has_flush = false;
+        for &id in &self.tracked {
+            let checkpoint = state.get_process(id).and_then(Process::get_checkpoint_id);
+            let is_flushing = flushes.is_flushing(id);
+            let (last_checkpoint, count) =
+                self.remaining_flushes.entry(id).or_insert((checkpoint, 1 + u8::from(is_flushing)));
+            if std::mem::replace(last_checkpoint, checkpoint) != checkpoint {
+                *count = count.saturating_sub(1);
+            }
+            has_flush |= is_flushing && *count > 0;
+        }
+        has_flush
+    }
 }
 
 /// The suspensions in progress, by job and revision.
@@ -57,6 +89,8 @@ impl Suspensions {
                 started_at: now,
                 last_progress_at: now,
                 tracked: awaited.clone(),
+                initially_awaited: awaited.clone(),
+                remaining_flushes: BTreeMap::new(),
                 timeout,
                 timeout_at,
                 pending_count: 0,
@@ -79,15 +113,33 @@ impl Suspensions {
             if std::mem::replace(&mut progress.pending_count, pending_count) != pending_count {
                 progress.pending_changed_at = now;
             }
+            // The state of the worker is in another handle, and this one would never save any. A handle
+            // that was created since the start, and has yet to report, has little to replay.
+            let is_auxiliary = |id: &ProcessId| {
+                let is_new = || {
+                    !progress.initially_awaited.contains(id)
+                        && state
+                            .get_process(*id)
+                            .is_some_and(|it| it.incarnation() == Incarnation(1))
+                };
+                (state.get_owner(*id).and_then(|owner| state.get_process(owner)))
+                    .is_some_and(Process::has_checkpoint)
+                    && !flushes.is_flushing(*id)
+                    && workers
+                        .get_checkpoint_usage(state, *id)
+                        .map_or_else(is_new, |is_used| !is_used)
+            };
+            let (auxiliary, stateful): (BTreeSet<_>, _) =
+                awaited.iter().copied().partition(is_auxiliary);
             let previous_count = progress.tracked.len();
             if now >= progress.timeout_at {
-                progress.tracked.retain(|id| awaited.contains(id));
-            } else if progress.tracked != *awaited {
-                progress.tracked.clone_from(awaited);
+                progress.tracked.retain(|id| stateful.contains(id));
+            } else {
+                progress.tracked = stateful;
             }
             if progress.tracked.len() < previous_count {
                 progress.last_progress_at = now;
-            } else if progress.tracked.iter().any(|&process| flushes.is_flushing(process)) {
+            } else if progress.check_flushes(state, flushes, now) {
                 // A flush that waits behind those of other jobs advances with each of their chunks.
                 progress.last_progress_at = progress.last_progress_at.max(flushes.last_stored_at());
             }
@@ -100,11 +152,8 @@ impl Suspensions {
                     && workers.is_silent_after(id, progress.started_at, lease, now);
                 // The scheduler would have used a free slot by now.
                 let lacks_slot = is_pending(&id) && now - progress.pending_changed_at >= IDLE_TIME;
-                // The state of the worker is in another handle, and this one would never save any.
-                let is_auxiliary = now - progress.last_progress_at >= IDLE_TIME
-                    && workers.is_stateless(state, id)
-                    && (state.get_owner(id).and_then(|owner| state.get_process(owner)))
-                        .is_some_and(Process::has_checkpoint);
+                let is_auxiliary =
+                    now - progress.last_progress_at >= IDLE_TIME && auxiliary.contains(&id);
                 is_dropped
                     || is_auxiliary
                     || lacks_slot

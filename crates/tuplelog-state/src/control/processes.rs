@@ -133,6 +133,11 @@ impl Process {
         self.checkpoint.is_some()
     }
 
+    /// Returns the id of the last committed checkpoint.
+    pub fn get_checkpoint_id(&self) -> Option<CheckpointId> {
+        self.checkpoint.map(|manifest| manifest.mark.id)
+    }
+
     /// Returns the length of the last committed checkpoint, or 0.
     pub fn get_checkpoint_length(&self) -> u64 {
         self.checkpoint.map_or(0, |manifest| manifest.length)

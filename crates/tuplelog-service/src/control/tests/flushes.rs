@@ -1,6 +1,6 @@
 use tuplelog_protocol::call::CheckpointMark;
 use tuplelog_protocol::chunk::CheckpointManifest;
-use tuplelog_protocol::control::JobChange;
+use tuplelog_protocol::control::{JobChange, RecoveryProgress};
 use tuplelog_protocol::ids::{CallHash, CheckpointId, Digest, Sequence};
 use tuplelog_protocol::job::JobState;
 use tuplelog_protocol::limits::CHUNK_BYTES;
@@ -93,7 +93,7 @@ fn run_flush(harness: &mut Harness, rank: usize, chunk_count: u64) {
         harness.run_for_seconds(1.0);
         request.stored_bytes = Some(index * LENGTH);
     }
-    commit_checkpoint(harness, request, 1);
+    commit_checkpoint(harness, request, harness.request_count);
 }
 
 #[test]
@@ -105,6 +105,22 @@ fn suspension_outlasts_its_timeout_only_while_flushes_progress() {
     harness.run_for_seconds(9.5);
     assert_eq!(harness.leader.state.list_jobs()[0].state, JobState::Suspending);
     harness.run_for_seconds(1.0);
+    assert_eq!(harness.leader.state.list_jobs()[0].state, JobState::Suspended);
+}
+
+#[test]
+fn cooperative_process_extends_a_suspension_by_its_current_flush_and_one_more() {
+    let mut harness = start_job(1);
+    let (process, incarnation) = (harness.list_assignments(0)[0].process, Incarnation(1));
+    let progress = RecoveryProgress::Cooperative;
+    harness.call(ControlRequest::ReportRecovery { process, incarnation, progress }).unwrap();
+    let change = JobChange::Suspend { timeout: Duration::from_secs(20) };
+    harness.call_control(ControlRequest::ChangeJob { job: JobId(1), revision: 0, change });
+
+    [5, 30, 30, 4, 4].into_iter().for_each(|chunk_count| run_flush(&mut harness, 0, chunk_count));
+
+    assert_eq!(harness.leader.state.list_jobs()[0].state, JobState::Suspending);
+    harness.run_for_seconds(2.0);
     assert_eq!(harness.leader.state.list_jobs()[0].state, JobState::Suspended);
 }
 

@@ -53,6 +53,33 @@ fn report_activity(harness: &mut Harness, holder: LeaseHolder, activity: WorkerA
     harness.call_control(ControlRequest::ServerHeartbeat(heartbeat));
 }
 
+/// Opens a further handle of `worker` for 0.5 s, and runs for 0.5 s after its `finish`.
+fn run_task_handle(harness: &mut Harness, worker: &Assignment, index: usize) {
+    let open = build_open(&format!("task-{index}"), None);
+    let open = Open { worker: Some(worker.process), worker_epoch: Some(worker.epoch), ..open };
+    let ControlResponse::Opened(Opened { process, incarnation, .. }) =
+        harness.call_control(ControlRequest::Open(open, GUARD))
+    else {
+        panic!("the open of task {index} failed");
+    };
+    harness.run_for_seconds(0.5);
+    let _ = harness.call(ControlRequest::Finish { process, incarnation });
+    harness.run_for_seconds(0.5);
+}
+
+/// Begins a suspension, in which the own process of `worker` commits a checkpoint.
+fn suspend_with_checkpoint(harness: &mut Harness, worker: &Assignment) {
+    let Opened { process, incarnation, .. } =
+        harness.open_process(&worker.name, Some(worker.epoch));
+    let change = JobChange::Suspend { timeout: Duration::from_secs(600) };
+    harness.call_control(ControlRequest::ChangeJob { job: worker.job, revision: 0, change });
+    let id = CheckpointId { incarnation, counter: 1 };
+    let mark = CheckpointMark { id, sequence: Sequence(1) };
+    let digest = Digest([0; 16]);
+    let manifest = CheckpointManifest { mark, call_hash: Default::default(), length: 1, digest };
+    harness.call(ControlRequest::CommitCheckpoint { process, manifest }).unwrap();
+}
+
 #[test]
 fn worker_of_a_dead_agent_stays_while_its_further_handle_renews() {
     let (mut harness, worker, tile) = start_worker(None);
@@ -156,16 +183,7 @@ fn suspension_does_not_wait_for_a_busy_handle_without_checkpoints() {
     for (uses_checkpoints, expected) in [(false, JobState::Suspended), (true, JobState::Suspending)]
     {
         let (mut harness, worker, tile) = start_worker(None);
-        let Opened { process, incarnation, .. } =
-            harness.open_process(&worker.name, Some(worker.epoch));
-        let change = JobChange::Suspend { timeout: Duration::from_secs(600) };
-        harness.call_control(ControlRequest::ChangeJob { job: worker.job, revision: 0, change });
-        let id = CheckpointId { incarnation, counter: 1 };
-        let mark = CheckpointMark { id, sequence: Sequence(1) };
-        let digest = Digest([0; 16]);
-        let manifest =
-            CheckpointManifest { mark, call_hash: Default::default(), length: 1, digest };
-        harness.call(ControlRequest::CommitCheckpoint { process, manifest }).unwrap();
+        suspend_with_checkpoint(&mut harness, &worker);
 
         for _ in 0..3 {
             let activity = WorkerActivity { uses_checkpoints, ..build_activity(0) };
@@ -208,16 +226,7 @@ fn handles_that_open_and_finish_do_not_extend_a_suspension() {
             return;
         }
         report_activity(&mut harness, tile, build_activity(0));
-        let open = build_open(&format!("task-{index}"), None);
-        let open = Open { worker: Some(worker.process), worker_epoch: Some(worker.epoch), ..open };
-        let ControlResponse::Opened(Opened { process, incarnation, .. }) =
-            harness.call_control(ControlRequest::Open(open, GUARD))
-        else {
-            panic!("the open of task {index} failed");
-        };
-        harness.run_for_seconds(0.5);
-        let _ = harness.call(ControlRequest::Finish { process, incarnation });
-        harness.run_for_seconds(0.5);
+        run_task_handle(&mut harness, &worker, index);
     }
     panic!("the suspension has not ended after 20 s");
 }
@@ -235,4 +244,20 @@ fn stalled_worker_with_a_further_handle_moves_despite_a_progress_timeout() {
     harness.run_for_seconds(20.0);
 
     assert!(!is_assigned(&harness, &worker));
+}
+
+#[test]
+fn handles_without_checkpoints_that_open_and_finish_do_not_delay_a_suspension() {
+    let (mut harness, worker, tile) = start_worker(None);
+    suspend_with_checkpoint(&mut harness, &worker);
+    let activity = WorkerActivity { uses_checkpoints: false, ..build_activity(0) };
+
+    for index in 0..4 {
+        if harness.leader.state.get_job_state(worker.job) == Some(JobState::Suspended) {
+            return;
+        }
+        report_activity(&mut harness, tile, activity.clone());
+        run_task_handle(&mut harness, &worker, index);
+    }
+    panic!("the suspension has not ended after 3 s");
 }
