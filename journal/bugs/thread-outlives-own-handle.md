@@ -15,7 +15,11 @@ checkpoints after the `suspend`. Killing the worker would cut off threads that w
 
 **Cost.** Such a recovery starts 20 s late. A thread that is in a call 20 s after the `suspend` loses its unflushed checkpoint, and replays more.
 
-**Limits.** The library learns of an exception only through `with` (`uncaught_exception_joins_blocked_thread.py`, expected to fail), and cannot end a thread that waits for something else.
+**Without `with`,** the library did not learn of the exception, and the job still hung. The Python package now checks `sys.last_value` before the interpreter
+joins its threads, and starts the same 20 s unless the own handle has finished. That needs the private `threading._register_atexit`: `atexit` runs after the join, and
+a program may replace `sys.excepthook`. The test is `test_uncaught_exception_restarts_a_worker_whose_thread_waits`.
+
+**Limits.** Without `with`, a `sys.exit` looks like a main thread that leaves the work to its threads. The library cannot end a thread that waits for something else.
 
 **A regression,** found by a model that tested this fix: a child that was forked between the crash of the own handle and its reopening inherited the
 timeout, and lost its handles after 20 s. The timeout now applies only in the process that started it.

@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 import numpy
-from conftest import Opener
+from conftest import Opener, run_job
 
 
 def run_program(cluster: Path, space: str, program: str) -> str:
@@ -109,3 +109,22 @@ def test_destructor_stores_a_checkpoint_while_the_interpreter_exits(
     variables = open_process("worker").restore_variables()
     assert variables is not None
     assert variables["u"].tolist() == [0, 2]
+
+
+def test_uncaught_exception_restarts_a_worker_whose_thread_waits(
+    job_cluster: Path, space: str
+) -> None:
+    program = """if True:
+        import threading, tuplelog
+        def wait_for_stop():
+            with tuplelog.open(name="listener") as handle:
+                handle.take(("stop",))
+        process = tuplelog.open()
+        thread = threading.Thread(target=wait_for_stop)
+        thread.start()
+        assert process.incarnation > 1, "the first worker crashes"
+        process.put(("stop",))
+        thread.join()
+        process.finish()
+    """
+    run_job(job_cluster, space, "--", sys.executable, "-c", program)

@@ -24,6 +24,8 @@ type Key = (String, String);
 struct Handle {
     /// The seed of the newest session of the process. That fences the older ones, whose ends are ignored.
     seed: u64,
+    /// Whether it is the process that the worker was assigned.
+    is_own: bool,
     is_closed: bool,
     has_crashed: bool,
 }
@@ -84,7 +86,8 @@ impl Handles {
 
     fn record_open(&mut self, options: &SessionOptions) {
         if let Some(key) = build_key(options) {
-            self.records.insert(key, Handle { seed: options.seed, ..Handle::default() });
+            let is_own = options.assignment.is_some();
+            self.records.insert(key, Handle { seed: options.seed, is_own, ..Handle::default() });
         }
     }
 
@@ -96,6 +99,8 @@ impl Handles {
         };
         if session.is_finished() || matches!(failure, Some(Error::AlreadyFinished { .. })) {
             self.records.remove(&key);
+            // No later worker would continue the further handles.
+            self.orphaned_at.take_if(|_| options.assignment.is_some());
             return;
         }
         let has_crashed = has_crashed(session, is_unwinding);
@@ -104,6 +109,12 @@ impl Handles {
         if options.assignment.is_none() {
             handle.has_crashed |= has_crashed;
         } else if has_crashed || matches!(failure, Some(Error::Suspended { .. })) {
+            self.orphaned_at.get_or_insert((std::process::id(), now));
+        }
+    }
+
+    fn record_program_crash(&mut self, now: Instant) {
+        if self.records.values().any(|handle| handle.is_own) {
             self.orphaned_at.get_or_insert((std::process::id(), now));
         }
     }
@@ -139,8 +150,17 @@ pub(crate) fn record_end(session: &Session, is_unwinding: bool) {
     with_handles(|handles| handles.record_end(session, is_unwinding, Instant::now()));
 }
 
+/// Records that an exception has ended the main thread, while the runtime waits for the other threads.
+/// That is a crash of the worker's own handle, unless it has finished.
+pub fn record_program_crash() {
+    with_handles(|handles| handles.record_program_crash(Instant::now()));
+}
+
 /// Counts the log that the finished `session` leaves until its worker has later checkpoints.
 pub(crate) fn record_finish(session: &Session) {
+    if session.options().assignment.is_some() {
+        record_end(session, false);
+    }
     if build_key(session.options()).is_some() {
         FINISHED_BYTES.fetch_add(session.measure_stored_bytes(), Ordering::Relaxed);
     }

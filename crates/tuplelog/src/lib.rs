@@ -59,6 +59,8 @@ pub use array_order::iterate_in_other_order;
 pub use async_process::AsyncProcess;
 pub use bytes::Bytes;
 pub use checkpoint_buffer::CheckpointBuffer;
+#[doc(hidden)]
+pub use closed_handles::record_program_crash;
 pub use collectives::{Group, Reduction, ResultLayout};
 #[doc(hidden)]
 pub use fork::defer_fork;
