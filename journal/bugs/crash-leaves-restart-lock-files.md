@@ -25,10 +25,19 @@ file that it can lock. It tries the others again at each new path. A program wit
 model took its inputs from a listing of that, which the list shifted after a restart, so the job finished with a wrong result. `TMPDIR` was
 the third attempt, and a third model staged its inputs there: the sum was 11211 instead of 11111. No directory of the program will do.
 
-**Limit.** A lock file stays while a paused predecessor holds it, or if the successor runs on another agent, or without one.
-That includes another agent of the same machine, which `TMPDIR` had covered (`other_agent_keeps_lock_files`).
-That case of `test_recovery_removes_lock_files_and_leaves_the_working_directory_unchanged` is expected to fail.
+**Second fix.** A successor on another agent, or without one, did not find that list, so a plain `job suspend` and `job resume` could fail the job.
+A handle now keeps a second list in `lock-lists` of the rendezvous directory, which all machines share and no program lists. The first list stays: a
+successor elsewhere sees no file on a local disk, and so drops its entry from the shared list. Also considered:
 
-**Cost.** One hidden file for a handle with several paths, and one append for each new path; not measured.
+- An extended attribute of an ancestor directory. ext4 has 4 KiB for those of one inode, and many file systems have none.
+- A glob that is inferred from two consecutive paths. It is a guess, and comes one checkpoint late.
+- A list on the control shard. It would cover every cluster, but needs a new stored command, and a commit for each new path.
+
+**Limit.** A lock file stays while a paused predecessor holds it. It also stays if the successor runs on another agent, or without one, and
+workers have no writable rendezvous directory, as in a cluster with seeds. That case of
+`test_recovery_removes_lock_files_and_leaves_the_working_directory_unchanged` is expected to fail; the others test both lists.
+
+**Cost.** Two hidden files for a handle with several paths, and two appends for each new path; not measured. The first use of a path other than
+`restart_path` now waits while the file system of the rendezvous directory hangs.
 
 **Test.** `successor_removes_the_lock_files_of_a_crash`, in `restart_file::tests`. The job of the tester now finishes its 40 steps.

@@ -25,8 +25,6 @@ SCRIPTS = [
     "clean_environment_wrapper_hangs_job",
     "finished_handles_fill_the_disk",
     "reopened_worker_pins_handles",
-    "cooperative_flushes_extend_suspension",
-    "task_handles_use_whole_timeout",
     "late_handle_mixes_programs",
     "resumed_snapshot_serves_stale_data",
     "sole_replica_serves_live_copy",
@@ -40,9 +38,8 @@ SCRIPTS = [
     "added_server_starts_before_restored_cluster",
     "batch_exceeds_free_space",
     "blocked_handle_disables_progress_timeout",
-    "uncaught_exception_joins_blocked_thread",
+    "system_exit_joins_blocked_thread",
     "newer_checkpoint_leaves_handle_unfinished",
-    "paused_task_handle_fails_job",
     "forked_pool_keeps_restart_file_open",
     "rebooted_majority_blocks",
     "equal_ranks_form_arbitrary_groups",
@@ -55,7 +52,6 @@ SCRIPTS = [
     "full_rendezvous_stops_server",
     "branch_shares_spawned_child",
     "branched_child_blocks_branch",
-    "other_agent_keeps_lock_files",
 ]
 REQUIRED_COMMANDS = ["ip", "mount", "nft", "tc", "timeout", "tuplelog", "unshare"]
 CONCURRENT_SCRIPT_COUNT = 14

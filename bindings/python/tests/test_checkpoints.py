@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import os
 import pickle
 import shutil
 import stat
@@ -215,6 +216,45 @@ def test_wait_for_a_predecessor_outlasts_the_progress_timeout(
     run_job(job_cluster, space, *options, "--", sys.executable, "-c", program, tmp_path / "state")
 
 
+def test_restore_waits_for_another_handle_of_an_earlier_worker(
+    job_cluster: Path, space: str, tmp_path: Path
+) -> None:
+    # The first worker has a part outside its agent, which outlives it as on a paused machine.
+    holder_program = """if True:
+        import json, os, pathlib, sys, tuplelog
+        os.chdir(sys.argv[1])
+        os.environ.update(json.loads(pathlib.Path("environment").read_text()))
+        handle = tuplelog.open(name="task-1")
+        handle.restore_file("state")
+        pathlib.Path("locked").write_text("")
+        pathlib.Path("waiting").read_text()
+    """
+    program = """if True:
+        import json, logging, os, pathlib, sys, tuplelog
+        os.chdir(sys.argv[1])
+        with tuplelog.open() as process:
+            if process.incarnation == 1:
+                pathlib.Path("environment").write_text(json.dumps(dict(os.environ)))
+                pathlib.Path("locked").read_text()
+                os._exit(1)
+            def release_holder(record):
+                if "earlier incarnation" in record.getMessage():
+                    pathlib.Path("waiting").write_text("")
+            logging.getLogger("tuplelog").addFilter(release_holder)
+            for name in ["task-0", "task-1"]:
+                with tuplelog.open(name=name) as handle:
+                    handle.restore_file("state")
+    """
+    for name in ["environment", "locked", "waiting"]:
+        os.mkfifo(tmp_path / name)
+    with subprocess.Popen([sys.executable, "-c", holder_program, tmp_path]) as holder:
+        try:
+            run_job(job_cluster, space, "--", sys.executable, "-c", program, tmp_path)
+            assert holder.wait() == 0
+        finally:
+            holder.kill()
+
+
 def test_wait_for_a_predecessor_ends_at_the_deadline(
     cluster: Path, space: str, tmp_path: Path
 ) -> None:
@@ -245,12 +285,26 @@ def test_directory_of_restart_directories_gets_no_hidden_file(
     assert sorted(path.name for path in tmp_path.iterdir()) == names
 
 
+def write_seeded_cluster_file(cluster: Path) -> Path:
+    """Return a copy of the file `cluster` that has seeds instead of a rendezvous directory."""
+    entries = (cluster.parent / "rendezvous").glob("[0-9a-f]*")
+    seeds = [entry.read_text().split()[1] for entry in entries if not entry.suffix]
+    lines = cluster.read_text().splitlines()
+    lines = [line for line in lines if not line.startswith(("rendezvous_directory", "seeds"))]
+    path = cluster.with_name("seeded.toml")
+    path.write_text("\n".join([f"seeds = {seeds}", *lines]))
+    return path
+
+
 @pytest.mark.parametrize(
-    "machine",
+    ("machine", "has_seeds"),
     [
-        "first",
+        ("first", False),
+        ("first", True),
+        ("second", False),
         pytest.param(
             "second",
+            True,
             marks=pytest.mark.xfail(
                 strict=True, reason="see journal/bugs/crash-leaves-restart-lock-files.md"
             ),
@@ -258,8 +312,14 @@ def test_directory_of_restart_directories_gets_no_hidden_file(
     ],
 )
 def test_recovery_removes_lock_files_and_leaves_the_working_directory_unchanged(
-    cluster: Path, space: str, tmp_path: Path, machine: str, monkeypatch: pytest.MonkeyPatch
+    cluster: Path,
+    space: str,
+    tmp_path: Path,
+    machine: str,
+    has_seeds: bool,
+    monkeypatch: pytest.MonkeyPatch,
 ) -> None:
+    cluster = write_seeded_cluster_file(cluster) if has_seeds else cluster
     for name in ["first", "second", "inputs", "1", "2"]:
         (tmp_path / name).mkdir()
     monkeypatch.chdir(tmp_path / "inputs")

@@ -14,7 +14,9 @@ use crate::agent_directory::{get_agent_directory, read_last_open, report_open};
 use crate::collectives::{TupleSpace, check_take_templates};
 use crate::fork::ProcessLocal;
 use crate::options::{GroupPosition, WorkerEnvironment};
-use crate::restart_file::{PredecessorWait, RestartFileReader, RestartFiles};
+use crate::restart_file::{
+    PredecessorWait, RestartFileReader, RestartFiles, SHARED_LIST_DIRECTORY,
+};
 use crate::session_driver::{Progress, SessionDriver};
 use crate::{ArgumentError, CheckpointBuffer, Error, Result, closed_handles};
 
@@ -73,6 +75,9 @@ impl AsyncProcess {
         mut options: SessionOptions,
         WorkerEnvironment { group_position, agent_socket }: WorkerEnvironment,
     ) -> Result<Self> {
+        let shared_list_directory = (dialer.cluster().get_rendezvous_directory())
+            .filter(|_| options.mode == OpenMode::Recover)
+            .map(|directory| directory.join(SHARED_LIST_DIRECTORY));
         let (space, name) = (options.space.clone(), options.name.clone());
         let is_read_only_replay = options.mode == OpenMode::ReadOnlyReplay;
         let is_writable = !is_read_only_replay && options.standby.is_none();
@@ -94,10 +99,10 @@ impl AsyncProcess {
             true => RestartFiles::new(is_writable.then_some((id, incarnation))),
             false => RestartFiles::for_standby((id, incarnation)),
         };
-        let restart_files = match get_agent_directory() {
-            Some(directory) => restart_files.with_lock_list(id, &directory),
-            None => restart_files,
-        };
+        let mut restart_files = restart_files.with_worker(driver.lock().session().options().worker);
+        for directory in get_agent_directory().into_iter().chain(shared_list_directory) {
+            restart_files = restart_files.with_lock_list(id, &directory);
+        }
         Ok(Self {
             driver: ProcessLocal::new(driver),
             identity,

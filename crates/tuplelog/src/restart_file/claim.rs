@@ -12,14 +12,15 @@ use std::sync::{Mutex, PoisonError};
 use std::time::SystemTime;
 
 use tuplelog_protocol::ids::{Incarnation, ProcessId};
+use tuplelog_protocol::job::AssignmentId;
 use tuplelog_transport::touch_file;
 
-use super::file_lock::FileLock;
+use super::file_lock::{COMMON_OFFSET, FileLock, LockHolder};
 use super::mark::RestoreMark;
 use crate::fork::{ProcessLocal, defer_fork};
 
 const REMEDY: &str = "use the restart path of the process, which is private to its handle";
-/// The low bits of the holder id of a lock are the incarnation, and the others are the process.
+/// The low bits of an id of a [`LockHolder`] are the incarnation or the epoch, and the others are the process.
 const INCARNATION_BIT_COUNT: u32 = 24;
 
 /// The claims of this OS process, each with its lock file unless that has been removed.
@@ -29,16 +30,23 @@ type ClaimTable = BTreeMap<PathBuf, (Claimant, Option<FileLock>)>;
 pub(super) struct Claimant {
     token: u64,
     incarnation: Option<(ProcessId, Incarnation)>,
-    /// Identifies its locks to other OS processes, or is 0.
-    holder_id: i64,
+    /// Identifies its locks to other OS processes.
+    holder: LockHolder,
     opened_at: SystemTime,
 }
 
 impl Claimant {
     pub fn new(incarnation: Option<(ProcessId, Incarnation)>) -> Self {
         let token = getrandom::u64().expect("the operating system provides random numbers");
-        let holder_id = incarnation.and_then(encode_holder_id).unwrap_or(0);
-        Self { token, incarnation, holder_id, opened_at: SystemTime::now() }
+        let handle_id =
+            incarnation.map_or(0, |(id, incarnation)| encode_holder_id(id, incarnation.0));
+        let holder = LockHolder { handle_id, worker_id: 0 };
+        Self { token, incarnation, holder, opened_at: SystemTime::now() }
+    }
+
+    pub fn with_worker(mut self, worker: AssignmentId) -> Self {
+        self.holder.worker_id = encode_holder_id(worker.process, worker.epoch.0);
+        self
     }
 
     /// The locks of a standby outlast its promotion, so they name the `incarnation` that it would start.
@@ -50,16 +58,23 @@ impl Claimant {
         self.incarnation.is_some()
     }
 
-    /// Returns whether an earlier incarnation in another OS process has locked the canonical `path`.
+    /// Returns whether an earlier incarnation, or any handle of a worker that this one has replaced, has
+    /// locked the canonical `path` in another OS process. A standby has a later epoch than the live worker.
     pub fn has_predecessor_lock(self, path: &Path) -> bool {
-        let own_id = if self.is_writable() { self.holder_id } else { 0 };
-        let earlier_ids = (own_id >> INCARNATION_BIT_COUNT << INCARNATION_BIT_COUNT) + 1..own_id;
+        let is_earlier = |id: i64, own_id: i64| {
+            ((own_id >> INCARNATION_BIT_COUNT << INCARNATION_BIT_COUNT) + 1..own_id).contains(&id)
+        };
+        let is_predecessor = |other: LockHolder| {
+            self.is_writable()
+                && (is_earlier(other.handle_id, self.holder.handle_id)
+                    || is_earlier(other.worker_id, self.holder.worker_id))
+        };
         access_table(|table| {
             let mut options = fs::File::options();
             options.read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK);
             let Ok(file) = options.open(get_lock_path(path)) else { return false };
             let mut own_locks = table.values().filter_map(|(_, lock)| lock.as_ref());
-            FileLock::find_holder_id(&file).is_some_and(|id| earlier_ids.contains(&id))
+            FileLock::find_holder(&file).is_some_and(is_predecessor)
                 && file.metadata().is_ok_and(|it| !own_locks.any(|lock| lock.is_file(&it)))
         })
     }
@@ -218,10 +233,10 @@ pub(super) fn remove_stale_lock_file(path: &Path, claimant: Claimant) -> io::Res
     })
 }
 
-/// Returns `None` if the ids do not fit.
-fn encode_holder_id((process, incarnation): (ProcessId, Incarnation)) -> Option<i64> {
-    let base = i64::try_from(process.0).ok()?.checked_mul(1 << INCARNATION_BIT_COUNT)?;
-    (incarnation.0 >> INCARNATION_BIT_COUNT == 0).then(|| base + incarnation.0 as i64)
+/// Returns 0 if the numbers do not fit. `counter` is an incarnation or an epoch.
+fn encode_holder_id(process: ProcessId, counter: u64) -> i64 {
+    let id = i128::from(process.0) << INCARNATION_BIT_COUNT | i128::from(counter);
+    if counter >> INCARNATION_BIT_COUNT == 0 && id < COMMON_OFFSET.into() { id as i64 } else { 0 }
 }
 
 fn access_table<T>(access: impl FnOnce(&mut ClaimTable) -> T) -> T {
@@ -242,7 +257,7 @@ fn get_lock_path(path: &Path) -> PathBuf {
 fn lock_file(path: &Path, claimant: Claimant) -> io::Result<FileLock> {
     let lock_path = get_lock_path(path);
     loop {
-        let lock = match FileLock::acquire(FileLock::open_file(&lock_path)?, claimant.holder_id) {
+        let lock = match FileLock::acquire(FileLock::open_file(&lock_path)?, claimant.holder) {
             Ok(lock) => lock.ok_or_else(create_conflict_error)?,
             Err(cause) => {
                 return Err(io::Error::other(format!("it cannot be locked: {cause}; {REMEDY}")));

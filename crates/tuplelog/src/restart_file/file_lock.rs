@@ -4,7 +4,7 @@
 //! directory. So this is a lock of an open file description, which lasts until the last reference to
 //! that is gone. The only reference is a mapping: it needs no descriptor, and no child inherits it.
 //!
-//! The length of the locked range identifies the holder. Unlike contents, it appears and ends with the lock.
+//! The bounds of the locked range identify the holder. Unlike contents, they appear and end with the lock.
 
 use std::fs::{self, File, Metadata};
 use std::io;
@@ -13,6 +13,18 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use memmap2::{Advice, Mmap, MmapOptions};
+
+/// Every locked range contains the byte before this offset, so any two conflict.
+pub(super) const COMMON_OFFSET: i64 = 1 << 62;
+
+/// The holder of a lock. Each id is in `0..COMMON_OFFSET`, and 0 if it is unknown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct LockHolder {
+    /// The process and the incarnation of the handle.
+    pub handle_id: i64,
+    /// The process and the epoch of the assignment of its worker.
+    pub worker_id: i64,
+}
 
 pub(super) struct FileLock {
     _mapping: Mmap,
@@ -29,9 +41,9 @@ impl FileLock {
     }
 
     /// Returns `None` if `file` is locked. Forks must have been deferred since it was opened.
-    /// `holder_id` is 0 for an anonymous holder, and never negative.
-    pub fn acquire(file: File, holder_id: i64) -> io::Result<Option<Self>> {
-        let range = create_range(holder_id);
+    pub fn acquire(file: File, holder: LockHolder) -> io::Result<Option<Self>> {
+        let range =
+            create_range(holder.worker_id, COMMON_OFFSET + holder.handle_id - holder.worker_id);
         // SAFETY: the descriptor is open, and `range` outlives the call.
         if unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &raw const range) } != 0 {
             let error = io::Error::last_os_error();
@@ -45,12 +57,14 @@ impl FileLock {
         Ok(Some(Self { _mapping: mapping, identity: (metadata.dev(), metadata.ino()) }))
     }
 
-    /// Returns the `holder_id` of the lock on `file`, if it has one.
-    pub fn find_holder_id(file: &File) -> Option<i64> {
-        let mut range = create_range(0);
+    /// Returns the holder of the lock on `file`, if it has one.
+    pub fn find_holder(file: &File) -> Option<LockHolder> {
+        let mut range = create_range(0, 0);
         // SAFETY: the descriptor is open, and `range` outlives the call.
         let status = unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_GETLK, &raw mut range) };
-        (status == 0 && i32::from(range.l_type) != libc::F_UNLCK).then_some(range.l_len)
+        let handle_id = (range.l_start.saturating_add(range.l_len) - COMMON_OFFSET).max(0);
+        (status == 0 && i32::from(range.l_type) != libc::F_UNLCK)
+            .then_some(LockHolder { handle_id, worker_id: range.l_start })
     }
 
     /// Returns whether `path` names the locked file. Fails if it names none.
@@ -63,8 +77,13 @@ impl FileLock {
     }
 }
 
-/// All ranges start at offset 0, so any two conflict. A `length` of 0 selects the whole file.
-fn create_range(length: i64) -> libc::flock {
+/// A `length` of 0 selects the rest of the file.
+fn create_range(start: i64, length: i64) -> libc::flock {
     // SAFETY: `flock` has only integers.
-    libc::flock { l_type: libc::F_WRLCK as _, l_len: length, ..unsafe { std::mem::zeroed() } }
+    libc::flock {
+        l_type: libc::F_WRLCK as _,
+        l_start: start,
+        l_len: length,
+        ..unsafe { std::mem::zeroed() }
+    }
 }

@@ -1,20 +1,24 @@
 //! A file that lists the paths for which a process has lock files, so that its next incarnation can remove
 //! those that a crash has left.
 //!
-//! The program may list or remove any of its directories, even `TMPDIR`, so the list is in that of the agent.
-//! It only serves the cleanup: its errors fail no call.
+//! The program may list or remove any of its directories, even `TMPDIR`, so one list is in that of the agent.
+//! Another is in the rendezvous directory, for a successor on another agent or without one.
+//! A list only serves the cleanup: its errors fail no call.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Read, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use tuplelog_protocol::ids::{Digest, ProcessId};
 
 use super::claim::{Claimant, list_locked_paths, remove_stale_lock_file};
+
+/// The lists have a directory of their own, because every client lists the rendezvous directory.
+pub(crate) const SHARED_LIST_DIRECTORY: &str = "lock-lists";
 
 pub(super) struct LockList {
     claimant: Claimant,
@@ -78,6 +82,11 @@ impl LockList {
         paths.extend(self.inherited_paths.iter().cloned().chain([new_path.to_owned()]));
         self.next_compaction = self.added_count + paths.len();
         let bytes = Vec::from_iter(paths.iter().flat_map(|path| encode_entry(path)));
+        if let Some(directory) =
+            self.list_path.parent().filter(|it| it.ends_with(SHARED_LIST_DIRECTORY))
+        {
+            let _ = DirBuilder::new().mode(0o700).create(directory);
+        }
         let mut file = open_list(&self.list_path, File::options().write(true).create(true))?;
         file.write_all(&bytes)?;
         file.set_len(bytes.len() as u64)

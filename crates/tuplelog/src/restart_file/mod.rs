@@ -19,9 +19,11 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use tuplelog_protocol::ids::{Incarnation, ProcessId};
+use tuplelog_protocol::job::AssignmentId;
 
 use self::claim::{Claimant, DirectoryClaim};
 use self::lock_list::LockList;
+pub(crate) use self::lock_list::SHARED_LIST_DIRECTORY;
 pub(crate) use self::predecessor_wait::PredecessorWait;
 use self::private_directory::PrivateDirectory;
 pub use self::stable_read::{RestartFileReader, read_restart_file};
@@ -41,8 +43,8 @@ pub struct RestartFiles {
     claimant: Claimant,
     /// From the least recently used.
     claims: VecDeque<DirectoryClaim>,
-    /// It is dropped after the lock files that it lists.
-    lock_list: Option<LockList>,
+    /// They are dropped after the lock files that they list.
+    lock_lists: Vec<LockList>,
     private_directory: Option<PrivateDirectory>,
 }
 
@@ -52,7 +54,7 @@ impl RestartFiles {
         Self {
             claimant: Claimant::new(incarnation),
             claims: VecDeque::new(),
-            lock_list: None,
+            lock_lists: Vec::new(),
             private_directory: None,
         }
     }
@@ -62,10 +64,17 @@ impl RestartFiles {
         Self { claimant: Claimant::for_standby(incarnation), ..Self::new(None) }
     }
 
-    /// Makes the handle remove the lock files that crashes of `process` have left. All its incarnations
-    /// must give one `list_directory`.
-    pub fn with_lock_list(self, process: ProcessId, list_directory: &Path) -> Self {
-        Self { lock_list: Some(LockList::new(list_directory, process, self.claimant)), ..self }
+    /// Names `worker` in the locks of the handle. It must precede every other call.
+    pub(crate) fn with_worker(mut self, worker: Option<AssignmentId>) -> Self {
+        self.claimant = worker.map_or(self.claimant, |worker| self.claimant.with_worker(worker));
+        self
+    }
+
+    /// Makes the handle remove the lock files that crashes of `process` have left, if those incarnations
+    /// gave the same `list_directory`. Each call adds a list.
+    pub fn with_lock_list(mut self, process: ProcessId, list_directory: &Path) -> Self {
+        self.lock_lists.push(LockList::new(list_directory, process, self.claimant));
+        self
     }
 
     /// Records that the handle was not fenced before its restores, so that it leaves no lock file behind.
@@ -142,11 +151,8 @@ impl RestartFiles {
         }
         let index = self.claims.iter().rposition(|claim| claim.path() == target);
         let is_recent = index.is_some_and(|index| index + RECENT_CLAIM_COUNT >= self.claims.len());
-        if !is_recent
-            && !self.is_private(target)
-            && let Some(lock_list) = &mut self.lock_list
-        {
-            lock_list.add_path(target, is_restore);
+        if !is_recent && !self.is_private(target) {
+            self.lock_lists.iter_mut().for_each(|list| list.add_path(target, is_restore));
         }
         let claim = match index.and_then(|index| self.claims.remove(index)) {
             Some(claim) if claim.is_held() => claim,

@@ -1,11 +1,11 @@
-use super::file_lock::FileLock;
+use super::file_lock::{FileLock, LockHolder};
 use super::*;
 
 /// Asks the kernel, as another OS process would.
 fn is_locked(directory: &Path, name: &str) -> bool {
     let _guard = crate::defer_fork();
     let file = FileLock::open_file(&directory.join(format!(".{name}.tuplelog-lock"))).unwrap();
-    FileLock::acquire(file, 0).unwrap().is_none()
+    FileLock::acquire(file, LockHolder::default()).unwrap().is_none()
 }
 
 #[test]
@@ -28,7 +28,9 @@ fn child_of_a_fork_does_not_keep_a_lock() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join(".restart.tuplelog-lock");
     let guard = crate::defer_fork();
-    let lock = FileLock::acquire(FileLock::open_file(&path).unwrap(), 0).unwrap().unwrap();
+    let lock = FileLock::acquire(FileLock::open_file(&path).unwrap(), LockHolder::default())
+        .unwrap()
+        .unwrap();
     drop(guard);
     // SAFETY: the child makes only a system call.
     let child = unsafe { libc::fork() };
@@ -264,7 +266,9 @@ fn only_the_lock_of_an_earlier_incarnation_in_another_os_process_is_awaited() {
     {
         let guard = crate::defer_fork();
         let file = FileLock::open_file(&path.with_file_name(".state.tuplelog-lock")).unwrap();
-        let _lock = FileLock::acquire(file, holder_id).unwrap().unwrap();
+        let _lock = FileLock::acquire(file, LockHolder { handle_id: holder_id, worker_id: 0 })
+            .unwrap()
+            .unwrap();
         drop(guard);
         assert_eq!(files.has_predecessor_lock(&path), is_expected, "holder_id {holder_id:#x}");
     }
@@ -279,5 +283,27 @@ fn lock_of_a_standby_names_the_incarnation_of_its_promotion() {
     let mut standby = RestartFiles::for_standby((ProcessId(1), Incarnation(2)));
     standby.claim_path(&directory.path().join("state")).unwrap();
     let file = FileLock::open_file(&directory.path().join(".state.tuplelog-lock")).unwrap();
-    assert_eq!(FileLock::find_holder_id(&file), Some(0x100_0002));
+    assert_eq!(FileLock::find_holder(&file).unwrap().handle_id, 0x100_0002);
+}
+
+#[test]
+fn lock_of_another_process_is_awaited_only_if_its_worker_was_replaced_by_this_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("state");
+    let mut files = open_incarnation(2).with_worker("7:2".parse().ok());
+    for (worker_id, is_expected) in [
+        (0x700_0001, true),
+        (0x700_0002, false),
+        (0x700_0003, false),
+        (0x600_0001, false),
+        (0, false),
+    ] {
+        let guard = crate::defer_fork();
+        let file = FileLock::open_file(&path.with_file_name(".state.tuplelog-lock")).unwrap();
+        let holder = LockHolder { handle_id: 0x200_0001, worker_id };
+        let _lock = FileLock::acquire(file, holder).unwrap().unwrap();
+        drop(guard);
+        assert_eq!(files.has_predecessor_lock(&path), is_expected, "worker_id {worker_id:#x}");
+        assert!(files.claim_path(&path).is_err());
+    }
 }
