@@ -16,9 +16,4 @@ predecessor. Only format 5 retains handles, so no released log applies different
 
 **What remains.** From reading the code, such a second worker is still refused if it opens the handle before its own process.
 
-**Cost.** The logs of those handles stay until the worker's own process finishes, as after any restart. A model that tested this fix, and did not write it,
-showed that this is a regression for a worker that opens its own process again for each batch: its job now fills a quota of 256 MiB, and hangs
-(`reopened_worker_pins_handles`, expected to fail). The fix stays, because without it one crash could end a job for good. Detaching only at the open of
-another OS process would avoid that cost, and was not tried.
-
-**Test.** `next_incarnation_of_the_owner_opens_a_finished_handle_under_the_same_epoch`. The testers' four scenarios pass on real processes.
+**Cost.** The logs of those handles first stayed until the worker's own process finished, which was [a regression](reopened-worker-pins-handles.md).

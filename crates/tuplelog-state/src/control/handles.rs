@@ -85,12 +85,14 @@ impl ControlState {
     /// Returns whether a worker of `owner` has left a log that only another worker can continue.
     ///
     /// Nothing reopens the process of a shell command, or the earlier names of a program that has created
-    /// a new one. A handle whose worker a migration has presumed counts while a hold awaits it.
+    /// a new one. A handle whose worker a migration has presumed counts while a hold awaits it. A skipped
+    /// handle counts until the current worker has finished another, since that may have crashed before.
     pub(super) fn has_unfinished_handle(&self, owner: ProcessId) -> bool {
         let Process { epoch, new_name_epoch, .. } = self.tables.processes[&owner];
         let is_reopened = |handle: &Process| {
             !is_shell_process_name(&handle.name)
                 && (new_name_epoch != Some(epoch) || handle.worker_epoch == Some(epoch))
+                && !(self.is_skipped_handle(handle, owner) && self.has_finished_handle(owner))
         };
         self.iter_further_handles(owner).any(|(_, handle)| is_reopened(handle))
             || (self.has_awaited_logs(owner) && new_name_epoch != Some(epoch))
@@ -173,7 +175,7 @@ impl ControlState {
     }
 
     pub(super) fn summarize_owner(&self, id: ProcessId) -> Option<OwnerSummary> {
-        let process = self.get_process(id).filter(|process| !process.is_finished())?;
+        let process = self.get_logged_process(id)?;
         let owner = process.worker.filter(|&owner| owner != id)?;
         Some(OwnerSummary {
             process: owner,

@@ -246,7 +246,7 @@ impl ControlState {
             name: process.name.to_string(),
             job: process.job,
             origin_job: None,
-            owner: None,
+            owner: self.summarize_owner(id),
             group_position: None,
             state: ProcessState::Finished,
             incarnation: process.incarnation,

@@ -32,6 +32,12 @@ pub(super) struct Retention {
     pub finish_version: Option<FeedVersion>,
     /// The durable checkpoint of its owner at that `finish`.
     owner_checkpoint: Option<CheckpointId>,
+    /// The incarnation of its owner at that `finish`.
+    owner_incarnation: Incarnation,
+    /// The last incarnation during which its worker has created a transient handle.
+    creating_incarnation: Incarnation,
+    /// Whether any of its workers has opened a retained handle. It spares other owners a scan of all rows.
+    has_reopened_handle: bool,
     /// Whether a worker has tried to open it after its own `finish`. The program then expects a refusal
     /// from there on.
     was_refused: bool,
@@ -54,6 +60,18 @@ impl Retention {
     /// The first commit of an incarnation may be that of the checkpoint that it has restored.
     fn has_saved_checkpoint(&self) -> bool {
         self.commit_versions[1] > FeedVersion(0)
+    }
+}
+
+impl Process {
+    /// Returns the checkpoint that its current worker has restored, once that has reported it.
+    fn get_restored_checkpoint(&self) -> Option<CheckpointId> {
+        match self.replay {
+            Some(RecoveryProgress::Replaying { restored, .. }) if self.is_open() => {
+                restored.map(|(id, _)| id)
+            }
+            _ => None,
+        }
     }
 }
 
@@ -81,13 +99,10 @@ impl ControlState {
             return None;
         }
         let owner = &self.tables.processes[&worker.process];
-        let restored = match owner.replay {
-            // The report is that of the original, and a standby sends none.
-            _ if owner.epoch != worker.epoch => owner.checkpoint.map(|manifest| manifest.mark.id),
-            Some(RecoveryProgress::Replaying { restored, .. }) if owner.is_open() => {
-                restored.map(|(id, _)| id)
-            }
-            _ => None,
+        // The report is that of the original, and a standby sends none.
+        let restored = match owner.epoch == worker.epoch {
+            true => owner.get_restored_checkpoint(),
+            false => owner.checkpoint.map(|manifest| manifest.mark.id),
         };
         let Retention { was_refused, owner_checkpoint, .. } = handle.retention;
         (!was_refused || restored <= owner_checkpoint).then_some(handle)
@@ -133,6 +148,11 @@ impl ControlState {
     /// Makes process `id` unfinished again, if it is a retained handle.
     pub(super) fn restore_retained_handle(&mut self, id: ProcessId) {
         if let Some(handle) = self.remove_retained_handle(id) {
+            let owner = handle.worker.expect("a retained handle has an owner");
+            self.tables
+                .processes
+                .entry(owner)
+                .and_modify(|it| it.retention.has_reopened_handle = true);
             self.tables.finished.remove(id);
             self.tables.processes.insert(id, handle);
         }
@@ -147,14 +167,16 @@ impl ControlState {
 
     /// Notes whether the process `id`, which a worker has just opened, is a transient further handle.
     pub(super) fn classify_opened_handle(&mut self, id: ProcessId) {
-        let Some(owner) = self.get_owner(id).map(|owner| &self.tables.processes[&owner]) else {
-            return;
-        };
-        let handle = &self.tables.processes[&id];
+        let Some(owner_id) = self.get_owner(id) else { return };
+        let (owner, handle) = (&self.tables.processes[&owner_id], &self.tables.processes[&id]);
         let is_transient = handle.incarnation == Incarnation(1)
             && handle.get_opener() == owner.get_opener()
             && owner.retention.has_saved_checkpoint();
         self.tables.processes.entry(id).and_modify(|it| it.retention.is_transient = is_transient);
+        if is_transient {
+            let owner = self.tables.processes.get_mut(&owner_id).expect("it was read");
+            owner.retention.creating_incarnation = owner.incarnation;
+        }
     }
 
     /// Finishes process `id` as a retained handle, if its worker can be restarted. Returns whether it did.
@@ -174,7 +196,9 @@ impl ControlState {
         let job = self.get_supervising_job(id);
         let version = self.feed_version();
         let checkpoint = self.tables.processes[&owner].checkpoint.map(|manifest| manifest.mark.id);
+        let owner_incarnation = self.tables.processes[&owner].incarnation;
         let retention = &mut self.tables.processes.get_mut(&id).expect("it was read").retention;
+        retention.owner_incarnation = owner_incarnation;
         (retention.finish_version, retention.owner_checkpoint) = (Some(version), checkpoint);
         self.move_to_retained_handles(id, owner);
         self.stop_awaiting_checkpoint(job, id);
@@ -212,9 +236,37 @@ impl ControlState {
         }
     }
 
+    /// Frees the logs of the retained and the skipped handles of `owner`, which finishes.
     pub(super) fn release_handles_of(&mut self, owner: ProcessId) {
-        let handles = self.get_process(owner).map(|owner| owner.retention.handles.clone());
-        handles.into_iter().flatten().for_each(|id| self.release_handle(id));
+        let Some(retention) = self.get_process(owner).map(|it| it.retention.clone()) else {
+            return;
+        };
+        retention.handles.into_iter().for_each(|id| self.release_handle(id));
+        if retention.has_reopened_handle {
+            let skipped =
+                self.unfinished_processes().filter(|(_, it)| self.is_skipped_handle(it, owner));
+            for id in skipped.map(|(id, _)| id).collect::<Vec<_>>() {
+                self.finish_process(id);
+            }
+        }
+    }
+
+    /// Returns whether only an earlier worker of `owner` has opened `handle` again after its `finish`. Its
+    /// work is complete, and the current worker may have restored a newer checkpoint than that one.
+    pub(super) fn is_skipped_handle(&self, handle: &Process, owner: ProcessId) -> bool {
+        handle.retention.finish_version.is_some()
+            && handle.job.is_none()
+            && handle.worker.or(handle.abandoning_worker) == Some(owner)
+            && handle.worker_epoch != Some(self.tables.processes[&owner].epoch)
+    }
+
+    /// Returns whether the current worker of `owner` has finished one of its retained handles.
+    pub(super) fn has_finished_handle(&self, owner: ProcessId) -> bool {
+        let Process { epoch, retention, .. } = &self.tables.processes[&owner];
+        retention
+            .handles
+            .iter()
+            .any(|id| self.tables.retained_handles[id].worker_epoch == Some(*epoch))
     }
 
     /// Releases the retained handles that are in `space`, or whose owners are.
@@ -243,12 +295,21 @@ impl ControlState {
     /// Lists the transient handles of `owner` that have finished before every checkpoint from which a
     /// successor could reach their open: that of `owner`, and those of the older handles of the same worker
     /// that were open at that `finish`.
+    ///
+    /// After another open of `owner`, the program may have yet to open a detached handle again. That is kept
+    /// until a later incarnation has restored a newer checkpoint and has gone on to a new handle.
     fn list_obsolete_handles(&self, owner: ProcessId) -> Vec<ProcessId> {
         let process = &self.tables.processes[&owner];
         let saved_version = process.retention.get_version_before_checkpoint();
         let is_of_worker = |handle: &Process| handle.get_opener() == process.get_opener();
+        let is_superseded = |handle: &Process| {
+            handle.worker_epoch == Some(AssignmentEpoch(0))
+                && handle.retention.owner_incarnation < process.retention.creating_incarnation
+                && handle.retention.owner_checkpoint < process.get_restored_checkpoint()
+        };
         let is_candidate = |handle: &Process| {
             handle.retention.is_transient
+                && (is_of_worker(handle) || is_superseded(handle))
                 && handle.retention.finish_version.is_some_and(|version| version < saved_version)
         };
         let retained = process.retention.handles.iter();
@@ -258,36 +319,49 @@ impl ControlState {
             return Vec::new();
         }
         handles.extend(self.iter_further_handles(owner));
-        handles.retain(|(_, handle)| is_of_worker(handle) && !is_shell_process_name(&handle.name));
+        handles.retain(|(_, handle)| !is_shell_process_name(&handle.name));
         handles.sort_unstable_by_key(|&(id, _)| id);
-        // The versions that the replay of a kept handle may span.
-        let mut replayed_versions = RangeInclusiveSet::new();
+        // The versions that the replay of a kept handle may span, for those of this worker and for all.
+        let (mut worker_versions, mut all_versions) =
+            (RangeInclusiveSet::new(), RangeInclusiveSet::new());
         let mut obsolete = Vec::new();
         for (id, handle) in handles {
             let finish_version = handle.retention.finish_version;
             let end = finish_version.filter(|_| self.get_process(id).is_none());
             let end = end.map_or(u64::MAX, |version| version.0);
+            let replayed_versions =
+                if is_of_worker(handle) { &worker_versions } else { &all_versions };
             if is_candidate(handle) && !replayed_versions.contains(&end) {
                 obsolete.push(id);
-            } else {
-                replayed_versions.insert(handle.retention.get_version_before_checkpoint().0..=end);
+                continue;
             }
+            // A resume can retain a handle again whose commits follow its `finish`.
+            let versions = handle.retention.get_version_before_checkpoint().0.min(end)..=end;
+            if is_of_worker(handle) {
+                worker_versions.insert(versions.clone());
+            }
+            all_versions.insert(versions);
         }
         obsolete
     }
 
-    /// Lists the retained handles of `owner` that have finished after every durable checkpoint of its
-    /// worker, each with its incarnation. An unchanged program opens them again after a resume.
+    /// Lists the retained handles of `owner` that have finished after every durable checkpoint that could
+    /// skip them: those of the unfinished processes of its worker, and of older retained handles. An unchanged
+    /// program opens them again after a resume. Each has its incarnation.
     pub(super) fn list_replayed_handles(&self, owner: ProcessId) -> Vec<(ProcessId, Incarnation)> {
         let retained = &self.tables.processes[&owner].retention.handles;
         if retained.is_empty() {
             return Vec::new();
         }
         let ids = self.iter_further_handles(owner).map(|(id, _)| id).chain([owner]);
-        let commit_version =
+        let mut commit_version =
             ids.filter_map(|id| self.tables.feed.checkpoint_versions.get(&id)).max();
         (retained.iter().map(|&id| (id, &self.tables.retained_handles[&id])))
-            .filter(|(_, handle)| handle.retention.finish_version.as_ref() >= commit_version)
+            .filter(|(id, handle)| {
+                let is_replayed = handle.retention.finish_version.as_ref() >= commit_version;
+                commit_version = commit_version.max(self.tables.feed.checkpoint_versions.get(id));
+                is_replayed
+            })
             .map(|(id, handle)| (id, handle.incarnation))
             .collect()
     }

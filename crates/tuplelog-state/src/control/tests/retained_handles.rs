@@ -66,6 +66,21 @@ impl Fixture {
         self.open_handle("worker-0").unwrap();
     }
 
+    /// Reports that incarnation 2 of the owner has restored a checkpoint of incarnation 1.
+    fn report_restore(&mut self, restored_counter: u64) {
+        let manifest = build_manifest(1, restored_counter, 1);
+        let progress = RecoveryProgress::Replaying {
+            frontier: Sequence(1),
+            replay_bytes: 0,
+            restore_point: Sequence(1),
+            restored: Some((manifest.mark.id, manifest.digest)),
+            trailing_miss_count: 0,
+        };
+        let (process, incarnation) = (self.worker.process, Incarnation(2));
+        let report = ControlCommand::ReportRecovery { process, incarnation, progress };
+        self.state.run_command(report).unwrap();
+    }
+
     fn suspend_job(&mut self) {
         self.state.change_first_job(JobChange::Suspend { timeout: Duration::ZERO }).unwrap();
         let revision = self.state.get_job().revision;
@@ -285,17 +300,7 @@ fn name_that_was_refused_to_its_worker_is_opened_only_from_a_checkpoint_before_t
             fixture.open_handle("tile").unwrap_err();
         }
         fixture.restart_worker();
-        let manifest = build_manifest(1, restored_counter, 1);
-        let progress = RecoveryProgress::Replaying {
-            frontier: Sequence(1),
-            replay_bytes: 0,
-            restore_point: Sequence(1),
-            restored: Some((manifest.mark.id, manifest.digest)),
-            trailing_miss_count: 0,
-        };
-        let (process, incarnation) = (fixture.worker.process, Incarnation(2));
-        let report = ControlCommand::ReportRecovery { process, incarnation, progress };
-        fixture.state.run_command(report).unwrap();
+        fixture.report_restore(restored_counter);
 
         assert_eq!(fixture.open_handle("tile").is_ok(), is_opened);
     }
@@ -374,4 +379,108 @@ fn next_incarnation_of_the_owner_opens_a_finished_handle_under_the_same_epoch() 
         assert!(fixture.has_log(tile));
     }
     assert_eq!(fixture.open_handle("tile"), Err(Refusal::Finished));
+}
+
+#[test]
+fn summary_of_a_finished_handle_has_its_owner_while_the_log_is_kept() {
+    let mut fixture = Fixture::new();
+    let setup = fixture.open_and_finish("setup");
+    let get_owner = |fixture: &Fixture| {
+        let rows = fixture.state.list_processes(&ProcessFilter::Space(SPACE.into()), ProcessId(0));
+        rows.unwrap().into_iter().find(|row| row.id == setup).unwrap().owner
+    };
+    assert!(get_owner(&fixture).is_some_and(|owner| owner.job == JOB && !owner.has_ended));
+
+    fixture.state.request_finish(fixture.worker.process, 1).unwrap();
+
+    assert_eq!(get_owner(&fixture), None);
+}
+
+#[test]
+fn hold_does_not_await_a_handle_before_the_checkpoint_of_an_older_finished_one() {
+    let mut fixture = Fixture::new();
+    fixture.open_and_finish("setup");
+    let stage = fixture.open_handle("stage").unwrap().process;
+    fixture.open_and_finish("first");
+    fixture.commit_checkpoints(stage, 1);
+    fixture.open_and_finish("second");
+    fixture.state.request_finish(stage, 1).unwrap();
+    fixture.suspend_job();
+
+    fixture.resume_job(JobChange::Resume);
+
+    let replayed = fixture.state.list_replayed_handles(fixture.worker.process);
+    let names = replayed.iter().map(|(id, _)| &*fixture.state.tables.retained_handles[id].name);
+    assert_eq!(names.collect::<Vec<_>>(), ["setup", "stage", "second"]);
+}
+
+#[test]
+fn finish_of_the_owner_finishes_a_handle_that_only_an_earlier_worker_has_opened_again() {
+    for is_opened_by_last_worker in [false, true] {
+        let mut fixture = Fixture::new();
+        let task = fixture.open_and_finish("task");
+        fixture.restart_worker();
+        fixture.open_handle("task").unwrap();
+        fixture.restart_worker();
+        if is_opened_by_last_worker {
+            fixture.open_handle("task").unwrap();
+        }
+
+        fixture.state.request_finish(fixture.worker.process, 3).unwrap();
+
+        let unfinished = fixture.state.find_unfinished_handle(fixture.worker.process);
+        assert_eq!(unfinished, is_opened_by_last_worker.then_some("task"));
+        assert_eq!(fixture.has_log(task), is_opened_by_last_worker);
+    }
+}
+
+#[test]
+fn exit_code_0_after_a_finish_ignores_a_handle_that_an_earlier_worker_has_opened_again() {
+    let mut fixture = Fixture::new();
+    // This worker never opens its own process.
+    fixture.worker = fixture.state.list_assignments(1).remove(1);
+    fixture.open_and_finish("stage");
+    let task = fixture.open_and_finish("task");
+    fixture.worker = fixture.state.exit_worker(&fixture.worker, ExitCause::Signal(9)).unwrap();
+    fixture.open_handle("task").unwrap();
+    for _ in 0..2 {
+        fixture.worker = fixture.state.exit_worker(&fixture.worker, ExitCause::Code(0)).unwrap();
+    }
+    fixture.open_and_finish("stage");
+
+    assert_eq!(fixture.state.exit_worker(&fixture.worker, ExitCause::Code(0)), None);
+
+    assert!(!fixture.has_log(task));
+    assert!(
+        fixture.state.tables.finished.get(fixture.worker.process).unwrap().late_failure.is_none()
+    );
+}
+
+#[test]
+fn next_incarnation_of_the_owner_frees_a_handle_that_it_has_skipped() {
+    for (restored_counter, creates_handle, is_enclosed, is_freed) in [
+        (3, true, false, true),
+        (2, true, false, false),
+        (3, false, false, false),
+        (3, true, true, false),
+    ] {
+        let mut fixture = Fixture::new();
+        let stage = is_enclosed.then(|| fixture.open_handle("stage").unwrap().process);
+        fixture.commit_own_checkpoints(2);
+        let task = fixture.open_and_finish("task");
+        if let Some(stage) = stage {
+            fixture.state.request_finish(stage, 1).unwrap();
+        }
+        fixture.open_handle("worker-0").unwrap();
+        fixture.report_restore(restored_counter);
+        fixture.commit_own_checkpoints(3);
+        assert!(fixture.has_log(task));
+
+        if creates_handle {
+            fixture.open_and_finish("next");
+        }
+        fixture.commit_own_checkpoints(1);
+
+        assert_eq!(fixture.has_log(task), !is_freed);
+    }
 }
