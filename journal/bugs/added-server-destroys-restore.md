@@ -21,9 +21,31 @@ store. It keeps its data, so the restore can still be undone. It starts without 
 **Cost.** One request to each server and one status at a start. While the control shard is down, a silent machine delays a start by 1 to 2 s, and
 control replicas that all lag behind the registration of the server delay it by 10 s.
 
-**Still open.** The added server passes if it starts while the restored servers are down, or has run all the time. It also passes if the restored cluster has
-meanwhile changed the placement of each of its shards more often. To the replicas, a restore without markers is a reboot, so closing this takes a
-command that names the new history. The manual now says to empty such a server.
+## The server starts first, or runs through the restore
 
-**Tests.** `server_that_was_added_after_a_backup_is_refused_by_the_restored_cluster`.
+That check passed while the restored servers were down. The second fix is the third rejected option, with an answer to each objection.
+
+- *A replica defers the evidence of a store that it does not know.* It records no response, so it accepts no message of that store. If its disk is
+  really old, it cannot be admitted before a peer or a placement has reported the later membership, and then the evidence counts.
+- *The control leader does not register the store.* A heartbeat has the placement versions of its sender, from its disk and later from its map. The leader
+  applies the same rule to an unknown store, after it has confirmed its leadership, and the server exits.
+
+**Failed attempt.** The first version deferred always. Two existing tests failed: a former sole voter, and a replica whose peers have all been deleted,
+have nobody to learn the membership from. They now believe any store. So does a replica that is shown a mark of its present boot, as a resumed snapshot is.
+
+**Cost.** A few bytes for each replica in a heartbeat. An old disk whose former peers are all down is retired only when a placement arrives.
+
+**The script had failed in its setup in CI.** It drained a server as soon as the cluster was healthy, which it is before the added server has registered,
+and the drain was then refused. That is inferred: 13 runs did not fail, and a run with a delayed fourth server failed with the same `AssertionError`.
+
+## Still open
+
+Added servers that are the majority of a shard serve the abandoned history until the restored control shard runs. If they are the majority of
+their *control* shard, they are a running cluster, and its placements retire the restored replicas: of 3 runs with three added servers, one lost the puts and
+one lost a shard, while 6 runs with one or two passed. The disks are then those of a cluster in which a minority was restored by mistake, where that is the
+right result. Closing this takes a command that names the new history. A store also registers if the restored cluster has meanwhile changed the
+placement of each of its shards more often.
+
+**Tests.** The three tests `server_that_was_added_after_a_backup_is_refused_*`, `replica_that_was_added_after_a_backup_does_not_retire_the_restored_group` and
+`store_with_an_unknown_placement_is_refused_only_by_a_confirmed_leader`.
 [`added_server_starts_before_restored_cluster.py`](../../tools/known_issues/added_server_starts_before_restored_cluster.py) shows the open part, and is expected to fail.

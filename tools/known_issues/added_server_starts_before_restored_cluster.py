@@ -1,7 +1,8 @@
-"""A server that was added after a backup does not harm the cluster that was restored from it.
+"""Servers that were added after a backup do not harm the cluster that was restored from it.
 
-Three servers are restored in place, acknowledge puts, and are stopped. The added server starts
-before them, with its old directory. `control` gives it an empty one.
+Three servers are restored in place, acknowledge puts, and are stopped. Three added servers, which
+are a majority of the control shard, start before them with their old directories. `control` gives
+them empty ones.
 """
 
 import shutil
@@ -13,6 +14,7 @@ from cluster_support import Cluster, run_scenario, wait_until
 import tuplelog
 
 TUPLE_COUNT = 100
+ADDED_NAMES = ["s3", "s4", "s5"]
 
 
 def run_restore(binary: str, directory: Path, mode: str | None = None) -> tuple[bool, str]:
@@ -21,9 +23,15 @@ def run_restore(binary: str, directory: Path, mode: str | None = None) -> tuple[
     cluster.stop_servers(*original_names, signal_number=signal.SIGTERM)
     for name in original_names:
         cluster.copy_directory(cluster.get_data_directory(name), directory / name)
-    cluster.names.append("s3")
+    cluster.names += ADDED_NAMES
     cluster.start_all()
+    # The cluster is healthy before they have registered.
+    assert wait_until(lambda: len(cluster.get_status()["servers"]) == len(cluster.names), 60)
     assert cluster.run_command("node", "drain", "s0", "--wait").returncode == 0
+    assert wait_until(
+        lambda: set(ADDED_NAMES) <= set(cluster.get_status()["shards"][0]["servers"]), 60
+    )
+    assert cluster.wait_until_healthy()
 
     cluster.stop_servers(*cluster.names, signal_number=signal.SIGTERM)
     for name in original_names:
@@ -35,11 +43,13 @@ def run_restore(binary: str, directory: Path, mode: str | None = None) -> tuple[
         producer.put_many([("item", index) for index in range(TUPLE_COUNT)])
 
     cluster.stop_servers(*original_names, signal_number=signal.SIGTERM)
-    if mode == "control":
-        cluster.erase_disk("s3")
-    (directory / "s3.log").unlink()
-    cluster.start_servers("s3")
+    for name in ADDED_NAMES:
+        if mode == "control":
+            cluster.erase_disk(name)
+        (directory / f"{name}.log").unlink()
+    cluster.start_servers(*ADDED_NAMES)
     assert wait_until(lambda: " serving name=" in cluster.read_log("s3"), 30)
+    wait_until(lambda: cluster.get_status().get("servers"), 10)
     cluster.start_servers(*original_names)
     wait_until(lambda: "retiring a replica" in cluster.read_log("s1"), 15)
     try:

@@ -721,8 +721,8 @@ fn restore_stopped_servers(cluster: &mut TestCluster) {
     cluster.0.start_stopped_nodes().unwrap();
 }
 
-/// Restores three servers from before `server-3` was added, and returns the command that starts that.
-fn restore_backup_without_added_server(cluster: &mut TestCluster, markers: &Path) -> Command {
+/// Backs up three servers and adds `server-3`. Returns its command and its process.
+fn add_server_after_backup(cluster: &mut TestCluster, markers: &Path) -> (Command, Background) {
     SERVERS.iter().for_each(|name| back_up_server(cluster, name));
     cluster.0.start_stopped_nodes().unwrap();
     let mut command = build_command(&format!(
@@ -734,6 +734,12 @@ fn restore_backup_without_added_server(cluster: &mut TestCluster, markers: &Path
     wait_for_status(cluster, "server-3 leads a shard", |status| {
         status.shards.iter().any(|shard| shard.leader.as_deref() == Some("server-3"))
     });
+    (command, server)
+}
+
+/// Restores three servers from before `server-3` was added, and returns the command that starts that.
+fn restore_backup_without_added_server(cluster: &mut TestCluster, markers: &Path) -> Command {
+    let (command, server) = add_server_after_backup(cluster, markers);
     drop(server);
     cluster.0.kill_all().unwrap();
     restore_stopped_servers(cluster);
@@ -750,6 +756,39 @@ fn server_that_was_added_after_a_backup_is_refused_by_the_restored_cluster() {
 
     assert!(error.contains("restored from an older backup"), "{error}");
     take_items(&cluster, 2 * ITEM_COUNT, get_item_length);
+}
+
+#[test]
+fn server_that_was_added_after_a_backup_is_refused_if_it_starts_before_the_restored_servers() {
+    let (mut cluster, markers) = (start_with_items(""), tempfile::tempdir_in("/dev/shm").unwrap());
+    let mut command = restore_backup_without_added_server(&mut cluster, markers.path());
+    put_items(&cluster, ITEM_COUNT..2 * ITEM_COUNT);
+    cluster.0.kill_all().unwrap();
+    let rendezvous = cluster.0.directory().join("rendezvous");
+    fs::remove_dir_all(&rendezvous).unwrap();
+
+    let server = Background::spawn(&mut command);
+    wait_until("server-3 publishes its address", || rendezvous.exists().then_some(()));
+    spawn_servers(&mut cluster, &SERVERS);
+
+    let (_, error) = server.expect_exit(1);
+    assert!(error.contains("restored from an older backup"), "{error}");
+    take_items(&cluster, 2 * ITEM_COUNT, get_item_length);
+    wait_until_healthy(&cluster);
+}
+
+#[test]
+fn server_that_was_added_after_a_backup_is_refused_if_it_runs_through_the_restore() {
+    let (mut cluster, markers) = (start_with_items(""), tempfile::tempdir_in("/dev/shm").unwrap());
+    let (_, server) = add_server_after_backup(&mut cluster, markers.path());
+    cluster.0.kill_all().unwrap();
+
+    restore_stopped_servers(&mut cluster);
+
+    let (_, error) = server.expect_exit(1);
+    assert!(error.contains("restored from an older backup"), "{error}");
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+    wait_until_healthy(&cluster);
 }
 
 #[test]

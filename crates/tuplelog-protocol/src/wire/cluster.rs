@@ -195,6 +195,8 @@ pub struct ServerHeartbeat {
     pub settings: ClusterSettings,
     /// The version of the map that the sender has.
     pub map_version: MapVersion,
+    /// For each shard of the sender, the version of a placement that has it among its members.
+    pub placement_versions: BTreeMap<ShardId, PlacementVersion>,
     /// Every running replica on the sender.
     pub replicas: Vec<ReplicaStatus>,
     /// The replicas on the sender that have lost data or keep stopping, and should be replaced.
@@ -215,9 +217,28 @@ pub struct ServerHeartbeat {
     pub pressure: Pressure,
 }
 
+/// Returns a shard for which `versions` names a placement with `store` that neither is nor precedes the
+/// current one in `placements`. That replica belongs to a history that a restore has abandoned.
+pub fn find_abandoned_replica<'a>(
+    placements: impl IntoIterator<Item = &'a ShardPlacement>,
+    store: StoreId,
+    versions: &BTreeMap<ShardId, PlacementVersion>,
+) -> Option<ShardId> {
+    let is_abandoned = |placement: &&ShardPlacement| {
+        let is_member = placement.members.iter().any(|member| member.store == store);
+        versions.get(&placement.shard).is_some_and(|&version| {
+            version > placement.version || (version == placement.version && !is_member)
+        })
+    };
+    placements.into_iter().find(is_abandoned).map(|placement| placement.shard)
+}
+
 /// The response to a [`ServerHeartbeat`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeartbeatReply {
+    /// The result of [`find_abandoned_replica`] for a receiver that is not registered. If it is
+    /// present, the heartbeat had no effect, the other fields are empty, and the receiver must stop.
+    pub abandoned_replica: Option<ShardId>,
     /// The most that the receiver would store of the largest checkpoint.
     pub checkpoint_reserve_bytes: u64,
     /// The current map, if it is newer than the sender's.

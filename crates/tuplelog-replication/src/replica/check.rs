@@ -190,8 +190,16 @@ impl<M: StateMachine, T> Replica<M, T> {
         mut response: CheckResponse,
     ) -> Result<(), ReplicaFault> {
         let Resources { store, tick, .. } = &context.resources;
-        if response.evidence.is_some_and(|mark| !store.contains_mark(mark)) {
-            return Err(ReplicaFault::Stale { peer: from.store });
+        if let Some(evidence) = response.evidence.filter(|mark| !store.contains_mark(*mark)) {
+            if evidence.boot_id == store.get_mark().boot_id
+                || self.is_known_peer(from)
+                || self.lacks_live_peers()
+            {
+                return Err(ReplicaFault::Stale { peer: from.store });
+            }
+            // `from` may have joined in a history that a restore of the whole group has abandoned.
+            // Without a recorded response, the replica accepts nothing from it, and asks it again.
+            return Ok(());
         }
         if response.boot_id == store.get_mark().boot_id
             && response.term < MAX_COUNTER
@@ -204,6 +212,22 @@ impl<M: StateMachine, T> Replica<M, T> {
             self.finish_checking(context);
         }
         Ok(())
+    }
+
+    /// Returns whether a membership or the placement lists `peer`, or it has answered a check. If the
+    /// disk is old, a required peer or a placement reports each member that has joined since.
+    fn is_known_peer(&self, peer: Member) -> bool {
+        let mut members = self.membership.iter_members().chain(self.list_required_peers());
+        members.any(|member| member.store == peer.store) || self.get_response(&peer).is_some()
+    }
+
+    /// Returns whether no required peer has a replica left that could report a later membership.
+    fn lacks_live_peers(&self) -> bool {
+        let is_deleted = |peer: &Member| {
+            self.get_response(peer).is_some_and(|check| matches!(check.view, ReplicaView::Deleted))
+        };
+        self.applied_index >= self.node.get_commit_index()
+            && self.list_required_peers().iter().all(is_deleted)
     }
 
     /// A new replica takes the place of one that could prove the source of a moved directory old.

@@ -3,7 +3,7 @@
 use tuplelog_protocol::cluster::{Member, ReplicaStatus, ShardPlacement};
 use tuplelog_protocol::ids::{PlacementVersion, ReplicaId, ShardId, StoreId};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Controller {
     /// In the order of the shard numbers.
     pub placements: Vec<ShardPlacement>,

@@ -114,3 +114,38 @@ fn replica_created_after_a_move_forms_no_majority_with_the_source() {
     simulation.run_until(5_000, |this| this.nodes[1].failure.is_some());
     assert_eq!(simulation.find_leader(0), None);
 }
+
+#[test]
+fn replica_that_was_added_after_a_backup_does_not_retire_the_restored_group() {
+    for is_rebooted in [false, true] {
+        let mut simulation = start_idle_shard(4, &[0, 1, 2]);
+        (0..3).for_each(|node| simulation.kill_node(node));
+        let backups = [0, 1, 2].map(|node| simulation.nodes[node].disk.deep_copy());
+        let controller = simulation.controller.clone();
+        (0..3).for_each(|node| simulation.start_node(node));
+        simulation.move_shard(0, &[3, 1, 2]);
+        simulation.run_until(20_000, |this| this.controller.is_converged());
+        simulation.run_for(3_000);
+        (0..4).for_each(|node| simulation.kill_node(node));
+        simulation.controller = controller;
+        simulation.forget_elections();
+        for (node, backup) in backups.into_iter().enumerate() {
+            simulation.nodes[node].disk = backup;
+            simulation.nodes[node].disk.remove_rollback_marker();
+            simulation.start_node(node);
+        }
+        simulation.verify_convergence();
+        for node in 0..3 {
+            if is_rebooted { simulation.cut_power(node) } else { simulation.kill_node(node) }
+        }
+
+        (0..4).rev().for_each(|node| simulation.start_node(node));
+
+        simulation.run_for(5_000);
+        for node in &simulation.nodes[..3] {
+            assert!(node.failure.is_none() && node.failed_shards.is_empty(), "{:?}", node.failure);
+        }
+        simulation.kill_node(3);
+        simulation.verify_convergence();
+    }
+}

@@ -174,6 +174,11 @@ impl Simulation {
         node.led_shards.clear();
     }
 
+    /// Allows a second leader in each past term, as after a restore of every node.
+    pub fn forget_elections(&mut self) {
+        self.leaders.clear();
+    }
+
     pub fn cut_power(&mut self, index: usize) {
         self.kill_node(index);
         self.nodes[index].disk.crash();

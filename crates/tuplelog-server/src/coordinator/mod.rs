@@ -20,7 +20,7 @@ use tuplelog_protocol::cluster::{
 };
 use tuplelog_protocol::control::{ControlRequest, ControlResponse};
 use tuplelog_protocol::health::{EvictionCause, LinkReport, Reporter};
-use tuplelog_protocol::ids::{ShardId, ShardKind, StoreId};
+use tuplelog_protocol::ids::{PlacementVersion, ShardId, ShardKind, StoreId};
 use tuplelog_protocol::limits::MAX_NAME_BYTES;
 use tuplelog_protocol::message::{Channel, RequestId, Response, ServerMessage, ServerRequest};
 use tuplelog_protocol::verification::{LossDeclaration, VerificationReport};
@@ -72,6 +72,9 @@ pub enum CoordinatorEvent {
 pub struct Coordinator {
     /// See [`VerificationReport::is_latest_copy`].
     pub is_latest_copy: bool,
+    /// See [`ServerHeartbeat::placement_versions`]. The first map replaces those from the disk.
+    pub placement_versions: BTreeMap<ShardId, PlacementVersion>,
+    abandoned_replica: Option<ShardId>,
     started_at: Instant,
     server: ServerDescriptor,
     settings: ClusterSettings,
@@ -115,6 +118,8 @@ impl Coordinator {
             reports: BTreeMap::new(),
             renewals: BTreeMap::new(),
             is_latest_copy: false,
+            placement_versions: BTreeMap::new(),
+            abandoned_replica: None,
             started_at: now,
             is_bootstrapped: false,
             checkpoint_reserve_bytes: 0,
@@ -270,6 +275,11 @@ impl Coordinator {
         self.reports.values().map(|report| report.pressure).max().unwrap_or_default()
     }
 
+    /// See [`HeartbeatReply::abandoned_replica`].
+    pub fn get_abandoned_replica(&self) -> Option<ShardId> {
+        self.abandoned_replica
+    }
+
     /// Returns the next thing for the driver to do.
     pub fn poll_event(&mut self) -> Option<CoordinatorEvent> {
         self.events.pop_front()
@@ -298,6 +308,7 @@ impl Coordinator {
             server: self.server.clone(),
             settings: self.settings.clone(),
             map_version: self.map.version,
+            placement_versions: self.placement_versions.clone(),
             replicas: reports.clone().flat_map(|report| report.replicas.clone()).collect(),
             failed_replicas: reports
                 .clone()
@@ -320,6 +331,10 @@ impl Coordinator {
     }
 
     fn handle_heartbeat_reply(&mut self, now: Instant, reply: HeartbeatReply) {
+        if reply.abandoned_replica.is_some() {
+            self.abandoned_replica = reply.abandoned_replica;
+            return;
+        }
         self.health.set_eviction(now, &reply);
         self.health.set_lease_usage(now, reply.lease_usage);
         self.unanswered_since = None;
@@ -329,6 +344,10 @@ impl Coordinator {
             self.stores = members.map(|member| member.store).collect();
             let peers = self.stores.iter().copied().filter(|&store| store != self.server.store);
             self.router.probe_servers(now, peers.collect());
+            self.placement_versions = (map.placements.iter())
+                .filter(|own| own.members.iter().any(|member| member.store == self.server.store))
+                .map(|own| (own.shard, own.version))
+                .collect();
             self.map = Arc::new(map);
             self.fast_heartbeats_until = now + FAST_HEARTBEAT_DURATION;
             self.events.push_back(CoordinatorEvent::MapChanged(Arc::clone(&self.map)));

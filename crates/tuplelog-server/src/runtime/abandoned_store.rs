@@ -1,12 +1,14 @@
 //! Keeps a store out of a cluster that was restored from a backup older than that store.
 //!
-//! Its replicas belong to the history that the restore has abandoned. They would prove the restored
-//! disks old, or replace their logs, and so destroy what has been acknowledged since the restore.
+//! Its replicas belong to the history that the restore has abandoned. Those of several such stores could
+//! form a majority, and serve it. If the control shard is down at this check, it refuses the first
+//! heartbeat of the store instead.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
+use tuplelog_protocol::cluster::find_abandoned_replica;
 use tuplelog_protocol::ids::{PlacementVersion, ShardId, StoreId};
 use tuplelog_protocol::message::{Response, ServerRequest};
 use tuplelog_transport::{ClusterClient, ClusterFile, Dialer};
@@ -28,7 +30,7 @@ pub(super) fn refuse_abandoned_store(
     cluster: &ClusterFile,
     config: &ServerConfig,
     store: StoreId,
-    creation_versions: BTreeMap<ShardId, PlacementVersion>,
+    creation_versions: &BTreeMap<ShardId, PlacementVersion>,
 ) -> Result<(), ServerError> {
     if creation_versions.is_empty() {
         return Ok(());
@@ -41,23 +43,18 @@ pub(super) fn refuse_abandoned_store(
             _ = timeout(CONTROL_TIMEOUT, wait_while_unknown(&dialer, store)) => None,
         }
     })?;
-    // In one history, only a later placement than the creating one can lack the store.
-    let mut placements = status.iter().flat_map(|status| &status.shards).map(|own| &own.placement);
-    let Some(placement) = placements.find(|placement| {
-        let is_member = placement.members.iter().any(|member| member.store == store);
-        creation_versions.get(&placement.shard).is_some_and(|&version| {
-            version > placement.version || (version == placement.version && !is_member)
-        })
-    }) else {
-        return Ok(());
-    };
+    let placements = status.iter().flat_map(|status| &status.shards).map(|own| &own.placement);
+    find_abandoned_replica(placements, store, creation_versions)
+        .map_or(Ok(()), |shard| Err(describe_abandoned_replica(config, shard)))
+}
+
+pub(super) fn describe_abandoned_replica(config: &ServerConfig, shard: ShardId) -> ServerError {
     let problem = format!(
-        "has a replica of shard {} that the running cluster has never placed there, so the other \
-         servers were restored from an older backup; start this server with an empty directory or, \
-         to undo that restore, stop all servers and put their previous directories back",
-        placement.shard
+        "has a replica of shard {shard} that the running cluster has never placed there, so the \
+         other servers were restored from an older backup; start this server with an empty \
+         directory or, to undo that restore, stop all servers and put their previous directories back"
     );
-    Err(ServerError::DataDirectory { path: config.data_directory.clone(), problem })
+    ServerError::DataDirectory { path: config.data_directory.clone(), problem }
 }
 
 /// Returns once a running control replica lists `store`, or none answers.

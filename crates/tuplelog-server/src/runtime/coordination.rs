@@ -1,6 +1,7 @@
 //! The coordinator's thread. It also accepts connections, bootstraps the cluster and handles signals.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::future::{pending, poll_fn};
 use std::pin::pin;
 use std::rc::Rc;
@@ -12,11 +13,12 @@ use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tuplelog_protocol::cluster::ClusterMap;
-use tuplelog_protocol::ids::ShardId;
+use tuplelog_protocol::ids::{PlacementVersion, ShardId};
 use tuplelog_protocol::message::Channel;
 use tuplelog_router::Endpoint;
 use tuplelog_transport::{Dialer, Driver, Listener, Publication, StarvationMeter};
 
+use super::abandoned_store::describe_abandoned_replica;
 use super::bootstrap::{claim_bootstrap_token, complete_founding};
 use super::data_directory::DataDirectory;
 use super::error::ServerError;
@@ -37,6 +39,8 @@ pub(super) struct Coordination<'a> {
     pub config: &'a ServerConfig,
     pub directory: &'a DataDirectory,
     pub stop_record: &'a StopRecord,
+    /// The version of the placement that created each replica in `directory`.
+    pub creation_versions: BTreeMap<ShardId, PlacementVersion>,
     pub dialer: Dialer,
     pub metrics: Arc<Metrics>,
     pub mailboxes: Arc<Mailboxes>,
@@ -79,6 +83,7 @@ impl Coordination<'_> {
         let mut coordinator =
             Coordinator::new(Instant::now(), server, settings.clone(), fastrand::u64(..));
         coordinator.is_latest_copy = self.stop_record.is_latest_copy();
+        coordinator.placement_versions = self.creation_versions.clone();
         let mut driver = Driver::new(self.dialer.clone(), coordinator);
         let mut dispatcher = Dispatcher::new(self.mailboxes.layout);
         let mut meter = StarvationMeter::default();
@@ -136,6 +141,10 @@ impl Coordination<'_> {
         }
         if let Err(cause) = driver.poll(context) {
             tracing::warn!(%cause, "cannot connect to another server");
+        }
+        if let Some(shard) = driver.endpoint_mut().get_abandoned_replica() {
+            self.mailboxes.stop(Err(describe_abandoned_replica(self.config, shard)));
+            return Poll::Ready(());
         }
         while let Some(delivery) = dispatcher.poll_delivery(driver.endpoint_mut()) {
             if let Err(error) = self.send_delivery(delivery) {

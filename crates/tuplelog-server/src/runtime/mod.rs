@@ -147,11 +147,12 @@ fn run_store(
     let stop_record = StopRecord::take(cluster, directory, config.settings.replica_count)?;
     let engines = open_engines(config, directory)?;
     let replicas = engines.iter().flat_map(|(_, engine, _)| engine.list_creation_versions());
+    let creation_versions = replicas.collect();
     abandoned_store::refuse_abandoned_store(
         cluster,
         config,
         directory.store(),
-        replicas.collect(),
+        &creation_versions,
     )?;
     if !directory.has_other_store()? {
         directory.commit_store()?;
@@ -234,6 +235,7 @@ fn run_store(
             config,
             directory,
             stop_record: &stop_record,
+            creation_versions,
             dialer,
             metrics,
             mailboxes: Arc::clone(&mailboxes),

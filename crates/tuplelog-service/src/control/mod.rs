@@ -405,6 +405,13 @@ impl ControlService {
             Request::ServerHeartbeat(ServerHeartbeat { map_version: MapVersion(0), .. }) => {
                 return leader.confirm(origin, request.into());
             }
+            // A deposed leader may lack the registration and the placements of a current server.
+            Request::ServerHeartbeat(ref heartbeat)
+                if servers::find_registration_conflict(leader.state().cluster(), heartbeat)
+                    .is_some() =>
+            {
+                return leader.confirm(origin, request.into());
+            }
             Request::ServerHeartbeat(heartbeat) => {
                 return self.handle_heartbeat(leader, origin, heartbeat);
             }
@@ -481,6 +488,12 @@ impl ControlService {
         origin: Origin,
         heartbeat: ServerHeartbeat,
     ) {
+        if let Some(shard) =
+            servers::find_registration_conflict(leader.state().cluster(), &heartbeat)
+        {
+            let reply = HeartbeatReply { abandoned_replica: Some(shard), ..Default::default() };
+            return leader.reply(origin, Ok(ControlResponse::Heartbeat(reply).into()));
+        }
         let now = self.clock.now();
         for &(holder, ref activity) in &heartbeat.renewals {
             if let Some(activity) = activity {
@@ -521,6 +534,7 @@ impl ControlService {
         let is_outdated = heartbeat.map_version < state.cluster().map_version();
         let has_map = !state.cluster().placements().is_empty();
         let reply = HeartbeatReply {
+            abandoned_replica: None,
             checkpoint_reserve_bytes: shares
                 .compute_max_share_bytes(heartbeat.server.store, max_length),
             map: (is_outdated && has_map).then(|| state.build_map()),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tuplelog_protocol::cluster::{
     ClusterSettings, DiskRoom, LeadershipStatus, Member, Pressure, ReplicaStatus, ServerDescriptor,
-    ServerHeartbeat, ShardRoute,
+    ServerHeartbeat, ShardRoute, find_abandoned_replica,
 };
 use tuplelog_protocol::health::EvictionCause;
 use tuplelog_protocol::ids::{ReplicaId, ShardId, StoreId, Term};
@@ -21,6 +21,20 @@ use super::replacements::ReplacementLimiter;
 
 /// The report of a shard's leader is current for this long.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Returns a shard whose replica keeps the sender of `heartbeat` from registering: it was added after
+/// the backup from which `cluster` was restored. Only the result of a confirmed leader is valid.
+pub(super) fn find_registration_conflict(
+    cluster: &Cluster,
+    heartbeat: &ServerHeartbeat,
+) -> Option<ShardId> {
+    let store = heartbeat.server.store;
+    if cluster.servers().contains_key(&store) {
+        return None;
+    }
+    let placements = cluster.placements().values().map(|record| &record.placement);
+    find_abandoned_replica(placements, store, &heartbeat.placement_versions)
+}
 
 #[derive(Default)]
 pub(super) struct ServerMonitor {

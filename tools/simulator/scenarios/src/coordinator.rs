@@ -140,6 +140,7 @@ impl Cluster {
                 ..ClusterSettings::new(1)
             },
             map_version: MapVersion(0),
+            placement_versions: Default::default(),
             replicas: replicas.collect(),
             failed_replicas: Vec::new(),
             renewals: std::mem::take(&mut self.renewals),

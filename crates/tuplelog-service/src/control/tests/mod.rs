@@ -288,6 +288,7 @@ impl Harness {
             server,
             settings: self.settings.clone(),
             map_version: MapVersion(u64::MAX),
+            placement_versions: Default::default(),
             renewals: Vec::new(),
             copied_bytes: 0,
             disk_used_bytes: 0,

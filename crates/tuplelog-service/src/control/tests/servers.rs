@@ -229,3 +229,22 @@ fn server_gets_its_first_map_only_from_a_confirmed_leader() {
     let response = harness.call_control(request);
     assert!(matches!(response, ControlResponse::Heartbeat(HeartbeatReply { map: Some(_), .. })));
 }
+
+#[test]
+fn store_with_an_unknown_placement_is_refused_only_by_a_confirmed_leader() {
+    let (mut harness, store, shard) = (Harness::start(3), StoreId(9), ShardId::tuple(0));
+    let server = ServerDescriptor { store, name: "added".into(), rack: "added".into() };
+    let mut heartbeat = harness.build_heartbeat(server);
+    let version = harness.leader.state.cluster().placements()[&shard].placement.version;
+    heartbeat.placement_versions.insert(shard, version.next());
+    let request = ControlRequest::ServerHeartbeat(heartbeat);
+    let origin = Origin { connection: ConnectionId(0), request: RequestId(0) };
+    harness.service.handle_request(&mut harness.leader, origin, request.clone().into());
+    assert!(!harness.leader.replies.contains_key(&origin));
+
+    let response = harness.call_control(request);
+
+    let expected = HeartbeatReply { abandoned_replica: Some(shard), ..Default::default() };
+    assert_eq!(response, ControlResponse::Heartbeat(expected));
+    assert!(!harness.leader.state.cluster().servers().contains_key(&store));
+}
