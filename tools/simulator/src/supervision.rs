@@ -4,7 +4,7 @@
 //! successor has a slot and, until just before, its lease may have expired or a lost link has stopped the
 //! calls of all its handles. With standbys, a much shorter silence of the whole machine suffices, and a
 //! standby may end at any time before its promotion. In a hold that has stalled, a worker may have to
-//! yield its slot to a process that has yet to check its log (R26).
+//! yield its slot to a process that has yet to check its log, which returns it when the hold ends (R26).
 //!
 //! The causes follow from the injected faults and the calls alone. The control state only tells when an
 //! assignment has ended, which its worker may learn much later.
@@ -66,6 +66,8 @@ struct MachineHistory {
     agent_silence: Silence,
     /// The time in which neither the agent nor any worker may have been heard.
     total_silence: Silence,
+    /// When a held worker last had a cause to yield its slot.
+    slot_needed_at: Option<Instant>,
 }
 
 /// How far a worker has come. It renews its own lease once it is `Open`.
@@ -84,6 +86,8 @@ struct WorkerHistory {
     /// Its start, or the end of the last new call of any of its handles.
     progressed_at: Instant,
     held_since: Option<Instant>,
+    /// Whether it may run in the slot of a held worker. That ends with the hold, and before any new call.
+    is_borrower: bool,
     /// When faults last gave a cause to move its process to another slot.
     lost_at: Option<Instant>,
     /// When there last was a cause to stop it without a successor.
@@ -151,6 +155,8 @@ impl SupervisionHistory {
             silence: self.machines[machine_index].agent_silence,
             progressed_at: self.sampled_at,
             held_since: None,
+            is_borrower: (self.machines[machine_index].slot_needed_at)
+                .is_some_and(|time| self.confirmed_at <= time + DECISION_TIMEOUT),
             lost_at: None,
             stoppable_at: None,
             // The exit report of the first start may still be on its way.
@@ -178,6 +184,7 @@ impl SupervisionHistory {
         let Some(worker) = self.workers.get_mut(&execution) else { return };
         if now - *worker.held_since.get_or_insert(now) >= STALLED_HOLD_DURATION && is_slot_needed {
             worker.stoppable_at = Some(now);
+            self.machines[worker.machine_index].slot_needed_at = Some(now);
         }
     }
 
@@ -188,7 +195,7 @@ impl SupervisionHistory {
 
     pub fn record_new_call(&mut self, execution: usize) {
         if let Some(worker) = self.workers.get_mut(&execution) {
-            worker.progressed_at = self.sampled_at;
+            (worker.progressed_at, worker.is_borrower) = (self.sampled_at, false);
             self.failing_processes.remove(&worker.assignment.process);
         }
     }
@@ -283,9 +290,14 @@ impl SupervisionHistory {
         for execution in Vec::from_iter(self.workers.keys().copied()) {
             let worker = self.workers.get_mut(&execution).expect("the worker runs");
             let AssignmentId { process, epoch } = worker.assignment;
-            if worker.phase == WorkerPhase::Standby
-                && self.control_state.get_assigned_agent(process, epoch).is_some()
+            let is_assigned = self.control_state.get_assigned_agent(process, epoch).is_some();
+            let job = self.control_state.get_process(process).and_then(|row| row.job());
+            if is_assigned
+                && job.and_then(|job| self.control_state.get_held_revision(job)).is_none()
             {
+                worker.is_borrower = false;
+            }
+            if worker.phase == WorkerPhase::Standby && is_assigned {
                 // Its promotion has committed.
                 worker.phase = WorkerPhase::Opening;
             }
@@ -336,7 +348,8 @@ impl SupervisionHistory {
             time.is_some_and(|time| self.confirmed_at <= time + DECISION_TIMEOUT)
         };
         if self.is_job_stopping
- || self.failing_processes.contains(&assignment.process)
+            || worker.is_borrower
+            || self.failing_processes.contains(&assignment.process)
             || is_recent(self.job_stopping_at.max(worker.stoppable_at))
             // The `finish` of an earlier worker has committed.
             || phase == WorkerPhase::Opening && self.finishing_processes.contains(&assignment.process)
