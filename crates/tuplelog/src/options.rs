@@ -11,7 +11,7 @@ use std::{env, fmt};
 use rustix::time::{ClockId, clock_gettime};
 use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::cluster::WorkerLocation;
-use tuplelog_protocol::ids::SpaceId;
+use tuplelog_protocol::ids::{Incarnation, SpaceId};
 use tuplelog_protocol::job::{AssignmentId, environment};
 use tuplelog_protocol::space::SpaceSettings;
 use tuplelog_session::{CopyTarget, OpenMode, PeerCheckpointConfig, SessionOptions};
@@ -19,6 +19,7 @@ use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer};
 
 use crate::agent_directory::{check_agent_directory, is_promoted};
 use crate::fork::ProcessLocal;
+use crate::session_driver::print_warning;
 use crate::{AsyncProcess, Error, Process, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -231,6 +232,14 @@ impl OpenOptions {
                 seed,
             )
         };
+        // Another cluster cannot promote a standby, and the open would fence the handle of its original.
+        if is_standby && options.mode == OpenMode::Recover && !self.is_cluster_of_agent(variables) {
+            print_warning(
+                "a standby cannot open a process in another cluster before its promotion",
+            );
+            let process = options.name.to_string();
+            return Err(Error::Fenced { process, current: Incarnation(0) });
+        }
         let group_position = rank.zip(size).map(|(rank, size)| GroupPosition { rank, size });
         Ok((options, WorkerEnvironment { group_position, agent_socket }))
     }

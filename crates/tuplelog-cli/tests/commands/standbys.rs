@@ -7,7 +7,7 @@ use std::time::Duration;
 use tuplelog_local::{LocalOptions, Signal};
 use tuplelog_protocol::cluster::ClusterSettings;
 
-use crate::support::{Background, TestCluster, get_worker_arguments, wait_until};
+use crate::support::{Background, EXECUTABLE, TestCluster, get_worker_arguments, wait_until};
 
 /// Several times the silence that starts a standby.
 const SILENCE_DURATION: Duration = Duration::from_secs(5);
@@ -181,6 +181,24 @@ fn standby_takes_over_although_the_machine_has_returned_without_its_worker() {
     cluster.finish_workers(1);
     let (output, _) = job.expect_exit(0);
     assert!(output.contains("early output"), "the standby has ended: {output}");
+}
+
+#[test]
+fn standby_changes_nothing_in_a_second_cluster() {
+    let (cluster, second) = (start_cluster(), TestCluster::start(0));
+    let path = cluster.0.directory().join("standby-error");
+    let script = r#"if [ -n "$TUPLELOG_STANDBY_FILE" ]; then
+        TUPLELOG_CLUSTER=$2 "$1" tuple put second 2> "$0.partial"; mv "$0.partial" "$0"
+    fi; shift 2; exec "$@""#;
+    let mut command = cluster.build_command("run --space test --standby -- sh -c");
+    command.arg(script).arg(&path).arg(EXECUTABLE).arg(second.0.cluster_file());
+    let _job = Background::spawn(command.args(&get_worker_arguments()[1..]));
+    assert_eq!(cluster.add_term(0, 1), 1);
+
+    cluster.0.kill_machine(&find_agent(&cluster)).unwrap();
+
+    let error = wait_until("the standby has opened", || std::fs::read_to_string(&path).ok());
+    assert!(error.contains("before its promotion"), "the open was not refused: {error}");
 }
 
 /// Closes its process, creates the file `CLOSED`, and computes.

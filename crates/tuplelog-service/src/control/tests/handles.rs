@@ -35,7 +35,7 @@ fn report_idle_time(harness: &mut Harness, holder: LeaseHolder, seconds: u64) {
     harness.run_for_seconds(2.0);
 }
 
-fn build_activity(seconds: u64) -> WorkerActivity {
+pub(super) fn build_activity(seconds: u64) -> WorkerActivity {
     WorkerActivity {
         time_since_call: Duration::from_secs(seconds),
         location: Default::default(),
@@ -47,7 +47,11 @@ fn build_activity(seconds: u64) -> WorkerActivity {
     }
 }
 
-fn report_activity(harness: &mut Harness, holder: LeaseHolder, activity: WorkerActivity) {
+pub(super) fn report_activity(
+    harness: &mut Harness,
+    holder: LeaseHolder,
+    activity: WorkerActivity,
+) {
     let heartbeat = harness.build_heartbeat(harness.live_servers.values().next().unwrap().clone());
     let heartbeat = ServerHeartbeat { renewals: vec![(holder, Some(activity))], ..heartbeat };
     harness.call_control(ControlRequest::ServerHeartbeat(heartbeat));

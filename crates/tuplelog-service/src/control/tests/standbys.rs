@@ -1,10 +1,11 @@
 use tuplelog_protocol::call::CheckpointMark;
 use tuplelog_protocol::chunk::CheckpointManifest;
 use tuplelog_protocol::cluster::LivenessReport;
-use tuplelog_protocol::control::Promotion;
+use tuplelog_protocol::control::{Promotion, Takeover};
 use tuplelog_protocol::ids::{CheckpointId, Digest, Sequence};
 use tuplelog_protocol::job::{AssignmentId, ExitCause, ExitReport};
 
+use super::handles::{build_activity, report_activity};
 use super::*;
 
 /// Returns a cluster whose agents each run `process_count` open processes of a job with standbys.
@@ -173,6 +174,31 @@ fn standby_avoids_and_leaves_a_machine_that_misses_servers() {
 }
 
 #[test]
+fn promoted_standby_that_is_cut_off_moves_despite_a_progress_timeout() {
+    let progress_timeout = Some(Duration::from_secs(600));
+    let mut harness = start_job_with(3, JobSpec { progress_timeout, ..build_job(3) });
+    harness.has_network = true;
+    harness.disconnect_machine(0);
+    harness.run_with_reports(1.5);
+    let (host, assignment) = harness.list_standbys().remove(0);
+    let (process, incarnation) = (assignment.process, Incarnation(2));
+    let holder = LeaseHolder::Process(process, incarnation);
+    report_activity(&mut harness, holder, build_activity(0));
+    let takeover = Some(Takeover { process, incarnation, token: 2, position: Sequence(0) });
+    harness.call_control(ControlRequest::Promote(Promotion {
+        standby: assignment.get_id(),
+        takeover,
+    }));
+    report_activity(&mut harness, holder, build_activity(0));
+
+    harness.break_links(host, 1..3);
+    harness.stall_workers(host, 60);
+    harness.run_with_reports(20.0);
+
+    assert_eq!(harness.leader.state.get_assigned_agent(process, assignment.epoch), None);
+}
+
+#[test]
 fn standby_is_replaced_if_its_machine_is_lost_but_not_if_it_exits() {
     let mut harness = start_job(5, 1);
     harness.disconnect_machine(0);
@@ -259,7 +285,10 @@ fn closed_worker_of_a_dead_agent_gets_no_standby_while_its_shim_renews() {
 /// Returns a cluster in which the agent of a worker with a standby has just returned, that standby, and the
 /// report that the worker has died.
 fn reboot_machine() -> (Harness, AssignmentId, ControlRequest) {
-    let mut harness = start_job(3, 1);
+    reboot_machine_of(start_job(3, 1))
+}
+
+fn reboot_machine_of(mut harness: Harness) -> (Harness, AssignmentId, ControlRequest) {
     let Assignment { process, epoch, placement_token, .. } = harness.list_assignments(0).remove(0);
     harness.disconnect_machine(0);
     harness.run_with_reports(20.0);
@@ -294,6 +323,21 @@ fn deferred_exit_restarts_the_worker_in_place_if_its_standby_exits() {
     let cause = ExitCause::Code(1);
     harness.report_exit(ExitReport { process, epoch, cause, output_tail: "".into() });
     assert!(matches!(harness.call_control(report), ControlResponse::Restart(Some(_))));
+}
+
+/// A paused worker on a machine that is heard stays unless its job has a progress timeout, and so does a standby.
+#[test]
+fn deferred_exit_restarts_the_worker_in_place_if_its_standby_hangs_or_loses_its_machine() {
+    for progress_timeout in [None, Some(Duration::from_secs(30))] {
+        let harness = start_job_with(3, JobSpec { progress_timeout, ..build_job(3) });
+        let (mut harness, _, report) = reboot_machine_of(harness);
+        harness.call(report.clone()).unwrap_err();
+        if progress_timeout.is_none() {
+            harness.disconnect_machine(harness.list_standbys()[0].0);
+        }
+        harness.run_with_reports(12.0);
+        assert!(matches!(harness.call_control(report), ControlResponse::Restart(Some(_))));
+    }
 }
 
 #[test]
