@@ -30,6 +30,8 @@ use crate::supervision::Supervision;
 const FINISH_RELAY_INTERVAL: Duration = Duration::from_secs(2);
 /// The `finish` of a further handle waits this long at most for a flush, which a full cluster may refuse.
 const FINISH_FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often a call of a standby tests whether the other handles have replayed their logs.
+const PROMOTION_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -78,6 +80,10 @@ pub(crate) struct Process {
     relay_finish_at: Option<Instant>,
     /// From this time on, a standby that has replayed its log is promoted without a call.
     promote_at: Instant,
+    /// See [`Session::set_worker_replaying`](crate::Session::set_worker_replaying).
+    pub is_worker_replaying: bool,
+    /// When to test again whether the promotion for a call must wait for that.
+    promotion_check_at: Option<Instant>,
     /// Whether the replay has returned from a waited checkpoint that is not durable yet (R8).
     has_unflushed_wait: bool,
     /// Whether the last call that was started follows the frontier call.
@@ -112,6 +118,8 @@ impl Process {
             is_suspend_requested: false,
             relay_finish_at: None,
             promote_at: context.now + opened.lease,
+            is_worker_replaying: false,
+            promotion_check_at: None,
             has_unflushed_wait: false,
             is_call_new: false,
             held_output: None,
@@ -147,9 +155,19 @@ impl Process {
 
     /// Makes `cause` wait for the promotion, which may have started or ended in the background.
     pub fn start_promotion(&mut self, context: &mut Context, cause: PromotionCause) {
+        self.promotion_check_at = None;
         if context.is_standby() && self.promotion.is_none() {
-            self.promotion =
-                Some(Box::new(PendingPromotion::start(context, self.executor.last_call())));
+            // No logged call can depend on a call that the log cannot answer.
+            if cause == PromotionCause::Call
+                && self.is_worker_replaying
+                && context.now < self.promote_at
+            {
+                self.promotion_check_at =
+                    Some(self.promote_at.min(context.now + PROMOTION_CHECK_INTERVAL));
+            } else {
+                self.promotion =
+                    Some(Box::new(PendingPromotion::start(context, self.executor.last_call())));
+            }
         }
         self.stage = Stage::Promoting(cause);
     }
@@ -206,6 +224,14 @@ impl Process {
             return Ok(());
         }
         self.executor.check_finish(context)?;
+        // The log answers this `finish`, and the other handles of the standby may be far behind.
+        if self.finish_state == FinishState::Retained
+            && context.is_standby()
+            && !self.is_promoting_in_background()
+        {
+            self.complete_finish(context);
+            return Ok(());
+        }
         self.supervision.handle_call_start(context);
         if context.is_standby() || self.is_promoting_in_background() {
             self.start_promotion(context, PromotionCause::Finish);
@@ -458,6 +484,9 @@ impl Process {
         if self.get_promotion_time(context).is_some_and(|time| time <= context.now) {
             self.start_promotion(context, PromotionCause::Timeout);
         }
+        if self.promotion_check_at.is_some_and(|time| time <= context.now) {
+            self.start_promotion(context, PromotionCause::Call);
+        }
         if self.relay_finish_at.is_some_and(|due_at| due_at <= context.now) {
             self.relay_finish_at = Some(context.now + FINISH_RELAY_INTERVAL);
             let request = AgentRequest::Finish(context.process, context.incarnation);
@@ -477,6 +506,7 @@ impl Process {
                 .filter(|_| self.stage != Stage::Finishing && !context.is_held),
             self.long_strings.poll_timeout(),
             self.relay_finish_at,
+            self.promotion_check_at,
             self.get_promotion_time(context),
         ];
         timeouts.into_iter().flatten().min()
@@ -557,7 +587,7 @@ impl Process {
             self.executor.extend_replay(context, log);
         }
         let Stage::Promoting(cause) = self.stage else { return Ok(()) };
-        if self.promotion.is_some() || is_reporting_frontier(context) {
+        if context.is_standby() || self.promotion.is_some() || is_reporting_frontier(context) {
             return Ok(());
         }
         match cause {

@@ -86,6 +86,32 @@ impl Session {
         self.process.as_ref().is_some_and(|process| process.needs_promotion(&self.context))
     }
 
+    /// Returns whether a checkpoint with `durability` must follow a promotion. The original of a finished
+    /// handle has completed every wait.
+    pub fn needs_promotion_for(&self, durability: Durability) -> bool {
+        match durability {
+            Durability::Eventual => false,
+            Durability::Immediate if self.is_replaying_finished_handle() => false,
+            Durability::Immediate | Durability::Final => self.needs_promotion(),
+        }
+    }
+
+    /// Returns whether this is a standby that has logged calls left to replay.
+    pub fn is_standby_behind_log(&self) -> bool {
+        self.is_standby()
+            && self.is_active()
+            && self.is_replaying()
+            && !matches!(self.get_stage(), Stage::Promoting(_))
+    }
+
+    /// Declares whether [`Self::is_standby_behind_log`] holds for any handle of the worker. A call then waits,
+    /// for at most a lease from the open, before it promotes the standby.
+    pub fn set_worker_replaying(&mut self, is_replaying: bool) {
+        if let Some(process) = &mut self.process {
+            process.is_worker_replaying = is_replaying;
+        }
+    }
+
     /// Starts to promote a session that [needs it](Self::needs_promotion). It completes as a call does.
     /// A call that the log cannot answer promotes the session by itself, and so does the end of a lease.
     pub fn start_promotion(&mut self, now: Instant) -> Result<(), Error> {
@@ -107,7 +133,7 @@ impl Session {
         data: Bytes,
         durability: Durability,
     ) -> Result<Option<CheckpointId>, Error> {
-        assert!(durability == Durability::Eventual || !self.needs_promotion(), "R24 is violated");
+        assert!(!self.needs_promotion_for(durability), "R24 is violated");
         let (process, context) = self.get_idle_process(now)?;
         check_length("checkpoint", data.len(), MAX_CHECKPOINT_BYTES)?;
         let result = process.start_checkpoint(context, data, durability);

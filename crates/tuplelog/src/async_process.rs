@@ -83,6 +83,7 @@ impl AsyncProcess {
         let is_writable = !is_read_only_replay && options.standby.is_none();
         let read_last_open = if options.worker.is_some() { read_last_open } else { || None };
         options.is_reopened = closed_handles::record_open_start(&options);
+        crate::standby_handles::check_open(&options)?;
         let session = Session::with_last_open_reader(options, Instant::now(), read_last_open)?;
         let driver = SessionDriver::start(dialer, agent_socket, session);
         let restored_checkpoint =
@@ -257,7 +258,7 @@ impl AsyncProcess {
         if durability == Durability::Final {
             self.skip_aborted_attempts().await?;
         }
-        if durability != Durability::Eventual && self.inspect_session(Session::needs_promotion) {
+        if self.inspect_session(|session| session.needs_promotion_for(durability)) {
             let start = |session: &mut Session| session.start_promotion(Instant::now());
             self.driver.get()?.run(start, |_, progress| progress.output.take()).await?;
         }

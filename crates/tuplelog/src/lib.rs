@@ -52,6 +52,7 @@ mod replay_result;
 #[doc(hidden)]
 pub mod restart_file;
 mod session_driver;
+mod standby_handles;
 mod variables;
 
 #[doc(hidden)]

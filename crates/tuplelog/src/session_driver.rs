@@ -21,6 +21,7 @@ use crate::agent_directory::{report_open, report_promotion};
 use crate::agent_link::AgentLink;
 use crate::checkpoint_buffer::{CheckpointBuffer, CheckpointPool};
 use crate::replay_result::append_replay_result;
+use crate::standby_handles::{self, ReplayRegistration};
 use crate::{Error, Result, closed_handles};
 
 /// How long closing a handle waits for the withdrawal of its call: the lowest deadline. Afterwards
@@ -41,6 +42,7 @@ pub(crate) struct State {
     driver: Driver<Session>,
     agent_link: Option<AgentLink>,
     progress: Progress,
+    replay_registration: ReplayRegistration,
     is_caller_polling: bool,
     background_waker: Option<Waker>,
 }
@@ -54,6 +56,10 @@ impl State {
         self.driver.endpoint_mut()
     }
 
+    fn update_replay_registration(&mut self) {
+        self.replay_registration.update_session(self.driver.endpoint_mut());
+    }
+
     fn poll(&mut self, context: &mut Context<'_>) {
         if let Some(link) = &mut self.agent_link {
             link.deliver_events(&mut self.driver);
@@ -61,6 +67,7 @@ impl State {
         // The stall monitor wakes a session that is in a call twice a second.
         closed_handles::fail_orphaned_call(self.driver.endpoint_mut());
         let outcome = self.driver.poll(context);
+        self.update_replay_registration();
         let session = self.driver.endpoint_mut();
         if let Some(link) = &mut self.agent_link {
             link.send_requests(session);
@@ -87,6 +94,7 @@ impl State {
                 Event::CallCompleted(output) => {
                     if session.is_finished() {
                         closed_handles::record_finish(session);
+                        standby_handles::record_finish(session);
                         report_open(session);
                     }
                     self.progress.output = Some(output);
@@ -138,6 +146,7 @@ impl SessionDriver {
             driver: Driver::new(dialer, session),
             agent_link: agent_socket.map(|path| AgentLink::start(path, pool.clone())),
             progress: Progress::default(),
+            replay_registration: ReplayRegistration::default(),
             is_caller_polling: false,
             background_waker: None,
         }));
@@ -185,6 +194,7 @@ impl SessionDriver {
     ) -> Result<T> {
         let started = {
             let mut state = self.lock();
+            state.update_replay_registration();
             let started = start(state.driver.endpoint_mut());
             if state.session().failure().is_some() {
                 closed_handles::record_end(state.session(), false);

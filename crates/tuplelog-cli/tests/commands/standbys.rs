@@ -4,6 +4,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use tuplelog::{Error, OpenOptions, template, tuple};
 use tuplelog_local::{LocalOptions, Signal};
 use tuplelog_protocol::cluster::ClusterSettings;
 
@@ -257,4 +258,65 @@ fn closed_worker_gets_a_standby_only_when_it_dies_whatever_its_agent_does() {
         worker.handle.send_signal(Signal::KILL);
         wait_until("a standby runs", || started_path.exists().then_some(()));
     }
+}
+
+/// Several times as long as a promotion takes.
+const REPLAY_DURATION: Duration = Duration::from_secs(3);
+
+/// A standby stops within the log of its own process, and creates the file `MARKER`.
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_worker_with_finished_and_blocked_handles() {
+    let mut process = tuplelog::open().unwrap();
+    let open_handle = |name| OpenOptions::new().name(name).open();
+    let mut loader = open_handle("loader").unwrap();
+    if loader.restored_checkpoint().is_none() {
+        loader.put(tuple!["input"]).unwrap();
+    }
+    loader.checkpoint_and_wait(vec![1]).unwrap();
+    loader.finish().unwrap();
+    assert!(matches!(open_handle("loader"), Err(Error::AlreadyFinished { .. })));
+    let mut listener = open_handle("listener").unwrap();
+    let thread = std::thread::spawn(move || {
+        listener.take(&template!["stop"]).unwrap();
+        listener.finish().unwrap();
+    });
+    if process.is_standby() {
+        std::thread::sleep(REPLAY_DURATION);
+        let marker_path = PathBuf::from(std::env::var("MARKER").unwrap());
+        std::fs::write(&marker_path, "").unwrap();
+        wait_until("the test has removed the file", || (!marker_path.exists()).then_some(()));
+    }
+    process.put(tuple!["step"]).unwrap();
+    thread.join().unwrap();
+    process.finish().unwrap();
+}
+
+#[test]
+fn neither_a_finished_nor_a_blocked_handle_promotes_a_standby_that_replays() {
+    let cluster = start_cluster();
+    let marker_path = cluster.0.directory().join("marker");
+    let mut command = cluster.build_command("run --space test --standby -- env");
+    command.arg(format!("MARKER={}", marker_path.display())).arg(std::env::current_exe().unwrap());
+    let job = Background::spawn(command.args([
+        "--exact",
+        "standbys::run_worker_with_finished_and_blocked_handles",
+        "--ignored",
+    ]));
+    let mut observer = cluster.open_process("observer");
+    observer.read(&template!["step"]).unwrap();
+    let get_agent = || cluster.get_json("process inspect worker-0")["agent"].clone();
+    let (agent, original) = (get_agent(), cluster.find_worker("worker-0"));
+
+    cluster.0.pause_node(agent.as_str().unwrap()).unwrap();
+    original.handle.send_signal(Signal::STOP);
+
+    wait_until("a standby replays", || marker_path.exists().then_some(()));
+    assert_eq!(get_agent(), agent);
+    std::fs::remove_file(&marker_path).unwrap();
+    wait_until("the listener has promoted the standby", || (get_agent() != agent).then_some(()));
+    original.handle.send_signal(Signal::CONT);
+    cluster.0.resume_node(agent.as_str().unwrap()).unwrap();
+    observer.put(tuple!["stop"]).unwrap();
+    job.expect_exit(0);
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tuplelog_protocol::call::Gathered;
-use tuplelog_protocol::control::{ControlRequest, ControlResponse};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse, FinishState, Opened};
 use tuplelog_protocol::ids::AssignmentEpoch;
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::Response;
@@ -12,17 +12,23 @@ use tuplelog_session::{Call, Durability, Event, SessionOptions};
 
 use crate::script::{PROCESS, Script, Sent, create_opened, create_options};
 
-/// Opens a standby with an empty log, and returns the promotion that it sends after a lease.
-fn start_promotion() -> (Script, Sent) {
+/// Opens a standby with an empty log.
+fn open_standby(finish_state: FinishState) -> Script {
     let standby = Some(AssignmentId { process: PROCESS, epoch: AssignmentEpoch(2) });
     let options = SessionOptions { assignment: standby, standby, ..create_options() };
-    let mut script = Script::start(options, create_opened(1));
+    let mut script = Script::start(options, Opened { finish_state, ..create_opened(1) });
     for _ in 0..2 {
         for gather in script.take_requests() {
             script.reply(&gather, Response::Gathered(Gathered::default()));
         }
     }
     assert_eq!(script.take_events(), [Event::Opened { restored_checkpoint: None }]);
+    script
+}
+
+/// Opens a standby, and returns the promotion that it sends after a lease.
+fn start_promotion() -> (Script, Sent) {
+    let mut script = open_standby(FinishState::Unfinished);
     script.advance_time(Duration::from_secs(9));
     script.assert_no_request();
     script.advance_time(Duration::from_secs(1));
@@ -60,5 +66,34 @@ fn r23_call_during_such_a_promotion_waits_for_the_fences() {
         let request = script.take_request();
         script.reply(&request, Response::Done);
         script.take_output();
+    }
+}
+
+#[test]
+fn standby_repeats_the_finish_of_a_retained_handle_without_a_promotion() {
+    let mut script = open_standby(FinishState::Retained);
+    let id = script.session.start_checkpoint(script.now, "state".into(), Durability::Immediate);
+    assert_eq!(id, Ok(None));
+
+    script.start_call(Call::Finish);
+
+    script.assert_no_request();
+    script.take_output();
+    assert!(script.session.is_finished());
+}
+
+#[test]
+fn call_promotes_after_the_replay_of_the_other_handles_or_after_a_lease() {
+    for (is_replay_complete, seconds) in [(true, 1), (false, 5)] {
+        let mut script = open_standby(FinishState::Unfinished);
+        script.session.set_worker_replaying(true);
+        script.start_call(Call::Put(vec![tuple!["lock", 1]]));
+        script.advance_time(Duration::from_secs(5));
+        script.assert_no_request();
+
+        script.session.set_worker_replaying(!is_replay_complete);
+        script.advance_time(Duration::from_secs(seconds));
+
+        assert!(matches!(script.take_request().get_control_request(), ControlRequest::Promote(_)));
     }
 }

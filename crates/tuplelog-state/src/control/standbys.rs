@@ -4,9 +4,9 @@
 //! process changes, or the process finishes. So a standby that still exists proves that none of these
 //! has happened since it started (R22).
 
-use tuplelog_protocol::control::{ControlResponse, Promotion, Takeover};
+use tuplelog_protocol::control::{ControlResponse, FinishState, Promotion, Takeover};
 use tuplelog_protocol::event::InterruptionCause;
-use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, Incarnation, ProcessId};
+use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, Incarnation, JobId, ProcessId};
 use tuplelog_protocol::inspect::ProcessState;
 use tuplelog_protocol::job::{Assignment, AssignmentId};
 use tuplelog_protocol::message::Refusal;
@@ -103,10 +103,22 @@ impl ControlState {
         match self.find_process_id(space, name) {
             Some(id) => {
                 self.get_replayable_process(id, standby)?;
-                self.describe_process_id(id).map(ControlResponse::Opened)
+                let mut opened = self.describe_process_id(id)?;
+                // A hold learns only from the `finish` that the log was checked.
+                if opened.finish_state == FinishState::Retained
+                    && self.is_finish_awaited(id, opened.job)
+                {
+                    opened.finish_state = FinishState::Reopened;
+                }
+                Ok(ControlResponse::Opened(opened))
             }
             None => Ok(ControlResponse::IncarnationChanged(Incarnation(0))),
         }
+    }
+
+    fn is_finish_awaited(&self, id: ProcessId, job: Option<JobId>) -> bool {
+        let job = job.and_then(|job| self.tables.jobs.records.get(&job));
+        job.is_some_and(|job| job.verification.iter_awaited().any(|awaited| awaited == id))
     }
 
     fn get_replayable_process(

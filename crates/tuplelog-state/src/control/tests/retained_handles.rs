@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tuplelog_protocol::control::{Branch, FinishState, Promotion, Takeover};
-use tuplelog_protocol::job::format_shell_process_name;
+use tuplelog_protocol::job::{AssignmentId, format_shell_process_name};
 
 use super::*;
 
@@ -79,6 +79,22 @@ impl Fixture {
         let (process, incarnation) = (self.worker.process, Incarnation(2));
         let report = ControlCommand::ReportRecovery { process, incarnation, progress };
         self.state.run_command(report).unwrap();
+    }
+
+    fn start_standby(&mut self) -> AssignmentId {
+        self.state.add_agent(2, 2, 1);
+        let epoch = self.state.build_next_assignment(self.worker.process).unwrap().epoch;
+        let placement = ProcessPlacement {
+            process: self.worker.process,
+            epoch,
+            agent: AgentId(2),
+            assignment_bytes: 1,
+            previous_agent: None,
+        };
+        let command =
+            ControlCommand::ChangeStandbys { ended: Vec::new(), started: vec![placement] };
+        self.state.run_command(command).unwrap();
+        self.state.list_assignments(2)[0].get_id()
     }
 
     fn suspend_job(&mut self) {
@@ -219,18 +235,7 @@ fn log_is_kept_until_an_enclosing_handle_has_a_later_checkpoint() {
 fn standby_replays_a_finished_handle_and_takes_it_over() {
     let mut fixture = Fixture::new();
     let process = fixture.open_and_finish("tile");
-    fixture.state.add_agent(2, 2, 1);
-    let epoch = fixture.state.build_next_assignment(fixture.worker.process).unwrap().epoch;
-    let placement = ProcessPlacement {
-        process: fixture.worker.process,
-        epoch,
-        agent: AgentId(2),
-        assignment_bytes: 1,
-        previous_agent: None,
-    };
-    let command = ControlCommand::ChangeStandbys { ended: Vec::new(), started: vec![placement] };
-    fixture.state.run_command(command).unwrap();
-    let standby = fixture.state.list_assignments(2)[0].get_id();
+    let standby = fixture.start_standby();
 
     let description = fixture.state.describe_for_standby(standby, SPACE, "tile");
     assert!(matches!(description, Ok(ControlResponse::Opened(opened)) if opened.job == Some(JOB)));
@@ -483,4 +488,19 @@ fn next_incarnation_of_the_owner_frees_a_handle_that_it_has_skipped() {
 
         assert_eq!(fixture.has_log(task), !is_freed);
     }
+}
+
+#[test]
+fn standby_must_repeat_a_finish_that_the_hold_after_a_resume_awaits() {
+    let mut fixture = Fixture::new();
+    fixture.open_and_finish("tile");
+    fixture.suspend_job();
+    fixture.resume_job(JobChange::Resume);
+    fixture.open_handle("worker-0").unwrap();
+    let standby = fixture.start_standby();
+
+    let description = fixture.state.describe_for_standby(standby, SPACE, "tile");
+
+    let Ok(ControlResponse::Opened(opened)) = description else { panic!("{description:?}") };
+    assert_eq!(opened.finish_state, FinishState::Reopened);
 }

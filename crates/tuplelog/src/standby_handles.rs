@@ -1,0 +1,72 @@
+//! What the handles of one standby know of each other. Any of them can promote the whole worker.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Mutex, PoisonError};
+
+use tuplelog_session::{OpenMode, Session, SessionOptions};
+
+use crate::{Error, Result};
+
+/// The number of sessions of this OS process for which [`Session::is_standby_behind_log`] holds.
+static REPLAYING_COUNT: AtomicUsize = AtomicUsize::new(0);
+/// The space and the name of each handle whose `finish` was repeated without the control shard.
+static FINISHED_NAMES: Mutex<BTreeSet<(String, String)>> = Mutex::new(BTreeSet::new());
+
+/// The part of one session in [`REPLAYING_COUNT`].
+#[derive(Default)]
+pub(crate) struct ReplayRegistration {
+    is_counted: bool,
+}
+
+impl ReplayRegistration {
+    /// Publishes whether `session` replays, and tells it whether any handle does.
+    pub fn update_session(&mut self, session: &mut Session) {
+        self.set_counted(session.is_standby_behind_log());
+        if session.is_standby() {
+            session.set_worker_replaying(REPLAYING_COUNT.load(Ordering::Relaxed) > 0);
+        }
+    }
+
+    fn set_counted(&mut self, is_counted: bool) {
+        match (std::mem::replace(&mut self.is_counted, is_counted), is_counted) {
+            (false, true) => _ = REPLAYING_COUNT.fetch_add(1, Ordering::Relaxed),
+            (true, false) => _ = REPLAYING_COUNT.fetch_sub(1, Ordering::Relaxed),
+            _ => {}
+        }
+    }
+}
+
+impl Drop for ReplayRegistration {
+    fn drop(&mut self) {
+        self.set_counted(false);
+    }
+}
+
+fn with_finished_names<T>(action: impl FnOnce(&mut BTreeSet<(String, String)>) -> T) -> T {
+    let _guard = crate::defer_fork();
+    action(&mut FINISHED_NAMES.lock().unwrap_or_else(PoisonError::into_inner))
+}
+
+/// Records that `session` has finished.
+pub(crate) fn record_finish(session: &Session) {
+    let SessionOptions { space, name, .. } = session.options();
+    if session.is_standby() {
+        with_finished_names(|names| names.insert((space.clone(), name.clone())));
+    }
+}
+
+/// Refuses the open of a handle that this worker has finished as a standby, as the control shard would
+/// after a `finish` (R31). A worker that opens its own process again is its own successor.
+pub(crate) fn check_open(options: &SessionOptions) -> Result<()> {
+    let SessionOptions { space, name, .. } = options;
+    with_finished_names(|names| {
+        if options.assignment.is_some() && options.is_reopened {
+            names.clear();
+        }
+        match options.mode == OpenMode::Recover && names.contains(&(space.clone(), name.clone())) {
+            true => Err(Error::AlreadyFinished { process: name.clone() }),
+            false => Ok(()),
+        }
+    })
+}
