@@ -9,6 +9,11 @@ recovers. None was refused with `subprocess.run` instead of the pool.
 **Cause.** A child that is forked during the write has a copy of the descriptor for its whole life, and `stable_read.rs` waits only 200 ms for a
 writer.
 
-**No fix was tried.** The tester suggested a sentence in the manual, which now has it.
+**Considered, and not built.** The manual has a sentence about it.
+
+- Ignoring a forked child that has not called `exec`. A child of a pool may also be the real writer, and `/proc` does not show whether a descriptor was inherited.
+  That would trade a refusal, which has no effect, for an incomplete checkpoint.
+- Closing the copy in a fork handler. The library does not know a path before its first use, and a program may pass the descriptor on purpose.
+- Waiting until the child exits. A pool may live as long as its worker, so the refusal would become a hang.
 
 **Test.** `tools/known_issues/forked_pool_keeps_restart_file_open.py`, which is expected to fail.

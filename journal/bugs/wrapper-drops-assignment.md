@@ -8,8 +8,16 @@ and the job stays `running` without an event.
 **Cause.** An `open` without an assignment is that of a worker started by hand, which takes the process from the agent. The agent then kills its
 worker, which here is the opener. Nothing supervises a worker that was started by hand.
 
-**Open.** The cluster cannot tell the two apart. Refusing such an `open` until the assigned worker has opened would refuse a start by hand at random
+**Fix.** The client can tell the two apart: a worker descends from the shim of its process. Each shim has the cluster, the space and the name in its environment. An
+`open` without an assignment searches its ancestors for that entry, and fails with a configuration error before it sends anything. The job of the tester now fails,
+and the error names the variable. Taking the lost variables from the shim was not built: the wrapper may also hide the paths that they name.
+
+**Cost.** An `open` outside a worker reads two files of `/proc` for each ancestor; not measured.
+
+**Still open** if the program cannot read the environment of its shim: in another PID namespace, as another user but root, or below a daemon, as with Docker.
+
+**Rejected.** The cluster cannot tell the two apart. Refusing such an `open` until the assigned worker has opened would refuse a start by hand at random
 during a crash loop, which is when it is used. A restart after a silence would fence a worker that is stopped in a debugger. Neither was built.
 The manual now says that a wrapper must pass on every `TUPLELOG_*` variable.
 
-**Test.** [clean_environment_wrapper_hangs_job](../../tools/known_issues/clean_environment_wrapper_hangs_job.py), expected to fail.
+**Tests.** `test_worker_without_its_assignment_is_refused_before_the_open`. The PID namespace is in [clean_environment_wrapper_hangs_job](../../tools/known_issues/clean_environment_wrapper_hangs_job.py), expected to fail.

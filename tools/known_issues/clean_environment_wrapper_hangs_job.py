@@ -3,13 +3,14 @@
 Promise: `open` uses the five variables that `tuplelog run` sets (docs/coding/api.md), and a worker
 that is killed before `finish` is restarted (docs/operating/jobs.md).
 
-The wrapper cleans the environment, as `docker run -e`, `apptainer --cleanenv` and `sudo` do, and
+The wrapper cleans the environment, as a container does, creates a PID namespace, and
 passes on those five. The agent kills the worker at its `open`, and never restarts it. The job and
 the process stay `running` for good, with no event, no failure, no output, and `healthy` true.
 
 Cause: without TUPLELOG_ASSIGNMENT, the open counts as that of a worker started by
 hand. `open_process` (tuplelog-state/src/control/processes.rs) unassigns the process, so the agent
-kills its worker, which is the opener. Nothing notices that this incarnation is dead.
+kills its worker, which is the opener. Nothing notices that this incarnation is dead. The client
+would refuse the open, but does not see its shim.
 
 `control` passes on every TUPLELOG_* variable.
 """
@@ -24,7 +25,8 @@ WRAPPER = """
         names = [name for name in os.environ if name.startswith("TUPLELOG_")]
     environment = {name: os.environ[name] for name in names}
     environment["PYTHONPATH"] = os.environ.get("PYTHONPATH", "")
-    os.execve(sys.executable, [sys.executable, sys.argv[1]], environment)
+    command = ["unshare", "--pid", "--kill-child", "--mount-proc", sys.executable, sys.argv[1]]
+    os.execvpe(command[0], command, environment)
 """
 PROGRAM = """
     import time

@@ -185,3 +185,22 @@ with tuplelog.open():
 print("finished")
 """
     assert "finished" in run_job(job_cluster, space, "--", sys.executable, "-c", program)
+
+
+@pytest.mark.parametrize("start", ['exec "$@"', '"$@"; exit $?'])
+def test_worker_without_its_assignment_is_refused_before_the_open(
+    job_cluster: Path, cluster: Path, space: str, start: str
+) -> None:
+    program = """if True:
+        import sys, tuplelog
+        own_cluster, other_cluster, space = sys.argv[1:]
+        tuplelog.open(own_cluster, space, "other").finish()
+        tuplelog.open(other_cluster, space, "worker-0").finish()
+        try:
+            tuplelog.open(own_cluster, space, "worker-0")
+        except tuplelog.ConfigurationError as error:
+            print(error)
+    """
+    wrapper = ["sh", "-c", start, "wrapper", "env", "-u", "TUPLELOG_ASSIGNMENT"]
+    command = [sys.executable, "-c", program, str(job_cluster), str(cluster), space]
+    assert "TUPLELOG_ASSIGNMENT" in run_job(job_cluster, space, "--", *wrapper, *command)

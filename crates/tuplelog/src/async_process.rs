@@ -13,6 +13,7 @@ use tuplelog_transport::Dialer;
 use crate::agent_directory::{get_agent_directory, read_last_open, report_open};
 use crate::collectives::{TupleSpace, check_take_templates};
 use crate::fork::ProcessLocal;
+use crate::lost_assignment::check_assignment;
 use crate::options::{GroupPosition, WorkerEnvironment};
 use crate::restart_file::{
     PredecessorWait, RestartFileReader, RestartFiles, SHARED_LIST_DIRECTORY,
@@ -75,6 +76,7 @@ impl AsyncProcess {
         mut options: SessionOptions,
         WorkerEnvironment { group_position, agent_socket }: WorkerEnvironment,
     ) -> Result<Self> {
+        check_assignment(dialer.cluster().cluster_id(), &options)?;
         let shared_list_directory = (dialer.cluster().get_rendezvous_directory())
             .filter(|_| options.mode == OpenMode::Recover)
             .map(|directory| directory.join(SHARED_LIST_DIRECTORY));

@@ -46,6 +46,7 @@ mod closed_handles;
 pub mod collectives;
 mod fork;
 mod host_program;
+mod lost_assignment;
 mod options;
 mod process;
 mod replay_result;

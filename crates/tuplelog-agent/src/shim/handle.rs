@@ -54,7 +54,7 @@ pub fn spawn_shim(
     };
     let (record, fifo, handle) = create_files()
         .map_err(|error| format!("cannot record the worker in {:?}: {error}", directory.path()))?;
-    let pid = spawn_process(&fifo, &record)
+    let pid = spawn_process(&fifo, &record, metadata)
         .map_err(|error| format!("cannot start a process: {error}"))?;
     Ok(ShimHandle { child: Some(pid), ..handle })
 }

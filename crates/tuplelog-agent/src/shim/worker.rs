@@ -60,6 +60,7 @@ fn spawn_worker(launch: &Launch, record: &File, output: &PipeWriter) -> io::Resu
     command
         .args(arguments)
         .env_remove(EAGER_COMMIT_VARIABLE)
+        .env_remove(environment::SHIM_PROCESS)
         .envs(launch.environment.iter().cloned())
         .env(environment::LAUNCH_TIME, launch_time.as_millis().to_string());
     command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output.try_clone()?);

@@ -27,6 +27,8 @@ pub mod environment {
     pub const SIZE: &str = "TUPLELOG_SIZE";
     /// The [`AssignmentId`](super::AssignmentId), which the client passes to `open`.
     pub const ASSIGNMENT: &str = "TUPLELOG_ASSIGNMENT";
+    /// Set in the shim, and not in its worker: see [`format_shim_process`](super::format_shim_process).
+    pub const SHIM_PROCESS: &str = "TUPLELOG_SHIM_PROCESS";
     /// When the worker was launched, in milliseconds of `CLOCK_MONOTONIC`.
     pub const LAUNCH_TIME: &str = "TUPLELOG_MONOTONIC_LAUNCH_TIME";
     /// Set if the worker starts as a standby. The client removes this file when the worker is promoted,
@@ -57,6 +59,11 @@ pub const PROMOTION_WARNING: &str = "this standby was promoted, but cannot remov
 /// What the handle of the replayed process writes to [`environment::REPLAY_RESULT_FILE`] at the end of
 /// its log.
 pub const REPLAY_COMPLETE_LINE: &str = "complete";
+
+/// Returns the entry in the environment of a shim that names the process of its worker.
+pub fn format_shim_process(cluster_id: &str, space: &str, name: &str) -> String {
+    format!("{}={cluster_id}\t{space}\t{name}", environment::SHIM_PROCESS)
+}
 
 /// Returns the name of the process that a `tuplelog tuple` command opens, from a random `token`.
 pub fn format_shell_process_name(token: u64) -> String {
