@@ -136,24 +136,25 @@ cluster still counts them.
 
 At 64e1fba6, none of 4,600 new seeds failed: 3,000 from 8100000, and 800 each from 1008100000 and 3008100000. The stability class was not run.
 
+## The causes of the remaining failures
+
+| Failure | Reproduction | Cause |
+|---|---|---|
+| 2000000029: healthy servers are bypassed as `Full`, long after an overload. | 2 of 6 variations | [Snapshot chains grew without limit](bugs/snapshot-chains-grow-without-limit.md). Fixed. |
+| 7200000025: a worker is replaced without a cause that the checker knows. | 2 of 560 variations | The check was wrong. The worker had borrowed a slot in a stalled hold, and returned it within a second, before any new call. A worker that starts where a held one had to yield is now excused, until its first new call or the end of the hold. |
+| The harness, seed 311 with `--servers 5 --agents 5 --standby`, at de86805: a standby replaced a live worker, whose agent was dead while a server was partitioned. | | [That server swallowed its heartbeats](bugs/heartbeats-lost-at-faulty-servers.md). Fixed earlier. |
+| `consumer_with_large_checkpoints_drains_the_backlog_of_many_producers` deadlocked once, at a load of about 150. | | CI later had the same deadlock: [puts took the room of the checkpoint](bugs/checkpoint-room-deadlock.md). Fixed earlier. |
+| In that run, one client of `connections_leave_descriptors_to_the_logs_of_a_server_with_many_threads` got an error that did not name the descriptor limit. | none in six runs | Presumably it completed no handshake before its deadline, and so got no refusal. The test [already allows for that](changed-tests.md). |
+
 ## Still open
 
-- 7200000025, at 79604c43, the only failure among 3,100 new seeds: a worker is replaced without a cause that the checker knows. By its log it had borrowed a slot in a
-  stalled hold, checked its log, and returned the slot before any new call. The checker excuses only the lender. It was not changed.
-- 2500001206: the server with the slow disk gives up its leaderships within a second, and the job has its full speed for 35 to 50 s. Meanwhile that disk fills, presumably because
-  its cleaner is as slow as its other jobs. In one run its pressure was `High` after 13 s, `Full` after 43 s and `Critical` after 52 s. The job then stood still for 6 s, until the
-  server was bypassed. Such stalls took 3 to 7 s in four of five traced runs, of the 60 s that are measured. Just before d9d29ff, two of four variations had 68 and 82%
-  of the speed; those two were not traced. At d9d29ff one fails otherwise: a healthy server is bypassed as `Full`, 16 s after the fault has ended. No run lost data or restarted
-  a worker without a cause. An earlier bypass would be speed work, and was not tried.
-- 2000000029, at d9d29ff, the only failure among the first 56 seeds of its class: after 75 s of overloaded disks, two healthy servers are bypassed as `Full`, and one still is 60 s later.
-  Each server held about 5 of its 8 MiB before the fault. Long after the overload, the pressure of that one alternates between `High` and `Full`. Why it does not return to `Normal` is not known.
-- 1500014646, at 37dce83, c1fb078 and 143fe72: no member can checkpoint inside a collective, and this one has N(N-1) messages where the scenario
-  allows for 2(N+1). It passes with [one budget for each server](bugs/reserves-per-log.md), but a step that needs more than the room at `High` can still stall.
-- The harness, seed 311 with `--servers 5 --agents 5 --standby`, at de86805: one worker was replaced without a cause. An agent had been dead for 12 s while a server was
-  partitioned, and a standby took over from a worker that was alive. No result was wrong. Not examined further.
-- `consumer_with_large_checkpoints_drains_the_backlog_of_many_producers` deadlocked once at a load of about 150: the producers waited for space, and the consumer for a tuple, for 120 s.
-  It passed 26 further runs, 20 of them at once, so the cause is not known.
-- In that same run, one client of `connections_leave_descriptors_to_the_logs_of_a_server_with_many_threads` got an error that did not name the descriptor limit. Six further runs passed.
+- 2500001206: beside a disk that takes 1.1 s for each job, one of four variations has 88% of its speed, where 90% are required. The server gives up its leaderships within a second,
+  but frees files more slowly than it writes them. In one trace its chunk log grew from 4.4 to 6.2 MB with 3.1 MB live, and 1.5 MB only waited for their removal. The job
+  then stands still for 3 to 7 s, until the server is bypassed. Just before d9d29ff, two of four variations had 68 and 82%; those were not traced. No run lost data or restarted
+  a worker without a cause. An earlier bypass would be speed work, and was not tried. The healthy server that this seed also bypassed had the growing tuple log of 2000000029, and is no longer bypassed.
+- 1500014646, in 1 of 60 variations: no member can checkpoint inside a collective, and this `alltoall` has N(N-1) messages, with 660 KB, where the scenario allows for 2(N+1).
+  The quotas are 2 to 4 MiB. One server stayed `Exhausted`, and was not bypassed because another was at `High`. That is the known issue of a step that exceeds the remaining room.
+  A bypass at that level would cost a copy, and was not tried.
 
 ## One hour of the harness
 

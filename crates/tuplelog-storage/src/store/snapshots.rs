@@ -39,6 +39,8 @@ pub(super) struct SnapshotProgress {
     /// a failed save has consumed its changes.
     pub is_save_required: bool,
     is_requested: bool,
+    /// The increments that were saved although a whole snapshot was due.
+    deferral_count: u64,
     /// The file and the kind of the save in progress.
     pub save: Option<(FileId, SnapshotKind)>,
 }
@@ -78,10 +80,13 @@ impl LogStore {
         if progress.save.is_some() || !(needs_whole || has_changed) {
             return None;
         }
-        // The reserve has room for only one of these.
-        if estimate.has_short_increments()
-            && self.replicas.values().any(Replica::is_replacing_long_chain)
-        {
+        // The reserve has room for only one of these. Replicas save together and in the order of their
+        // shards, so the last would never get that room unless the others yielded it.
+        let has_priority = |other: &Replica| {
+            other.is_replacing_long_chain()
+                || !needs_whole && other.snapshot.deferral_count > progress.deferral_count
+        };
+        if estimate.has_short_increments() && self.replicas.values().any(has_priority) {
             return (!needs_whole).then_some(SnapshotKind::Increment);
         }
         let is_whole = needs_whole || progress.chain.is_replacement_due(estimate.whole_bytes);
@@ -100,6 +105,11 @@ impl LogStore {
                 && replica.log.get_term(index) == Some(term),
             "a snapshot of {shard} at index {index} and term {term} does not match its log"
         );
+        let whole_bytes = replica.estimate_snapshot().whole_bytes;
+        let is_deferred = kind == SnapshotKind::Increment
+            && replica.snapshot.chain.is_replacement_due(whole_bytes);
+        replica.snapshot.deferral_count =
+            if is_deferred { replica.snapshot.deferral_count + 1 } else { 0 };
         let (changes, emptied_files) = replica.table.take_changes();
         replica.snapshot.emptied_files.extend(emptied_files);
         let table = match replica.state.snapshot.filter(|_| kind == SnapshotKind::Increment) {

@@ -205,6 +205,21 @@ fn whole_snapshot_replaces_the_increments_once_they_reach_half_of_it() {
 }
 
 #[test]
+fn replicas_that_save_together_replace_their_chains_in_turn() {
+    let shards = Vec::from_iter((0..8).map(|number| ShardId { number, ..SHARD }));
+    let mut driver = create_deep_log(&shards, 1000);
+    for _ in 0..100 {
+        for &shard in &shards {
+            driver.put_payload(shard, 100);
+            driver.save_snapshot(shard);
+        }
+        driver.run_jobs();
+        let file_count = list_snapshots(&driver).len();
+        assert!(file_count <= shards.len() * shards.len(), "{file_count} snapshot files");
+    }
+}
+
+#[test]
 fn only_one_replica_at_a_time_replaces_a_long_chain() {
     let mut driver = create_deep_log(&[SHARD, OTHER_SHARD], 10_000);
     for shard in [SHARD, OTHER_SHARD] {
