@@ -20,3 +20,7 @@ logged call depends on it. The wait ends a lease after the open, when the origin
 **Cost.** A promotion can start up to 20 ms after the last replay ends.
 
 **Limits.** From reading the code, a call still promotes early if the handle that is behind belongs to another OS process, or has not started its open.
+
+**A related bug**, which the same model saw in the code. A handle stays with the original until the promoted standby changes it, so it did not keep the logs
+of the task handles that it enclosed. After a promotion, every unfinished handle of the owner now does
+(`handle_that_a_promoted_standby_has_yet_to_take_over_keeps_the_logs_that_it_encloses`).

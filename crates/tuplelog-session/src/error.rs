@@ -129,4 +129,6 @@ pub enum DivergenceCause {
     TimeoutRemoved,
     #[error("the program finished or suspended before it had repeated these calls")]
     EarlyFinish,
+    #[error("the earlier execution called `finish` here")]
+    LateFinish,
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tuplelog_protocol::control::{
     ControlRequest, ControlResponse, FinishState, Opened, RecoveryProgress,
 };
-use tuplelog_protocol::ids::{CheckpointId, Digest, Incarnation, Sequence, ShardId};
+use tuplelog_protocol::ids::{CheckpointId, Digest, DigestBuilder, Incarnation, Sequence, ShardId};
 use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_protocol::peer::CheckpointLabel;
 use tuplelog_protocol::value::Value;
@@ -215,7 +215,7 @@ impl Process {
 
     fn start_finish(&mut self, context: &mut Context) -> Result<(), Error> {
         // A repeated `finish` is part of the log, and the replay of the worker goes on after it (R31).
-        let is_logged = self.finish_state != FinishState::Unfinished;
+        let is_logged = self.executor.has_logged_finish;
         if is_logged
             && context.options.mode == OpenMode::ReadOnlyReplay
             && self.executor.has_completed_frontier()
@@ -292,6 +292,10 @@ impl Process {
             self.checkpointer.keep_replayed(context, last_call, data, durability);
             return Ok(None);
         }
+        // The hold may await a log that this thread replays next (R26).
+        if context.is_held && self.is_repeated_checkpoint(&data, durability) {
+            return Ok(None);
+        }
         self.saved_sequence = last_call.sequence;
         // A program that saves its state has read the old one, whether or not it waits (R26).
         if context.is_held {
@@ -301,6 +305,36 @@ impl Process {
             self.supervision.handle_call_start(context);
         }
         Ok(Some(self.checkpointer.start(context, last_call, data, durability)))
+    }
+
+    /// Returns whether an earlier incarnation has gone on past such a checkpoint, or has made it durable.
+    fn is_repeated_checkpoint(&self, data: &[u8], durability: Durability) -> bool {
+        let is_durable = || {
+            let mut digest = DigestBuilder::default();
+            digest.update(data);
+            self.restored_label.is_none()
+                && self.restored.is_some_and(|(_, it)| it == digest.finish())
+        };
+        match durability {
+            Durability::Final => false,
+            _ if self.executor.has_logged_finish => true,
+            Durability::Eventual => false,
+            Durability::Immediate => {
+                self.executor.last_call().sequence == self.saved_sequence
+                    && self.checkpointer.is_flushed()
+                    && is_durable()
+            }
+        }
+    }
+
+    pub fn try_postpone_checkpoint(&self, context: &Context) -> bool {
+        let schedule = &self.checkpointer.schedule;
+        let is_postponed =
+            context.is_held && self.can_checkpoint(context) && !schedule.is_trim_due();
+        if is_postponed {
+            schedule.record_answer(false);
+        }
+        is_postponed
     }
 
     pub fn measure_stored_bytes(&self) -> u64 {
@@ -382,6 +416,7 @@ impl Process {
                 }
                 self.checkpointer.handle_promotion(&opened);
                 self.finish_state = opened.finish_state;
+                self.executor.has_logged_finish = opened.finish_state != FinishState::Unfinished;
                 self.executor.groups.memberships = opened.memberships;
             }
             Purpose::Gather => match (&mut self.restore, &mut self.promotion) {

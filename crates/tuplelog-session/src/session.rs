@@ -168,6 +168,12 @@ impl Session {
         process.is_some_and(|process| process.is_checkpoint_due(&self.context, now))
     }
 
+    /// Returns whether a checkpoint could not be stored before the end of a hold, and is not needed to trim
+    /// the log. It is then not due, because waiting for it would keep its thread from the logs of other handles (R26).
+    pub fn try_postpone_checkpoint(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.try_postpone_checkpoint(&self.context))
+    }
+
     /// Returns `true` about once a second while the session reaches no server. Its driver then tells
     /// the agent, which may still reach them.
     pub fn poll_isolation(&mut self) -> bool {

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
@@ -70,6 +71,14 @@ impl Drop for AsyncProcess {
     }
 }
 
+/// Whether this OS process has opened a further handle of a worker.
+static HAS_FURTHER_HANDLE: AtomicBool = AtomicBool::new(false);
+
+pub(crate) fn is_checkpoint_due(session: &Session) -> bool {
+    session.is_checkpoint_due(Instant::now())
+        && !(HAS_FURTHER_HANDLE.load(Ordering::Relaxed) && session.try_postpone_checkpoint())
+}
+
 impl AsyncProcess {
     pub(crate) async fn open(
         dialer: Dialer,
@@ -85,6 +94,8 @@ impl AsyncProcess {
         let is_writable = !is_read_only_replay && options.standby.is_none();
         let read_last_open = if options.worker.is_some() { read_last_open } else { || None };
         options.is_reopened = closed_handles::record_open_start(&options);
+        let is_further_handle = options.worker.is_some() && options.assignment.is_none();
+        HAS_FURTHER_HANDLE.fetch_or(is_further_handle, Ordering::Relaxed);
         crate::standby_handles::check_open(&options)?;
         let session = Session::with_last_open_reader(options, Instant::now(), read_last_open)?;
         let driver = SessionDriver::start(dialer, agent_socket, session);

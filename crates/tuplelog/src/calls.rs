@@ -1,7 +1,7 @@
 //! The calls and accessors of a process, written once for both kinds of handle.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tuplelog_protocol::ids::{Incarnation, ProcessId, Sequence};
@@ -322,7 +322,7 @@ macro_rules! define_accessors {
             pub fn is_checkpoint_due(&self) -> bool {
                 let process = self.as_async();
                 process.exchange_start.is_none()
-                    && process.inspect_session(|session| session.is_checkpoint_due(Instant::now()))
+                    && process.inspect_session(crate::async_process::is_checkpoint_due)
             }
 
             /// Returns whether the handle belongs to a standby, and has yet to be promoted. The

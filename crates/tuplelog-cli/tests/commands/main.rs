@@ -16,6 +16,7 @@ mod draining;
 mod events;
 mod exits;
 mod fencing;
+mod finished_handles;
 mod flushes;
 mod handles;
 mod health;

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use tuplelog_protocol::call::{Determinant, LastCall};
-use tuplelog_protocol::control::Opened;
+use tuplelog_protocol::control::{FinishState, Opened};
 use tuplelog_protocol::ids::{CallHash, Sequence, ShardId};
 use tuplelog_protocol::message::Response;
 use tuplelog_protocol::space::Space;
@@ -48,6 +48,8 @@ pub(crate) struct CallExecutor {
     pub statistics: RecoveryStatistics,
     /// Whether a standby has reached a step that its log cannot answer (R20).
     pub needs_promotion: bool,
+    /// Whether a `finish` follows the frontier call, so that no other call may (R31).
+    pub has_logged_finish: bool,
     log: ReplayLog,
     pub space: Space,
     planner: Planner,
@@ -77,6 +79,7 @@ impl CallExecutor {
                 may_be_stale: false,
             },
             needs_promotion: false,
+            has_logged_finish: opened.finish_state != FinishState::Unfinished,
             log: ReplayLog::default(),
             statistics: RecoveryStatistics::default(),
             space: opened.space.clone(),
@@ -181,6 +184,14 @@ impl CallExecutor {
         self.check_writable(context)
     }
 
+    fn check_no_logged_finish(&self, context: &Context) -> Result<(), Error> {
+        if self.has_logged_finish && self.has_completed_frontier() {
+            let sequence = self.last_call.sequence.next();
+            return Err(self.log.report_divergence(context, sequence, DivergenceCause::LateFinish));
+        }
+        Ok(())
+    }
+
     fn check_writable(&self, context: &Context) -> Result<(), Error> {
         if context.options.mode == OpenMode::ReadOnlyReplay {
             let call_count = self.statistics.replayed_call_count;
@@ -227,6 +238,7 @@ impl CallExecutor {
                 return Ok(Some(self.output_shape.build_output(&mut self.tuples)));
             };
             let expectation = step.get_expectation();
+            self.check_no_logged_finish(context)?;
             // The limit cannot apply during a replay, which stores no checkpoint (R8).
             if self.has_completed_frontier() && !context.is_standby() {
                 self.check_writable(context)?;
@@ -270,6 +282,7 @@ impl CallExecutor {
                 (self.last_call.sequence.next(), DivergenceCause::DifferentCall);
             return Err(self.log.report_divergence(context, sequence, cause));
         }
+        self.check_no_logged_finish(context)?;
         self.check_writable(context)?;
         self.needs_promotion = context.is_standby();
         if !self.needs_promotion && !context.is_held {

@@ -337,7 +337,8 @@ impl ControlState {
             }
             // A resume can retain a handle again whose commits follow its `finish`.
             let versions = handle.retention.get_version_before_checkpoint().0.min(end)..=end;
-            if is_of_worker(handle) {
+            // A promoted standby takes a handle over only when it next changes it.
+            if is_of_worker(handle) || (process.epoch == process.standby_epoch && end == u64::MAX) {
                 worker_versions.insert(versions.clone());
             }
             all_versions.insert(versions);

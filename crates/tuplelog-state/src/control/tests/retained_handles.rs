@@ -504,3 +504,25 @@ fn standby_must_repeat_a_finish_that_the_hold_after_a_resume_awaits() {
     let Ok(ControlResponse::Opened(opened)) = description else { panic!("{description:?}") };
     assert_eq!(opened.finish_state, FinishState::Reopened);
 }
+
+#[test]
+fn handle_that_a_promoted_standby_has_yet_to_take_over_keeps_the_logs_that_it_encloses() {
+    let mut fixture = Fixture::new();
+    fixture.open_handle("stage").unwrap();
+    let standby = fixture.start_standby();
+    let takeover = Takeover {
+        process: standby.process,
+        incarnation: Incarnation(2),
+        token: 9,
+        position: Sequence(0),
+    };
+    let promotion = ControlCommand::Promote(Promotion { standby, takeover: Some(takeover) });
+    fixture.state.run_command(promotion).unwrap();
+    fixture.worker = fixture.state.list_assignments(2).remove(0);
+    fixture.commit_own_checkpoints(2);
+    let task = fixture.open_and_finish("task");
+
+    fixture.commit_own_checkpoints(3);
+
+    assert!(fixture.has_log(task));
+}

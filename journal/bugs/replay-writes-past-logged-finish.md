@@ -1,0 +1,14 @@
+# A replay made new calls in place of a logged `finish`
+
+**Found by** a model that tested recovery, and did not write it.
+
+**How it showed.** A worker took three tuples through a further handle, and finished it. A changed program took eight in its replay. The own process
+diverged only afterwards. Five tuples were lost, and the original program then got `EarlyFinish` on the longer log.
+
+**Cause.** The `finish` of a retained handle is no part of its hash chain, so the handle was live after its last call.
+
+**Fix.** Any step or join past the frontier of a handle that has ever finished is a `Divergence`, before a request is sent.
+
+**Test.** `call_in_place_of_the_finish_of_a_further_handle_diverges`. The tester's scenario passes on real processes.
+
+**Cost.** A program that restores the last checkpoint of a handle must make the same calls before the `finish`. One more poll used to pass.
