@@ -6,6 +6,14 @@
 
 **Cause.** A server writes its address to a new file at each start. Its reserve of disk space covers only its own data directory.
 
-**Open.** No fix was tried. A server that started without its entry could not be found by new clients if its address had changed.
+**Fix.** If the file does not fit, the server creates a symbolic link whose target is the text. A short target is stored in the inode, and needs no
+data block. The start and stop tokens had the same fault, and are stored in the same way, so a sole replica starts too, and still refuses an old copy.
 
-**Test.** [full_rendezvous_stops_server](../../tools/known_issues/full_rendezvous_stops_server.py), expected to fail.
+**Rejected.** A server that starts without its entry cannot be found by new clients. Links in every case would break copy tools that follow them.
+
+**Cost.** One more sync at a start. Such a link is dangling, and stays until its record is replaced.
+
+**Limits.** It was tested on tmpfs only. A file system that cannot create an inode or a directory entry still stops the start. So does ext4 with an address
+of more than 25 characters, as most of IPv6 are, since it keeps only 59 bytes in the inode.
+
+**Test.** `servers_start_and_refuse_an_old_copy_while_the_rendezvous_directory_is_full`.

@@ -21,7 +21,6 @@ SCRIPTS = [
     "throttled_worker_never_moves",
     "listener_pins_finished_handles",
     "handles_of_child_fill_the_disk",
-    "local_start_stops_before_declaration",
     "clean_environment_wrapper_hangs_job",
     "finished_handles_fill_the_disk",
     "late_handle_mixes_programs",
@@ -31,7 +30,6 @@ SCRIPTS = [
     "refused_puts_have_no_order",
     "cancelled_put_leaves_chunks",
     "copied_agents_share_id",
-    "first_of_two_declarations_fails",
     "partial_restore_cannot_be_confirmed",
     "added_server_starts_before_restored_cluster",
     "batch_exceeds_free_space",
@@ -45,7 +43,6 @@ SCRIPTS = [
     "output_goes_to_other_user",
     "cooperative_stop_skips_further_handle",
     "replay_ignores_daemon_handle",
-    "full_rendezvous_stops_server",
     "branch_shares_spawned_child",
     "branched_child_blocks_branch",
 ]

@@ -10,7 +10,7 @@ use tuplelog_protocol::cluster::Member;
 use tuplelog_protocol::control::{ControlRequest, ServerChange};
 use tuplelog_protocol::ids::{ShardId, StoreId};
 use tuplelog_protocol::inspect::{ClusterStatus, ServerState, ServerSummary, ShardSummary};
-use tuplelog_protocol::message::{Response, ServerRequest};
+use tuplelog_protocol::message::{Refusal, Response, ServerRequest};
 use tuplelog_protocol::verification::{LossDeclaration, LossScope, VerificationReport};
 use tuplelog_transport::RequestError;
 
@@ -55,6 +55,22 @@ pub enum LossError {
     NoMajority { store: StoreId, shard: ShardId },
     #[error("shard {shard} still waits for store {store}; see the server logs")]
     StillAwaited { store: StoreId, shard: ShardId },
+    /// The running servers have accepted the declaration.
+    #[error(
+        "no replica waits for store {store} any longer, but the control shard cannot record that \
+         while it waits for store {awaited_store}; declare that lost too, which records both, or \
+         start its server and repeat this command"
+    )]
+    Unrecorded { store: StoreId, awaited_store: StoreId },
+}
+
+/// What the attempts of one declaration share.
+#[derive(Default)]
+struct LostStores {
+    /// The store that the reference named first. Later its name may denote only its successor.
+    named: Option<StoreId>,
+    /// See [`VerificationReport::unrecorded_losses`].
+    unrecorded: BTreeSet<StoreId>,
 }
 
 type Reports = BTreeMap<StoreId, VerificationReport>;
@@ -69,8 +85,12 @@ impl Admin {
         accepts_data_loss: bool,
     ) -> Result<(), LossError> {
         let (admin, started_at) = (self.with_timeout(ATTEMPT_TIMEOUT), Instant::now());
+        let mut stores = LostStores::default();
         loop {
-            let result = admin.try_declare_loss(reference, scope, accepts_data_loss).await;
+            // An attempt during which this process was paused is not the last one.
+            let elapsed = started_at.elapsed();
+            let result =
+                admin.try_declare_loss(reference, scope, accepts_data_loss, &mut stores).await;
             let timeout = match result {
                 Ok(()) | Err(LossError::Admin(AdminError::Request(_))) => return result,
                 Err(
@@ -80,7 +100,7 @@ impl Admin {
                 ) => self.timeout,
                 Err(_) => REFUSAL_TIMEOUT,
             };
-            if started_at.elapsed() >= timeout {
+            if elapsed >= timeout {
                 return result;
             }
             tokio::time::sleep(RETRY_INTERVAL).await;
@@ -92,9 +112,13 @@ impl Admin {
         reference: &str,
         scope: LossScope,
         accepts_data_loss: bool,
+        stores: &mut LostStores,
     ) -> Result<(), LossError> {
         let reports = self.collect_verification_reports().await?;
-        let store = find_store(&reports, reference)?;
+        let store = stores.named.map_or_else(|| find_store(&reports, reference), Ok)?;
+        stores.named = Some(store);
+        stores.unrecorded.extend(reports.values().flat_map(|report| &report.unrecorded_losses));
+        stores.unrecorded.retain(|other| *other != store && !reports.contains_key(other));
         let latest_copies =
             reports.iter().filter_map(|(&store, it)| it.is_latest_copy.then_some(store)).collect();
         let declaration = LossDeclaration { store, scope, accepts_data_loss, latest_copies };
@@ -111,19 +135,45 @@ impl Admin {
             self.request_each_server(ServerRequest::DeclareLoss(declaration)).await?;
             return Err(LossError::StillAwaited { store, shard });
         }
-        if scope == LossScope::Store {
-            let cluster = self.get_cluster_status().await?;
-            if let Some(shard) =
-                find_shard_without_majority(&cluster.servers, &cluster.shards, store, is_running)
-            {
-                return Err(LossError::NoMajority { store, shard });
-            }
-            let change = ServerChange::DeclareLost;
-            self.request_control(ControlRequest::ChangeServer { store, change }).await?;
-            // Until then, the control shard would wait for the store again after a reboot.
-            if !is_running && has_control_replica(&cluster, store) {
-                return Err(LossError::StillAwaited { store, shard: ShardId::CONTROL });
-            }
+        if scope == LossScope::DamagedReplicas {
+            return Ok(());
+        }
+        let cluster = self.get_cluster_status().await.map_err(|cause| {
+            find_store_that_blocks_control(&reports).map_or(cause.into(), |awaited_store| {
+                LossError::Unrecorded { store, awaited_store }
+            })
+        })?;
+        let mut result = self.record_loss(&cluster, store, is_running).await;
+        for &other in &stores.unrecorded {
+            result = result.and(self.record_loss(&cluster, other, false).await);
+        }
+        result
+    }
+
+    /// Has the control shard, whose status is `cluster`, record the loss of `store`.
+    async fn record_loss(
+        &self,
+        cluster: &ClusterStatus,
+        store: StoreId,
+        is_running: bool,
+    ) -> Result<(), LossError> {
+        // The control shard forgets a store once a successor has its name and its replicas.
+        if cluster.servers.iter().all(|server| server.descriptor.store != store) {
+            return Ok(());
+        }
+        if let Some(shard) =
+            find_shard_without_majority(&cluster.servers, &cluster.shards, store, is_running)
+        {
+            return Err(LossError::NoMajority { store, shard });
+        }
+        let change = ServerChange::DeclareLost;
+        match self.request_control(ControlRequest::ChangeServer { store, change }).await {
+            Err(AdminError::Request(RequestError::Refused(Refusal::NotFound(_)))) => return Ok(()),
+            result => result?,
+        };
+        // Until then, the control shard would wait for the store again after a reboot.
+        if !is_running && has_control_replica(cluster, store) {
+            return Err(LossError::StillAwaited { store, shard: ShardId::CONTROL });
         }
         Ok(())
     }
@@ -186,6 +236,14 @@ fn find_store(reports: &Reports, reference: &str) -> Result<StoreId, LossError> 
             Err(LossError::AmbiguousName { name: reference.into(), ids: ids.join(", ") })
         }
     }
+}
+
+/// Returns a stopped store for which a control replica waits, although it knows a majority without it.
+fn find_store_that_blocks_control(reports: &Reports) -> Option<StoreId> {
+    (reports.values().flat_map(|report| &report.unverified_replicas))
+        .filter(|replica| replica.shard == ShardId::CONTROL && replica.known_majority.is_some())
+        .flat_map(|replica| replica.awaited_stores.iter().copied())
+        .find(|store| !reports.contains_key(store))
 }
 
 fn has_control_replica(cluster: &ClusterStatus, store: StoreId) -> bool {

@@ -21,8 +21,8 @@ pub enum LocalError {
     UnknownName(String),
     #[error("{name} exited during startup; {log_path:?} ends with:\n{log_tail}")]
     NodeExited { name: String, log_path: PathBuf, log_tail: String },
-    #[error("the cluster is not ready after {timeout:?}: {cause}; see the logs in {logs:?}")]
-    StartTimeout { timeout: Duration, cause: String, logs: PathBuf },
+    #[error("the cluster is not ready after {timeout:?}: {cause}; see the logs in {logs:?}{}", if *is_running { ". Its nodes run until `tuplelog local stop`" } else { "" })]
+    StartTimeout { timeout: Duration, cause: String, logs: PathBuf, is_running: bool },
     #[error("cannot set up the event loop")]
     Runtime(#[source] io::Error),
     #[error(transparent)]

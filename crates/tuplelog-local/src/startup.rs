@@ -45,14 +45,22 @@ impl LocalCluster {
         let mut cluster = Self::open(executable, directory)?;
         add_nodes(&mut cluster.nodes, &cluster.directory, options);
         write_json(directory, NODES_FILE, &cluster.nodes)?;
-        cluster.start_and_wait(is_new)?;
+        cluster.start_and_wait(is_new, START_TIMEOUT)?;
         Ok(cluster)
     }
 
     /// Starts the nodes that are not running, and returns once they serve.
     pub fn start_stopped_nodes(&mut self) -> Result<(), LocalError> {
+        self.start_stopped_nodes_with_timeout(START_TIMEOUT)
+    }
+
+    /// Like [`Self::start_stopped_nodes`], but fails after `timeout`, and leaves the nodes running.
+    pub fn start_stopped_nodes_with_timeout(
+        &mut self,
+        timeout: Duration,
+    ) -> Result<(), LocalError> {
         let _lock = lock_directory(&self.directory)?;
-        self.start_and_wait(false)
+        self.start_and_wait(false, timeout)
     }
 
     /// Starts the node `name` unless it is running, and returns without waiting for it to serve.
@@ -85,11 +93,17 @@ impl LocalCluster {
             .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 
-    fn start_and_wait(&mut self, is_new: bool) -> Result<(), LocalError> {
+    /// After an error it stops the nodes that it has started, unless an existing cluster is only late.
+    /// That may be loading its logs, or waiting for a command that needs its servers.
+    fn start_and_wait(&mut self, is_new: bool, timeout: Duration) -> Result<(), LocalError> {
         let mut started = Vec::new();
         self.spawn_stopped_nodes(|_| true, &[], &mut started)
-            .and_then(|()| self.wait_until_ready(&started, is_new))
-            .inspect_err(|_| drop(self.stop_nodes(&started.iter().collect::<Vec<_>>())))
+            .and_then(|()| self.wait_until_ready(&started, is_new, timeout))
+            .inspect_err(|error| {
+                if !matches!(error, LocalError::StartTimeout { is_running: true, .. }) {
+                    drop(self.stop_nodes(&started.iter().collect::<Vec<_>>()));
+                }
+            })
     }
 
     fn spawn_stopped_nodes(
@@ -153,8 +167,13 @@ impl LocalCluster {
         (core_count / server_count).max(2)
     }
 
-    fn wait_until_ready(&self, started: &[Node], is_new: bool) -> Result<(), LocalError> {
-        let deadline = Instant::now() + START_TIMEOUT;
+    fn wait_until_ready(
+        &self,
+        started: &[Node],
+        is_new: bool,
+        timeout: Duration,
+    ) -> Result<(), LocalError> {
+        let deadline = Instant::now() + timeout;
         loop {
             let status = self.get_status(PROBE_TIMEOUT)?;
             started.iter().try_for_each(|node| self.check_running(node))?;
@@ -163,7 +182,7 @@ impl LocalCluster {
             };
             if Instant::now() >= deadline {
                 let logs = self.directory.join("logs");
-                return Err(LocalError::StartTimeout { timeout: START_TIMEOUT, cause, logs });
+                return Err(LocalError::StartTimeout { timeout, cause, logs, is_running: !is_new });
             }
             std::thread::sleep(PROBE_INTERVAL);
         }

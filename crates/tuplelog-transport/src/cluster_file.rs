@@ -18,7 +18,9 @@ use crate::config_value::{self, deserialize_path, expand_home};
 use crate::credential_files::{AUTHORITY_FILE, FileContents, generate_credential_files};
 use crate::credentials::{Credentials, ROLES, get_role_name};
 use crate::error::ClusterFileError;
-use crate::trusted_directory::{check_permissions, create_trusted_directory};
+use crate::trusted_directory::{
+    check_file_permissions, check_permissions, create_trusted_directory,
+};
 
 const RENDEZVOUS_DIRECTORY: &str = "rendezvous";
 const BOOTSTRAP_TOKEN_FILE: &str = "bootstrap-token";
@@ -224,13 +226,12 @@ impl ClusterFile {
     }
 
     /// Like [`load`](Self::load), but fails unless the credential has role `expected`. It also
-    /// fails if any user can rename the directory of the file, or add files to it.
+    /// fails if any user can change what the node relies on.
     pub fn load_for_role(path: impl AsRef<Path>, expected: Role) -> Result<Self, ClusterFileError> {
         let file = Self::load(path)?;
         match file.role() {
             actual if actual == expected => {
-                let directory = file.path().parent().expect("the path of a file has a parent");
-                check_permissions(directory, DIRECTORY_MODE)
+                file.check_node_permissions()
                     .map_err(|cause| describe_invalid(file.path(), cause))?;
                 Ok(file)
             }
@@ -238,6 +239,22 @@ impl ClusterFile {
                 Err(ClusterFileError::WrongRole { path: file.path().into(), expected, actual })
             }
         }
+    }
+
+    /// Checks this file, its directory and the files that it names. Only a server trusts the contents
+    /// of the rendezvous directory.
+    fn check_node_permissions(&self) -> std::io::Result<()> {
+        let Document { authority, credential, client_file, .. } = &*self.document;
+        check_permissions(
+            self.path.parent().expect("the path of a file has a parent"),
+            DIRECTORY_MODE,
+        )?;
+        check_file_permissions(&self.path)?;
+        for name in [authority, credential].into_iter().chain(client_file) {
+            check_file_permissions(&self.path.with_file_name(name))?;
+        }
+        let rendezvous = self.get_rendezvous_directory().filter(|_| self.role() == Role::Server);
+        rendezvous.map_or(Ok(()), |directory| check_permissions(&directory, DIRECTORY_MODE))
     }
 
     /// The absolute path of this file.

@@ -1,16 +1,15 @@
 //! The rendezvous directory: one file per store, named by its id, with the line `CLUSTER ADDRESS`.
 
-use std::fs::{self, Permissions};
-use std::io::{self, Read, Write};
+use std::fs;
+use std::io;
 use std::net::SocketAddr;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use tuplelog_protocol::ids::StoreId;
 
 use crate::cluster_file::DIRECTORY_MODE;
-
-const MAX_ENTRY_BYTES: u64 = 256;
+use crate::short_record::{create_short_record, read_short_record};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Entry {
@@ -22,11 +21,8 @@ pub(crate) struct Entry {
 impl Entry {
     /// Replaces the file of the store by a rename, so that no reader sees part of it.
     pub fn write(&self, directory: &Path) -> io::Result<()> {
-        let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(0o644)))
-            .tempfile_in(directory)?;
-        file.write_all(format!("{} {}\n", self.cluster_id, self.address).as_bytes())?;
-        file.persist(self.get_path(directory))?;
-        Ok(())
+        let text = format!("{} {}\n", self.cluster_id, self.address);
+        Ok(create_short_record(directory, ".tmp", &text)?.persist(self.get_path(directory))?)
     }
 
     /// Writes the file of the store again if it is missing or differs. The parent of `directory` is
@@ -53,7 +49,7 @@ impl Entry {
 
     fn read(path: &Path) -> Option<Self> {
         let store = StoreId(u64::from_str_radix(path.file_name()?.to_str()?, 16).ok()?);
-        let text = io::read_to_string(fs::File::open(path).ok()?.take(MAX_ENTRY_BYTES)).ok()?;
+        let text = String::from_utf8(read_short_record(path).ok()?).ok()?;
         let (cluster_id, address) = text.trim().split_once(' ')?;
         Some(Self { store, cluster_id: cluster_id.to_owned(), address: address.parse().ok()? })
     }

@@ -57,6 +57,15 @@ pub(crate) fn check_permissions(path: &Path, mode: u32) -> io::Result<()> {
     Err(io::Error::new(io::ErrorKind::PermissionDenied, message))
 }
 
+/// Fails if any user can write the file at `path`.
+pub(crate) fn check_file_permissions(path: &Path) -> io::Result<()> {
+    if path.metadata().is_ok_and(|metadata| metadata.mode() & WORLD_WRITABLE != 0) {
+        let message = format!("any user can write {path:?}; run `chmod o-w` on it");
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
+    }
+    Ok(())
+}
+
 /// Sets the times of `path` to the present, so that no cleaner of temporary files deletes it for its age.
 pub fn touch_file(path: &Path) -> io::Result<()> {
     let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };

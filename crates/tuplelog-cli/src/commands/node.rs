@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use serde::Serialize;
 use tuplelog_admin::Admin;
+use tuplelog_admin::loss::LossError;
 use tuplelog_admin::status::{AgentRow, ServerRow, describe_agents, describe_servers};
 use tuplelog_protocol::cluster::ServerDescriptor;
 use tuplelog_protocol::control::{AgentChange, ControlRequest, ServerChange};
@@ -100,8 +101,16 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         Arguments::DeclareLost { reference, damaged_replicas, accept_data_loss } => {
             let scope =
                 if *damaged_replicas { LossScope::DamagedReplicas } else { LossScope::Store };
-            admin.declare_loss(&reference.server, scope, *accept_data_loss).await?;
-            global.print_rows(&describe_servers(&admin.get_cluster_status().await?))?;
+            let servers =
+                match admin.declare_loss(&reference.server, scope, *accept_data_loss).await {
+                    Ok(()) => describe_servers(&admin.get_cluster_status().await?),
+                    Err(notice @ LossError::Unrecorded { .. }) => {
+                        print_notice!("{notice}");
+                        Vec::new()
+                    }
+                    Err(error) => return Err(error.into()),
+                };
+            global.print_rows(&servers)?;
             return Ok(ExitCode::SUCCESS);
         }
         Arguments::Remove(reference) => {

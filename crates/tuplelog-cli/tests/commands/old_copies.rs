@@ -13,6 +13,7 @@ use tuplelog_storage::marker_directory::is_on_memory_file_system;
 use crate::backlog::*;
 use crate::discovery::MovedCluster;
 use crate::disks::{copy_directory, find_markers, get_data_directory, get_item_length, put_items};
+use crate::network::run_in_private_network;
 use crate::support::{Background, EXECUTABLE, TestCluster, build_command, wait_until};
 
 const ITEM_COUNT: i64 = 100;
@@ -160,6 +161,105 @@ fn server_is_declared_lost_without_data_loss_after_the_others_were_stopped_in_tu
     cluster.expect_exit("node declare-lost server-1", 0);
 
     take_items(&cluster, ITEM_COUNT, get_item_length);
+}
+
+/// Stops a cluster cleanly, and removes its rollback markers and the data directory of `server-1`.
+fn stop_and_erase_second_server() -> TestCluster {
+    let cluster = start_with_items("");
+    cluster.0.stop().unwrap();
+    SERVERS.iter().for_each(|name| cluster.0.remove_rollback_markers(name).unwrap());
+    fs::remove_dir_all(get_data_directory(&cluster, "server-1")).unwrap();
+    cluster
+}
+
+#[test]
+fn local_start_that_times_out_leaves_the_servers_running_for_a_declaration() {
+    let mut cluster = stop_and_erase_second_server();
+
+    let error = cluster.0.start_stopped_nodes_with_timeout(Duration::ZERO).unwrap_err();
+
+    ["server-0", "server-2"].iter().for_each(|name| wait_for_log(&cluster, name, "declare-lost"));
+    cluster.expect_exit("node declare-lost server-1", 0);
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+    assert!(error.to_string().contains("run until `tuplelog local stop`"), "{error}");
+}
+
+#[test]
+fn retry_of_a_declaration_does_not_select_the_successor_with_the_same_name() {
+    let (mut cluster, others) = (stop_and_erase_second_server(), ["server-0", "server-2"]);
+    spawn_servers(&mut cluster, &SERVERS);
+    others.iter().for_each(|name| wait_for_log(&cluster, name, "declare-lost"));
+    let command = Background::spawn(&mut cluster.build_command("node declare-lost server-1"));
+    others.iter().for_each(|name| wait_for_log(&cluster, name, "no longer waiting"));
+    command.send_signal(rustix::process::Signal::STOP);
+    wait_for_status(&cluster, "the old store is forgotten", |status| {
+        status.healthy && status.servers.len() == 3 && status.servers.iter().all(|server| server.up)
+    });
+
+    command.send_signal(rustix::process::Signal::CONT);
+
+    let (output, _) = command.expect_exit(0);
+    assert!(!output.contains("lost"), "{output}");
+}
+
+#[test]
+fn two_servers_for_which_the_control_shard_waits_are_declared_lost_in_turn() {
+    let options = LocalOptions { server_count: 6, rack_count: Some(3), ..Default::default() };
+    let mut cluster = TestCluster::start_with(options);
+    put_items(&cluster, 0..ITEM_COUNT);
+    let status = wait_for_status(&cluster, "the control shard has five replicas", |status| {
+        status.healthy && status.shards[0].servers.len() == 5
+    });
+    let voters = status.servers.iter().filter(|own| status.shards[0].servers.contains(&own.name));
+    let racks = voters.map(|voter| &voter.rack);
+    let rack = racks.clone().find(|rack| racks.clone().filter(|own| own == rack).count() == 2);
+    let (lost, remaining): (Vec<_>, Vec<_>) =
+        status.servers.iter().partition(|server| Some(&server.rack) == rack);
+    cluster.0.stop().unwrap();
+    for server in &remaining {
+        cluster.0.remove_rollback_markers(&server.name).unwrap();
+        cluster.0.spawn_node(&server.name).unwrap();
+    }
+    remaining.iter().for_each(|server| wait_for_log(&cluster, &server.name, "declare-lost"));
+
+    for server in &lost {
+        cluster.expect_exit(&format!("node declare-lost {}", server.name), 0);
+    }
+
+    let status = wait_for_status(&cluster, "the cluster serves", |status| status.serving);
+    assert_eq!(status.servers.iter().filter(|server| server.state == "lost").count(), 2);
+    take_items(&cluster, ITEM_COUNT, get_item_length);
+}
+
+#[test]
+fn servers_start_and_refuse_an_old_copy_while_the_rendezvous_directory_is_full() {
+    run_in_private_network(|network| {
+        for server_count in [3, 1] {
+            let mut cluster =
+                TestCluster::start_with(LocalOptions { server_count, ..Default::default() });
+            put_items(&cluster, 0..ITEM_COUNT);
+            cluster.0.stop().unwrap();
+            back_up_server(&cluster, "server-0");
+            let directory = cluster.0.directory().join("rendezvous");
+            let arguments = format!("-t tmpfs -o size=64k,mode=700 none {}", directory.display());
+            network.run_tool("mount", &arguments);
+            fs::write(directory.join("filler"), [0; 1 << 17]).unwrap_err();
+
+            cluster.0.start_stopped_nodes().unwrap();
+            cluster.0.stop().unwrap();
+            cluster.0.start_stopped_nodes().unwrap();
+
+            take_items(&cluster, ITEM_COUNT, get_item_length);
+            cluster.0.kill_all().unwrap();
+            if server_count == 1 {
+                restore_server(&cluster, "server-0");
+                cluster.0.remove_rollback_markers("server-0").unwrap();
+                let error = cluster.0.start_stopped_nodes().unwrap_err();
+                assert!(error.to_string().contains("has started later"), "{error}");
+            }
+            network.run_tool("umount", &format!("--lazy {}", directory.display()));
+        }
+    });
 }
 
 #[test]

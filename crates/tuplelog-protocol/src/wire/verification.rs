@@ -2,6 +2,8 @@
 //!
 //! Each server answers for itself, because the control shard may be among the blocked shards.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::ServerDescriptor;
@@ -52,6 +54,8 @@ pub struct VerificationReport {
     pub known_servers: Vec<ServerDescriptor>,
     /// Whether the server has started from the data directory exactly as its last execution left it.
     pub is_latest_copy: bool,
+    /// The stores that were declared lost to a waiting replica since the control shard last answered.
+    pub unrecorded_losses: BTreeSet<StoreId>,
 }
 
 /// The replicas of a store that a [`LossDeclaration`] covers.

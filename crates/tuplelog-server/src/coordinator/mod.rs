@@ -23,7 +23,7 @@ use tuplelog_protocol::health::{EvictionCause, LinkReport, Reporter};
 use tuplelog_protocol::ids::{PlacementVersion, ShardId, ShardKind, StoreId};
 use tuplelog_protocol::limits::MAX_NAME_BYTES;
 use tuplelog_protocol::message::{Channel, RequestId, Response, ServerMessage, ServerRequest};
-use tuplelog_protocol::verification::{LossDeclaration, VerificationReport};
+use tuplelog_protocol::verification::{LossDeclaration, LossScope, VerificationReport};
 use tuplelog_router::{Completion, Endpoint, Router, Transmit};
 use tuplelog_service::Backlog;
 use tuplelog_storage::OtherLogs;
@@ -75,6 +75,8 @@ pub struct Coordinator {
     /// See [`ServerHeartbeat::placement_versions`]. The first map replaces those from the disk.
     pub placement_versions: BTreeMap<ShardId, PlacementVersion>,
     abandoned_replica: Option<ShardId>,
+    /// See [`VerificationReport::unrecorded_losses`].
+    unrecorded_losses: BTreeSet<StoreId>,
     started_at: Instant,
     server: ServerDescriptor,
     settings: ClusterSettings,
@@ -120,6 +122,7 @@ impl Coordinator {
             is_latest_copy: false,
             placement_versions: BTreeMap::new(),
             abandoned_replica: None,
+            unrecorded_losses: BTreeSet::new(),
             started_at: now,
             is_bootstrapped: false,
             checkpoint_reserve_bytes: 0,
@@ -160,6 +163,7 @@ impl Coordinator {
             ServerRequest::GetVerification => {
                 let mut merged = VerificationReport {
                     is_latest_copy: self.is_latest_copy,
+                    unrecorded_losses: self.unrecorded_losses.clone(),
                     ..Default::default()
                 };
                 for report in self.reports.values().map(|report| report.verification.clone()) {
@@ -169,6 +173,12 @@ impl Coordinator {
                 Response::Verification(Box::new(merged))
             }
             ServerRequest::DeclareLoss(declaration) => {
+                let is_accepted = (self.reports.values())
+                    .flat_map(|report| &report.verification.unverified_replicas)
+                    .any(|own| declaration.applies_to(own) && !declaration.is_refused_by(own));
+                if is_accepted && declaration.scope == LossScope::Store {
+                    self.unrecorded_losses.insert(declaration.store);
+                }
                 self.events.push_back(CoordinatorEvent::LossDeclared(declaration));
                 Response::Done
             }
@@ -335,6 +345,7 @@ impl Coordinator {
             self.abandoned_replica = reply.abandoned_replica;
             return;
         }
+        self.unrecorded_losses.clear();
         self.health.set_eviction(now, &reply);
         self.health.set_lease_usage(now, reply.lease_usage);
         self.unanswered_since = None;

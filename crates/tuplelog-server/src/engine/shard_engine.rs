@@ -254,6 +254,7 @@ impl<S: Service> ShardEngine<S> {
             has_stopped_replica: host.has_stopped_replica(),
             verification: VerificationReport {
                 is_latest_copy: false,
+                unrecorded_losses: Default::default(),
                 unverified_replicas: host.list_unverified_replicas(),
                 known_servers: (host.get_unverified_state(ShardId::CONTROL))
                     .map_or_else(Vec::new, S::list_servers),

@@ -9,13 +9,13 @@
 //! instead of removing it, so a store that lacks the recorded token is an old copy, even after a crash.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tempfile::NamedTempFile;
+use tempfile::TempPath;
 use tuplelog_storage::fs::{FenceDirectory, ignore_not_found};
-use tuplelog_transport::ClusterFile;
+use tuplelog_transport::{ClusterFile, create_short_record, read_short_record};
 
 use super::data_directory::DataDirectory;
 use super::error::ServerError;
@@ -47,10 +47,9 @@ impl StopRecord {
             rendezvous.as_ref().map(|path| path.join(format!("{}.stopped", directory.store())));
         let (is_sole_replica, mut is_latest_copy) = (replica_count == 1, false);
         if let Some((rendezvous, path)) = rendezvous.zip(rendezvous_path.as_ref())
-            && path.try_exists().map_err(ServerError::from_io(format!("read {path:?}")))?
+            && let Some(record) = read_record(path)?
         {
-            let record = fs::read(path).map_err(ServerError::from_io(format!("read {path:?}")))?;
-            is_latest_copy = fs::read(&store_path).is_ok_and(|token| token == record);
+            is_latest_copy = read_short_record(&store_path).is_ok_and(|token| token == record);
             if !is_sole_replica {
                 fs::remove_file(path)
                     .and_then(|()| File::open(rendezvous)?.sync_all())
@@ -76,11 +75,10 @@ impl StopRecord {
         let names = store_path.as_path().list_names().map_err(describe_io())?;
         let replacement = prepare_start_record(&store_path, path).map_err(describe_io())?;
         // A copy may have started since `take`. One that starts after this read removes `replacement`.
-        match fs::read(path) {
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => {}
-            Err(cause) => return Err(describe_io()(cause)),
-            Ok(record) if fs::read(&self.store_path).is_ok_and(|token| token == record) => {}
-            Ok(record) => refuse_old_copy(directory, path, &record)?,
+        if let Some(record) = read_record(path)?
+            && !read_short_record(&self.store_path).is_ok_and(|token| token == record)
+        {
+            refuse_old_copy(directory, path, &record)?;
         }
         directory.check_ownership()?;
         let commit = || {
@@ -107,6 +105,14 @@ impl StopRecord {
         };
         let token = format!("{:016x}\n", fastrand::u64(..));
         [&self.store_path, path].into_iter().try_for_each(|path| write_record_file(path, &token))
+    }
+}
+
+/// Returns `None` if there is no record at `path`.
+fn read_record(path: &Path) -> Result<Option<Vec<u8>>, ServerError> {
+    match read_short_record(path) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).map_err(ServerError::from_io(format!("read {path:?}"))),
     }
 }
 
@@ -143,17 +149,15 @@ fn refuse_old_copy(
 ///
 /// It then removes the unfinished replacements of other servers. So of two that start together, one fails
 /// to rename its file, or reads the record of the other.
-fn prepare_start_record(store_path: &Path, record_path: &Path) -> io::Result<NamedTempFile> {
+fn prepare_start_record(store_path: &Path, record_path: &Path) -> io::Result<TempPath> {
     let token = format!("{START_TOKEN_PREFIX}{:016x}", fastrand::u64(..));
     File::create(store_path.join(&token))?.sync_all()?;
     File::open(store_path)?.sync_all()?;
     let rendezvous = record_path.with_file_name("");
     let prefix = format!(".{}.new-", record_path.file_name().unwrap_or_default().display());
-    let mut file = NamedTempFile::with_prefix_in(&prefix, &rendezvous)?;
-    file.write_all(format!("{token}\n").as_bytes())?;
-    file.as_file().sync_all()?;
+    let file = create_short_record(&rendezvous, &prefix, &format!("{token}\n"))?;
     let names = rendezvous.as_path().list_names()?;
-    let others = names.iter().filter(|it| it.starts_with(&prefix) && !file.path().ends_with(it));
+    let others = names.iter().filter(|it| it.starts_with(&prefix) && !file.ends_with(it));
     remove_files(&rendezvous, others)?;
     Ok(file)
 }

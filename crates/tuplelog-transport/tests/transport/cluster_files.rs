@@ -126,6 +126,28 @@ fn nodes_and_renewals_refuse_an_existing_directory_that_any_user_can_write_or_re
 }
 
 #[test]
+fn nodes_refuse_a_cluster_file_or_rendezvous_directory_that_any_user_can_write() {
+    for (name, expected) in [
+        ("server.toml", [false, true]),
+        ("agent.toml", [true, false]),
+        ("client.toml", [false, false]),
+        ("authority.pem", [false, false]),
+        ("rendezvous", [false, true]),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let paths = create_cluster_files(directory.path(), ClusterSettings::new(3), &[]).unwrap();
+        fs::create_dir_all(directory.path().join("rendezvous")).unwrap();
+        fs::set_permissions(directory.path().join(name), fs::Permissions::from_mode(0o777))
+            .unwrap();
+
+        let results = [(&paths.server_file, Role::Server), (&paths.agent_file, Role::Agent)]
+            .map(|(path, role)| ClusterFile::load_for_role(path, role).is_ok());
+
+        assert_eq!(results, expected, "{name}");
+    }
+}
+
+#[test]
 fn directory_that_any_user_can_write_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     fs::set_permissions(&directory, fs::Permissions::from_mode(0o777)).unwrap();
