@@ -12,6 +12,16 @@
 #SBATCH --open-mode=append
 #
 # shellcheck disable=SC2317 # Some functions are called by a trap, or on other nodes.
+
+# An assignment changes an inherited variable of that name for all children. So each shell calls this
+# before its first assignment, and starts programs with `exec_with_saved_environment`.
+save_environment() {
+    mapfile -d '' saved_environment < <(env -0 | LC_ALL=C sort -z)
+}
+
+# `sbatch --export` or the site sets these, and the `srun` of a worker would then drop its variables.
+unset SLURM_EXPORT_ENV SRUN_EXPORT_ENV
+save_environment
 set -euo pipefail
 
 readonly SUSPENDED_STATUS=75
@@ -21,7 +31,7 @@ readonly QUERY_INTERVAL_SECONDS=30
 readonly SUSPENSION_MARGIN_SECONDS=60
 # Slurm does not requeue a job at its time limit, so a suspension is abandoned this long before it.
 readonly REQUEUE_MARGIN_SECONDS=15
-# A server moves to an equally suitable node after this many exits on one node.
+# A server moves to another node after this many consecutive early exits on one node.
 readonly EXITS_PER_MOVE=3
 # The minimum interval between two starts of the steps of agents and watchers.
 readonly STEP_INTERVAL_SECONDS=10
@@ -38,17 +48,46 @@ readonly STOP_TIMEOUT_SECONDS=20
 # Each start of a server is a step, and Slurm refuses all steps of a job beyond MaxStepCount. So the
 # interval between the starts of a server doubles up to this, until it runs for twice as long.
 readonly MAX_RESTART_INTERVAL_SECONDS=120
+# A file operation without which the script cannot continue is retried for this long.
+readonly FILE_RETRY_TIMEOUT_SECONDS=60
+# The first interval before an abandoned suspension is requested again. It doubles each time.
+readonly SUSPENSION_RETRY_INTERVAL_SECONDS=10
 
-declare -A rack_by_node exit_count_by_node agent_pid_by_node
+declare -A rack_by_node gres_by_node exit_count_by_server_and_node agent_pid_by_node
 nodes=() server_nodes=() server_pids=() server_start_times=() restart_intervals=()
 is_removed_by_server=() last_status_time=0 suspension_pid='' is_client_attached=false
 watcher_step_pid='' client_pid='' are_agents_enabled=false next_step_time=0
 end_time='' suspension_seconds=0 next_query_time=0 is_suspension_requested=false
 job_id='' job_state='' process_count=0 finished_count=0 finishing_count=0 pending_count=0
-slot_wait_start_time=0 slot_wait_finished_count=-1 idle_count=0
+slot_wait_start_time=0 slot_wait_finished_count=-1 idle_count=0 is_progress_sampled=false
+suspension_cause='' has_suspension_begun=false is_client_signaled=false next_suspension_time=0
+suspension_retry_interval=$SUSPENSION_RETRY_INTERVAL_SECONDS
 
 log_message() {
     echo "slurm.sh: $(date +%FT%T) $*" >&2 || true
+}
+
+# Replaces this shell with the command $@. Only the variables that the shell has changed are passed
+# as arguments, because other users can read a command line.
+exec_with_saved_environment() {
+    unset changed_variables
+    mapfile -d '' changed_variables < <(env -0 | LC_ALL=C sort -z |
+        LC_ALL=C comm -z -13 - <(printf '%s\0' "${saved_environment[@]}"))
+    exec env -- "${changed_variables[@]}" "$@"
+}
+
+# The SIGTERM of a shutdown can reach `sleep` before the script, which must not exit without its trap.
+sleep_seconds() {
+    sleep "$1" || true
+}
+
+# Retries the command $@ through a short outage of the shared file system.
+retry_file_operation() {
+    local deadline=$((SECONDS + FILE_RETRY_TIMEOUT_SECONDS))
+    until "$@"; do
+        ((SECONDS < deadline)) || return 1
+        sleep_seconds 2
+    done
 }
 
 # A record is the first line of a file. It is overwritten in place, which needs no free space.
@@ -86,7 +125,9 @@ get_slurm_job_id() {
 # Updates `end_time` and `nodes`, from which Slurm removes failed nodes. A failure changes neither.
 query_allocation() {
     local record host_names
-    record=$(SLURM_TIME_FORMAT=%s squeue --noheader --jobs="$(get_slurm_job_id)" --format='%e %N') &&
+    # The variables would filter the output of `squeue`.
+    record=$(unset "${!SQUEUE_@}" &&
+        SLURM_TIME_FORMAT=%s squeue --noheader --jobs="$(get_slurm_job_id)" --format='%e %N') &&
         [[ $record =~ ^([[:alnum:]]+)\ (.+)$ ]] &&
         host_names=$(scontrol show hostnames "${BASH_REMATCH[2]}") || return
     end_time=${BASH_REMATCH[1]}
@@ -112,11 +153,39 @@ assign_racks() {
     done
 }
 
+# A step inherits the request of its job, and a total of GPUs, or a count for each task or socket, is
+# wrong for the step of an agent. So this sets `gres_by_node` to the generic resources of each node.
+query_node_resources() {
+    local record host_list gres node
+    [[ ${SLURM_GPUS:-}${SLURM_NTASKS_PER_GPU:-}${SLURM_GPUS_PER_TASK:-}${SLURM_GPUS_PER_SOCKET:-} ]] ||
+        return 0
+    record=$(scontrol --details show job "$(get_slurm_job_id)") || return
+    while read -r host_list gres; do
+        for node in $(scontrol show hostnames "$host_list"); do
+            gres_by_node[$node]=${gres:-none}
+        done
+    done < <(echo "$record" |
+        sed -nE 's/\(CNT:(\w+)\)/:\1/g; s/\([^)]*\)//g; s/^ *Nodes=(\S+) .* GRES=(\S*).*/\1 \2/p')
+}
+
+# Succeeds if another server has run since before the last start of server $1. The exit of server $1
+# was then not caused by an outage of all nodes.
+has_older_running_peer() {
+    local index
+    for index in "${!server_pids[@]}"; do
+        ((server_start_times[index] < ${server_start_times[$1]:-0})) &&
+            is_running "${server_pids[index]}" && return
+    done
+    return 1
+}
+
 # Prints the node for server $1: the one with the fewest other servers, then the fewest in its rack,
-# then the fewest exits. Its last node wins a tie, because its rollback markers are there.
+# then the fewest exits of this server. If only this server fails, the exits count first, because its
+# node may be broken. Its last node wins a tie, because its rollback markers are there.
 choose_server_node() {
     local -A count_by_node=() count_by_rack=()
-    local index node rack is_move
+    local index node rack is_move exit_rank is_failure_local=0
+    if has_older_running_peer "$1"; then is_failure_local=1; fi
     for index in "${!server_nodes[@]}"; do
         if ((index == $1)) || ${is_removed_by_server[index]:-false}; then continue; fi
         node=${server_nodes[index]}
@@ -126,16 +195,20 @@ choose_server_node() {
     done
     for node in "${nodes[@]}"; do
         [[ $node == "${server_nodes[$1]:-}" ]] && is_move=0 || is_move=1
-        echo "${count_by_node[$node]:-0} ${count_by_rack[${rack_by_node[$node]}]:-0}" \
-            "$((${exit_count_by_node[$node]:-0} / EXITS_PER_MOVE)) $is_move $node"
-    done | sort -k1,1n -k2,2n -k3,3n -k4,4n | awk 'NR == 1 { print $5 }'
+        exit_rank=$((${exit_count_by_server_and_node[$1,$node]:-0} / EXITS_PER_MOVE))
+        echo "$((is_failure_local * exit_rank)) ${count_by_node[$node]:-0}" \
+            "${count_by_rack[${rack_by_node[$node]}]:-0} $exit_rank $is_move $node"
+    done | sort -k1,1n -k2,2n -k3,3n -k4,4n -k5,5n | awk 'NR == 1 { print $6 }'
 }
 
 # Starts a step in the background, with one task and all the CPUs on each of $1 nodes, whatever
-# `sbatch` was given. Each of these variables would limit the step to the CPUs of one task.
+# `sbatch` was given. Each of these variables would limit the step to the CPUs or GPUs of one task,
+# or request the GPUs of all nodes.
 # The tasks are no MPI ranks, so their workers must not inherit a connection to the step's PMI server.
 start_step() {
-    env -u SLURM_CPUS_PER_TASK -u SRUN_CPUS_PER_TASK -u SLURM_TRES_PER_TASK \
+    exec_with_saved_environment env --unset={SLURM,SRUN}_CPUS_PER_TASK --unset=SLURM_TRES_PER_TASK \
+        --unset=SLURM_GPUS{,_PER_NODE,_PER_SOCKET,_PER_TASK} --unset=SLURM_NTASKS_PER_{GPU,TRES} \
+        --unset=SLURM_CPUS_PER_GPU --unset=SLURM_{GPU,TRES}_BIND \
         srun --overlap --cpu-bind=none --export=ALL --mpi=none \
         --nodes="$1" --ntasks="$1" --ntasks-per-node=1 "${@:2}" &
 }
@@ -144,13 +217,13 @@ start_step() {
 # the option $1 with the first address of the node there.
 run_in_network() {
     local network=${TUPLELOG_NETWORK:-} selector=dev address
-    [[ $network ]] || exec "${@:2}"
+    [[ $network ]] || exec_with_saved_environment "${@:2}"
     [[ $network != */* ]] || selector=to
     address=$(PATH=$PATH:/usr/sbin:/sbin ip -oneline address show up "$selector" "$network" |
         awk '!/scope link/ { sub("/.*", "", $4); print $4; exit }') || true
     [[ $address ]] ||
         exit_with_usage_error "$(hostname) has no address in TUPLELOG_NETWORK=$network"
-    exec "${@:2}" "$1" "$address"
+    exec_with_saved_environment "${@:2}" "$1" "$address"
 }
 
 # Succeeds if the record in file $1 is no longer $2. An unreadable record supersedes nothing.
@@ -180,11 +253,13 @@ run_until_superseded() {
 
 # Prints a script for `bash -c` that calls function $1 on another node.
 print_node_script() {
+    declare -f save_environment
+    echo save_environment
     declare -p REQUEUE_MARGIN_SECONDS HEARTBEAT_INTERVAL_SECONDS SHORT_HEARTBEAT_TIMEOUT_SECONDS \
         PING_SECONDS STOP_TIMEOUT_SECONDS
     declare -f log_message exit_with_usage_error get_slurm_job_id query_allocation run_in_network \
         is_running read_record is_record_superseded run_until_superseded is_controller_reachable \
-        read_heartbeat requeue_allocation watch_batch_host supervise_agent
+        read_heartbeat requeue_allocation watch_batch_host supervise_agent exec_with_saved_environment
     echo "$1 \"\$@\""
 }
 
@@ -208,7 +283,7 @@ load_server_records() {
 # Starts every server that is not running, on a shared node if necessary: after a move, a replica
 # waits for all its peers.
 start_missing_servers() {
-    local index node record_file interval uptime
+    local index node record_file interval uptime exit_count
     for ((index = 0; index < server_count; index++)); do
         is_running "${server_pids[index]:-}" && continue
         # A cluster that does not answer may be waiting for a server that was activated again.
@@ -221,8 +296,9 @@ start_missing_servers() {
             ((uptime >= interval)) || continue
             query_allocation || continue
             node=${server_nodes[index]}
-            exit_count_by_node[$node]=$((${exit_count_by_node[$node]:-0} + 1))
-            ((uptime < 2 * MAX_RESTART_INTERVAL_SECONDS)) || interval=1
+            exit_count=${exit_count_by_server_and_node[$index,$node]:-0}
+            ((uptime < 2 * MAX_RESTART_INTERVAL_SECONDS)) || interval=1 exit_count=0
+            exit_count_by_server_and_node[$index,$node]=$((exit_count + 1))
             restart_intervals[index]=$((2 * interval < MAX_RESTART_INTERVAL_SECONDS ?
                 2 * interval : MAX_RESTART_INTERVAL_SECONDS))
         fi
@@ -232,7 +308,7 @@ start_missing_servers() {
         # This stops an earlier step of the server, whose lock excludes the new one until then.
         record_file=$(get_server_record_file "$index")
         write_record "$record_file" "$node $allocation_id $SECONDS" || true
-        start_step 1 --job-name="server-$index" --nodelist="$node" \
+        start_step 1 --job-name="server-$index" --nodelist="$node" --gres=none \
             bash -c "$(print_node_script run_until_superseded)" slurm.sh \
             "$record_file" "$(read_record "$record_file")" --listen \
             tuplelog server --cluster "$directory/server.toml" --name "server-$index" \
@@ -318,9 +394,9 @@ watch_batch_host() {
 supervise_agent() {
     # By these, the `mpiexec` of a worker would start its ranks as a step, which the agent cannot kill.
     # SLURM_JOB_ID, SLURM_JOB_NODELIST and SLURM_JOB_NUM_NODES stay.
-    unset SLURM_JOBID SLURM_NODELIST SLURM_NNODES SLURM_TASKS_PER_NODE
+    local agent=(env --unset=SLURM_{JOBID,NODELIST,NNODES,TASKS_PER_NODE} tuplelog agent)
     until is_record_superseded "$1" "$2"; do
-        (run_until_superseded "$1" "$2" --source-ip tuplelog agent "${@:3}")
+        (run_until_superseded "$1" "$2" --source-ip "${agent[@]}" "${@:3}")
         log_message "the agent on $SLURMD_NODENAME exited with status $?; restarting it"
         sleep 2
     done
@@ -346,7 +422,8 @@ start_missing_steps() {
     is_running "$watcher_step_pid" || start_watchers
     script=$(print_node_script supervise_agent)
     for node in $(list_nodes_without_agent); do
-        start_step 1 --job-name="agent-$node" --nodelist="$node" bash -c "$script" slurm.sh \
+        start_step 1 --job-name="agent-$node" --nodelist="$node" \
+            ${gres_by_node[$node]:+"--gres=${gres_by_node[$node]}"} bash -c "$script" slurm.sh \
             "$owner_file" "$owner_record" \
             --cluster "$directory/agent.toml" --data-dir "$directory/agents/$node" \
             --rack "${rack_by_node[$node]}" --slots "$slot_count" "${agent_options[@]}"
@@ -356,7 +433,7 @@ start_missing_steps() {
 
 start_watchers() {
     start_step "${#nodes[@]}" --job-name=watchers --no-kill --kill-on-bad-exit=0 --wait=0 \
-        bash -c "$(print_node_script watch_batch_host)" slurm.sh \
+        --gres=none bash -c "$(print_node_script watch_batch_host)" slurm.sh \
         "$heartbeat_file" "$heartbeat_timeout_seconds" >"$watcher_list_file"
     watcher_step_pid=$!
 }
@@ -365,7 +442,7 @@ start_watchers() {
 wait_for_watchers() {
     local deadline=$((SECONDS + REGISTRATION_TIMEOUT_SECONDS))
     while ((SECONDS < deadline && $(wc -l <"$watcher_list_file") < ${#nodes[@]})); do
-        sleep 0.2
+        sleep_seconds 0.2
         start_missing_steps
     done
 }
@@ -379,6 +456,10 @@ get_lock_generation() {
     echo "$generation"
 }
 
+open_lock_file() {
+    exec {lock_descriptor}>"$1"
+}
+
 # Sets `lock_descriptor` and `lock_generation`. Every child inherits the lock, so the next allocation
 # also waits for the clients and the steps. NFSv3 keeps the lock of a dead node, so a holder without
 # heartbeats is superseded by the next lock file, for which all waiting allocations then compete.
@@ -390,7 +471,7 @@ lock_directory() {
         lock_generation=$(get_lock_generation)
         lock_file=$directory/slurm/lock.$lock_generation
         lock_file=${lock_file%.0}
-        exec {lock_descriptor}>"$lock_file"
+        retry_file_operation open_lock_file "$lock_file"
         if flock --nonblock "$lock_descriptor" && has_lock; then return; fi
         exec {lock_descriptor}>&-
         [[ $last_heartbeat ]] || log_message "waiting for another allocation to release $lock_file"
@@ -403,7 +484,7 @@ lock_directory() {
             touch "$directory/slurm/lock.$((lock_generation + 1))" && continue
         fi
         start_missing_steps
-        sleep "$HEARTBEAT_INTERVAL_SECONDS"
+        sleep_seconds "$HEARTBEAT_INTERVAL_SECONDS"
         silent_seconds=$((silent_seconds + HEARTBEAT_INTERVAL_SECONDS))
     done
 }
@@ -452,7 +533,8 @@ write_lock_heartbeats() {
 # Stops the agents that earlier allocations have left. Sets `owner_record`.
 record_ownership() {
     # Another submission has run since, and may have suspended the job itself.
-    [[ $(read_record "$owner_file") == "$(get_slurm_job_id) "* ]] || forget_running_job
+    [[ $(read_record "$owner_file") == "$(get_slurm_job_id) "* ]] ||
+        retry_file_operation forget_running_job
     write_record "$owner_file" "$allocation_id" || true
     owner_record=$(read_record "$owner_file")
 }
@@ -491,20 +573,27 @@ query_cluster_status() {
 }
 
 # Converts the JSON of jobs on standard input to one line for each, with the fields of `read_job`.
+# The last field is "implicit" for the job that a `spawn` in another space creates.
 parse_jobs() {
     awk -F '[":, ]+' '{ field[$2] = $3 } /^ *}/ {
         print field["id"], field["state"], field["process_count"], field["finished_count"],
-            field["finishing_count"], field["pending_count"] }'
+            field["finishing_count"], field["pending_count"],
+            field["output_directory"] == "null" ? "implicit" : "submitted" }'
 }
 
 list_jobs() {
     timeout 5 "${client[@]}" job list --json 2>/dev/null | parse_jobs
 }
 
+# Prints the state of job $2 among the lines $1 of `parse_jobs`.
+get_job_state() {
+    echo "$1" | awk -v id="$2" '$1 == id { print $2 }'
+}
+
 # Updates `job_id`, `job_state` and the counts from line $1 of `parse_jobs`, unless that is empty.
 read_job() {
     [[ ! $1 ]] ||
-        read -r job_id job_state process_count finished_count finishing_count pending_count \
+        read -r job_id job_state process_count finished_count finishing_count pending_count _ \
             < <(echo "$1")
 }
 
@@ -519,14 +608,16 @@ record_foreign_stop() {
     if [[ $job_state == suspend* || $job_state == failed ]]; then
         echo "$job_id" >"$stopped_job_file" || true
     else
-        rm -f "$stopped_job_file"
+        rm -f "$stopped_job_file" || true
     fi
 }
 
 # A lost batch host records no stop. So this file exists while neither the script nor a signal has
 # told `run` to suspend the job: if the next allocation finds it, any stop was foreign.
 record_running_job() {
-    [[ ! $job_id || -e $running_job_prefix$job_id ]] || touch "$running_job_prefix$job_id" || true
+    [[ $job_id ]] || return 0
+    [[ $(read_record "$last_job_file") == "$job_id" ]] || write_record "$last_job_file" "$job_id" || true
+    [[ -e $running_job_prefix$job_id ]] || touch "$running_job_prefix$job_id" || true
 }
 
 forget_running_job() {
@@ -535,16 +626,18 @@ forget_running_job() {
 
 # One pass of supervision. Sets `remaining_seconds`.
 supervise_cluster() {
+    local current_time
     start_missing_servers
     start_missing_steps
-    sleep 2
+    sleep_seconds 2
     if ((SECONDS >= next_query_time)); then
         query_allocation || true
         query_cluster_status
         next_query_time=$((SECONDS + QUERY_INTERVAL_SECONDS))
     fi
     exit_if_superseded
-    remaining_seconds=$((end_time - $(date +%s)))
+    printf -v current_time '%(%s)T' -1
+    remaining_seconds=$((end_time - current_time))
 }
 
 # The job gets at least half of an allocation, so that a short one makes progress too.
@@ -576,7 +669,15 @@ kill_client() {
 handle_exit() {
     trap '' TERM
     kill_client
-    if [[ $job_id ]] && has_lock; then forget_running_job; fi
+    if [[ $job_id ]] && has_lock; then forget_running_job || true; fi
+}
+
+# After `scancel`, a time limit or a requeue, the Slurm job is no longer running, and is not requeued.
+# Otherwise the signal announces a shutdown of this node or a preemption.
+handle_sigterm() {
+    handle_exit
+    requeue_allocation || true
+    exit 143
 }
 
 # Runs the command $@ while it supervises the cluster, and exits if that fails or lasts too long.
@@ -603,12 +704,39 @@ check_last_allocation() {
         [[ ! -e $path ]] || id=${path##*-}
     done
     [[ $id ]] || return 0
-    state=$(echo "$jobs" | awk -v id="$id" '$1 == id { print $2 }')
-    rm -f "$stopped_job_file"
-    forget_running_job
+    state=$(get_job_state "$jobs" "$id")
+    retry_file_operation rm -f "$stopped_job_file"
+    retry_file_operation forget_running_job
     [[ $state == suspend* || $state == failed ]] || return 0
     log_message "the job was $state when the last allocation ended; submit the script again to resume it"
     [[ $state == failed ]] && exit 1 || exit "$SUSPENDED_STATUS"
+}
+
+# Records the running implicit jobs among the lines $1 of `parse_jobs` as children of the job that the
+# last allocation ran. If that ended before it knew the id, the preceding submitted job is the parent.
+record_child_jobs() {
+    local suffix
+    for suffix in $(echo "$1" | awk -v parent="$(read_record "$last_job_file")" '
+        $NF == "submitted" { previous = $1 }
+        $NF == "implicit" && $2 == "running" { print (parent ? parent : previous) "-" $1 }'); do
+        touch "$child_job_prefix$suffix" || return
+    done
+}
+
+# Resumes the children of the running job that `suspend_active_jobs` has suspended. The next pass
+# continues after an error, or after 5 s.
+resume_child_jobs() {
+    local deadline=$((SECONDS + 5)) jobs='' path id
+    for path in "$child_job_prefix$job_id"-*; do
+        [[ -e $path ]] && ((SECONDS < deadline)) || return 0
+        [[ $jobs ]] || jobs=$(list_jobs) || return 0
+        id=${path##*-}
+        if [[ $(get_job_state "$jobs" "$id") == suspended ]]; then
+            log_message "resuming job $id, a child of job $job_id"
+            timeout 5 "${client[@]}" job resume --by id "$id" >/dev/null || continue
+        fi
+        rm -f "$path" || true
+    done
 }
 
 # An allocation that was cancelled or preempted leaves its job active, and agents would start its
@@ -617,7 +745,7 @@ suspend_active_jobs() {
     local jobs id
     check_last_allocation
     while true; do
-        if jobs=$(list_jobs); then
+        if jobs=$(list_jobs) && record_child_jobs "$jobs"; then
             id=$(echo "$jobs" | awk '$2 ~ /^(running|suspending)$/ && !n++ { print $1 }')
             [[ $id ]] || return 0
             log_message "suspending job $id, which an earlier allocation left active"
@@ -628,13 +756,14 @@ suspend_active_jobs() {
 }
 
 retry_command() {
-    until "$@"; do sleep 5; done
+    until "$@"; do sleep_seconds 5; done
 }
 
 # Runs TUPLELOG_PREPARE_COMMAND once for each submission, while the servers run and no agent does.
 run_prepare_command() {
     [[ ${TUPLELOG_PREPARE_COMMAND:-} && ! -e $state_directory/prepared ]] || return 0
-    run_before_job env TUPLELOG_CLUSTER="$directory/client.toml" bash -ec "$TUPLELOG_PREPARE_COMMAND"
+    run_before_job exec_with_saved_environment \
+        env TUPLELOG_CLUSTER="$directory/client.toml" bash -ec "$TUPLELOG_PREPARE_COMMAND"
     touch "$state_directory/prepared" || run_before_job retry_command touch "$state_directory/prepared"
 }
 
@@ -654,10 +783,23 @@ start_agents() {
     done
 }
 
+# Prints the options of `env` that remove Slurm's variables, except those that the job file $1 or the
+# run options ${@:2} name. `run --env '*'` would store them in the job, where the values of this node
+# and allocation would override those of every agent.
+list_unset_options() {
+    local name
+    for name in "${!SLURM_@}" "${!SLURMD_@}"; do
+        grep -qsw -- "$name" "$1" <(echo "${*:2}") || echo "--unset=$name"
+    done
+}
+
 # Submits or resumes the job in the background. Sets `client_pid`.
 start_client() {
+    local unset_options
+    mapfile -t unset_options < <(list_unset_options "$@")
     # shellcheck disable=SC2069 # With --json, the output of the workers is on standard error.
-    "${client[@]}" run --json --resume --suspend-timeout "$suspend_timeout_seconds" "$@" \
+    exec_with_saved_environment env "${unset_options[@]}" \
+        "${client[@]}" run --json --resume --suspend-timeout "$suspend_timeout_seconds" "$@" \
         2>&1 >"$outcome_file" &
     client_pid=$! is_client_attached=false
 }
@@ -681,10 +823,12 @@ supervise_client() {
     fi
 }
 
-# SIGTERM makes `run` suspend its job, but not `job attach`.
+# SIGTERM makes `run` suspend its job, but not `job attach`. A second one can end `run`.
 request_suspension() {
-    if ! $is_client_attached; then
+    next_suspension_time=$((SECONDS + suspension_retry_interval))
+    if ! $is_client_attached && ! $is_client_signaled; then
         kill -TERM "$client_pid" || true
+        is_client_signaled=true
     elif ! is_running "$suspension_pid"; then
         "${client[@]}" job suspend --by id "$job_id" --timeout "$suspend_timeout_seconds" >/dev/null &
         suspension_pid=$!
@@ -712,6 +856,8 @@ describe_progress() {
 # One whose progress is unknown does not count.
 count_idle_allocations() {
     local progress file=$state_directory/progress
+    if $is_progress_sampled; then return; fi
+    is_progress_sampled=true
     progress=$(describe_progress 2>/dev/null) || return 0
     if [[ -s $file && $(tail -n +2 "$file") == "$progress" ]]; then
         idle_count=$(($(head -n 1 "$file") + 1))
@@ -719,46 +865,74 @@ count_idle_allocations() {
     printf '%s\n' "$idle_count" "$progress" >"$file" || true
 }
 
+# Requests a suspension of the running job if one is due, and then sets `suspension_cause`.
+start_due_suspension() {
+    if needs_lost_nodes; then
+        suspension_cause="$pending_count processes have no slot after the loss of nodes"
+    fi
+    if $is_suspension_requested; then suspension_cause=SIGUSR1; fi
+    ((SECONDS >= next_suspension_time)) || suspension_cause=''
+    if is_time_limit_near; then suspension_cause="time limit"; fi
+    [[ $suspension_cause ]] || return 0
+    exit_if_superseded
+    log_message "suspending with $remaining_seconds s left ($suspension_cause);" \
+        "suspension_seconds is $suspension_seconds"
+    forget_running_job || true
+    request_suspension
+    [[ $suspension_cause != "time limit" ]] || count_idle_allocations
+}
+
+# The cluster abandons a suspension while the worker of a finished process uses a further handle.
+# This then clears `suspension_cause`. A job that was not seen suspending may not have received the
+# request yet, so the cause stays, and the request is repeated.
+supervise_suspension() {
+    forget_running_job || true
+    job_state=''
+    query_job
+    [[ $job_state != suspending ]] || has_suspension_begun=true
+    if [[ $job_state != running ]] || is_running "$suspension_pid"; then return; fi
+    if $has_suspension_begun; then
+        log_message "the suspension was abandoned; retrying within $suspension_retry_interval s"
+        suspension_cause='' has_suspension_begun=false
+        next_suspension_time=$((SECONDS + suspension_retry_interval))
+        suspension_retry_interval=$((2 * suspension_retry_interval))
+    elif ((SECONDS >= next_suspension_time)); then
+        request_suspension
+    fi
+}
+
 # Runs the job, and supervises the cluster. Returns only if the job needs another allocation.
 run_job() {
-    local cause=''
+    write_record "$last_job_file" '' || true
     start_client "$@"
     supervise_cluster
     while supervise_client "$@"; do
-        if [[ ! $cause ]]; then
+        if [[ ! $suspension_cause ]]; then
             query_job
             exit_if_superseded
             record_running_job
             record_foreign_stop
-        fi
-        # A job that an operator suspends stays suspended, and one that fails is not resumed.
-        if [[ ! $cause && $job_state == running ]]; then
-            needs_lost_nodes && cause="$pending_count processes have no slot after the loss of nodes"
-            $is_suspension_requested && cause="SIGUSR1"
-            is_time_limit_near && cause="time limit"
-            if [[ $cause ]]; then
-                exit_if_superseded
-                log_message "suspending with $remaining_seconds s left ($cause);" \
-                    "suspension_seconds is $suspension_seconds"
-                forget_running_job
-                request_suspension
-                [[ $cause != "time limit" ]] || count_idle_allocations
+            # A job that an operator suspends stays suspended, and one that fails is not resumed.
+            if [[ $job_state == running ]]; then
+                start_due_suspension
+                [[ $suspension_cause ]] || resume_child_jobs
             fi
-        elif [[ $cause ]] && ((remaining_seconds <= REQUEUE_MARGIN_SECONDS)); then
+        elif ((remaining_seconds <= REQUEUE_MARGIN_SECONDS)); then
             log_message "the suspension is incomplete; processes will replay from their checkpoints"
             return
-        elif [[ $cause ]] && $is_client_attached; then
-            request_suspension
+        # A query that times out must not delay the requeue beyond the time limit.
+        elif ((remaining_seconds > 2 * REQUEUE_MARGIN_SECONDS)); then
+            supervise_suspension
         fi
         supervise_cluster
     done
     read_job "$(parse_jobs <"$outcome_file")"
-    if [[ $cause ]] && ((client_status == 1)) && [[ ! -s $outcome_file ]]; then
+    if [[ $suspension_cause ]] && ((client_status == 1)) && [[ ! -s $outcome_file ]]; then
         log_message "the suspension request failed; processes will replay from their checkpoints"
-    elif [[ ! $cause ]] || ((client_status != SUSPENDED_STATUS)); then
+    elif [[ ! $suspension_cause ]] || ((client_status != SUSPENDED_STATUS)); then
         record_foreign_stop
         wait_for_finishing_workers 0
-        rm -f "$stopped_job_file"
+        rm -f "$stopped_job_file" || true
         exit "$client_status"
     elif ((finished_count == process_count)); then
         log_message "every process has finished; waiting for the workers to exit"
@@ -777,13 +951,13 @@ for name in TUPLELOG_{SERVER,SLOT,MAX_IDLE_ALLOCATION}_COUNT TUPLELOG_{SUSPEND,H
     [[ ${!name:-1} =~ ^[1-9][0-9]*$ ]] ||
         exit_with_usage_error "$name is '${!name}'; expected a positive integer"
 done
-# `sbatch --export` sets it, and the `srun` of a worker would then drop the variables of that worker.
-unset SLURM_EXPORT_ENV
-directory=$(realpath "$1")
+directory=$(retry_file_operation realpath "$1")
 # What the allocations of one submission share.
 state_directory=$directory/slurm/job-$(get_slurm_job_id)
 allocation_id="$(get_slurm_job_id) ${SLURM_RESTART_COUNT:-0} $(date +%s)"
 owner_file=$directory/slurm/owner
+last_job_file=$directory/slurm/last-job
+child_job_prefix=$directory/slurm/child-of-
 # The batch host of an earlier allocation may still write its own.
 heartbeat_file=$state_directory/heartbeat-${SLURM_RESTART_COUNT:-0}
 running_job_prefix=$state_directory/running-job-
@@ -800,29 +974,27 @@ read -ra agent_options <<<"${TUPLELOG_AGENT_OPTIONS:-}"
 if [[ ${agent_options[*]} != *--spare-slots* ]] && ((SLURM_JOB_NUM_NODES > 1)); then
     agent_options+=(--spare-slots $(((slot_count - 1) / (SLURM_JOB_NUM_NODES - 1) + 1)))
 fi
-# These would filter the output of `squeue`.
-unset "${!SQUEUE_@}"
 
 # A wrong TUPLELOG_NETWORK would otherwise restart the servers until the time limit.
 (run_in_network --listen true)
 
 trap 'is_suspension_requested=true' USR1
 trap handle_exit EXIT
-# Without its own trap, a second SIGTERM would end the script inside the handler.
-trap 'handle_exit; exit 143' TERM
+trap handle_sigterm TERM
 
 # Slurm uses job ids again.
-((${SLURM_RESTART_COUNT:-0} > 0)) || rm -rf "$state_directory"
-(umask 077 && mkdir -p "$directory/slurm" "$state_directory")
+((${SLURM_RESTART_COUNT:-0} > 0)) || retry_file_operation rm -rf "$state_directory"
+(umask 077 && retry_file_operation mkdir -p "$directory/slurm" "$state_directory")
 outcome_file='' watcher_list_file='' connection_file=''
 for name in outcome_file watcher_list_file connection_file; do create_memory_file "$name"; done
-rm -f "$state_directory"/heartbeat-*
+rm -f "$state_directory"/heartbeat-* || true
 touch "$heartbeat_file" || true
 monitor_controller &
 write_heartbeats "$heartbeat_file" true &
 retry_command query_allocation
 start_watchers
 assign_racks
+retry_command query_node_resources
 wait_for_watchers
 
 lock_directory
@@ -856,6 +1028,8 @@ if ((idle_count >= max_idle_count)); then
         "(TUPLELOG_MAX_IDLE_ALLOCATION_COUNT); see its output, and \`tuplelog job events $job_id\`"
     exit 1
 fi
+# The next allocation would take the suspension for that of an operator.
+retry_file_operation forget_running_job || true
 log_message "requeueing Slurm job $(get_slurm_job_id)"
 requeue_allocation || log_message "the Slurm job has --no-requeue; submit the script again"
 exit "$SUSPENDED_STATUS"

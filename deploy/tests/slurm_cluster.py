@@ -43,7 +43,8 @@ SlurmdParameters=config_overrides
 SchedulerParameters=sched_interval=2,batch_sched_delay=0,bf_interval=2
 ReturnToService=2
 OverTimeLimit=2
-NodeName=node[1-{node_count}] CPUs=2 RealMemory=4000
+GresTypes=gpu
+NodeName=node[1-{node_count}] CPUs=2 RealMemory=4000 {resources}
 PartitionName=main Nodes=ALL Default=YES MaxTime=INFINITE State=UP
 """
 SHARD_OPTIONS = "--tuple-shards 2 --chunk-shards 2"
@@ -79,14 +80,19 @@ def start_daemon(name: str, *command: str) -> subprocess.Popen[bytes]:
 class SlurmCluster:
     """Keeps its files, and runs its jobs, in the working directory."""
 
-    def __init__(self, node_count: int) -> None:
+    def __init__(self, node_count: int, gpu_count: int = 0) -> None:
         directory = Path.cwd()
         self.nodes = [f"node{number}" for number in range(1, node_count + 1)]
         self.node_processes: dict[str, subprocess.Popen[bytes]] = {}
         os.environ["SLURM_CONF"] = str(directory / "slurm.conf")
+        resources = f"Gres=gpu:{gpu_count}" if gpu_count else ""
         Path("slurm.conf").write_text(
-            CONFIGURATION.format(directory=directory, node_count=node_count)
+            CONFIGURATION.format(directory=directory, node_count=node_count, resources=resources)
         )
+        if gpu_count:
+            for index in range(gpu_count):
+                Path(f"gpu{index}").symlink_to("/dev/null")
+            Path("gres.conf").write_text(f"Name=gpu File={directory}/gpu[0-{gpu_count - 1}]\n")
         # No configured plugin uses cgroups; naming a version only skips the detection of a mount.
         Path("cgroup.conf").write_text("CgroupPlugin=cgroup/v1\n")
         hosts = [f"10.77.0.{number} {node}\n" for number, node in enumerate(self.nodes, 1)]
@@ -140,6 +146,12 @@ class SlurmCluster:
         self.kill_node(node)
         self.set_node_down(node)
 
+    def run_in_namespaces(self, node: str, script: str) -> None:
+        """Run `script` with the mounts and the processes of `node`, outside any Slurm job."""
+        pid = run_command("ps", "-o", "pid=", "--ppid", str(self.node_processes[node].pid)).strip()
+        nsenter = ["nsenter", "--target", pid, "--mount", "--pid"]
+        run_command(*nsenter, "bash", "-ec", f"cd {Path.cwd()}; {script}")
+
     def disconnect_node(self, node: str) -> None:
         """Cut the network link of `node`, which keeps the shared file system."""
         run_shell(f"ip link set {node} down")
@@ -156,11 +168,12 @@ def write_job(program: str, process_count: int, space: str = "ocean") -> None:
     )
 
 
-def submit_job(*options: str, **variables: str) -> str:
+def submit_job(*options: str, run_options: str = "", **variables: str) -> str:
     """Submit job.toml, and return the id of the Slurm job."""
     environment = [f"{name}={value}" for name, value in (DEFAULT_VARIABLES | variables).items()]
     command = ["sbatch", "--parsable", "--output=slurm.out", *options, SCRIPT]
-    return run_command("env", *environment, *command, "cluster", "job.toml").strip()
+    command += ["cluster", "job.toml", *run_options.split()]
+    return run_command("env", *environment, *command).strip()
 
 
 def get_job(job_id: str) -> dict[str, str]:

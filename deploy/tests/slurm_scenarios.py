@@ -1,5 +1,6 @@
 """The scenarios of test_slurm.py. Usage, in private namespaces: slurm_scenarios.py NAME."""
 
+import json
 import os
 import re
 import shutil
@@ -10,6 +11,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 from slurm_cluster import (
+    END_STATES,
+    SCRIPT,
     SHARD_OPTIONS,
     SlurmCluster,
     get_job,
@@ -31,7 +34,6 @@ SCENARIOS: dict[str, Callable[[], None]] = {}
 KNOWN_BUGS = (
     "batch_host_loss_before_first_step_requeues",
     "late_operator_suspension_is_kept",
-    "child_in_another_space_is_resumed",
 )
 KNOWN_BUG_STATUS = 10
 THREE_SERVER_VARIABLES = {
@@ -86,6 +88,24 @@ else:
     wait_for_file("stop")
     process.finish()
 """
+# Rank 0 prevents a suspension until the file "write" exists.
+FURTHER_HANDLE_PROGRAM = f"""{PROLOGUE}
+if rank == 0:
+    with tuplelog.open(name="writer") as handle:
+        process.finish()
+        Path("finished").touch()
+        wait_for_file("write")
+    Path("result").touch()
+else:
+    wait_for_file("stop")
+    process.finish()
+"""
+ENVIRONMENT_PROGRAM = f"""{PROLOGUE}
+import json
+Path(f"environment-{{socket.gethostname()}}").write_text(json.dumps(dict(os.environ)))
+process.allreduce(1, "sum")
+process.finish()
+"""
 MPIEXEC_PROGRAM = f"""{PROLOGUE}
 import subprocess
 hosts = subprocess.check_output(["mpiexec", "-n", "4", "hostname"], text=True, timeout=120).split()
@@ -126,6 +146,11 @@ def start_job(program: str, process_count: int, *options: str, **variables: str)
     return job_id
 
 
+def wait_for_running_job_record(job_id: str) -> Path:
+    (record,) = wait_until(lambda: list(Path(f"cluster/slurm/job-{job_id}").glob("running-job-*")))
+    return record
+
+
 def complete_job(job_id: str) -> dict[str, str]:
     Path("stop").touch()
     job = wait_for_end(job_id)
@@ -146,7 +171,7 @@ def run_on_node(job_id: str, node: str, script: str) -> str:
 def wrap_command(name: str, script: str) -> None:
     """Make later jobs run the shell `script` before each call of the command `name`."""
     wrapper = Path("bin", name)
-    wrapper.parent.mkdir()
+    wrapper.parent.mkdir(exist_ok=True)
     wrapper.write_text(f'#!/bin/bash\nreal={shutil.which(name)}\n{script}\nexec "$real" "$@"\n')
     wrapper.chmod(0o755)
     os.environ["PATH"] = f"{wrapper.parent.absolute()}:{os.environ['PATH']}"
@@ -174,7 +199,7 @@ def steps_get_environment_despite_export_none() -> None:
 @register_scenario
 def srun_of_worker_passes_environment_despite_export_none() -> None:
     SlurmCluster(1)
-    job = wait_for_end(start_job(SRUN_PROGRAM, 1, SLURM_EXPORT_ENV="NONE"))
+    job = wait_for_end(start_job(SRUN_PROGRAM, 1, SLURM_EXPORT_ENV="NONE", SRUN_EXPORT_ENV="NONE"))
     assert job["JobState"] == "COMPLETED", job
 
 
@@ -183,6 +208,54 @@ def mpiexec_of_worker_stays_on_its_node() -> None:
     SlurmCluster(2)
     job = wait_for_end(start_job(MPIEXEC_PROGRAM, 2, "--nodes=2"))
     assert job["JobState"] == "COMPLETED", job
+
+
+def read_environment(node: str) -> dict[str, str]:
+    """Return the variables of the worker of ENVIRONMENT_PROGRAM on `node`."""
+    return dict(json.loads(Path(f"environment-{node}").read_text()))
+
+
+@register_scenario
+def variables_of_script_do_not_replace_exported_ones() -> None:
+    SlurmCluster(1)
+    # Every lower-case word of the script, and every constant.
+    names = re.findall(r"\b[a-z][a-z_]*\b|(?<=readonly )\w+", Path(SCRIPT).read_text())
+    expected = {name: f"two lines\nof {name}" for name in names}
+    write_job(ENVIRONMENT_PROGRAM, 1)
+    os.environ.update(expected)
+    # The value of `directory` comes through `run`, and all others through the agent.
+    command = 'echo -n "$end_time" >prepared'
+    complete_job(submit_job(run_options="--env directory", TUPLELOG_PREPARE_COMMAND=command))
+    actual = read_environment("node1")
+    changed = {name: actual.get(name) for name in expected if actual.get(name) != expected[name]}
+    assert not changed, changed
+    assert Path("prepared").read_text() == expected["end_time"]
+
+
+@register_scenario
+def env_pattern_copies_no_slurm_variable_of_batch_host() -> None:
+    SlurmCluster(2)
+    write_job(ENVIRONMENT_PROGRAM, 2)
+    options = "--env * --env SLURM_JOB_ID"
+    complete_job(submit_job("--nodes=2", run_options=options, TUPLELOG_SLOT_COUNT="1"))
+    environment = read_environment("node2")
+    assert "SLURM_JOBID" not in environment
+    assert environment["SLURMD_NODENAME"] == "node2"
+
+
+@register_scenario
+def workers_get_all_gpus_of_their_node() -> None:
+    SlurmCluster(2, gpu_count=2)
+    requests = ["--gpus=4 --ntasks-per-gpu=1", "--ntasks=4 --gpus-per-task=1", "--gpus-per-node=2"]
+    for index, request in enumerate(requests):
+        write_job(ENVIRONMENT_PROGRAM, 2, space=f"ocean{index}")
+        job_id = submit_job("--nodes=2", *request.split(), TUPLELOG_SLOT_COUNT="1")
+        while get_job(job_id).get("JobState") not in END_STATES:
+            assert not re.search("srun: fatal|Invalid generic resource", read_output()), request
+            time.sleep(0.5)
+        complete_job(job_id)
+        for node in ("node1", "node2"):
+            assert read_environment(node).get("CUDA_VISIBLE_DEVICES") == "0,1", request
 
 
 @register_scenario
@@ -555,7 +628,7 @@ def operator_suspension_after_batch_host_loss_is_kept() -> None:
     # The watchers wait, so that the suspension precedes the requeue.
     variables = THREE_SERVER_VARIABLES | {"TUPLELOG_HEARTBEAT_TIMEOUT_SECONDS": "3600"}
     job_id = start_job(PROGRAM, 3, "--nodes=3", **variables)
-    wait_until(lambda: list(Path(f"cluster/slurm/job-{job_id}").glob("running-job-*")))
+    wait_for_running_job_record(job_id)
     cluster.lose_node("node1")
     assert query_cluster("job", "suspend", "ocean", "--timeout", "0")["state"] == "suspended"
     run_command("scontrol", "requeue", job_id)
@@ -570,7 +643,7 @@ def repeated_sigterm_does_not_interrupt_exit_handler() -> None:
     SlurmCluster(1)
     wrap_command("rm", "[[ $* != *running-job-[0-9]* ]] || kill -TERM $PPID $$")
     job_id = start_job(PROGRAM, 1)
-    (record,) = wait_until(lambda: list(Path(f"cluster/slurm/job-{job_id}").glob("running-job-*")))
+    record = wait_for_running_job_record(job_id)
     cancel_job(job_id)
     assert not record.exists()
 
@@ -662,13 +735,83 @@ def child_in_another_space_is_resumed() -> None:
     write_job(SPAWNING_PROGRAM, 1)
     job_id = submit_job()
     wait_until(Path("started").exists)
+    Path("started").unlink()
     request_requeue(job_id)
-    wait_for_output("resumed job")
-    deadline = time.monotonic() + 30
-    while any(job["state"] == "suspended" for job in query_cluster("job", "list")):
-        if time.monotonic() > deadline:
-            sys.exit(KNOWN_BUG_STATUS)
-        time.sleep(1)
+    wait_until(Path("started").exists)
+    complete_job(job_id)
+
+
+@register_scenario
+def child_in_another_space_is_resumed_only_with_its_parent() -> None:
+    SlurmCluster(1)
+    write_job(SPAWNING_PROGRAM, 1)
+    job_id = submit_job()
+    wait_until(Path("started").exists)
+    cancel_job(job_id)
+    write_job(PROGRAM, 1, space="other")
+    job_id = submit_job()
+    wait_for_running_job_record(job_id)
+    complete_job(job_id)
+    assert "resuming job" not in read_output()
+    write_job(SPAWNING_PROGRAM, 1)
+    complete_job(submit_job())
+
+
+@register_scenario
+def file_system_error_on_batch_host_does_not_end_chain() -> None:
+    cluster = SlurmCluster(1)
+    # `rm -f` ignores only the errors that mean that the file does not exist.
+    wrap_command("rm", "[[ ! -e outage ]] || { echo >>errors; exit 1; }")
+    job_id = start_job(PROGRAM, 1)
+    wait_for_running_job_record(job_id)
+    run_shell("touch errors outage")
+    cluster.run_in_namespaces("node1", "mount -t tmpfs -o ro tmpfs cluster/slurm")
+    wait_until(Path("errors").read_text)
+    request_requeue(job_id)
+    while "job 1 suspended" not in read_output():
+        assert get_job(job_id)["JobState"] == "RUNNING"
+        time.sleep(0.5)
+    cluster.run_in_namespaces("node1", "umount --lazy cluster/slurm")
+    Path("outage").unlink()
+    wait_for_requeue(job_id)
+    complete_job(job_id)
+
+
+@register_scenario
+def shutdown_of_batch_host_requeues() -> None:
+    cluster = SlurmCluster(1)
+    job_id = start_job(PROGRAM, 1)
+    wait_for_running_job_record(job_id)
+    # Only the processes of the job have this variable.
+    pids = "grep -lsz ^TEST_JOB_MARKER= /proc/[0-9]*/environ | cut -d/ -f3 | sort -n"
+    cluster.run_in_namespaces("node1", f"kill -TERM $({pids}) || true")
+    wait_for_requeue(job_id)
+    complete_job(job_id)
+
+
+@register_scenario
+def server_leaves_broken_node_for_node_of_another_server() -> None:
+    SlurmCluster(2)
+    wrap_command("tuplelog", "[[ $1 != server || $SLURMD_NODENAME != node2 ]] || exit 1")
+    write_job(PROGRAM, 1)
+    job_id = submit_job("--nodes=2", TUPLELOG_SERVER_COUNT="3")
+    wait_for_output("starting server-1", 4)
+    assert list_server_nodes(1)[:4] == ["node2", "node2", "node2", "node1"]
+    complete_job(job_id)
+
+
+@register_scenario
+def abandoned_suspension_is_retried() -> None:
+    SlurmCluster(1)
+    job_id = start_job(FURTHER_HANDLE_PROGRAM, 2, TUPLELOG_SUSPEND_TIMEOUT_SECONDS="3600")
+    wait_until(Path("finished").exists)
+    request_requeue(job_id)
+    wait_until(lambda: query_cluster("job", "list")[0]["state"] == "suspending")
+    # This ends the timeout of the suspension, and fails because the job continues.
+    run_shell("! tuplelog --cluster cluster/client.toml job suspend ocean --timeout 0")
+    Path("write").touch()
+    wait_for_requeue(job_id)
+    assert Path("result").exists()
     complete_job(job_id)
 
 

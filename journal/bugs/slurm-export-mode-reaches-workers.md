@@ -9,6 +9,9 @@ for the steps of the script, but workers still inherited it.
 
 **Fix.** The script unsets it at its start. An unset only for the agent would miss `run --env '*'`, which copies the environment of the script.
 
+**Missed at first.** A site-wide `SRUN_EXPORT_ENV=NONE` had the same effect, as a later model that tested the script suspected. The script
+unsets that too, and the test sets both.
+
 **Cost.** A worker that needs a restricted environment for its step must pass `--export` to `srun`.
 
 **Test.** `srun_of_worker_passes_environment_despite_export_none`, on a real Slurm. Without the fix its job fails.

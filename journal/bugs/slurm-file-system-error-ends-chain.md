@@ -1,0 +1,19 @@
+# An error of the shared file system on the batch host ended the chain of allocations
+
+**Found by** a model that tested the Slurm script on a real Slurm, and did not write it.
+
+**How it showed.** After 5 s of ENOTCONN on the batch host, the script exited with 1. All workers stopped, and nothing
+requeued the job.
+
+**Cause.** Each pass ran `rm -f` under `set -e`. That ignores a missing file, but not ENOTCONN, EIO or ESTALE.
+
+**Fix.** No removal ends a pass. The removal of the record of the running job is repeated until the requeue, because the
+next allocation would take the suspension for an operator's. The creation of the state directory and the open of the
+lock file are retried for 60 s.
+
+**Cost.** A submission with a wrong or unwritable directory fails after 60 s instead of at once.
+
+**Not fixed.** An outage that lasts for 60 s after a suspension, or that covers `init` or the start of `run`, still ends
+the chain. Nothing is lost, and another `sbatch` continues the job.
+
+**Test.** `file_system_error_on_batch_host_does_not_end_chain` in `deploy/tests/slurm_scenarios.py`.
