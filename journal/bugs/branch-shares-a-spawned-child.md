@@ -15,18 +15,17 @@ The command refuses, before it reserves the new space, if an unfinished process 
 
 **Rejected.** Refusing while any newer implicit job runs. Unrelated drivers would prevent each other's branches.
 
-**Cost.** One field in wire version 6. A job and its branches have one origin, so the child of one prevents a branch of each. So does a branch
-of the child's job. `job cancel` of that job lifts the refusal.
+**That fix was incomplete in both directions.** The job of a driver that was started by hand is implicit itself, so its processes had no origin, and its
+branch still shared the child. And a model that tested the fix found a false refusal: after a branch of the child's job, the suspended copy had the same origin.
 
-**Still open.** The job of a driver that was started by hand is implicit itself, and its processes have no origin. It is not checked.
-[branch_shares_spawned_child](../../tools/known_issues/branch_shares_spawned_child.py) shows the same sums. A fix needs a stored link from an
-implicit job to the job that created it, and was not tried.
+**Second fix.** Each `spawn` through a handle in another job adds the job of the worker, and the ancestors of that, to the ancestors of the child's job. A branch
+has none. The command refuses only for a job that has the source among its ancestors.
+
+**Cost.** One field in control format 5, and two in wire version 6. A job from before the upgrade has no ancestors, so its origin still decides, with both faults.
 
 **A second lead was no wrong result.** The space had another, finished job whose worker failed after `finish`: with code 3, by SIGKILL, or with an
 unfinished handle. The branch and its original had the same tuples and exit code, and `job attach` of the failed job still exited with 1. The copy has that
 job's processes only as finished names, so `process list` shows no failure for them there.
 
-**Test.** `branch_is_refused_while_a_spawned_child_is_in_another_space` fails without the fix.
-
-**A false refusal is open**, found by a model that tested this fix, and did not write it. After a branch of the child's job, its suspended copy counts as a child, so the
-parent cannot be branched although its own child has finished (`branched_child_blocks_branch`). `job cancel` of the copy lifts the refusal.
+**Tests.** `branch_is_refused_while_a_spawned_child_is_in_another_space`, `branch_of_an_implicit_job_is_refused_while_its_child_is_in_another_space` and
+`branch_of_a_child_does_not_prevent_a_branch_of_its_parent` fail without their fixes.

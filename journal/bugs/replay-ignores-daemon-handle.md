@@ -1,12 +1,19 @@
 # `process replay` succeeds without the handle of a daemon thread
 
-**Open.** Found by a model that tested the Python client, and did not write it.
+**Found by** a model that tested the Python client, and did not write it.
 
 **How it shows.** A daemon thread puts a random number through a further handle, while the main thread waits for it. `process replay` exits with 0,
 although it has not replayed the log of that handle. The next recovery fails the job with a `Divergence`.
 
 **Cause.** `replay_result.rs` reports only the end of the own log, which ends the program before the thread has made its call.
 
-**No fix was tried.** The replay reports the divergence if the thread is no daemon.
+**Fix.** Before it starts the program, the command lists the further handles that a hold would await, finished ones included, each with its last call. It exits
+with 0 only if each has reported that call. At the end of its log, the own handle waits for them, until none has made a call for 30 s.
 
-**Test.** `tools/known_issues/replay_ignores_daemon_handle.py`, which is expected to fail.
+**Rejected.** Awaiting only the handles that the program has opened: the thread may not have opened its handle yet. Requiring the end of the log that a handle
+gathers itself: that of a live worker is longer than the own log, which was gathered earlier, so a program with one thread could not reach it.
+
+**Cost.** The command exits with 1 after 30 s if the program has abandoned an unfinished handle, or if a daemon thread computes for that long. The error names the
+handle, and says that the own log was repeated. Wire version 6 has one more filter of the process list.
+
+**Test.** `replay_succeeds_only_if_a_detached_thread_repeats_the_log_of_its_handle` fails without the fix.

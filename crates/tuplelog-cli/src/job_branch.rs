@@ -1,26 +1,25 @@
 //! Copies a stopped job that has nothing to replay, with its tuples and checkpoints, to a new space.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 use tuplelog::{AsyncProcess, OpenMode, OpenOptions};
 use tuplelog_admin::{Admin, AdminError, DEFAULT_TIMEOUT};
-use tuplelog_protocol::call::{DeterminantPosition, LastCall};
+use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::control::Branch;
-use tuplelog_protocol::ids::{Incarnation, Sequence, ShardId, TupleId};
+use tuplelog_protocol::ids::{Incarnation, ShardId, TupleId};
 use tuplelog_protocol::inspect::{JobSummary, ProcessFilter, ProcessState, ProcessSummary};
 use tuplelog_protocol::job::{JobState, is_shell_process_name};
-use tuplelog_protocol::message::{Request, Response};
 use tuplelog_protocol::space::Space;
 use tuplelog_transport::RequestError;
 
 use crate::job_file::convert_path;
 use crate::output_directory::generate_branch_directory;
 use crate::payloads::{list_tuple_page, load_whole_tuple};
+use crate::replay::find_frontier;
 use crate::report::report_pending_shards;
 
 /// Each copy of a process has its checkpoint in memory, and each copy of a shard one batch.
@@ -132,23 +131,26 @@ async fn check_workers(admin: &Admin, job: &JobSummary) -> anyhow::Result<()> {
 
 /// Fails if a worker of `job` has spawned a process in another space, which is among `unfinished`.
 ///
-/// Such a child is in an implicit job, which has no groups. It has the origin of the processes of `job`,
-/// as have the members of other branches.
+/// Such a child is in an implicit job, which has no groups. If that is too old to know its ancestors, the child
+/// has the origin of the processes of `job`, as have the members of other branches.
 async fn check_children(
     admin: &Admin,
     job: &JobSummary,
     unfinished: &[ProcessSummary],
 ) -> anyhow::Result<()> {
-    // The children of an implicit job cannot be told from its branches, which have no groups either.
-    if admin.get_job_spec(job.id).await?.groups.is_empty() {
-        return Ok(());
-    }
-    let members = unfinished.iter().filter(|row| row.job == Some(job.id));
+    let jobs = admin.list_jobs().await?.into_iter();
+    let ancestors = BTreeMap::from_iter(jobs.filter_map(|it| Some((it.id, it.ancestor_jobs?))));
+    // By their origin, the children of an implicit job cannot be told from its branches.
+    let is_submitted = !admin.get_job_spec(job.id).await?.groups.is_empty();
+    let members = unfinished.iter().filter(|row| is_submitted && row.job == Some(job.id));
     let origins: BTreeSet<_> = members.filter_map(|row| row.origin_job).collect();
     let mut checked_jobs = BTreeSet::new();
     for row in unfinished.iter().filter(|row| row.space != job.space) {
         if let Some(other) = row.job
-            && row.origin_job.is_some_and(|origin| origins.contains(&origin))
+            && match ancestors.get(&other) {
+                Some(ancestors) => ancestors.contains(&job.id),
+                None => row.origin_job.is_some_and(|origin| origins.contains(&origin)),
+            }
             && checked_jobs.insert(other)
         {
             ensure!(
@@ -194,16 +196,9 @@ impl SpaceCopy<'_> {
 
     /// Fails if a tuple shard has a call of `process` that its checkpoint lacks.
     async fn check_log(&self, process: &ProcessSummary) -> anyhow::Result<()> {
-        let start = DeterminantPosition { sequence: Sequence(u64::MAX), index: 0 };
-        let request = Request::Gather { process: process.id, start };
-        let shards = (0..self.source.tuple_shard_count).map(ShardId::tuple);
-        let responses = shards.map(|shard| self.admin.request(shard, request.clone()));
-        let last_sequence = get_last_call(process).sequence;
-        let is_unchanged = |response: &Response| match response {
-            Response::Gathered(row) => row.last_call.sequence <= last_sequence,
-            _ => false,
-        };
-        ensure!(try_join_all(responses).await?.iter().all(is_unchanged), describe_change(process));
+        let frontier = find_frontier(self.admin, &self.source, process.id).await?;
+        let is_unchanged = frontier.is_some_and(|it| it <= get_last_call(process).sequence);
+        ensure!(is_unchanged, describe_change(process));
         Ok(())
     }
 

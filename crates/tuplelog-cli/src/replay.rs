@@ -3,21 +3,30 @@
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
+use futures_util::future::try_join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Command;
-use tuplelog_protocol::inspect::ProcessSummary;
-use tuplelog_protocol::job::{REPLAY_COMPLETE_LINE, environment};
+use tuplelog_admin::Admin;
+use tuplelog_protocol::call::DeterminantPosition;
+use tuplelog_protocol::ids::{ProcessId, Sequence, ShardId};
+use tuplelog_protocol::inspect::{ProcessFilter, ProcessState, ProcessSummary};
+use tuplelog_protocol::job::{environment, is_shell_process_name};
+use tuplelog_protocol::message::{Request, Response};
+use tuplelog_protocol::replay_report::{ReplayReport, format_awaited_line};
+use tuplelog_protocol::space::Space;
 
 use crate::signals::StopSignals;
 
 /// Runs `arguments` with the variables that the agent gave to the worker, and with `open` read-only.
-/// Fails unless the program reaches the end of the log, whatever its exit status.
+/// Fails unless the program reaches the end of the log and repeats those of its further handles, whatever its exit status.
 pub async fn replay_process(
+    admin: &Admin,
     cluster_path: &Path,
     process: &ProcessSummary,
     arguments: &[String],
 ) -> anyhow::Result<()> {
     let result_file = tempfile::NamedTempFile::new()?;
+    std::fs::write(&result_file, format_awaited_handles(admin, process.id).await?)?;
     let mut command = Command::new(&arguments[0]);
     command
         .args(&arguments[1..])
@@ -44,10 +53,57 @@ pub async fn replay_process(
             kill_process(pid, signal)?;
         }
     };
-    let results = std::fs::read_to_string(&result_file)?;
-    if let Some(failure) = results.lines().find(|line| *line != REPLAY_COMPLETE_LINE) {
+    let report = ReplayReport::parse(&std::fs::read_to_string(&result_file)?);
+    if let Some(failure) = report.failure {
         bail!("the replay failed: {failure}");
     }
-    ensure!(!results.is_empty(), "the program ended ({status}) before the end of the log");
+    ensure!(report.is_own_log_complete, "the program ended ({status}) before the end of the log");
+    if report.awaited_handles.is_empty() {
+        return Ok(());
+    }
+    // The program may have restored a checkpoint that is newer than the first list.
+    for handle in admin.list_processes(ProcessFilter::FurtherHandles(process.id)).await? {
+        ensure!(
+            !report.awaited_handles.contains_key(&handle.id),
+            "the program repeated the log of {:?}, but ended ({status}) before the end of the log \
+             of its further handle {:?}",
+            process.name,
+            handle.name
+        );
+    }
     Ok(())
+}
+
+/// Returns the lines that await the calls that the further handles of `owner` have made so far. Later calls of a
+/// live worker may follow the end of the log of `owner`.
+async fn format_awaited_handles(admin: &Admin, owner: ProcessId) -> anyhow::Result<String> {
+    let mut lines = String::new();
+    let handles = admin.list_processes(ProcessFilter::FurtherHandles(owner)).await?;
+    for handle in handles.iter().filter(|handle| !is_shell_process_name(&handle.name)) {
+        let frontier = match handle.state {
+            ProcessState::Finished => None,
+            _ => find_frontier(admin, &admin.find_space(&handle.space).await?, handle.id).await?,
+        };
+        let frontier = frontier.unwrap_or(Sequence(u64::MAX));
+        if handle.checkpoint.is_none_or(|manifest| manifest.mark.sequence < frontier) {
+            lines += &format_awaited_line(handle.id, frontier);
+        }
+    }
+    Ok(lines)
+}
+
+/// Returns the last call of `process` on any tuple shard, or `None` if it has finished.
+pub async fn find_frontier(
+    admin: &Admin,
+    space: &Space,
+    process: ProcessId,
+) -> anyhow::Result<Option<Sequence>> {
+    let start = DeterminantPosition { sequence: Sequence(u64::MAX), index: 0 };
+    let request = Request::Gather { process, start };
+    let shards = (0..space.tuple_shard_count).map(ShardId::tuple);
+    let responses = try_join_all(shards.map(|shard| admin.request(shard, request.clone()))).await?;
+    Ok(responses.iter().try_fold(Sequence(0), |frontier, response| match response {
+        Response::Gathered(row) => Some(frontier.max(row.last_call.sequence)),
+        _ => None,
+    }))
 }

@@ -3,24 +3,86 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
+use tuplelog_protocol::ids::Sequence;
 use tuplelog_protocol::job::{REPLAY_COMPLETE_LINE, environment};
-use tuplelog_session::SessionOptions;
+use tuplelog_protocol::replay_report::{ReplayReport, format_awaited_line};
+use tuplelog_session::{Session, SessionOptions};
 
 use crate::Error;
 
+/// At the end of its log, the replayed process waits for the further handles until none has made a call for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Increases with each call of an awaited handle.
+static PROGRESS_COUNT: AtomicU64 = AtomicU64::new(0);
+
+fn get_result_path() -> Option<PathBuf> {
+    std::env::var_os(environment::REPLAY_RESULT_FILE).map(PathBuf::from)
+}
+
+fn read_report() -> Option<ReplayReport> {
+    Some(ReplayReport::parse(&std::fs::read_to_string(get_result_path()?).ok()?))
+}
+
+fn append_line(path: &Path, line: &str) -> io::Result<()> {
+    File::options().append(true).open(path)?.write_all(line.as_bytes())
+}
+
+pub(crate) fn is_replayed_process(options: &SessionOptions) -> bool {
+    [(environment::SPACE, &options.space), (environment::PROCESS, &options.name)]
+        .into_iter()
+        .all(|(variable, name)| std::env::var(variable).as_ref() == Ok(name))
+}
+
+/// Returns the last call that the command awaits from the open `session`.
+pub(crate) fn find_awaited_call(session: &Session) -> Option<Sequence> {
+    read_report()?.awaited_handles.get(&session.process_id()).copied()
+}
+
+/// Reports an event of `session`, and returns whether it has repeated its log up to `awaited_call`.
+pub(crate) fn report_replay_progress(session: &Session, awaited_call: Sequence) -> bool {
+    PROGRESS_COUNT.fetch_add(1, Ordering::Relaxed);
+    let is_complete = match session.failure() {
+        Some(error) => matches!(error, Error::ReplayComplete { .. }),
+        // The handle had finished before the replay.
+        None if awaited_call == Sequence(u64::MAX) => session.is_finished(),
+        None => session.sequence() >= awaited_call.min(session.recovery_statistics().frontier),
+    };
+    is_complete
+        && get_result_path().is_some_and(|path| {
+            append_line(&path, &format_awaited_line(session.process_id(), Sequence(0))).is_ok()
+        })
+}
+
+/// Delays the error that ends the program, whose other threads may still have calls to repeat.
+pub(crate) async fn wait_for_further_handles() {
+    let (mut last_progress, mut progress_time) = (None, Instant::now());
+    while let Some(ReplayReport { awaited_handles, failure: None, .. }) = read_report()
+        && !awaited_handles.is_empty()
+    {
+        let progress = (awaited_handles.len(), PROGRESS_COUNT.load(Ordering::Relaxed));
+        if last_progress.replace(progress) != Some(progress) {
+            progress_time = Instant::now();
+        } else if progress_time.elapsed() >= STALL_TIMEOUT {
+            return;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
 /// Appends one line for the handle that `error` has ended, if the environment names a result file.
 pub(crate) fn append_replay_result(options: &SessionOptions, error: &Error) -> io::Result<()> {
-    let Some(path) = std::env::var_os(environment::REPLAY_RESULT_FILE) else { return Ok(()) };
-    let is_replayed_process =
-        [(environment::SPACE, &options.space), (environment::PROCESS, &options.name)]
-            .into_iter()
-            .all(|(variable, name)| std::env::var(variable).as_ref() == Ok(name));
+    let Some(path) = get_result_path() else { return Ok(()) };
     let line = match error {
         // The end of the log of a further handle says nothing about that of the replayed process.
-        Error::ReplayComplete { .. } if !is_replayed_process => return Ok(()),
+        Error::ReplayComplete { .. } if !is_replayed_process(options) => return Ok(()),
         Error::ReplayComplete { .. } => format!("{REPLAY_COMPLETE_LINE}\n"),
         error => format!("{error}\n"),
     };
-    File::options().append(true).open(path)?.write_all(line.as_bytes())
+    append_line(&path, &line)
 }

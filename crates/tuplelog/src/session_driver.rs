@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tokio::task::JoinHandle;
 use tracing::subscriber::NoSubscriber;
-use tuplelog_protocol::ids::CheckpointId;
+use tuplelog_protocol::ids::{CheckpointId, Sequence};
 use tuplelog_protocol::job::environment;
 use tuplelog_session::{CallOutput, Event, Session};
 use tuplelog_transport::{ConnectError, Dialer, Driver};
@@ -20,7 +20,7 @@ use tuplelog_transport::{ConnectError, Dialer, Driver};
 use crate::agent_directory::{report_open, report_promotion};
 use crate::agent_link::AgentLink;
 use crate::checkpoint_buffer::{CheckpointBuffer, CheckpointPool};
-use crate::replay_result::append_replay_result;
+use crate::replay_result::{self, append_replay_result};
 use crate::standby_handles::{self, ReplayRegistration};
 use crate::{Error, Result, closed_handles};
 
@@ -43,6 +43,8 @@ pub(crate) struct State {
     agent_link: Option<AgentLink>,
     progress: Progress,
     replay_registration: ReplayRegistration,
+    /// The last call that `tuplelog process replay` awaits, until this further handle has repeated it.
+    awaited_call: Option<Sequence>,
     is_caller_polling: bool,
     background_waker: Option<Waker>,
 }
@@ -89,6 +91,7 @@ impl State {
             match event {
                 Event::Opened { restored_checkpoint } => {
                     self.progress.opened = Some(restored_checkpoint);
+                    self.awaited_call = replay_result::find_awaited_call(session);
                 }
                 Event::Promoted => report_promotion(),
                 Event::CallCompleted(output) => {
@@ -108,6 +111,7 @@ impl State {
                     self.progress.failure = Some(error);
                 }
             }
+            self.awaited_call.take_if(|call| replay_result::report_replay_progress(session, *call));
         }
     }
 }
@@ -147,6 +151,7 @@ impl SessionDriver {
             agent_link: agent_socket.map(|path| AgentLink::start(path, pool.clone())),
             progress: Progress::default(),
             replay_registration: ReplayRegistration::default(),
+            awaited_call: None,
             is_caller_polling: false,
             background_waker: None,
         }));
@@ -216,6 +221,12 @@ impl SessionDriver {
         })
         .await;
         guard.is_complete = true;
+        if matches!(result, Err(Error::ReplayComplete { .. }))
+            && replay_result::is_replayed_process(self.lock().session().options())
+        {
+            // The box keeps the future of every call small.
+            Box::pin(replay_result::wait_for_further_handles()).await;
+        }
         result
     }
 

@@ -147,7 +147,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         }
         Arguments::Replay { reference, command } => {
             let process = reference.find_logged_process(&admin).await?;
-            replay_process(&global.get_cluster_path()?, &process, &command).await?;
+            replay_process(&admin, &global.get_cluster_path()?, &process, &command).await?;
             print_notice!("tuplelog: the program repeated every logged call of {:?}", process.name);
         }
         Arguments::Restart(reference) => {

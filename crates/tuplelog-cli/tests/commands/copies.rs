@@ -204,6 +204,43 @@ fn branch_is_refused_while_a_spawned_child_is_in_another_space() {
     }
 }
 
+/// Runs `start_job`, and suspends that job once its worker has spawned a child in the space `other`.
+fn start_parent_job(start_job: impl FnOnce(&TestCluster)) -> TestCluster {
+    let cluster = TestCluster::start(1);
+    cluster.expect_exit("tuple put --space test spawn", 0);
+    start_job(&cluster);
+    cluster.expect_exit("tuple take --space test ready", 0);
+    cluster.expect_exit("job suspend test", 0);
+    cluster
+}
+
+#[test]
+fn branch_of_an_implicit_job_is_refused_while_its_child_is_in_another_space() {
+    let cluster = start_parent_job(|cluster| {
+        let (mut driver, path) = (cluster.open_process("driver"), std::env::current_exe().unwrap());
+        let command =
+            [path.to_str().unwrap(), "--exact", "copies::run_spawning_worker", "--ignored"];
+        driver.spawn("worker", command).unwrap();
+        driver.finish().unwrap();
+    });
+
+    assert!(cluster.expect_exit("job branch test copy", 1).1.contains("child-of-launcher-test"));
+
+    cluster.expect_exit("job cancel other", 0);
+    cluster.expect_exit("job branch test copy", 0);
+}
+
+#[test]
+fn branch_of_a_child_does_not_prevent_a_branch_of_its_parent() {
+    let cluster =
+        start_parent_job(|cluster| submit_program(cluster, "", "copies::run_spawning_worker"));
+    cluster.expect_exit("job suspend other --timeout 0s", 0);
+    cluster.expect_exit("job branch other other-copy", 0);
+    cluster.expect_exit("job cancel other", 0);
+
+    cluster.expect_exit("job branch test copy", 0);
+}
+
 #[test]
 fn branch_is_refused_unless_the_workers_of_finished_processes_have_succeeded() {
     let cluster = TestCluster::start(1);

@@ -38,6 +38,7 @@ mod peer_checkpoints;
 mod placement;
 mod read_errors;
 mod recovery_deadline;
+mod replays;
 mod resumes;
 mod running_jobs;
 mod slow_disks;

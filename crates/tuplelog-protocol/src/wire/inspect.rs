@@ -128,6 +128,9 @@ pub struct JobSummary {
     pub unverified_count: u64,
     /// The names of the first few of those.
     pub unverified_names: Vec<String>,
+    /// The other jobs whose workers have spawned processes in it, directly or through further jobs. `None` for a
+    /// submitted job, and for one from before control format 5.
+    pub ancestor_jobs: Option<Vec<JobId>>,
 }
 
 /// Selects processes.
@@ -139,6 +142,8 @@ pub enum ProcessFilter {
     Space(String),
     /// The processes of a job.
     Job(JobId),
+    /// The further handles that the next worker of this process is expected to open again, finished or not.
+    FurtherHandles(ProcessId),
 }
 
 /// One logical process.

@@ -48,7 +48,7 @@ pub mod environment {
     /// If set, `open` replays the recorded log without fencing the process or changing anything.
     pub const READ_ONLY_REPLAY: &str = "TUPLELOG_READ_ONLY_REPLAY";
     /// A file to which each handle appends the error that ended it, or, for the end of the log of
-    /// [`PROCESS`], [`REPLAY_COMPLETE_LINE`](super::REPLAY_COMPLETE_LINE).
+    /// [`PROCESS`], [`REPLAY_COMPLETE_LINE`](super::REPLAY_COMPLETE_LINE). See [`crate::replay_report`].
     pub const REPLAY_RESULT_FILE: &str = "TUPLELOG_REPLAY_RESULT_FILE";
 }
 

@@ -16,4 +16,5 @@ pub mod join;
 pub mod message;
 pub mod peer;
 pub mod recovery_time;
+pub mod replay_report;
 pub mod verification;

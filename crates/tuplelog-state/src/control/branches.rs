@@ -45,6 +45,7 @@ impl ControlState {
             progress_timeout: source.progress_timeout,
             uses_standbys: source.uses_standbys,
             resume_count: source.resume_count,
+            ancestor_jobs: (self.format >= 5).then(Default::default),
             ..Job::new(space)
         });
         self.tables.jobs.ids_by_token.insert(token, job);

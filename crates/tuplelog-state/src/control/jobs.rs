@@ -75,6 +75,9 @@ pub(super) struct Job {
     /// After an update, the commands of the groups that wrote the logs.
     #[serde(with = "AddedIn::<4>")]
     pub logged_commands: Option<Vec<Vec<String>>>,
+    /// See `JobSummary::ancestor_jobs`.
+    #[serde(with = "AddedIn::<5>")]
+    pub ancestor_jobs: Option<BTreeSet<JobId>>,
 }
 
 /// The progress of a job in the state `Suspending`.
@@ -140,6 +143,7 @@ impl Job {
             events: EventLog::default(),
             started_groups: BTreeSet::new(),
             logged_commands: None,
+            ancestor_jobs: None,
         }
     }
 
@@ -233,9 +237,25 @@ impl ControlState {
 
     /// Creates the job of the children of `parent`, which joins it, but is never started by it.
     pub(super) fn create_implicit_job(&mut self, space: SpaceId, parent: ProcessId) -> JobId {
-        let job = self.tables.jobs.insert(Job::new(space));
+        let ancestor_jobs = (self.format >= 5).then(BTreeSet::new);
+        let job = self.tables.jobs.insert(Job { ancestor_jobs, ..Job::new(space) });
         self.add_to_job(job, parent, None);
         job
+    }
+
+    /// Records that `parent` has spawned a process in its job, if it is a handle of a worker of another job.
+    pub(super) fn record_ancestor_jobs(&mut self, parent: ProcessId) {
+        let Some(job) = self.get_process(parent).and_then(|it| it.job) else { return };
+        let Some(owner) = self.summarize_owner(parent).filter(|it| it.job != job) else { return };
+        let records = &self.tables.jobs.records;
+        let inherited = records.get(&owner.job).and_then(|it| it.ancestor_jobs.clone());
+        let mut ancestors = inherited.unwrap_or_default();
+        ancestors.retain(|id| records.get(id).is_some_and(|it| it.state != JobState::Finished));
+        ancestors.insert(owner.job);
+        if let Some(known) = self.tables.jobs.get_mut(job).and_then(|it| it.ancestor_jobs.as_mut())
+        {
+            known.extend(ancestors);
+        }
     }
 
     pub(super) fn add_to_job(&mut self, job: JobId, id: ProcessId, launch: Option<LaunchSource>) {

@@ -219,7 +219,9 @@ impl ControlState {
             }
             Command::Spawn { header, name, command } => {
                 self.check_opener(header.process)?;
-                return respond_with_done(self.spawn_process(header, &name, command));
+                self.spawn_process(header, &name, command)?;
+                self.record_ancestor_jobs(header.process);
+                return Ok(Response::Done);
             }
             Command::Finish { process, incarnation } => {
                 self.check_worker_is_current(process)?;

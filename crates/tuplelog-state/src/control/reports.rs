@@ -182,6 +182,7 @@ impl ControlState {
             unverified_names: (unverified.take(MAX_NAMED_PROCESS_COUNT))
                 .map(|process| process.name.to_string())
                 .collect(),
+            ancestor_jobs: job.ancestor_jobs.clone().map(Vec::from_iter),
         })
     }
 
@@ -198,6 +199,13 @@ impl ControlState {
                 let space = space
                     .ok_or_else(|| Refusal::NotFound(format!("no space is named {name:?}")))?;
                 &self.tables.spaces.get(space)?.process_ids
+            }
+            &ProcessFilter::FurtherHandles(owner) => {
+                let finished = self.get_process(owner).map(|_| self.list_replayed_handles(owner));
+                let mut ids = Vec::from_iter(finished.into_iter().flatten().map(|(id, _)| id));
+                ids.extend(self.iter_further_handles(owner).map(|(id, _)| id));
+                ids.sort_unstable();
+                return Ok(self.summarize_page(ids.into_iter().filter(|&id| id > after)));
             }
             ProcessFilter::Unfinished => {
                 let rows = self.tables.processes.range((Bound::Excluded(after), Bound::Unbounded));

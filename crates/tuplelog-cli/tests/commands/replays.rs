@@ -1,0 +1,58 @@
+//! `process replay` covers the further handles of other threads.
+
+use std::process::{Command, Output};
+
+use tuplelog::{OpenOptions, template, tuple};
+use tuplelog_protocol::job::{REPLAY_COMPLETE_LINE, environment};
+
+use crate::support::{TestCluster, expect_exit, wait_until};
+
+/// A thread that nothing joins puts `SAMPLE` through a further handle, and with `FINISH` finishes that. In a
+/// replay, it starts only after the own handle has reached the end of its log. With `EXIT`, it then exits.
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_worker() {
+    let mut process = tuplelog::open().unwrap();
+    std::thread::spawn(|| {
+        if let Some(path) = std::env::var_os(environment::REPLAY_RESULT_FILE) {
+            let read_results = || std::fs::read_to_string(&path).unwrap();
+            wait_until("the end of the own log", || read_results().find(REPLAY_COMPLETE_LINE));
+            if std::env::var_os("EXIT").is_some() {
+                std::process::exit(0);
+            }
+        }
+        let mut model = OpenOptions::new().name("model").open().unwrap();
+        model.put(tuple!["sample", std::env::var("SAMPLE").unwrap().as_str()]).unwrap();
+        match std::env::var_os("FINISH") {
+            Some(_) => model.finish().unwrap(),
+            None => _ = model.take(&template!["stop"]),
+        }
+    });
+    let _ = process.take(&template!["stop"]);
+}
+
+fn run_with_worker(command: &mut Command) -> Output {
+    command.arg("--").arg(std::env::current_exe().unwrap());
+    command.args(["--exact", "replays::run_worker", "--ignored"]).output().unwrap()
+}
+
+#[test]
+fn replay_succeeds_only_if_a_detached_thread_repeats_the_log_of_its_handle() {
+    for (options, state) in [("", "running"), ("--env FINISH=1", "finished")] {
+        let cluster = TestCluster::start(1);
+        let arguments = format!("run --space test --detach --env SAMPLE=logged {options}");
+        expect_exit(run_with_worker(&mut cluster.build_command(&arguments)), 0);
+        cluster.expect_exit("tuple read sample logged", 0);
+        let has_state = || cluster.get_json("process inspect model")["state"] == state;
+        wait_until("the state of the handle", || has_state().then_some(()));
+        let replay_with = |variable: &str, value: &str, expected_code: i32| {
+            let mut command = cluster.build_command("process replay worker-0");
+            command.envs((state == "finished").then_some(("FINISH", "1")));
+            expect_exit(run_with_worker(command.env(variable, value)), expected_code).1
+        };
+
+        assert!(replay_with("SAMPLE", "changed", 1).contains("the replay failed"));
+        assert!(replay_with("EXIT", "1", 1).contains(r#"its further handle "model""#));
+        replay_with("SAMPLE", "logged", 0);
+    }
+}
