@@ -24,5 +24,10 @@ before the exit on counts like one that had to be killed. SIGTERM, SIGINT, SIGHU
 Counting every failed orphan was rejected: a helper that failed on the first day would fail a long job at its end. The cost is that a worker which uses only
 further handles or shell commands must stop its daemons too, and fails if one then exits with a code of its own.
 
+**A regression,** found by a model that tested this second fix. In `exec 2> >(grep -v warning)`, `grep` ends as an orphan with code 1 if no line is left. A shell
+worker then ran five times, and took five tasks. A failure now counts only for an orphan in another session, or for one that still ran at the exit of the worker
+and read `/dev/null`, as a background command does. One that has failed before that exit goes unnoticed, as in a pipeline.
+The test is `exit_code_of_an_output_filter_does_not_fail_its_worker`.
+
 **Tests.** `worker_that_leaves_its_program_running_before_any_open_fails`, `worker_that_detaches_its_program_after_a_shell_command_fails` and
 `failure_of_a_detached_program_fails_its_worker_but_a_stopped_daemon_does_not` fail without their fixes. `worker_killed_inside_a_pipeline_before_its_open_is_not_finished` is expected to fail.

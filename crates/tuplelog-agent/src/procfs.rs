@@ -89,6 +89,11 @@ pub fn is_reading_pipe(pid: u32) -> bool {
     target.is_ok_and(|target| target.to_string_lossy().starts_with("pipe:"))
 }
 
+/// Returns whether the standard input of the process `pid` is `/dev/null`, as for a background command of a script.
+pub fn has_null_input(pid: u32) -> bool {
+    fs::read_link(format!("/proc/{pid}/fd/0")).is_ok_and(|target| target.as_os_str() == "/dev/null")
+}
+
 /// Returns the bytes and the packets that each network interface but loopback has received and sent.
 pub fn read_network_counters() -> io::Result<HashMap<String, [u64; 2]>> {
     let parse_line = |line: &str| {

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 use nix::sys::signalfd::{SfdFlags, SignalFd};
+use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{self, Pid, WaitOptions};
@@ -46,8 +47,12 @@ pub(super) struct EventSource {
     /// Present from the start of the worker until it is reaped, when its id may be reused.
     pub worker_pid: Option<Pid>,
     pub has_descendants: bool,
-    /// When an orphaned descendant last failed, other than by a signal with which a script stops a daemon.
+    /// When a detached descendant last failed, other than by a signal with which a script stops a daemon. A filter
+    /// of the output is not detached, and `grep` exits with 1 if no line matches.
     pub descendant_failed_at: Option<Instant>,
+    /// The descendants that count as detached although they are in the session of the worker.
+    pub background_pids: Vec<u32>,
+    worker_session: Option<Pid>,
     /// Present until [`Event::Orphaned`]. The parent death signal must be `SIGCHLD`.
     pub agent_pid: Option<Pid>,
     output: PipeReader,
@@ -68,6 +73,8 @@ impl EventSource {
             worker_pid: None,
             has_descendants: true,
             descendant_failed_at: None,
+            background_pids: Vec::new(),
+            worker_session: None,
             agent_pid: None,
             output: relay.pipe.try_clone()?,
             relay_state: if relay.is_withholding() { RelayState::Due } else { RelayState::Idle },
@@ -147,10 +154,24 @@ impl EventSource {
     }
 
     /// Reaps the children that have exited, up to the worker, whose exit it returns.
-    fn reap_descendants(&mut self) -> Option<ExitCause> {
+    pub fn reap_descendants(&mut self) -> Option<ExitCause> {
         let _ = self.sigchld.read_signal();
+        self.worker_session = self.worker_session.or_else(|| process::getsid(self.worker_pid).ok());
         while self.has_descendants {
-            let Ok(child) = process::wait(WaitOptions::NOHANG) else {
+            // A child has a session only until it is reaped.
+            let flags = WaitPidFlag::WEXITED | WaitPidFlag::WNOHANG | WaitPidFlag::WNOWAIT;
+            let exited_pid = match waitid(Id::All, flags) {
+                Ok(status) => Pid::from_raw(status.pid()?.as_raw()),
+                Err(_) => None,
+            };
+            let is_in_worker_session =
+                exited_pid.is_some() && process::getsid(exited_pid).ok() == self.worker_session;
+            let child = match exited_pid {
+                Some(_) => process::waitpid(exited_pid, WaitOptions::NOHANG),
+                // `waitid` also fails for a child that a real-time signal has killed.
+                None => process::wait(WaitOptions::NOHANG),
+            };
+            let Ok(child) = child else {
                 self.has_descendants = false;
                 let _ = self.relay_socket.shutdown(Shutdown::Write);
                 break;
@@ -161,7 +182,9 @@ impl EventSource {
                 return Some(cause);
             }
             let is_stopped = cause.is_external() || cause == ExitCause::Signal(libc::SIGPIPE);
-            if cause != ExitCause::Code(0) && !is_stopped {
+            let is_detached = !is_in_worker_session
+                || self.background_pids.contains(&pid.as_raw_pid().cast_unsigned());
+            if cause != ExitCause::Code(0) && !is_stopped && is_detached {
                 self.descendant_failed_at = Some(Instant::now());
             }
         }

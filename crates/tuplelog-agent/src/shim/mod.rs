@@ -40,7 +40,7 @@ use self::relay::OutputTail;
 use crate::core::StopSignal;
 use crate::directory::WorkerMetadata;
 use crate::process::{ProcessHandle, ProcessRecord, Signal};
-use crate::procfs::{is_reading_pipe, list_process_trees};
+use crate::procfs::{has_null_input, is_reading_pipe, list_process_trees};
 
 /// The hidden subcommand under which the executable of an agent must call [`run_shim`].
 pub const SHIM_SUBCOMMAND: &str = "shim";
@@ -93,6 +93,11 @@ pub fn run_shim() -> io::Result<()> {
                 && read_last_open(&metadata).is_none_or(|open| !open.has_opened_own_process);
             let delay = if is_unopened { DESCENDANT_EXIT_TIMEOUT } else { Duration::ZERO };
             events.descendant_failed_at.take_if(|time| time.elapsed() > DESCENDANT_EXIT_TIMEOUT);
+            events.reap_descendants();
+            if is_unopened && events.has_descendants {
+                let pids = list_descendants().map(|process| process.pid());
+                events.background_pids = pids.filter(|&pid| has_null_input(pid)).collect();
+            }
             let has_killed = kill_descendants(&mut events, delay);
             let is_incomplete = has_killed || events.descendant_failed_at.is_some();
             if is_unopened && is_incomplete { ExitCause::KilledDescendants } else { cause }

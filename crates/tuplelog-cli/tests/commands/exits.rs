@@ -182,9 +182,17 @@ fn failure_of_a_detached_program_fails_its_worker_but_a_stopped_daemon_does_not(
         [("failed", "exit 3", 1), ("succeeded", "exit 0", 0), ("stopped", "kill $$", 0)]
     {
         // The FIFO keeps the program running until it is an orphan, and then shows its end.
-        let script = format!("mkfifo {space}; (sh -c 'exec > {space}; {end}' &); cat {space}");
+        let script =
+            format!("mkfifo {space}; (setsid sh -c 'exec > {space}; {end}' &); cat {space}");
         run_script(&cluster, space, &script, expected_code);
     }
+}
+
+#[test]
+fn exit_code_of_an_output_filter_does_not_fail_its_worker() {
+    let script = "exec bash -c 'exec 2> >(grep warning)'";
+
+    run_script(&TestCluster::start(1), "test", script, 0);
 }
 
 #[test]
