@@ -42,9 +42,7 @@ SCRIPTS = [
     "copies_of_different_ages",
     "output_goes_to_other_user",
     "cooperative_stop_skips_further_handle",
-    "replay_ignores_daemon_handle",
-    "branch_shares_spawned_child",
-    "branched_child_blocks_branch",
+    "branch_cannot_open_setup_handle",
 ]
 REQUIRED_COMMANDS = ["ip", "mount", "nft", "tc", "timeout", "tuplelog", "unshare"]
 CONCURRENT_SCRIPT_COUNT = 14
