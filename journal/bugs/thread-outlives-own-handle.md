@@ -18,6 +18,8 @@ checkpoints after the `suspend`. Killing the worker would cut off threads that w
 **Without `with`,** the library did not learn of the exception, and the job still hung. The Python package now checks `sys.last_value` before the interpreter
 joins its threads, and starts the same 20 s unless the own handle has finished. That needs the private `threading._register_atexit`: `atexit` runs after the join, and
 a program may replace `sys.excepthook`. The test is `test_uncaught_exception_restarts_a_worker_whose_thread_waits`.
+A model that tested this fix found that a thread of a `ThreadPoolExecutor` still hung the job: `concurrent.futures` imports its module lazily, so its hook was
+registered later, ran earlier, and joined the thread. The package now imports that module first.
 
 **Limits.** Without `with`, a `sys.exit` looks like a main thread that leaves the work to its threads. The library cannot end a thread that waits for something else.
 

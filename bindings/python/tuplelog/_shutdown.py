@@ -1,6 +1,7 @@
 """Reports an exception that has ended the main thread, before the other threads are joined."""
 
 import contextlib
+import importlib
 import sys
 import threading
 
@@ -16,4 +17,6 @@ def report_uncaught_exception() -> None:
 def register_shutdown_hook() -> None:
     # The functions of `atexit` run after the join. This fails if the shutdown has begun.
     with contextlib.suppress(AttributeError, RuntimeError):
+        # The hooks run in reverse order, and that of this module joins the threads of executors.
+        importlib.import_module("concurrent.futures.thread")
         threading._register_atexit(report_uncaught_exception)  # type: ignore[attr-defined]
