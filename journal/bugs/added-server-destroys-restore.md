@@ -21,7 +21,7 @@ store. It keeps its data, so the restore can still be undone. It starts without 
 **Cost.** One request to each server and one status at a start. While the control shard is down, a silent machine delays a start by 1 to 2 s, and
 control replicas that all lag behind the registration of the server delay it by 10 s.
 
-## The server starts first, or runs through the restore
+## The server starts first
 
 That check passed while the restored servers were down. The second fix is the third rejected option, with an answer to each objection.
 
@@ -32,6 +32,13 @@ That check passed while the restored servers were down. The second fix is the th
 
 **Failed attempt.** The first version deferred always. Two existing tests failed: a former sole voter, and a replica whose peers have all been deleted,
 have nobody to learn the membership from. They now believe any store. So does a replica that is shown a mark of its present boot, as a resumed snapshot is.
+
+**Regression.** A model that tested this fix replaced a server, restored the other two from copies by mistake, and let the replaced one return. Their successor ran
+all the time with 100 puts. Before the fix it had blocked the cluster; now it exited, and a read found none of them. At that moment the disks equal those of
+an intended restore, but believing the store loses nothing, since the restored servers have yet to serve. So a replica now defers only if it has
+restarted since the restore: it opened with a marker, or its boot is later than the first that can follow the copy. And a server that has had a map stays up when it
+is refused. An added server that runs through an intended restore thus retires the restored replicas as before, and the restore has to be repeated without it.
+The test that expected its exit was wrong, and now expects that.
 
 **Cost.** A few bytes for each replica in a heartbeat. An old disk whose former peers are all down is retired only when a placement arrives.
 
@@ -44,8 +51,13 @@ Added servers that are the majority of a shard serve the abandoned history until
 their *control* shard, they are a running cluster, and its placements retire the restored replicas: of 3 runs with three added servers, one lost the puts and
 one lost a shard, while 6 runs with one or two passed. The disks are then those of a cluster in which a minority was restored by mistake, where that is the
 right result. Closing this takes a command that names the new history. A store also registers if the restored cluster has meanwhile changed the
-placement of each of its shards more often.
+placement of each of its shards more often. And a single added server is still believed if the restored servers cannot show a restart: in their first run, if it
+starts while their control shard is down, and after a reboot, if the abandoned history had at least as many starts.
 
-**Tests.** The three tests `server_that_was_added_after_a_backup_is_refused_*`, `replica_that_was_added_after_a_backup_does_not_retire_the_restored_group` and
+**Tests.** The two tests `server_that_was_added_after_a_backup_is_refused_*`, `added_replica_retires_a_restored_majority_at_its_first_start`,
+`replica_that_was_added_after_a_backup_does_not_retire_the_restored_group` and
 `store_with_an_unknown_placement_is_refused_only_by_a_confirmed_leader`.
 [`added_server_starts_before_restored_cluster.py`](../../tools/known_issues/added_server_starts_before_restored_cluster.py) shows the open part, and is expected to fail.
+
+**Not built.** Blocking without retiring would lose nothing in either case. But the replicas usually admit each other before the evidence arrives, so a block in memory
+would let them serve at each restart. It has to be stored, and then takes a command to lift it.

@@ -41,6 +41,8 @@ pub(crate) struct Resources {
     pub copied_bytes: u64,
     pub unwritten: UnwrittenEntries,
     pub trust: Trust,
+    /// The value of `trust` when the log was opened.
+    pub opening_trust: Trust,
 }
 
 /// The entries of all replicas that are appended and not yet durable.

@@ -878,17 +878,21 @@ fn server_that_was_added_after_a_backup_is_refused_if_it_starts_before_the_resto
 }
 
 #[test]
-fn server_that_was_added_after_a_backup_is_refused_if_it_runs_through_the_restore() {
+fn added_server_that_runs_through_a_restore_proves_the_restored_replicas_old() {
     let (mut cluster, markers) = (start_with_items(""), tempfile::tempdir_in("/dev/shm").unwrap());
-    let (_, server) = add_server_after_backup(&mut cluster, markers.path());
+    let (_, _server) = add_server_after_backup(&mut cluster, markers.path());
     cluster.0.kill_all().unwrap();
 
-    restore_stopped_servers(&mut cluster);
+    for name in SERVERS {
+        restore_server(&cluster, name);
+        cluster.0.remove_rollback_markers(name).unwrap();
+    }
+    spawn_servers(&mut cluster, &SERVERS);
 
-    let (_, error) = server.expect_exit(1);
-    assert!(error.contains("restored from an older backup"), "{error}");
-    take_items(&cluster, ITEM_COUNT, get_item_length);
-    wait_until_healthy(&cluster);
+    wait_until("a restored replica is retired", || {
+        let logs = SERVERS.map(|name| fs::read_to_string(cluster.0.get_log_path(name)).unwrap());
+        logs.concat().contains("retiring a replica").then_some(())
+    });
 }
 
 #[test]

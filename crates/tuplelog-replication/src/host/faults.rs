@@ -67,7 +67,9 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
         let has_copies = resources.config.storage.corruption_policy != CorruptionPolicy::Fail;
         match fault {
             // Every replica of the store relied on the same rollback marker, so all are suspect.
-            ReplicaFault::Stale { peer } if !has_copies || self.opening_trust == Trust::Trusted => {
+            ReplicaFault::Stale { peer }
+                if !has_copies || resources.opening_trust == Trust::Trusted =>
+            {
                 self.context.fail_store(StoreFailure::Stale { shard, peer })
             }
             ReplicaFault::Corrupt if !has_copies => {

@@ -17,8 +17,7 @@ use tuplelog_protocol::ids::{PayloadId, PlacementVersion, ShardId, StoreId};
 use tuplelog_protocol::verification::LossDeclaration;
 use tuplelog_state::StateMachine;
 use tuplelog_storage::{
-    CorruptionPolicy, DataLoss, FileSystem, LogStore, ReadId, RecoveredReplica, Trust,
-    map_in_parallel,
+    CorruptionPolicy, DataLoss, FileSystem, LogStore, ReadId, RecoveredReplica, map_in_parallel,
 };
 
 use self::faults::FaultHistory;
@@ -49,8 +48,6 @@ pub struct ReplicaHost<M: StateMachine, T> {
     /// Whether the store may have an event.
     is_store_active: bool,
     has_cluster_map: bool,
-    /// The verdict of the rollback marker when the log was opened.
-    opening_trust: Trust,
     fault_histories: BTreeMap<ShardId, FaultHistory>,
     /// The newest placement of each shard whose replica has been unreadable.
     unreadable_placements: BTreeMap<ShardId, ShardPlacement>,
@@ -87,6 +84,7 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             export_count: 0,
             copied_bytes: 0,
             trust: recovered.trust,
+            opening_trust: recovered.trust,
             unwritten: Default::default(),
         };
         let mut context = Context {
@@ -124,7 +122,6 @@ impl<M: StateMachine, T> ReplicaHost<M, T> {
             payload_reads: FxHashMap::default(),
             is_store_active: true,
             has_cluster_map: false,
-            opening_trust: recovered.trust,
             fault_histories: BTreeMap::new(),
             unreadable_placements: BTreeMap::new(),
             next_tick_time,

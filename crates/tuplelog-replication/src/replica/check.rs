@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tuplelog_protocol::cluster::Member;
 use tuplelog_state::StateMachine;
-use tuplelog_storage::{LogMark, LogStore};
+use tuplelog_storage::{LogMark, LogStore, Trust};
 
 use super::Replica;
 use crate::config::count_ticks;
@@ -35,6 +35,16 @@ fn record_response(peer: &mut Peer, peer_boot_id: u64, response: CheckResponse) 
         None => response,
     };
     (peer.check, peer.check_boot_id) = (Some(check), peer_boot_id);
+}
+
+/// Returns whether the log, which lacks `evidence`, is known to have lacked it in an earlier boot too.
+/// Its group may then have acknowledged writes since. In its first boot, a restore may be a mistake.
+fn has_restarted_since_restore(resources: &Resources, evidence: LogMark) -> bool {
+    let own = resources.store.get_mark();
+    let has_that_boot = resources.store.contains_mark(LogMark { sync_count: 0, ..evidence });
+    own.boot_id != evidence.boot_id
+        && (resources.opening_trust == Trust::Trusted
+            || own.boot_epoch > evidence.boot_epoch.saturating_add(has_that_boot.into()))
 }
 
 /// Combines two responses of one peer to the same boot, in the order of their arrival.
@@ -191,7 +201,7 @@ impl<M: StateMachine, T> Replica<M, T> {
     ) -> Result<(), ReplicaFault> {
         let Resources { store, tick, .. } = &context.resources;
         if let Some(evidence) = response.evidence.filter(|mark| !store.contains_mark(*mark)) {
-            if evidence.boot_id == store.get_mark().boot_id
+            if !has_restarted_since_restore(&context.resources, evidence)
                 || self.is_known_peer(from)
                 || self.lacks_live_peers()
             {

@@ -149,3 +149,29 @@ fn replica_that_was_added_after_a_backup_does_not_retire_the_restored_group() {
         simulation.verify_convergence();
     }
 }
+
+#[test]
+fn added_replica_retires_a_restored_majority_at_its_first_start() {
+    for is_live_copy in [false, true] {
+        let mut simulation = start_idle_shard(4, &[0, 1, 2]);
+        (0..3)
+            .filter(|node| *node == 2 || !is_live_copy)
+            .for_each(|node| simulation.kill_node(node));
+        let backups = [0, 1].map(|node| simulation.nodes[node].disk.deep_copy());
+        (0..2).for_each(|node| simulation.start_node(node));
+        simulation.move_shard(0, &[3, 0, 1]);
+        simulation.verify_convergence();
+        simulation.delivers_maps = false;
+        for (node, backup) in backups.into_iter().enumerate() {
+            simulation.kill_node(node);
+            simulation.nodes[node].disk = backup;
+            simulation.nodes[node].disk.remove_rollback_marker();
+        }
+
+        (0..3).for_each(|node| simulation.start_node(node));
+
+        simulation.run_until(5_000, |this| {
+            this.nodes[..2].iter().all(|node| node.failed_shards.contains(&0))
+        });
+    }
+}

@@ -285,9 +285,10 @@ impl Coordinator {
         self.reports.values().map(|report| report.pressure).max().unwrap_or_default()
     }
 
-    /// See [`HeartbeatReply::abandoned_replica`].
+    /// Returns [`HeartbeatReply::abandoned_replica`] if this server must stop. One that has had a map
+    /// stays: the others were restored while it ran, perhaps by mistake, which only its replicas show.
     pub fn get_abandoned_replica(&self) -> Option<ShardId> {
-        self.abandoned_replica
+        self.abandoned_replica.filter(|_| self.map.placements.is_empty())
     }
 
     /// Returns the next thing for the driver to do.
@@ -341,8 +342,11 @@ impl Coordinator {
     }
 
     fn handle_heartbeat_reply(&mut self, now: Instant, reply: HeartbeatReply) {
-        if reply.abandoned_replica.is_some() {
-            self.abandoned_replica = reply.abandoned_replica;
+        let previous = std::mem::replace(&mut self.abandoned_replica, reply.abandoned_replica);
+        if let Some(shard) = reply.abandoned_replica {
+            if previous.is_none() {
+                tracing::error!(%shard, "the other servers were restored from an older backup, which lacks this server");
+            }
             return;
         }
         self.unrecorded_losses.clear();
