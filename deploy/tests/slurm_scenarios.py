@@ -800,19 +800,48 @@ def server_leaves_broken_node_for_node_of_another_server() -> None:
     complete_job(job_id)
 
 
-@register_scenario
-def abandoned_suspension_is_retried() -> None:
-    SlurmCluster(1)
+def abandon_suspension_of_script() -> str:
+    """Start FURTHER_HANDLE_PROGRAM, and end its suspension once the script has seen it."""
+    wrap_command(
+        "tuplelog", '[[ $4 != list ]] || { set -o pipefail; "$real" "$@" | tee -a lists; exit; }'
+    )
     job_id = start_job(FURTHER_HANDLE_PROGRAM, 2, TUPLELOG_SUSPEND_TIMEOUT_SECONDS="3600")
     wait_until(Path("finished").exists)
     request_requeue(job_id)
-    wait_until(lambda: query_cluster("job", "list")[0]["state"] == "suspending")
+    # A later query shows that the script has handled the first.
+    wait_until(lambda: Path("lists").read_text().count("suspending") >= 2)
     # This ends the timeout of the suspension, and fails because the job continues.
     run_shell("! tuplelog --cluster cluster/client.toml job suspend ocean --timeout 0")
+    return job_id
+
+
+@register_scenario
+def abandoned_suspension_is_retried() -> None:
+    SlurmCluster(1)
+    job_id = abandon_suspension_of_script()
     Path("write").touch()
     wait_for_requeue(job_id)
     assert Path("result").exists()
     complete_job(job_id)
+
+
+@register_scenario
+def operator_suspension_after_abandoned_one_is_kept() -> None:
+    SlurmCluster(1)
+    # The script does not retry before the file "suspended" exists.
+    wrap_command(
+        "sleep",
+        """[[ $PPID != $SLURM_TASK_PID || $SLURM_STEP_ID ]] || ! grep -q abandoned slurm.out ||
+            until [[ -e suspended ]]; do "$real" 0.2; done""",
+    )
+    job_id = abandon_suspension_of_script()
+    wait_for_output("the suspension was abandoned")
+    Path("write").touch()
+    wait_until(Path("result").exists)
+    query_cluster("job", "suspend", "ocean", "--timeout", "0")
+    Path("suspended").touch()
+    job = wait_for_end(job_id)
+    assert (job["ExitCode"], job["Restarts"]) == ("75:0", "0"), job
 
 
 if __name__ == "__main__":

@@ -16,4 +16,5 @@ request whenever the job runs: a request that commits late would count as an ope
 
 **Cost.** One `job list` every 2 s during a suspension.
 
-**Test.** `abandoned_suspension_is_retried` in `deploy/tests/slurm_scenarios.py`.
+**Test.** `abandoned_suspension_is_retried` and `operator_suspension_after_abandoned_one_is_kept` in
+`deploy/tests/slurm_scenarios.py`.
