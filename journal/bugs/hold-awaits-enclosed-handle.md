@@ -1,6 +1,6 @@
 # The hold awaits a handle that an enclosing handle has checkpointed past
 
-**Found by** a model that tested recovery and further handles, and did not write them.
+**Open.** Found by a model that tested recovery and further handles, and did not write them.
 
 **How it shows.** A further handle runs a task on another handle, saves a durable checkpoint after it, and finishes. The job is suspended and resumed.
 The unchanged program does not open the handle of the task again, and the hold waits 30 s for it. That timeout restarts at each crash and each change
@@ -9,10 +9,10 @@ of the control leader, so the tester's fault campaign stalled twice for over 70 
 **Cause.** `list_replayed_handles` compares each `finish` with the commits of the own process and of the unfinished handles. It ignores the commits of
 retained handles.
 
-**Fix.** The commits of older retained handles count too. Counting those of all retained handles would be wrong: in a sequence of phases, the
-checkpoint of a later one skips no earlier one.
+**A fix was undone.** It counted the commits of older retained handles too. A model that tested it, and did not write it, showed that such a handle can be
+that of another thread. A changed program then wrote before it diverged, and neither version could continue. That is worse than a delay, and the control
+shard sees the same commands in both cases (`hold_awaits_a_handle_before_the_checkpoint_of_an_older_finished_one`).
 
-**Test.** `hold_does_not_await_a_handle_before_the_checkpoint_of_an_older_finished_one`. The tester's job ends 1 s after the resume.
+Without the checkpoint of the enclosing handle, the successor replays the task and the hold ends.
 
-**Cost.** If the enclosing checkpoint was saved before the task and committed after it, the hold awaits the task only once it is open again, as it
-already did for such a checkpoint of the own process.
+**Test.** `tools/known_issues/hold_awaits_enclosed_handle.py`, which is expected to fail.

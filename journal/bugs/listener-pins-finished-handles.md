@@ -9,6 +9,10 @@ older handle. Without any fault, and with at most ten live tasks, a quota of 256
 **Cause.** `list_obsolete_handles` keeps every handle that finished while an older one was open, until that one has [three
 commits](finished-handle-blocks-successor.md). A blocked handle has none.
 
-**No fix was tried.** The job finishes without that thread.
+**A fix was rejected** without being built: ignoring an older handle that is blocked. A handle that hands tasks to a thread pool and then waits for their results
+makes the same requests as this listener, and its replay opens those handles again. Freeing them would fail that job for good. Only a declaration by the
+program could tell the two apart.
+
+The job finishes without that thread.
 
 **Test.** `tools/known_issues/listener_pins_finished_handles.py`, which is expected to fail.

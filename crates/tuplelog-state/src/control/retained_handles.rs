@@ -138,8 +138,10 @@ impl ControlState {
     pub(super) fn detach_retained_handles(&mut self, owner: ProcessId) {
         let process = &self.tables.processes[&owner];
         for id in &process.retention.handles {
-            if self.tables.retained_handles[id].get_opener() == process.get_opener() {
-                let handle = self.tables.retained_handles.get_mut(id).expect("it was read");
+            let handle = self.tables.retained_handles.get_mut(id).expect("it is retained");
+            // A thread of a successor can take any number of checkpoints to reach the open.
+            handle.retention.is_transient &= process.worker_epoch == Some(process.epoch);
+            if handle.get_opener() == process.get_opener() {
                 handle.worker_epoch = Some(AssignmentEpoch(0));
             }
         }
@@ -297,13 +299,14 @@ impl ControlState {
     /// that were open at that `finish`.
     ///
     /// After another open of `owner`, the program may have yet to open a detached handle again. That is kept
-    /// until a later incarnation has restored a newer checkpoint and has gone on to a new handle.
+    /// until the second such open, and until the program has restored a newer checkpoint and created a handle.
     fn list_obsolete_handles(&self, owner: ProcessId) -> Vec<ProcessId> {
         let process = &self.tables.processes[&owner];
         let saved_version = process.retention.get_version_before_checkpoint();
         let is_of_worker = |handle: &Process| handle.get_opener() == process.get_opener();
         let is_superseded = |handle: &Process| {
             handle.worker_epoch == Some(AssignmentEpoch(0))
+                && handle.retention.owner_incarnation.next() < process.incarnation
                 && handle.retention.owner_incarnation < process.retention.creating_incarnation
                 && handle.retention.owner_checkpoint < process.get_restored_checkpoint()
         };
@@ -346,23 +349,18 @@ impl ControlState {
         obsolete
     }
 
-    /// Lists the retained handles of `owner` that have finished after every durable checkpoint that could
-    /// skip them: those of the unfinished processes of its worker, and of older retained handles. An unchanged
-    /// program opens them again after a resume. Each has its incarnation.
+    /// Lists the retained handles of `owner` that have finished after every durable checkpoint of its
+    /// worker, each with its incarnation. An unchanged program opens them again after a resume.
     pub(super) fn list_replayed_handles(&self, owner: ProcessId) -> Vec<(ProcessId, Incarnation)> {
         let retained = &self.tables.processes[&owner].retention.handles;
         if retained.is_empty() {
             return Vec::new();
         }
         let ids = self.iter_further_handles(owner).map(|(id, _)| id).chain([owner]);
-        let mut commit_version =
+        let commit_version =
             ids.filter_map(|id| self.tables.feed.checkpoint_versions.get(&id)).max();
         (retained.iter().map(|&id| (id, &self.tables.retained_handles[&id])))
-            .filter(|(id, handle)| {
-                let is_replayed = handle.retention.finish_version.as_ref() >= commit_version;
-                commit_version = commit_version.max(self.tables.feed.checkpoint_versions.get(id));
-                is_replayed
-            })
+            .filter(|(_, handle)| handle.retention.finish_version.as_ref() >= commit_version)
             .map(|(id, handle)| (id, handle.incarnation))
             .collect()
     }

@@ -66,7 +66,7 @@ impl Fixture {
         self.open_handle("worker-0").unwrap();
     }
 
-    /// Reports that incarnation 2 of the owner has restored a checkpoint of incarnation 1.
+    /// Reports that the owner has restored a checkpoint of incarnation 1.
     fn report_restore(&mut self, restored_counter: u64) {
         let manifest = build_manifest(1, restored_counter, 1);
         let progress = RecoveryProgress::Replaying {
@@ -76,7 +76,8 @@ impl Fixture {
             restored: Some((manifest.mark.id, manifest.digest)),
             trailing_miss_count: 0,
         };
-        let (process, incarnation) = (self.worker.process, Incarnation(2));
+        let process = self.worker.process;
+        let incarnation = self.state.get_process(process).unwrap().incarnation;
         let report = ControlCommand::ReportRecovery { process, incarnation, progress };
         self.state.run_command(report).unwrap();
     }
@@ -401,8 +402,9 @@ fn summary_of_a_finished_handle_has_its_owner_while_the_log_is_kept() {
     assert_eq!(get_owner(&fixture), None);
 }
 
+/// The older handle may be that of another thread.
 #[test]
-fn hold_does_not_await_a_handle_before_the_checkpoint_of_an_older_finished_one() {
+fn hold_awaits_a_handle_before_the_checkpoint_of_an_older_finished_one() {
     let mut fixture = Fixture::new();
     fixture.open_and_finish("setup");
     let stage = fixture.open_handle("stage").unwrap().process;
@@ -416,7 +418,7 @@ fn hold_does_not_await_a_handle_before_the_checkpoint_of_an_older_finished_one()
 
     let replayed = fixture.state.list_replayed_handles(fixture.worker.process);
     let names = replayed.iter().map(|(id, _)| &*fixture.state.tables.retained_handles[id].name);
-    assert_eq!(names.collect::<Vec<_>>(), ["setup", "stage", "second"]);
+    assert_eq!(names.collect::<Vec<_>>(), ["setup", "stage", "first", "second"]);
 }
 
 #[test]
@@ -462,12 +464,14 @@ fn exit_code_0_after_a_finish_ignores_a_handle_that_an_earlier_worker_has_opened
 }
 
 #[test]
-fn next_incarnation_of_the_owner_frees_a_handle_that_it_has_skipped() {
-    for (restored_counter, creates_handle, is_enclosed, is_freed) in [
-        (3, true, false, true),
-        (2, true, false, false),
-        (3, false, false, false),
-        (3, true, true, false),
+fn two_opens_of_the_owner_by_one_worker_free_a_handle_that_both_have_skipped() {
+    for (open_count, is_replaced, restored_counter, creates_handle, is_enclosed, is_freed) in [
+        (2, false, 3, true, false, true),
+        (1, false, 3, true, false, false),
+        (2, true, 3, true, false, false),
+        (2, false, 2, true, false, false),
+        (2, false, 3, false, false, false),
+        (2, false, 3, true, true, false),
     ] {
         let mut fixture = Fixture::new();
         let stage = is_enclosed.then(|| fixture.open_handle("stage").unwrap().process);
@@ -476,7 +480,12 @@ fn next_incarnation_of_the_owner_frees_a_handle_that_it_has_skipped() {
         if let Some(stage) = stage {
             fixture.state.request_finish(stage, 1).unwrap();
         }
-        fixture.open_handle("worker-0").unwrap();
+        for _ in 0..open_count {
+            fixture.open_handle("worker-0").unwrap();
+        }
+        if is_replaced {
+            fixture.restart_worker();
+        }
         fixture.report_restore(restored_counter);
         fixture.commit_own_checkpoints(3);
         assert!(fixture.has_log(task));
