@@ -11,4 +11,7 @@ fails. No result is wrong.
 shard cannot tell the two apart. Leaving the name free would repeat effects that the copied tuples already have. Copying the log needs a command that writes
 determinants and pinned tuples to the tuple shards of another space.
 
+A second form was reasoned, not reproduced. The command compares a `finish` with the newest checkpoint of the worker's handles, but a thread with an older one may open
+that handle again. Comparing with the oldest would refuse each worker that has a handle without a checkpoint.
+
 **Test.** `tools/known_issues/branch_cannot_open_setup_handle.py`, which is expected to fail.

@@ -21,13 +21,18 @@ The model that fixed it found three more forms:
 that record, after confirming its leadership. So only servers that have the old record can replace it. A `finish` is recorded too, and the record has a hash
 of the name. The worker exits, and its successor continues from the backup.
 
+**A gap of that fix,** found by a model that tested it. An id without a row counted as that of a deleted space, so an operator hid the loss by testing the restored
+cluster in a space and deleting that. The record now has the id of its space, which must be the deleted one
+(`deleted_process_with_the_id_of_a_lost_handle_does_not_hide_a_restore`).
+
 **Rejected.** A separate request before the open: a busy worker is often between the two when the servers stop. The token of the open instead of the name,
 as the tester suggested: a finished process does not keep its token.
 
 **Cost.** A worker reads a local file in each open, and writes it in each `finish` too; not measured. Wire version 6 has one more request. After such a restore,
 a worker cannot recover by opening its process again, and must exit.
 
-**What remains.** These were reasoned, not reproduced. Another client may get both the id and the name of the lost handle. Of two concurrent handles, the
+**What remains.** These were reasoned, not reproduced. Another client may get both the id and the name of the lost handle, or both its id and that of its lost space, which is then deleted.
+Of two concurrent handles, the
 one that commits first may write its record last, which matters only if the backup lies between the two commits and nothing follows before the restore. A worker
 that cannot write to the directory of its agent has no record.
 

@@ -6,7 +6,9 @@ use std::time::Instant;
 use bytes::Bytes;
 use tuplelog_protocol::control::{FinishState, GroupOrigin};
 use tuplelog_protocol::datagram::PathSample;
-use tuplelog_protocol::ids::{CheckpointId, Incarnation, JobId, ProcessId, Sequence, StoreId};
+use tuplelog_protocol::ids::{
+    CheckpointId, Incarnation, JobId, ProcessId, Sequence, SpaceId, StoreId,
+};
 use tuplelog_protocol::job::OpenRecord;
 use tuplelog_protocol::limits::MAX_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::{Channel, Refusal, ServerMessage};
@@ -284,6 +286,11 @@ impl Session {
         if let Some(process) = self.process.as_mut().filter(|_| self.failure.is_none()) {
             process.set_computing(&mut self.context, is_computing);
         }
+    }
+
+    /// Returns the id of the space, or 0 before the open has committed.
+    pub fn space_id(&self) -> SpaceId {
+        self.context.space
     }
 
     /// Returns the id of the process, or 0 before the open has committed.

@@ -86,6 +86,7 @@ pub(crate) fn report_open(session: &Session) {
         process: session.process_id(),
         // Only its promotion starts the incarnation of a standby.
         incarnation: Incarnation(session.incarnation().0 - u64::from(session.is_standby())),
+        space: session.space_id(),
         name_hash: OpenRecord::hash_name(&options.space, &options.name),
         is_finished: session.is_finished(),
         has_opened_own_process: options.assignment.is_some(),

@@ -138,7 +138,10 @@ fn check_lost_task_is_repeated(case: &str) {
     restore_servers(&mut cluster);
     cluster.0.start_stopped_nodes().unwrap();
     // It gets the id of the lost handle, if the backup lacks that.
-    cluster.open_process("other").finish().unwrap();
+    cluster.expect_exit("tuple put --space probe result", 0);
+    if case == "deleted-space" {
+        cluster.expect_exit("space delete probe", 0);
+    }
     create_file("restore-done");
 
     job.expect_exit(0);
@@ -153,6 +156,18 @@ fn open_is_refused_after_a_restore_that_has_lost_an_earlier_handle_of_its_worker
 #[test]
 fn open_is_refused_after_a_restore_that_has_lost_the_finish_of_an_earlier_handle() {
     check_lost_task_is_repeated("open-in-backup");
+}
+
+#[test]
+fn deleted_process_with_the_id_of_a_lost_handle_does_not_hide_a_restore() {
+    check_lost_task_is_repeated("deleted-space");
+}
+
+#[test]
+fn worker_may_delete_the_space_of_its_last_handle() {
+    let script = r#""$0" tuple put --space other a; "$0" space delete other; "$0" tuple put b"#;
+
+    run_script(&TestCluster::start(1), "test", script, 0);
 }
 
 #[test]

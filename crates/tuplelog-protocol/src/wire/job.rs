@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::ids::{AssignmentEpoch, Incarnation, JobId, ProcessId};
+use crate::ids::{AssignmentEpoch, Incarnation, JobId, ProcessId, SpaceId};
 pub use crate::stored::job::*;
 
 /// The names of the environment variables that an agent gives to a worker.
@@ -143,6 +143,8 @@ pub struct OpenRecord {
     pub process: ProcessId,
     /// The incarnation that it started.
     pub incarnation: Incarnation,
+    /// The space of the process.
+    pub space: SpaceId,
     /// The result of [`Self::hash_name`]. A restored cluster gives the same id to another process.
     pub name_hash: u64,
     /// Whether that incarnation has finished the process.
@@ -154,7 +156,7 @@ pub struct OpenRecord {
 
 impl OpenRecord {
     /// The length of [`Self::to_bytes`]. It is fixed, so that one write replaces a record.
-    pub const ENCODED_LENGTH: usize = 40;
+    pub const ENCODED_LENGTH: usize = 48;
 
     /// Returns the `name_hash` of the process `name` in `space`.
     pub fn hash_name(space: &str, name: &str) -> u64 {
@@ -164,21 +166,28 @@ impl OpenRecord {
     /// Returns the start of [`environment::LAST_OPEN_FILE`]. It has a checksum, because a concurrent read
     /// can see a part of a write.
     pub fn to_bytes(self) -> [u8; Self::ENCODED_LENGTH] {
-        let mut words =
-            [self.process.0, self.incarnation.0, self.name_hash, self.is_finished.into(), 0];
-        words[4] = xxh3_64(bytemuck::bytes_of(&words));
-        bytemuck::bytes_of(&words).try_into().expect("the length is that of five words")
+        let mut words = [
+            self.process.0,
+            self.incarnation.0,
+            self.space.0,
+            self.name_hash,
+            self.is_finished.into(),
+            0,
+        ];
+        words[5] = xxh3_64(bytemuck::bytes_of(&words));
+        bytemuck::bytes_of(&words).try_into().expect("the length is that of six words")
     }
 
     /// Returns the record at the start of `bytes`, unless that is incomplete or has a wrong checksum.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let has_opened_own_process = bytes.len() > Self::ENCODED_LENGTH;
         let bytes = bytes.get(..Self::ENCODED_LENGTH)?;
-        let [process, incarnation, name_hash, is_finished, _]: [u64; 5] =
+        let [process, incarnation, space, name_hash, is_finished, _]: [u64; 6] =
             bytemuck::pod_read_unaligned(bytes);
         let (process, incarnation) = (ProcessId(process), Incarnation(incarnation));
-        let is_finished = is_finished != 0;
-        let record = Self { process, incarnation, name_hash, is_finished, has_opened_own_process };
+        let (space, is_finished) = (SpaceId(space), is_finished != 0);
+        let record =
+            Self { process, incarnation, space, name_hash, is_finished, has_opened_own_process };
         (record.to_bytes() == bytes).then_some(record)
     }
 }

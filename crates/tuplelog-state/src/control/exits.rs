@@ -54,7 +54,9 @@ impl ControlState {
         let Some((space, name, progress)) =
             row.or(finished.map(|it| (it.space, &it.name, (it.incarnation, true))))
         else {
-            return open.process <= self.tables.last_process;
+            let spaces = &self.tables.spaces;
+            let is_deleted = open.space <= spaces.last_id && spaces.get(open.space).is_err();
+            return is_deleted && open.process <= self.tables.last_process;
         };
         progress >= (open.incarnation, open.is_finished)
             && (self.tables.spaces.get(space).ok())

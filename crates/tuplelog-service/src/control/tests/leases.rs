@@ -331,6 +331,7 @@ fn open_by_a_worker_that_has_closed_its_process_neither_begins_nor_awaits_a_hold
         let last_open = OpenRecord {
             process: workers[0].process,
             incarnation: Incarnation(1),
+            space: SpaceId(1),
             name_hash: OpenRecord::hash_name(SPACE, &own_open.name),
             is_finished: false,
             has_opened_own_process: is_same_worker,

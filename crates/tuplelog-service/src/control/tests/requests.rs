@@ -67,6 +67,7 @@ fn exit_code_0_finishes_a_process_only_if_the_servers_have_the_history_of_its_wo
     let build_open = |process, name| OpenRecord {
         process: ProcessId(process),
         incarnation: Incarnation(1),
+        space: SpaceId(1),
         name_hash: OpenRecord::hash_name(&build_job(1).space, name),
         is_finished: false,
         has_opened_own_process: false,
