@@ -31,6 +31,11 @@ use crate::recovery::gather::GatheredLog;
 /// How long a check waits for one server before it asks all others, and the shards of the last call.
 const FIRST_PING_TIMEOUT: Duration = Duration::from_millis(50);
 
+/// A check that takes longer is repeated: the program may have been paused through a restore before it read the answer.
+const MAX_CHECK_DURATION: Duration = Duration::from_secs(2);
+/// Bounds those repetitions, because every check is long on a slow link.
+const MAX_CHECK_REPETITION_COUNT: u32 = 2;
+
 /// The clock of a server runs at most this much faster than that of a client.
 const MAX_CLOCK_RATE_RATIO: f64 = 1.01;
 
@@ -88,6 +93,7 @@ pub(crate) struct RollbackDetector {
     connections: BTreeMap<(StoreId, Channel), bool>,
     last_sender: Option<StoreId>,
     check: Option<Check>,
+    repetition_count: u32,
     /// The latest transmission of each write that waits for the check.
     deferred_writes: VecDeque<Transmit>,
     /// When the first of them was deferred.
@@ -306,7 +312,14 @@ impl Context {
     fn complete_rollback_check(&mut self) {
         self.cancel_rollback_check();
         let detector = &mut self.rollback_detector;
-        detector.verified_at = detector.check.take().map(|check| check.started_at);
+        let started_at = detector.check.take().map(|check| check.started_at);
+        if started_at.is_some_and(|time| self.now - time > MAX_CHECK_DURATION)
+            && detector.repetition_count < MAX_CHECK_REPETITION_COUNT
+        {
+            detector.repetition_count += 1;
+            return self.start_rollback_check();
+        }
+        (detector.verified_at, detector.repetition_count) = (started_at, 0);
         detector.deferred_since = None;
         detector.connections.values_mut().for_each(|is_verified| *is_verified = true);
         let writes = detector.deferred_writes.iter();

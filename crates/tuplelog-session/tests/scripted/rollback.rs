@@ -187,6 +187,29 @@ fn restore_is_detected_although_no_connection_has_reported_its_end() {
 }
 
 #[test]
+fn answer_that_may_precede_a_pause_of_the_program_verifies_no_connection() {
+    for is_restored in [true, false] {
+        let mut script = Script::open();
+        let (_, page) = run_take(&mut script);
+        script.break_connection();
+        answer_check(&mut script, Response::Gathered(page.clone()));
+        script.now += Duration::from_secs(60);
+        script.confirm_open();
+
+        script.assert_no_call();
+        let check = script.take_request();
+        if is_restored {
+            script.reply(&check, Response::Gathered(Gathered::default()));
+            script.assert_restore_detected();
+        } else {
+            script.reply(&check, Response::Gathered(page));
+            script.confirm_open();
+            script.take_request().get_call();
+        }
+    }
+}
+
+#[test]
 fn new_connection_needs_no_shard_while_an_old_one_answers() {
     let mut script = Script::open();
     let (take, _) = run_take(&mut script);
