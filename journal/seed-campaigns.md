@@ -141,7 +141,7 @@ At 64e1fba6, none of 4,600 new seeds failed: 3,000 from 8100000, and 800 each fr
 | Failure | Reproduction | Cause |
 |---|---|---|
 | 2000000029: healthy servers are bypassed as `Full`, long after an overload. | 2 of 6 variations | [Snapshot chains grew without limit](bugs/snapshot-chains-grow-without-limit.md). Fixed. |
-| 7200000025: a worker is replaced without a cause that the checker knows. | 2 of 560 variations | The check was wrong. The worker had borrowed a slot in a stalled hold, and returned it within a second, before any new call. A worker that starts where a held one had to yield is now excused, until its first new call or the end of the hold. |
+| 7200000025: a worker is replaced without a cause that the checker knows. | 2 of 560 variations | The check was wrong. The worker had borrowed a slot in a stalled hold, and returned it within a second, before any new call. It is now excused if it started where a held worker was evicted, has made no new call, and is replaced when the hold ends. A second model found that a first version required neither the eviction nor the end. |
 | The harness, seed 311 with `--servers 5 --agents 5 --standby`, at de86805: a standby replaced a live worker, whose agent was dead while a server was partitioned. | | [That server swallowed its heartbeats](bugs/heartbeats-lost-at-faulty-servers.md). Fixed earlier. |
 | `consumer_with_large_checkpoints_drains_the_backlog_of_many_producers` deadlocked once, at a load of about 150. | | CI later had the same deadlock: [puts took the room of the checkpoint](bugs/checkpoint-room-deadlock.md). Fixed earlier. |
 | In that run, one client of `connections_leave_descriptors_to_the_logs_of_a_server_with_many_threads` got an error that did not name the descriptor limit. | none in six runs | Presumably it completed no handshake before its deadline, and so got no refusal. The test [already allows for that](changed-tests.md). |

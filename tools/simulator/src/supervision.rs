@@ -66,8 +66,8 @@ struct MachineHistory {
     agent_silence: Silence,
     /// The time in which neither the agent nor any worker may have been heard.
     total_silence: Silence,
-    /// When a held worker last had a cause to yield its slot.
-    slot_needed_at: Option<Instant>,
+    /// A process that has yielded its slot here in the current hold, and when the first one did.
+    loan: Option<(ProcessId, Instant)>,
 }
 
 /// How far a worker has come. It renews its own lease once it is `Open`.
@@ -86,8 +86,8 @@ struct WorkerHistory {
     /// Its start, or the end of the last new call of any of its handles.
     progressed_at: Instant,
     held_since: Option<Instant>,
-    /// Whether it may run in the slot of a held worker. That ends with the hold, and before any new call.
-    is_borrower: bool,
+    /// `None` after its first new call.
+    started_at: Option<Instant>,
     /// When faults last gave a cause to move its process to another slot.
     lost_at: Option<Instant>,
     /// When there last was a cause to stop it without a successor.
@@ -111,6 +111,8 @@ pub(crate) struct SupervisionHistory {
     finishing_processes: BTreeSet<ProcessId>,
     /// The processes whose program has failed and made no new call since. They may try other agents.
     failing_processes: BTreeSet<ProcessId>,
+    /// The replaced borrowers whose end the control state has yet to show.
+    ended_borrowers: Vec<AssignmentId>,
     started_epochs: BTreeSet<(ProcessId, AssignmentEpoch)>,
     /// The started epochs of which a power loss has left neither the worker nor its record.
     unrecorded_epochs: BTreeSet<(ProcessId, AssignmentEpoch)>,
@@ -128,6 +130,7 @@ impl SupervisionHistory {
             workers: BTreeMap::new(),
             finishing_processes: BTreeSet::new(),
             failing_processes: BTreeSet::new(),
+            ended_borrowers: Vec::new(),
             started_epochs: BTreeSet::new(),
             unrecorded_epochs: BTreeSet::new(),
         }
@@ -155,8 +158,7 @@ impl SupervisionHistory {
             silence: self.machines[machine_index].agent_silence,
             progressed_at: self.sampled_at,
             held_since: None,
-            is_borrower: (self.machines[machine_index].slot_needed_at)
-                .is_some_and(|time| self.confirmed_at <= time + DECISION_TIMEOUT),
+            started_at: Some(self.sampled_at),
             lost_at: None,
             stoppable_at: None,
             // The exit report of the first start may still be on its way.
@@ -184,7 +186,6 @@ impl SupervisionHistory {
         let Some(worker) = self.workers.get_mut(&execution) else { return };
         if now - *worker.held_since.get_or_insert(now) >= STALLED_HOLD_DURATION && is_slot_needed {
             worker.stoppable_at = Some(now);
-            self.machines[worker.machine_index].slot_needed_at = Some(now);
         }
     }
 
@@ -195,7 +196,7 @@ impl SupervisionHistory {
 
     pub fn record_new_call(&mut self, execution: usize) {
         if let Some(worker) = self.workers.get_mut(&execution) {
-            (worker.progressed_at, worker.is_borrower) = (self.sampled_at, false);
+            (worker.progressed_at, worker.started_at) = (self.sampled_at, None);
             self.failing_processes.remove(&worker.assignment.process);
         }
     }
@@ -290,14 +291,9 @@ impl SupervisionHistory {
         for execution in Vec::from_iter(self.workers.keys().copied()) {
             let worker = self.workers.get_mut(&execution).expect("the worker runs");
             let AssignmentId { process, epoch } = worker.assignment;
-            let is_assigned = self.control_state.get_assigned_agent(process, epoch).is_some();
-            let job = self.control_state.get_process(process).and_then(|row| row.job());
-            if is_assigned
-                && job.and_then(|job| self.control_state.get_held_revision(job)).is_none()
+            if worker.phase == WorkerPhase::Standby
+                && self.control_state.get_assigned_agent(process, epoch).is_some()
             {
-                worker.is_borrower = false;
-            }
-            if worker.phase == WorkerPhase::Standby && is_assigned {
                 // Its promotion has committed.
                 worker.phase = WorkerPhase::Opening;
             }
@@ -306,6 +302,17 @@ impl SupervisionHistory {
             {
                 self.check_replacement(environment, execution)?;
             }
+        }
+        let state = &self.control_state;
+        for borrower in self.ended_borrowers.extract_if(.., |own| has_assignment_ended(state, *own))
+        {
+            ensure!(
+                !is_held(state, borrower.process),
+                "P6: worker {borrower} lost its borrowed slot before the hold ended"
+            );
+        }
+        for machine in &mut self.machines {
+            machine.loan.take_if(|(lender, _)| !is_held(state, *lender));
         }
         Ok(())
     }
@@ -347,13 +354,22 @@ impl SupervisionHistory {
         let is_recent = |time: Option<Instant>| {
             time.is_some_and(|time| self.confirmed_at <= time + DECISION_TIMEOUT)
         };
+        let loan = &mut self.machines[worker.machine_index].loan;
+        if worker.held_since.is_some() && is_recent(worker.stoppable_at) {
+            loan.get_or_insert((assignment.process, environment.now));
+        }
         if self.is_job_stopping
-            || worker.is_borrower
             || self.failing_processes.contains(&assignment.process)
             || is_recent(self.job_stopping_at.max(worker.stoppable_at))
             // The `finish` of an earlier worker has committed.
             || phase == WorkerPhase::Opening && self.finishing_processes.contains(&assignment.process)
         {
+            return Ok(());
+        }
+        let is_borrower = (worker.started_at.zip(*loan))
+            .is_some_and(|(started_at, (_, lent_at))| lent_at <= started_at + DECISION_TIMEOUT);
+        if is_borrower && !is_recent(worker.lost_at) {
+            self.ended_borrowers.push(assignment);
             return Ok(());
         }
         ensure!(
@@ -369,11 +385,16 @@ impl SupervisionHistory {
                 && row.job().is_some_and(|job| state.get_held_revision(job).is_none())
         });
         ensure!(
-            !(lacks_slot && has_assignment_ended(state, assignment)),
+            is_borrower || !(lacks_slot && has_assignment_ended(state, assignment)),
             "P6: worker {assignment} ({phase:?}) was replaced before its successor had a slot"
         );
         Ok(())
     }
+}
+
+fn is_held(state: &ControlState, process: ProcessId) -> bool {
+    let job = state.get_process(process).and_then(|row| row.job());
+    job.is_some_and(|job| state.get_held_revision(job).is_some())
 }
 
 /// A `state` that is older than `assignment` has not ended it, and neither has a `finish`.
