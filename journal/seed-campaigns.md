@@ -163,3 +163,4 @@ At 64e1fba6, none of 4,600 new seeds failed: 3,000 from 8100000, and 800 each fr
 | 9b88d96 | 211 with standbys, 212, 213 | about 500 | 212 had two calls of 65 and 66 s on an impaired machine; the others passed |
 | de86805 | 311 with standbys, 312, 313 | 519 to 537 | 311 restarted one survivor; the others passed. The longest recovery took 40.5 s, and the longest call 12.4 s |
 | bf3881b6 | 117 and 311 with standbys, 312, on an overloaded machine | 519 to 553 | All three failed, only for calls of 66 to 73 s of [cut-off workers](bugs/isolated-worker-never-moves.md). No survivor restarted, and the longest recovery took 41.5 s |
+| e03186ec | 117 and 311 with standbys, 312, at a load of up to 570 | 523 to 553 | All three passed. No survivor restarted. The longest recoveries took 42.0, 40.4 and 39.9 s, and the longest calls 42.0, 15.7 and 39.9 s |

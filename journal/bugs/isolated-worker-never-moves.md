@@ -21,4 +21,4 @@ The worker's signals did reach its agent, and slots were free.
 **Fix.** The leader stores the time of the last call when the renewal arrives. It costs nothing.
 
 **Test.** `stalled_worker_with_a_further_handle_moves_despite_a_progress_timeout`. `promoted_standby_that_is_cut_off_moves_despite_a_progress_timeout` also fails without the fix.
-In twelve such faults of the harness with the fix, the longest call took 16.1 s.
+In twelve such faults of the harness with the fix, the longest call took 16.1 s. The three hours then passed.
