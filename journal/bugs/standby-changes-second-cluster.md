@@ -7,13 +7,14 @@ an original that is alive, and so restarts a survivor although no standby has ca
 
 **Cause.** A handle is a standby by its assignment, which is dropped for another cluster because it means nothing there. The handle then opened as an ordinary one.
 
-**Fix.** Until the worker is promoted, such an open fails with `Fenced` before it connects, as a standby does that cannot follow its log. A read-only replay is still allowed.
+**Fix.** Until the worker is promoted, such an open ends the whole standby before it connects: it extends the standby file and blocks, and the shim kills every program of the worker.
+In a container that cannot write that file, only the program that opens exits, after 10 s. A read-only replay is still allowed.
 
 | Option | Verdict |
 |---|---|
 | Wait for the promotion | It never comes while the first handle has calls to replay. |
 | Promote first, as the open of a new name does | The program may have replaced `TUPLELOG_CLUSTER`, so the client need not have a file of its own cluster. |
-| Fail with `Configuration` | A program may take that for an optional cluster that is absent, and continue. |
+| Fail with `Fenced` | It was the first fix, and a regression. A model that tested it opened the handle in a thread, which alone ended. The standby was promoted, and finished without that thread's put, or waited for it without end. |
 
 **Cost.** A worker that opens a second cluster before its first new call gains nothing from standbys: it recovers after the lease, and no failure is counted.
 

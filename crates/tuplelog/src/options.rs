@@ -11,7 +11,7 @@ use std::{env, fmt};
 use rustix::time::{ClockId, clock_gettime};
 use tuplelog_protocol::call::LastCall;
 use tuplelog_protocol::cluster::WorkerLocation;
-use tuplelog_protocol::ids::{Incarnation, SpaceId};
+use tuplelog_protocol::ids::SpaceId;
 use tuplelog_protocol::job::{AssignmentId, environment};
 use tuplelog_protocol::space::SpaceSettings;
 use tuplelog_session::{CopyTarget, OpenMode, PeerCheckpointConfig, SessionOptions};
@@ -19,7 +19,7 @@ use tuplelog_transport::{ClusterFile, ClusterFileError, Dialer};
 
 use crate::agent_directory::{check_agent_directory, is_promoted};
 use crate::fork::ProcessLocal;
-use crate::session_driver::print_warning;
+use crate::standby_handles::end_standby;
 use crate::{AsyncProcess, Error, Process, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -233,12 +233,11 @@ impl OpenOptions {
             )
         };
         // Another cluster cannot promote a standby, and the open would fence the handle of its original.
-        if is_standby && options.mode == OpenMode::Recover && !self.is_cluster_of_agent(variables) {
-            print_warning(
-                "a standby cannot open a process in another cluster before its promotion",
-            );
-            let process = options.name.to_string();
-            return Err(Error::Fenced { process, current: Incarnation(0) });
+        if let Some(path) = variables(environment::STANDBY_FILE).filter(|_| is_standby)
+            && options.mode == OpenMode::Recover
+            && !self.is_cluster_of_agent(variables)
+        {
+            end_standby(path.as_ref(), "it cannot open a process in another cluster");
         }
         let group_position = rank.zip(size).map(|(rank, size)| GroupPosition { rank, size });
         Ok((options, WorkerEnvironment { group_position, agent_socket }))

@@ -1,12 +1,22 @@
 //! What the handles of one standby know of each other. Any of them can promote the whole worker.
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, Instant};
 
 use tuplelog_session::{OpenMode, Session, SessionOptions};
 
+use crate::agent_directory::is_promoted;
+use crate::session_driver::print_warning;
 use crate::{Error, Result};
+
+/// How long [`end_standby`] waits for the shim, which a container may hide the request from.
+const KILL_TIMEOUT: Duration = Duration::from_secs(10);
+const PROMOTION_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The number of sessions of this OS process for which [`Session::is_standby_behind_log`] holds.
 static REPLAYING_COUNT: AtomicUsize = AtomicUsize::new(0);
@@ -69,4 +79,21 @@ pub(crate) fn check_open(options: &SessionOptions) -> Result<()> {
             false => Ok(()),
         }
     })
+}
+
+/// Makes the shim kill the whole standby, by extending `standby_path`. An error would end only one
+/// thread or program, and the others could be promoted without its work. Returns only after a promotion.
+pub(crate) fn end_standby(standby_path: &Path, cause: &str) {
+    print_warning(&format!("this standby ends before its promotion, because {cause}"));
+    let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
+    let file = File::options().write(true).custom_flags(flags).open(standby_path);
+    let _ = file.and_then(|file| file.set_len(1));
+    let deadline = Instant::now() + KILL_TIMEOUT;
+    while !is_promoted(standby_path) {
+        if Instant::now() >= deadline {
+            // SAFETY: `_exit` runs no code of the program, which could finish its process.
+            unsafe { libc::_exit(libc::EXIT_FAILURE) }
+        }
+        std::thread::sleep(PROMOTION_CHECK_INTERVAL);
+    }
 }

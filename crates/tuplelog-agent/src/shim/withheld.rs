@@ -37,6 +37,11 @@ impl WithheldOutput {
         !self.standby_path.exists()
     }
 
+    /// Returns whether a program of the standby has asked for its end, by extending the standby file.
+    pub fn is_kill_requested(&self) -> bool {
+        self.standby_path.metadata().is_ok_and(|metadata| metadata.len() > 0)
+    }
+
     pub fn into_bytes(self) -> Vec<u8> {
         let notice = (self.dropped_bytes > 0).then(|| {
             format!("tuplelog: dropped the first {} bytes of replayed output\n", self.dropped_bytes)

@@ -186,10 +186,10 @@ fn standby_takes_over_although_the_machine_has_returned_without_its_worker() {
 
 #[test]
 fn standby_changes_nothing_in_a_second_cluster() {
-    let (cluster, second) = (start_cluster(), TestCluster::start(0));
-    let path = cluster.0.directory().join("standby-error");
+    let (cluster, second) = (TestCluster::start(3), TestCluster::start(0));
+    let path = cluster.0.directory().join("standby");
     let script = r#"if [ -n "$TUPLELOG_STANDBY_FILE" ]; then
-        TUPLELOG_CLUSTER=$2 "$1" tuple put second 2> "$0.partial"; mv "$0.partial" "$0"
+        TUPLELOG_CLUSTER=$2 "$1" tuple put second 2> "$0.error"; touch "$0.continued"
     fi; shift 2; exec "$@""#;
     let mut command = cluster.build_command("run --space test --standby -- sh -c");
     command.arg(script).arg(&path).arg(EXECUTABLE).arg(second.0.cluster_file());
@@ -198,7 +198,9 @@ fn standby_changes_nothing_in_a_second_cluster() {
 
     cluster.0.kill_machine(&find_agent(&cluster)).unwrap();
 
-    let error = wait_until("the standby has opened", || std::fs::read_to_string(&path).ok());
+    assert_eq!(cluster.add_term(0, 1), 2);
+    assert!(!path.with_extension("continued").exists(), "the standby continued after its open");
+    let error = std::fs::read_to_string(path.with_extension("error")).unwrap();
     assert!(error.contains("before its promotion"), "the open was not refused: {error}");
 }
 
