@@ -56,7 +56,7 @@ readonly SUSPENSION_RETRY_INTERVAL_SECONDS=10
 declare -A rack_by_node gres_by_node exit_count_by_server_and_node agent_pid_by_node
 nodes=() server_nodes=() server_pids=() server_start_times=() restart_intervals=()
 is_removed_by_server=() last_status_time=0 suspension_pid='' is_client_attached=false
-watcher_step_pid='' client_pid='' are_agents_enabled=false next_step_time=0
+monitor_pid='' watcher_step_pid='' client_pid='' are_agents_enabled=false next_step_time=0
 end_time='' suspension_seconds=0 next_query_time=0 is_suspension_requested=false
 job_id='' job_state='' process_count=0 finished_count=0 finishing_count=0 pending_count=0
 slot_wait_start_time=0 slot_wait_finished_count=-1 idle_count=0 is_progress_sampled=false
@@ -620,8 +620,9 @@ record_running_job() {
     [[ -e $running_job_prefix$job_id ]] || touch "$running_job_prefix$job_id" || true
 }
 
+# Without the mount of the directory, `rm -f` alone would succeed.
 forget_running_job() {
-    rm -f "$running_job_prefix"*
+    [[ -d $state_directory ]] && rm -f "$running_job_prefix"*
 }
 
 # One pass of supervision. Sets `remaining_seconds`.
@@ -672,11 +673,23 @@ handle_exit() {
     if [[ $job_id ]] && has_lock; then forget_running_job || true; fi
 }
 
+# Succeeds if the SIGTERM of this script also reaches its children within 5 s, as in a shutdown.
+is_node_shutting_down() {
+    local deadline=$((SECONDS + 5))
+    while is_running "$monitor_pid"; do
+        ((SECONDS < deadline)) || return 1
+        sleep_seconds 0.1
+    done
+    [[ $monitor_pid ]]
+}
+
 # After `scancel`, a time limit or a requeue, the Slurm job is no longer running, and is not requeued.
-# Otherwise the signal announces a shutdown of this node or a preemption.
 handle_sigterm() {
     handle_exit
-    requeue_allocation || true
+    if is_node_shutting_down; then
+        read_job "$(parse_jobs <"$outcome_file")"
+        [[ $job_state == failed ]] || requeue_allocation || true
+    fi
     exit 143
 }
 
@@ -788,8 +801,10 @@ start_agents() {
 # and allocation would override those of every agent.
 list_unset_options() {
     local name
-    for name in "${!SLURM_@}" "${!SLURMD_@}"; do
-        grep -qsw -- "$name" "$1" <(echo "${*:2}") || echo "--unset=$name"
+    for name in "${!SLURM_@}" "${!SLURMD_@}" {CUDA,ROCR}_VISIBLE_DEVICES GPU_DEVICE_ORDINAL \
+        ZE_AFFINITY_MASK; do
+        [[ " ${*:2} " == *" --env"[\ =]"$name "* ]] ||
+            grep -qs "^[^#]*[\"']${name}[\"']" "$1" || echo "--unset=$name"
     done
 }
 
@@ -835,13 +850,34 @@ request_suspension() {
     fi
 }
 
+# Suspends the running implicit jobs, so that none of their processes finishes just before the end of
+# the allocation. Updates `finishing_count`, to which it adds theirs, and `active_child_ids`.
+stop_child_jobs() {
+    local jobs
+    jobs=$(list_jobs) || return
+    finishing_count=$(echo "$jobs" |
+        awk -v id="$job_id" '$1 == id || $NF == "implicit" { n += $5 } END { print n + 0 }')
+    active_child_ids=$(echo "$jobs" | awk '$NF == "implicit" && $2 ~ /^(running|suspending)$/ { print $1 }')
+    record_child_jobs "$jobs" || return
+    echo "$active_child_ids" |
+        timeout 5 xargs -r -n 1 -P 8 "${client[@]}" job suspend --timeout 0 --by id >/dev/null || true
+}
+
 # The worker of a finished process may be writing its results, and is never started again. Waits for
-# all such workers, or until $1 seconds before the time limit.
+# all such workers of the job and its children, or until $1 seconds before the time limit. After three
+# failed queries it relies on the last counts.
 wait_for_finishing_workers() {
-    ((finishing_count == 0)) || log_message "waiting for $finishing_count finished workers to exit"
-    while ((finishing_count > 0 && remaining_seconds > $1)); do
+    local active_child_ids='' failure_count=0 logged_count=0
+    [[ $job_id ]] || return 0
+    while ((remaining_seconds > $1)); do
+        if stop_child_jobs || ((++failure_count >= 3)); then
+            ((finishing_count > 0)) || [[ $active_child_ids ]] || return 0
+        fi
+        if ((finishing_count > logged_count)); then
+            log_message "waiting for $finishing_count finished workers to exit"
+            logged_count=$finishing_count
+        fi
         supervise_cluster
-        query_job
     done
 }
 
@@ -939,6 +975,7 @@ run_job() {
         kill_client
         start_client "$@"
         while supervise_client "$@"; do supervise_cluster; done
+        wait_for_finishing_workers 0
         exit "$client_status"
     fi
     wait_for_finishing_workers "$REQUEUE_MARGIN_SECONDS"
@@ -990,6 +1027,7 @@ for name in outcome_file watcher_list_file connection_file; do create_memory_fil
 rm -f "$state_directory"/heartbeat-* || true
 touch "$heartbeat_file" || true
 monitor_controller &
+monitor_pid=$!
 write_heartbeats "$heartbeat_file" true &
 retry_command query_allocation
 start_watchers
@@ -1019,6 +1057,7 @@ load_server_records
 run_before_job suspend_active_jobs
 run_prepare_command
 start_agents
+[[ -r $directory/client.toml ]] || run_before_job retry_file_operation test -r "$directory/client.toml"
 run_job "${@:2}"
 exit_if_superseded
 # Each resume resets the failures of the processes, so a job that always fails, hangs or lacks agents

@@ -88,6 +88,20 @@ else:
     wait_for_file("stop")
     process.finish()
 """
+# A child in the space "side" finishes, and writes its result when the file "write" exists.
+WRITING_CHILD_PROGRAM = f"""{PROLOGUE}
+import sys
+if sys.argv[1:] == ["child"]:
+    process.finish()
+    Path("finished").touch()
+    wait_for_file("write")
+    Path("result").touch()
+else:
+    with tuplelog.open(space="side", name="parent") as handle:
+        handle.spawn("child", [sys.executable, os.path.abspath(__file__), "child"])
+        wait_for_file("stop")
+    process.finish()
+"""
 # Rank 0 prevents a suspension until the file "write" exists.
 FURTHER_HANDLE_PROGRAM = f"""{PROLOGUE}
 if rank == 0:
@@ -234,10 +248,13 @@ def variables_of_script_do_not_replace_exported_ones() -> None:
 
 @register_scenario
 def env_pattern_copies_no_slurm_variable_of_batch_host() -> None:
-    SlurmCluster(2)
+    SlurmCluster(2, gpu_count=1)
     write_job(ENVIRONMENT_PROGRAM, 2)
+    run_shell("echo '# Workers read $SLURMD_NODENAME.' >>job.toml")
+    wrap_command("tuplelog", '[[ $3 != run ]] || echo -n "$CUDA_VISIBLE_DEVICES" >devices')
     options = "--env * --env SLURM_JOB_ID"
-    complete_job(submit_job("--nodes=2", run_options=options, TUPLELOG_SLOT_COUNT="1"))
+    complete_job(submit_job("--nodes=2", "--gpus=2", run_options=options, TUPLELOG_SLOT_COUNT="1"))
+    assert Path("devices").read_text() == ""
     environment = read_environment("node2")
     assert "SLURM_JOBID" not in environment
     assert environment["SLURMD_NODENAME"] == "node2"
@@ -262,6 +279,17 @@ def workers_get_all_gpus_of_their_node() -> None:
 def requeue_waits_for_finished_worker() -> None:
     SlurmCluster(1)
     job_id = start_job(WRITING_PROGRAM, 2)
+    wait_until(Path("finished").exists)
+    request_requeue(job_id)
+    write_result_after_suspension(job_id)
+    wait_for_requeue(job_id)
+    complete_job(job_id)
+
+
+@register_scenario
+def requeue_waits_for_finished_child_in_another_space() -> None:
+    SlurmCluster(1)
+    job_id = start_job(WRITING_CHILD_PROGRAM, 1)
     wait_until(Path("finished").exists)
     request_requeue(job_id)
     write_result_after_suspension(job_id)
@@ -786,6 +814,60 @@ def shutdown_of_batch_host_requeues() -> None:
     pids = "grep -lsz ^TEST_JOB_MARKER= /proc/[0-9]*/environ | cut -d/ -f3 | sort -n"
     cluster.run_in_namespaces("node1", f"kill -TERM $({pids}) || true")
     wait_for_requeue(job_id)
+    complete_job(job_id)
+
+
+@register_scenario
+def sigterm_to_script_alone_does_not_requeue() -> None:
+    SlurmCluster(1)
+    job_id = start_job(PROGRAM, 1)
+    run_command("scancel", "--batch", "--signal=TERM", job_id)
+    while (job := get_job(job_id)).get("JobState") not in END_STATES:
+        assert job.get("Restarts", "0") == "0", job
+        time.sleep(0.5)
+    assert job["Restarts"] == "0", job
+
+
+@register_scenario
+def missing_mount_during_suspension_does_not_end_chain() -> None:
+    cluster = SlurmCluster(1)
+    wrap_command("sleep", "[[ $PPID != $SLURM_TASK_PID || $SLURM_STEP_ID ]] || echo >>passes")
+    job_id = start_job(PROGRAM, 1)
+    wait_for_running_job_record(job_id)
+    cluster.run_in_namespaces("node1", "mount -t tmpfs -o ro tmpfs cluster/slurm")
+    request_requeue(job_id)
+    wait_for_output("job 1 suspended")
+    pass_count = len(Path("passes").read_text())
+    while len(Path("passes").read_text()) < pass_count + 3:
+        assert get_job(job_id)["Restarts"] == "0"
+        time.sleep(0.5)
+    cluster.run_in_namespaces("node1", "umount --lazy cluster/slurm")
+    wait_for_requeue(job_id)
+    complete_job(job_id)
+
+
+@register_scenario
+def run_waits_for_unreadable_cluster_file() -> None:
+    SlurmCluster(1)
+    # The file disappears with the query that finds the agent.
+    wrap_command(
+        "tuplelog",
+        """if [[ $3 == node ]]; then
+            nodes=$("$real" "$@") || exit
+            echo "$nodes"
+            [[ $nodes != *'"agent"'* ]] || mv cluster/client.toml hidden
+            exit
+        fi""",
+    )
+    wrap_command(
+        "sleep", "[[ ! -e hidden || $PPID != $SLURM_TASK_PID || $SLURM_STEP_ID ]] || >waits"
+    )
+    write_job(PROGRAM, 1)
+    job_id = submit_job()
+    wait_until(Path("waits").exists)
+    Path("waits").unlink()
+    wait_until(lambda: Path("waits").exists() or get_job(job_id).get("JobState") in END_STATES)
+    Path("hidden").rename("cluster/client.toml")
     complete_job(job_id)
 
 

@@ -10,6 +10,9 @@ was requeued.
 **Fix.** The handler requeues the job if Slurm still lists it as running, which it does not after `scancel`. A killed
 `sleep` no longer ends the script before its own signal arrives.
 
+**Regression.** The first version also [requeued after a signal to the script
+alone](slurm-sigterm-requeues-stopped-job.md).
+
 **Cost.** `scancel --full --signal=TERM` now requeues the job. Plain `scancel` stops it.
 
 **Not fixed.** The requeue needs `munged` and the network. No real shutdown by systemd was tested.

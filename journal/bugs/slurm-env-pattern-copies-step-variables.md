@@ -9,6 +9,10 @@ and also `SLURMD_NODENAME` and the others, which are wrong on other nodes and in
 
 **Fix.** `run` gets no `SLURM_*` or `SLURMD_*` variable, except those that its options or the job file name in full.
 
+**Missed at first.** A model that tested the fix found that `CUDA_VISIBLE_DEVICES` was still copied, and any variable
+that a comment of the job file named. The GPU lists are now removed too, and only a quoted name outside a comment
+counts.
+
 **Cost.** A job that was submitted earlier keeps its stored values.
 
 **Test.** `env_pattern_copies_no_slurm_variable_of_batch_host` in `deploy/tests/slurm_scenarios.py`.

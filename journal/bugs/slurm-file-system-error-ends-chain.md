@@ -11,6 +11,10 @@ requeued the job.
 next allocation would take the suspension for an operator's. The creation of the state directory and the open of the
 lock file are retried for 60 s.
 
+**Missed at first.** A model that tested the fix found two more cases. Without the mount, `rm -f` succeeds, so the
+removal now checks the directory (`missing_mount_during_suspension_does_not_end_chain`). An outage while the agents
+started made `run` fail, so the script now waits for the cluster file (`run_waits_for_unreadable_cluster_file`).
+
 **Cost.** A submission with a wrong or unwritable directory fails after 60 s instead of at once.
 
 **Not fixed.** An outage that lasts for 60 s after a suspension, or that covers `init` or the start of `run`, still ends
