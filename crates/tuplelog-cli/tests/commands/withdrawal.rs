@@ -238,6 +238,47 @@ fn take_of_a_killed_command_is_withdrawn() {
 }
 
 #[test]
+fn take_of_a_command_keeps_its_position_in_the_queue() {
+    let cluster = TestCluster::start(0);
+    let mut producer = cluster.open_process("producer");
+    let first = Background::spawn(&mut cluster.build_command("tuple take item any"));
+    wait_for_waiter_count(&cluster, 1);
+    let mut taker = cluster.open_process("taker");
+    let second = thread::spawn(move || taker.take(&template!["item", ANY]));
+    wait_for_waiter_count(&cluster, 2);
+    cluster.expect_exit("tuple take --timeout 3s item any", 3);
+
+    producer.put(tuple!["item", 1]).unwrap();
+    producer.put(tuple!["item", 2]).unwrap();
+
+    assert_eq!(first.expect_exit(0).0, "(\"item\", 1)\n");
+    assert_eq!(second.join().unwrap(), Ok(tuple!["item", 2]));
+}
+
+#[test]
+fn interrupted_command_prints_an_earlier_match_and_finishes_its_process() {
+    let cluster = TestCluster::start(0);
+    cluster.get_json("space create test");
+    for (template, is_matched) in [("item any", true), ("item any", false), ("any any", false)] {
+        let take = Background::spawn(&mut cluster.build_command(&format!("tuple take {template}")));
+        wait_until("the take", || cluster.get_json("status")["blocked"].get(0).cloned());
+        take.send_signal(Signal::STOP);
+        if is_matched {
+            cluster.get_json("tuple put item 1");
+        }
+        take.send_signal(Signal::INT);
+        take.send_signal(Signal::CONT);
+
+        let (output, _) = take.expect_exit(if is_matched { 0 } else { 130 });
+
+        assert_eq!(output.contains("item"), is_matched);
+        wait_for_waiter_count(&cluster, 0);
+        let processes = cluster.get_json("process list");
+        assert!(processes.as_array().unwrap().iter().all(|it| it["state"] == "finished"));
+    }
+}
+
+#[test]
 fn take_that_a_relay_has_forwarded_ends_with_the_connection_of_its_client() {
     let settings = ClusterSettings { tuple_shard_count: 1, ..ClusterSettings::new(3) };
     let cluster =
