@@ -17,7 +17,8 @@ use crate::process::{Handle, run_call, run_with_handle};
 use crate::status::{Status, reject_argument};
 use crate::stdio::flush_stdout;
 
-/// Copies `value` as the variable `name` of the next `tuplelog_checkpoint_variables`.
+/// Copies `value` as the variable `name` of the next `tuplelog_checkpoint_variables`. It replaces a
+/// value that was added before the last logged call. Any other duplicate is an invalid argument.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tuplelog_add_variable(
     process: Option<&mut Handle>,
@@ -99,7 +100,13 @@ pub unsafe extern "C" fn tuplelog_restore_bounds(
 impl Handle {
     /// The first variable of a checkpoint takes over the memory of the previous one.
     fn prepare_builder(&mut self) -> &mut CheckpointBuilder {
-        self.next_checkpoint.get_or_insert_with(|| self.process.create_checkpoint_builder())
+        let builder =
+            self.next_checkpoint.get_or_insert_with(|| self.process.create_checkpoint_builder());
+        let sequence = self.process.sequence();
+        if std::mem::replace(&mut self.last_variable_sequence, sequence) != sequence {
+            builder.allow_replacement();
+        }
+        builder
     }
 
     pub(crate) fn take_variables(&mut self) -> Result<CheckpointBuilder> {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tuplelog::limits::MAX_CHECKPOINT_BYTES;
 use tuplelog::{CheckpointBuffer, CheckpointBuilder, OpenOptions, Process, Result, Variables};
+use tuplelog_protocol::ids::Sequence;
 
 use crate::pointer::{borrow_bytes, borrow_slice, borrow_text, require_pointer};
 use crate::status::{Status, reject_argument, report_panic, run_guarded};
@@ -18,6 +19,8 @@ pub struct Handle {
     pub(crate) process: Process,
     /// Present once a variable has been added.
     pub(crate) next_checkpoint: Option<CheckpointBuilder>,
+    /// The sequence of the process when the last variable was added.
+    pub(crate) last_variable_sequence: Sequence,
     /// The argument of `tuplelog_expect_result`, until the next collective.
     pub(crate) result_layout: Option<tuplelog::ResultLayout>,
     /// Keeps the result of `tuplelog_restart_path` valid.
@@ -111,6 +114,7 @@ pub unsafe extern "C" fn tuplelog_open(
         *output = Box::into_raw(Box::new(Handle {
             process,
             next_checkpoint: None,
+            last_variable_sequence: Sequence(0),
             result_layout: None,
             restart_path: None,
             variables: None,

@@ -1,5 +1,6 @@
 //! The memory into which a checkpoint is copied, once.
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::{fmt, io, mem};
 
@@ -134,6 +135,15 @@ impl CheckpointBuffer {
     /// Shortens the contents to at most `length` bytes.
     pub fn truncate(&mut self, length: usize) {
         self.length = self.length.min(length);
+    }
+
+    /// Removes `range` from the contents, and moves the later bytes to its start.
+    pub(crate) fn remove_range(&mut self, range: Range<usize>) -> Result<()> {
+        let (pool, storage) = self.memory.get_mut()?;
+        let contents = storage.get_prefix_mut(pool, self.length, self.length);
+        contents.expect("the contents are allocated").copy_within(range.end.., range.start);
+        self.length -= range.len();
+        Ok(())
     }
 
     /// Appends `data`. After an error the contents are unchanged.

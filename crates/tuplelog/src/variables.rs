@@ -4,8 +4,9 @@
 //! little-endian bytes, the header, and the data. The header is the encoded name, [`Layout`] and
 //! length of the data.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
@@ -85,7 +86,10 @@ impl ArrayLayout {
 /// `create_checkpoint_builder` of a handle may reuse the memory of the previous checkpoint.
 pub struct CheckpointBuilder {
     buffer: CheckpointBuffer,
-    names: BTreeSet<String>,
+    /// The bytes of each variable in `buffer`.
+    ranges: BTreeMap<String, Range<usize>>,
+    /// The variables before this offset may be replaced.
+    replaceable_length: usize,
 }
 
 impl Default for CheckpointBuilder {
@@ -96,7 +100,7 @@ impl Default for CheckpointBuilder {
 
 impl fmt::Debug for CheckpointBuilder {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_tuple("CheckpointBuilder").field(&self.names).finish()
+        formatter.debug_tuple("CheckpointBuilder").field(&self.ranges.keys()).finish()
     }
 }
 
@@ -114,12 +118,33 @@ impl CheckpointBuilder {
     pub fn with_buffer(mut buffer: CheckpointBuffer) -> Self {
         buffer.truncate(0);
         buffer.append_bytes(MAGIC).expect("the buffer belongs to this process");
-        Self { buffer, names: BTreeSet::new() }
+        Self { buffer, ranges: BTreeMap::new(), replaceable_length: 0 }
     }
 
     /// Returns whether no variable has been added.
     pub fn is_empty(&self) -> bool {
-        self.names.is_empty()
+        self.ranges.is_empty()
+    }
+
+    /// Lets each variable so far be added once more, which discards its current value.
+    #[doc(hidden)]
+    pub fn allow_replacement(&mut self) {
+        self.replaceable_length = self.buffer.len();
+    }
+
+    fn remove_replaced_variable(&mut self, name: &str) -> Result<()> {
+        let Some(removed) = self.ranges.get(name).cloned() else { return Ok(()) };
+        if removed.end > self.replaceable_length {
+            let message = format!("the checkpoint already has a variable {name:?}; add it once");
+            return Err(ArgumentError::Other(message).into());
+        }
+        self.buffer.remove_range(removed.clone())?;
+        self.ranges.remove(name);
+        self.replaceable_length -= removed.len();
+        for range in self.ranges.values_mut().filter(|range| range.start >= removed.end) {
+            *range = range.start - removed.len()..range.end - removed.len();
+        }
+        Ok(())
     }
 
     /// Adds the variable `name`.
@@ -195,17 +220,15 @@ impl CheckpointBuilder {
         fill: impl FnOnce(&mut [u8]) -> Result<()>,
     ) -> Result<()> {
         validate_name(name)?;
-        if self.names.contains(name) {
-            let message = format!("the checkpoint already has a variable {name:?}; add it once");
-            return Err(ArgumentError::Other(message).into());
-        }
+        self.remove_replaced_variable(name)?;
+        let start = self.buffer.len();
         let header = codec::encode(&(name, layout, data_length));
         let prefix = [&(header.len() as u64).to_le_bytes(), &*header].concat();
         self.buffer.append_with(prefix.len().saturating_add(data_length), |destination| {
             destination[..prefix.len()].copy_from_slice(&prefix);
             fill(&mut destination[prefix.len()..])
         })?;
-        self.names.insert(name.to_owned());
+        self.ranges.insert(name.to_owned(), start..self.buffer.len());
         Ok(())
     }
 }

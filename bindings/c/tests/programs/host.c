@@ -115,6 +115,34 @@ static void test_refused_checkpoint(void) {
   tuplelog_free_matches(&matches);
 }
 
+static void expect_variable(const char *name, int64_t expected) {
+  tuplelog_matches matches;
+  EXPECT(!tuplelog_restore_variable(process, name, TUPLELOG_TYPE_INT, &matches));
+  EXPECT(matches.tuples[0].fields[0].integer == expected);
+  tuplelog_free_matches(&matches);
+}
+
+static void test_replaced_variable(void) {
+  EXPECT(!tuplelog_open(NULL, &process));
+  start_exchange();
+  EXPECT(!tuplelog_add_variable(process, "step", tuplelog_int(1)));
+  EXPECT(!tuplelog_add_variable(process, "seed", tuplelog_int(2)));
+  EXPECT(!tuplelog_add_variable(process, "total", tuplelog_str("unknown")));
+  EXPECT(tuplelog_checkpoint_variables(process, true) == TUPLELOG_STATUS_INVALID_ARGUMENT);
+  wait_exchange();
+  EXPECT(!tuplelog_add_variable(process, "halo", tuplelog_int(3)));
+  EXPECT(!tuplelog_add_variable(process, "step", tuplelog_int(4)));
+  EXPECT(!tuplelog_add_variable(process, "total", tuplelog_int(5)));
+  EXPECT(tuplelog_add_variable(process, "step", tuplelog_int(6)));
+  EXPECT(!tuplelog_checkpoint_variables(process, true));
+  tuplelog_close(process);
+  EXPECT(!tuplelog_open(NULL, &process));
+  expect_variable("seed", 2);
+  expect_variable("halo", 3);
+  expect_variable("step", 4);
+  expect_variable("total", 5);
+}
+
 static void test_checkpoint_of_address(void) {
   double heights[4] = {0};
   struct {
@@ -145,6 +173,8 @@ int main(int argument_count, char **arguments) {
     test_exit_handler();
   } else if (!strcmp(arguments[1], "refused-checkpoint")) {
     test_refused_checkpoint();
+  } else if (!strcmp(arguments[1], "replaced-variable")) {
+    test_replaced_variable();
   } else if (!strcmp(arguments[1], "address")) {
     test_checkpoint_of_address();
   } else {
