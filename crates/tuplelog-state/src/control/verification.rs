@@ -452,8 +452,11 @@ impl ControlState {
     }
 
     /// Returns whether `id` is a child whose log a new command has yet to check. A cooperative stop leaves no log.
+    /// A process that was last opened in format 1 or 2 may be an outside one, which no command opens.
     pub fn is_required_child(&self, id: ProcessId) -> bool {
+        let is_of_job = |it: &Process| it.worker_epoch.is_some() || it.last_format_2_call.is_some();
         self.get_awaited_log(id).is_some()
+            && is_of_job(&self.tables.processes[&id])
             && self.tables.processes[&id].state != ProcessState::Suspended
             && (self.get_member(id))
                 .is_some_and(|(member, job)| member != id && self.must_verify_all_logs(job))

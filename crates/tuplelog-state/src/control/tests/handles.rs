@@ -288,6 +288,33 @@ fn outside_process_is_no_late_failure_of_a_worker() {
 }
 
 #[test]
+fn new_command_must_replay_every_handle_but_a_presumed_one_of_format_2() {
+    for (format, expected) in [(2, JobState::Running), (3, JobState::Failed), (4, JobState::Failed)]
+    {
+        let (mut state, workers) = start_job(1, 1);
+        state.open_worker(&workers[0]).unwrap();
+        let tile = state.open_handle(&workers[0], "tile").unwrap().process;
+        let handle = state.tables.processes.get_mut(&tile).unwrap();
+        handle.worker_epoch.take_if(|_| format < 4);
+        handle.last_format_2_call.take_if(|_| format < 3);
+        state.change_first_job(SUSPEND).unwrap();
+        state.run_command(ControlCommand::EndSuspension { job: JOB, revision: 1 }).unwrap();
+        state.change_first_job(JobChange::Resume).unwrap();
+        state.tables.jobs.get_mut(JOB).unwrap().logged_commands = Some(vec![vec!["old".into()]]);
+        let worker = state.list_assignments(1).remove(0);
+        let Opened { process, incarnation, .. } = state.open_worker(&worker).unwrap();
+        for progress in [RecoveryProgress::Live, RecoveryProgress::Waiting] {
+            let command = ControlCommand::ReportRecovery { process, incarnation, progress };
+            state.run_command(command).unwrap();
+        }
+
+        state.run_command(ControlCommand::ExpireVerification(JOB)).unwrap();
+
+        assert_eq!(state.get_job().state, expected, "format {format}");
+    }
+}
+
+#[test]
 fn suspension_is_abandoned_while_a_finished_owner_has_a_handle() {
     let (mut state, _, tile) = start_finished_owner();
     state.change_first_job(SUSPEND).unwrap();
