@@ -300,7 +300,8 @@ tuplelog_status tuplelog_spawn(tuplelog_process *process,
                                const char *const *command,
                                size_t word_count);
 
-// Copies `value` as the variable `name` of the next `tuplelog_checkpoint_variables`.
+// Copies `value` as the variable `name` of the next `tuplelog_checkpoint_variables`. It replaces a
+// value that was added before the last logged call. Any other duplicate is an invalid argument.
 tuplelog_status tuplelog_add_variable(tuplelog_process *process,
                                       const char *name,
                                       tuplelog_field value);
@@ -458,6 +459,10 @@ tuplelog_status tuplelog_open(const tuplelog_options *options, tuplelog_process 
 
 // Ends the logical process. Its name cannot be opened again. `tuplelog_close` must still follow.
 tuplelog_status tuplelog_finish(tuplelog_process *process);
+
+// Makes the last error of this thread the fatal error of `process`, with the status `COLLECTIVE` or
+// else `FAILED`. It is for a binding that cannot deliver the result of a logged call.
+void tuplelog_fail_process(tuplelog_process *process, bool is_collective);
 
 // Frees `process`, which may be null. Without `tuplelog_finish` before it, this is a crash to the
 // cluster.

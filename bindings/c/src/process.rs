@@ -13,6 +13,7 @@ use tuplelog_protocol::ids::Sequence;
 use crate::pointer::{borrow_bytes, borrow_slice, borrow_text, require_pointer};
 use crate::status::{Status, reject_argument, report_panic, run_guarded};
 use crate::stdio::{enable_line_buffering, flush_stdout};
+use crate::thread_state::{get_last_error, set_last_error};
 
 /// One incarnation of a logical process.
 pub struct Handle {
@@ -29,6 +30,9 @@ pub struct Handle {
     pub(crate) variables: Option<Variables>,
     /// The outcome of a call that panicked is unknown, so no call may follow it.
     has_panicked: bool,
+    /// The status and the message that `tuplelog_fail_process` has set.
+    failure: Option<(Status, String)>,
+    is_finished: bool,
 }
 
 /// What to open. A null string stands for its `TUPLELOG_*` environment variable.
@@ -89,6 +93,10 @@ pub(crate) fn run_with_handle(
     if handle.as_ref().is_some_and(|handle| handle.has_panicked) {
         return report_panic();
     }
+    if let Some((status, message)) = handle.as_ref().and_then(|handle| handle.failure.as_ref()) {
+        set_last_error(message);
+        return *status;
+    }
     run_guarded(|| {
         let handle = require_pointer(handle, "process")?;
         handle.has_panicked = true;
@@ -119,6 +127,8 @@ pub unsafe extern "C" fn tuplelog_open(
             restart_path: None,
             variables: None,
             has_panicked: false,
+            failure: None,
+            is_finished: false,
         }));
         Ok(())
     })
@@ -128,7 +138,32 @@ pub unsafe extern "C" fn tuplelog_open(
 #[unsafe(no_mangle)]
 pub extern "C" fn tuplelog_finish(process: Option<&mut Handle>) -> Status {
     flush_stdout();
-    run_call(process, Process::finish)
+    run_with_handle(process, |handle| handle.process.finish().map(|()| handle.is_finished = true))
+}
+
+/// Makes the last error of this thread the fatal error of `process`, with the status `COLLECTIVE` or
+/// else `FAILED`. It is for a binding that cannot deliver the result of a logged call.
+#[unsafe(no_mangle)]
+pub extern "C" fn tuplelog_fail_process(process: Option<&mut Handle>, is_collective: bool) {
+    run_with_handle(process, |handle| {
+        // SAFETY: the message is valid until the next error.
+        let message = unsafe { borrow_text(get_last_error(), "message") }?.to_owned();
+        let status = if is_collective { Status::Collective } else { Status::Failed };
+        handle.failure = Some((status, message));
+        handle.process.record_exception();
+        handle.process.interrupt();
+        handle.process.release_restart_files()
+    });
+}
+
+/// Returns `std::uncaught_exception()`, or false unless the program has a shared C++ library.
+fn is_cpp_exception_unwinding() -> bool {
+    // SAFETY: the symbol is that of `bool std::uncaught_exception() noexcept` in libstdc++ and libc++,
+    // and a null address becomes `None`.
+    let function: Option<extern "C" fn() -> bool> = unsafe {
+        std::mem::transmute(libc::dlsym(libc::RTLD_DEFAULT, c"_ZSt18uncaught_exceptionv".as_ptr()))
+    };
+    function.is_some_and(|function| function())
 }
 
 /// Frees `process`, which may be null. Without `tuplelog_finish` before it, this is a crash to the
@@ -136,6 +171,12 @@ pub extern "C" fn tuplelog_finish(process: Option<&mut Handle>) -> Status {
 #[unsafe(no_mangle)]
 pub extern "C" fn tuplelog_close(process: Option<Box<Handle>>) {
     run_guarded(|| {
+        if let Some(handle) = &process
+            && !handle.is_finished
+            && (handle.has_panicked || is_cpp_exception_unwinding())
+        {
+            handle.process.record_exception();
+        }
         drop(process);
         Ok(())
     });

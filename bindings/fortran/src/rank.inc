@@ -39,9 +39,8 @@
     logical :: is_matched
     call MATCH_ARRAY(c_take, process, key, array, is_matched, timeout, stat)
     if (is_matched .and. .not. allocated(array)) then
-      ! Only the log has the tuple now, so no checkpoint or finish may follow.
-      call tuplelog_close(process)
       call report_status(tuplelog_status_failed, stat)
+      call close_after_failed_copy(process, tuplelog_status_failed, stat)
     end if
   end subroutine
 

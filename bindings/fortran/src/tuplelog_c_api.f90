@@ -146,6 +146,12 @@ module tuplelog_c_api
       type(c_ptr), value :: process
     end function
 
+    subroutine c_fail_process(process, is_collective) bind(c, name="tuplelog_fail_process")
+      import
+      type(c_ptr), value :: process
+      logical(c_bool), value :: is_collective
+    end subroutine
+
     subroutine c_close(process) bind(c, name="tuplelog_close")
       import
       type(c_ptr), value :: process

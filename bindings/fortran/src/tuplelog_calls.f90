@@ -18,6 +18,8 @@ module tuplelog_calls
   type, public :: tuplelog_process
     private
     type(c_ptr) :: handle = c_null_ptr
+    !> Whether `handle` only remains to repeat the error of `close_after_failed_copy`.
+    logical :: has_failed_copy = .false.
   end type
 
   !> Adds a tuple, or the tuple of some fields and an array, and returns once it is durable.
@@ -44,7 +46,7 @@ contains
   !> Opens a process, which fences its earlier incarnations. What is absent comes from the
   !> environment. An unavailable cluster may hold up a call for `deadline` seconds, or forever.
   subroutine tuplelog_open(process, cluster, space, name, deadline, stat)
-    type(tuplelog_process), intent(out) :: process
+    type(tuplelog_process), intent(inout) :: process
     character(*), intent(in), optional :: cluster, space, name
     real(real64), intent(in), optional :: deadline
     integer, intent(out), optional :: stat
@@ -54,6 +56,8 @@ contains
     if (present(space)) options%space = convert_string(space, strings(2))
     if (present(name)) options%name = convert_string(name, strings(3))
     if (present(deadline)) options%deadline_seconds = deadline
+    ! Any other earlier handle may be in use through a copy of `process`.
+    if (process%has_failed_copy) call tuplelog_close(process)
     call report_status(c_open(options, process%handle), stat)
   end subroutine
 
@@ -72,7 +76,7 @@ contains
   subroutine tuplelog_close(process)
     type(tuplelog_process), intent(inout) :: process
     call c_close(process%handle)
-    process%handle = c_null_ptr
+    process = tuplelog_process()
   end subroutine
 
   !> Returns the index of the process in its group, from 0, or -1 if it has none.
@@ -259,14 +263,15 @@ contains
   end subroutine
 
   !> Only the log has a result that did not fit its variable, so no checkpoint or finish may follow.
-  !> Unless `stat` is 0, this closes `process` and sets `stat` to `status`.
+  !> Unless `stat` is 0, this ends the session. `stat` and every later call then get `status`.
   subroutine close_after_failed_copy(process, status, stat)
     type(tuplelog_process), intent(inout) :: process
     integer(c_int), intent(in) :: status
     integer, intent(inout), optional :: stat
     if (.not. present(stat)) return
     if (stat == tuplelog_status_ok) return
-    call tuplelog_close(process)
+    call c_fail_process(process%handle, logical(status == tuplelog_status_collective, c_bool))
+    process%has_failed_copy = .true.
     stat = status
   end subroutine
 

@@ -118,6 +118,12 @@ fn variable_that_is_a_transferred_descriptor_is_refused() {
 
 #[test]
 #[ignore = "run it with `cargo xtask bindings`"]
+fn calls_after_a_mistyped_take_repeat_its_error() {
+    TestCluster::start().run_case("arguments-fortran", "mistyped-take");
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
 fn checkpoint_in_a_print_statement_returns() {
     TestCluster::start().run_case("arguments-fortran", "checkpoint-in-print");
 }

@@ -40,6 +40,27 @@ fn refused_checkpoint_keeps_its_variables() {
 
 #[test]
 #[ignore = "run it with `cargo xtask bindings`"]
+fn variable_that_is_added_again_after_a_call_replaces_its_value() {
+    TestCluster::start().run_case("host-c", "replaced-variable");
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
+fn worker_is_restarted_after_each_error_of_a_further_handle() {
+    for program in ["exception-cpp", "arguments-fortran"] {
+        let cluster = TestCluster::start();
+        let mut command = cluster.create_case_command("../prefix/bin/tuplelog", "run");
+        command.args(["run", "--space", "test", "--"]).current_dir(cluster.0.directory());
+        command.arg(BUILD_DIRECTORY.join("programs").join(program)).arg("further-handle");
+
+        Program::start(&mut command).expect_success();
+
+        wait_for_tuple(&mut cluster.open_process(), &template!["result"]);
+    }
+}
+
+#[test]
+#[ignore = "run it with `cargo xtask bindings`"]
 fn float_traps_do_not_fire_in_python() {
     const SCRIPT: &str = "import ctypes, tuplelog
 math_library = ctypes.CDLL('libm.so.6')

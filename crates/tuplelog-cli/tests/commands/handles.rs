@@ -327,3 +327,49 @@ fn logs_of_finished_handles_make_checkpoints_of_their_worker_due() {
     let cluster = TestCluster::start(1);
     start_worker(&cluster, "--max-failures 1", "run_worker_with_a_handle_per_task").expect_exit(0);
 }
+
+/// Drops the handle `tile` after the number of puts that `PUT_COUNTS` has for this incarnation. With
+/// `REOPEN`, it completes that handle after its own `finish`.
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_worker_with_dropped_handle() {
+    let compute_tile = |put_count: u8| {
+        let mut tile = OpenOptions::new().name("tile").open().unwrap();
+        (0..put_count).for_each(|_| tile.put(tuple!["result"]).unwrap());
+        if put_count == 3 {
+            tile.finish().unwrap();
+        }
+    };
+    let mut process = tuplelog::open().unwrap();
+    let put_counts = std::env::var("PUT_COUNTS").unwrap();
+    compute_tile(put_counts.as_bytes()[process.incarnation().0 as usize - 1] - b'0');
+    process.finish().unwrap();
+    if std::env::var_os("REOPEN").is_some() {
+        compute_tile(3);
+    }
+}
+
+fn expect_three_results(options: &str) {
+    let cluster = TestCluster::start(1);
+    start_worker(&cluster, options, "run_worker_with_dropped_handle").expect_exit(0);
+    assert_eq!(cluster.get_json("tuple list result").as_array().unwrap().len(), 3);
+}
+
+#[test]
+fn worker_that_drops_a_handle_at_a_new_position_is_restarted() {
+    for put_counts in ["03", "123", "213"] {
+        expect_three_results(&format!("--env PUT_COUNTS={put_counts}"));
+    }
+}
+
+#[test]
+fn worker_may_complete_a_dropped_handle_after_its_own_finish() {
+    expect_three_results("--env PUT_COUNTS=11 --env REOPEN=1");
+}
+
+/// It is expected to fail; see journal/bugs/dropped-handle-finishes-job.md.
+#[test]
+#[should_panic(expected = "is unfinished, so work may be missing")]
+fn worker_that_drops_a_handle_twice_at_one_position_is_restarted() {
+    expect_three_results("--env PUT_COUNTS=113");
+}
