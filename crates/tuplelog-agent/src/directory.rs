@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
+use tuplelog_protocol::flush::FINISHED_HANDLES_EXTENSION;
 use tuplelog_protocol::ids::{AgentId, AssignmentEpoch, ProcessId};
 use tuplelog_protocol::job::{AssignmentId, Launch};
 use tuplelog_transport::DirectoryLock;
@@ -205,10 +206,17 @@ impl DataDirectory {
         self.fifos.path().join(own_path.file_name().unwrap_or_default())
     }
 
+    /// Removes the files that the last worker of `process` has created.
+    pub(crate) fn remove_worker_files(&self, process: ProcessId) {
+        let path = self.get_last_open_path(process);
+        let _ = fs::remove_file(path.with_extension(FINISHED_HANDLES_EXTENSION));
+        let _ = fs::remove_file(path);
+    }
+
     pub(crate) fn remove_record(&self, process: ProcessId) {
         let _ = fs::remove_file(self.get_fifo_path(process));
         let _ = fs::remove_file(self.get_standby_path(process));
-        let _ = fs::remove_file(self.get_last_open_path(process));
+        self.remove_worker_files(process);
         let _ = fs::remove_file(self.get_record_path(process));
     }
 

@@ -36,6 +36,8 @@ pub(crate) enum Purpose {
     /// Asks whether a payload that no replica has was trimmed by someone else.
     TrimCheck,
     Checkpoint(CheckpointRequest),
+    /// Asks for the disk space of the flush before a `finish`.
+    FlushRoom,
     Finish,
     Lease,
     /// Waits for the other processes of a resumed job (R26).

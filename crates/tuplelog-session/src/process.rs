@@ -3,10 +3,12 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::control::{
     ControlRequest, ControlResponse, FinishState, Opened, RecoveryProgress,
 };
 use tuplelog_protocol::ids::{CheckpointId, Digest, DigestBuilder, Incarnation, Sequence, ShardId};
+use tuplelog_protocol::limits::SMALL_CHECKPOINT_BYTES;
 use tuplelog_protocol::message::{Refusal, Response};
 use tuplelog_protocol::peer::CheckpointLabel;
 use tuplelog_protocol::value::Value;
@@ -56,6 +58,9 @@ pub(crate) struct Process {
     pub executor: CallExecutor,
     pub resume_count: Option<u64>,
     pub finish_state: FinishState,
+    /// See [`Session::set_earlier_replay_time`](crate::Session::set_earlier_replay_time).
+    pub earlier_replay_time: Duration,
+    finish_started_at: Option<Instant>,
     checkpointer: Checkpointer,
     supervision: Supervision,
     long_strings: LongStringReporter,
@@ -103,6 +108,8 @@ impl Process {
             executor,
             resume_count: opened.resume_count,
             finish_state: opened.finish_state,
+            earlier_replay_time: Duration::ZERO,
+            finish_started_at: None,
             checkpointer: Checkpointer::new(context, opened),
             supervision,
             long_strings: LongStringReporter::default(),
@@ -187,6 +194,7 @@ impl Process {
 
     pub fn start_call(&mut self, context: &mut Context, mut call: Call) -> Result<(), Error> {
         if matches!(call, Call::Finish) {
+            self.finish_started_at = Some(context.now);
             return self.start_finish(context);
         }
         // The thread of a further handle cannot stop its worker, which would go on to its `finish`.
@@ -243,12 +251,21 @@ impl Process {
         }
         assert!(!self.is_replaying(context), "a finish would drop logged calls (R9)");
         // A successor may replay the handle, and agents drop the peer checkpoints of a finished process.
-        if context.options.is_further_handle() && self.checkpointer.is_flush_worth_waiting(context)
-        {
-            self.checkpointer.await_newest();
-            self.stage = Stage::Flushing(context.now + FINISH_FLUSH_TIMEOUT);
-        } else {
-            self.send_finish(context);
+        let length = self.checkpointer.get_final_flush_length(context, self.earlier_replay_time);
+        match (
+            length.filter(|_| context.options.is_further_handle()),
+            context.router.get_pressure(context.now),
+        ) {
+            (None, _) | (_, Pressure::Depleted) => self.send_finish(context),
+            (Some(..=SMALL_CHECKPOINT_BYTES), Pressure::Normal) => {
+                self.checkpointer.await_newest();
+                self.stage = Stage::Flushing(context.now + FINISH_FLUSH_TIMEOUT);
+            }
+            (Some(length), _) => {
+                let request = ControlRequest::ReserveFlushRoom { process: context.process, length };
+                context.send_control(request, Purpose::FlushRoom);
+                self.stage = Stage::Flushing(context.now + FINISH_FLUSH_TIMEOUT);
+            }
         }
         Ok(())
     }
@@ -340,6 +357,13 @@ impl Process {
     pub fn measure_stored_bytes(&self) -> u64 {
         let schedule = &self.checkpointer.schedule;
         schedule.get_retained_bytes() + schedule.checkpoint_bytes()
+    }
+
+    pub fn estimate_replay_time(&self, now: Instant) -> Duration {
+        let schedule = &self.checkpointer.schedule;
+        schedule
+            .describe_untrimmed_log(schedule.get_usage(self.finish_started_at.unwrap_or(now)))
+            .replay_time
     }
 
     pub fn set_finished_handle_bytes(&self, total_bytes: u64) {
@@ -468,6 +492,11 @@ impl Process {
                     self.checkpointer.schedule.discard_flush_wait(context.now);
                 }
             }
+            Purpose::FlushRoom => match expect_control(response)? {
+                ControlResponse::FlushRoom(true) => self.checkpointer.await_newest(),
+                ControlResponse::FlushRoom(false) => self.send_finish(context),
+                _ => return Err(reject_response(shard, "the result of a reservation")),
+            },
             Purpose::Finish => {
                 expect_done(shard, &response)?;
                 self.complete_finish(context);

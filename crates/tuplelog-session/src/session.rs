@@ -1,7 +1,7 @@
 //! The entry point of the crate: it takes the inputs, and turns a fatal error into the last event.
 
 use std::fmt;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tuplelog_protocol::control::{FinishState, GroupOrigin};
@@ -252,6 +252,19 @@ impl Session {
     /// Returns the bytes of its log and its checkpoint that the servers keep.
     pub fn measure_stored_bytes(&self) -> u64 {
         self.process.as_ref().map_or(0, Process::measure_stored_bytes)
+    }
+
+    /// Returns how long a replay from the durable checkpoint would take at most.
+    pub fn estimate_replay_time(&self) -> Duration {
+        self.process.as_ref().map_or(Duration::ZERO, |it| it.estimate_replay_time(self.context.now))
+    }
+
+    /// Tells a further handle, before its `finish`, how long a successor would replay those that have finished
+    /// already. The `finish` flushes the last checkpoint if the sum is too long (R31).
+    pub fn set_earlier_replay_time(&mut self, replay_time: Duration) {
+        if let Some(process) = &mut self.process {
+            process.earlier_replay_time = replay_time;
+        }
     }
 
     /// Tells the own process of a worker the sum of [`Self::measure_stored_bytes`] over its finished further

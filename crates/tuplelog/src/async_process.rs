@@ -75,6 +75,7 @@ impl Drop for AsyncProcess {
 static HAS_FURTHER_HANDLE: AtomicBool = AtomicBool::new(false);
 
 pub(crate) fn is_checkpoint_due(session: &Session) -> bool {
+    crate::finished_handles::refresh_stored_bytes(session);
     session.is_checkpoint_due(Instant::now())
         && !(HAS_FURTHER_HANDLE.load(Ordering::Relaxed) && session.try_postpone_checkpoint())
 }
@@ -166,6 +167,9 @@ impl AsyncProcess {
         convert: impl FnOnce(CallOutput) -> Option<T>,
     ) -> Result<T> {
         let start = |session: &mut Session| {
+            if call == Call::Finish {
+                crate::finished_handles::prepare_finish(session);
+            }
             if call == Call::Finish
                 && let Err(error) = closed_handles::check_finish(session)
             {
@@ -275,8 +279,10 @@ impl AsyncProcess {
             let start = |session: &mut Session| session.start_promotion(Instant::now());
             self.driver.get()?.run(start, |_, progress| progress.output.take()).await?;
         }
-        let start =
-            |session: &mut Session| session.start_checkpoint(Instant::now(), data, durability);
+        let start = |session: &mut Session| {
+            crate::finished_handles::record_checkpoint(session);
+            session.start_checkpoint(Instant::now(), data, durability)
+        };
         let get_result = |id: &Option<CheckpointId>, progress: &mut Progress| {
             let is_committed = id.is_none_or(|id| id <= progress.committed_checkpoint);
             (is_committed || durability == Durability::Eventual).then_some(())

@@ -5,7 +5,7 @@
 //! ended, a thread that waits on a further handle keeps the worker from its exit and its restart.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -42,8 +42,6 @@ static HANDLES: Mutex<Handles> =
     Mutex::new(Handles { records: BTreeMap::new(), orphaned_at: None });
 /// Whether `HANDLES` has an `orphaned_at`, which spares each call the lock.
 static IS_ORPHANED: AtomicBool = AtomicBool::new(false);
-/// See [`Session::set_finished_handle_bytes`].
-static FINISHED_BYTES: AtomicU64 = AtomicU64::new(0);
 
 fn with_handles<T>(action: impl FnOnce(&mut Handles) -> T) -> T {
     let _guard = crate::defer_fork();
@@ -170,18 +168,11 @@ pub fn record_program_crash() {
     with_handles(|handles| handles.record_program_crash(Instant::now()));
 }
 
-/// Counts the log that the finished `session` leaves until its worker has later checkpoints.
+/// Records that `session` has finished.
 pub(crate) fn record_finish(session: &Session) {
     if session.options().assignment.is_some() {
         record_end(session, false);
     }
-    if build_key(session.options()).is_some() {
-        FINISHED_BYTES.fetch_add(session.measure_stored_bytes(), Ordering::Relaxed);
-    }
-}
-
-pub(crate) fn get_finished_bytes() -> u64 {
-    FINISHED_BYTES.load(Ordering::Relaxed)
 }
 
 /// Fails the call of a further handle whose worker should have exited.

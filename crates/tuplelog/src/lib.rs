@@ -44,6 +44,7 @@ mod checkpoint_buffer;
 mod closed_handles;
 #[doc(hidden)]
 pub mod collectives;
+mod finished_handles;
 mod fork;
 mod host_program;
 mod lost_assignment;

@@ -22,7 +22,7 @@ use crate::agent_link::AgentLink;
 use crate::checkpoint_buffer::{CheckpointBuffer, CheckpointPool};
 use crate::replay_result::{self, append_replay_result};
 use crate::standby_handles::{self, ReplayRegistration};
-use crate::{Error, Result, closed_handles};
+use crate::{Error, Result, closed_handles, finished_handles};
 
 /// How long closing a handle waits for the withdrawal of its call: the lowest deadline. Afterwards
 /// the leader withdraws the call, when it sees the connection close or starts its term.
@@ -97,6 +97,7 @@ impl State {
                 Event::CallCompleted(output) => {
                     if session.is_finished() {
                         closed_handles::record_finish(session);
+                        finished_handles::record_finish(session);
                         standby_handles::record_finish(session);
                         report_open(session);
                     }
@@ -186,7 +187,7 @@ impl SessionDriver {
 
     pub fn lock(&self) -> MutexGuard<'_, State> {
         let state = lock_state(&self.state);
-        state.session().set_finished_handle_bytes(closed_handles::get_finished_bytes());
+        state.session().set_finished_handle_bytes(finished_handles::get_stored_bytes());
         state
     }
 

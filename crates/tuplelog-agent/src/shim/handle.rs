@@ -46,7 +46,7 @@ pub fn spawn_shim(
         directory.restore_files()?;
         let record = create_record(&directory.get_record_path(metadata.process), metadata)?;
         let fifo = create_fifo(&directory.get_fifo_path(metadata.process))?;
-        let _ = fs::remove_file(directory.get_last_open_path(metadata.process));
+        directory.remove_worker_files(metadata.process);
         if metadata.standby_path.is_some() {
             File::create(directory.get_standby_path(metadata.process))?;
         }

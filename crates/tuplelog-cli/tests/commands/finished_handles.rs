@@ -1,6 +1,6 @@
 //! Workers that finish further handles, and their successors.
 
-use tuplelog::{OpenOptions, template, tuple};
+use tuplelog::{FieldType, OpenOptions, template, tuple};
 
 use crate::support::{Background, TestCluster};
 
@@ -55,4 +55,64 @@ fn waited_checkpoint_does_not_block_the_replay_of_later_handles() {
     cluster.expect_exit("job resume test", 0);
 
     cluster.expect_exit("job attach test", 0);
+}
+
+#[test]
+#[ignore = "this is the child of a worker"]
+fn run_task_in_child() {
+    let mut handle = OpenOptions::new().name("task").open().unwrap();
+    handle.read(&template!["input", FieldType::Bytes]).unwrap();
+    handle.finish().unwrap();
+}
+
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_worker_with_a_handle_in_a_child() {
+    let mut process = tuplelog::open().unwrap();
+    process.put(tuple!["input", vec![7u8; 2_000_000]]).unwrap();
+    let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+    child.args(["--exact", "finished_handles::run_task_in_child", "--ignored"]);
+    assert!(child.status().unwrap().success());
+    for _ in 0..2 {
+        process.checkpoint_and_wait(vec![0]).unwrap();
+        assert!(process.is_checkpoint_due());
+    }
+    process.finish().unwrap();
+}
+
+#[test]
+fn finished_handles_of_a_child_make_checkpoints_of_its_worker_due() {
+    let cluster = TestCluster::start(1);
+    spawn_with_worker(
+        &cluster,
+        "run --space test --max-failures 1 --",
+        "run_worker_with_a_handle_in_a_child",
+    )
+    .expect_exit(0);
+}
+
+/// The first worker runs two phases of 11 s, and crashes. Its successor expects a checkpoint of the second.
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_worker_with_two_phases() {
+    let mut process = tuplelog::open().unwrap();
+    let is_successor = process.incarnation().0 > 1;
+    for index in 0..2 {
+        let mut phase = OpenOptions::new().name(format!("phase-{index}")).open().unwrap();
+        if phase.restored_checkpoint().is_none() {
+            assert!(!is_successor || index == 0, "the successor replays both phases");
+            std::thread::sleep(std::time::Duration::from_secs(if is_successor { 0 } else { 11 }));
+            phase.put(tuple!["result"]).unwrap();
+            phase.checkpoint(vec![0; 1_000_000]).unwrap();
+        }
+        phase.finish().unwrap();
+    }
+    assert!(is_successor, "the first worker crashes");
+    process.finish().unwrap();
+}
+
+#[test]
+fn finish_flushes_a_checkpoint_once_the_replays_of_several_handles_are_long() {
+    let cluster = TestCluster::start(1);
+    spawn_with_worker(&cluster, "run --space test --", "run_worker_with_two_phases").expect_exit(0);
 }

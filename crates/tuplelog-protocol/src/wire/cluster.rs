@@ -98,6 +98,8 @@ impl Pressure {
 /// What may be written to a store before each level of [`Pressure`] on its disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskRoom {
+    /// The room before `High`.
+    pub normal_bytes: u64,
     /// The room before `Full`.
     pub backlog_bytes: u64,
     /// The room before `Critical`.
@@ -117,6 +119,7 @@ pub struct DiskRoom {
 impl DiskRoom {
     /// The room of a store that limits nothing.
     pub const UNLIMITED: Self = Self {
+        normal_bytes: u64::MAX,
         backlog_bytes: u64::MAX,
         demand_bytes: u64::MAX,
         put_bytes: u64::MAX / 2,

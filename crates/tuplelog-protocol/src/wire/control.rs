@@ -129,6 +129,9 @@ pub enum ControlRequest {
     /// Like `Open`, for a worker that has opened a process before. It gets `NotFound` if a restore has lost
     /// that record.
     OpenAfter(OpenRecord, Open, OpenGuard),
+    /// Reserves disk space for the last checkpoint of a further handle, which outlasts its `finish` (R31), if
+    /// that causes no pressure. The response is `FlushRoom`. It is not logged.
+    ReserveFlushRoom { process: ProcessId, length: u64 },
 }
 
 /// A response of the control shard. Requests whose description names none get `Response::Done`.
@@ -173,6 +176,8 @@ pub enum ControlResponse {
     HolderPlan(HolderPlan),
     /// Agents that may have a peer checkpoint.
     Holders(Vec<CopyLocation>),
+    /// Whether `ReserveFlushRoom` has reserved the space.
+    FlushRoom(bool),
 }
 
 /// What a new incarnation needs in order to recover.

@@ -264,6 +264,7 @@ impl ControlRequest {
             | Self::Promote(_)
             | Self::ReportRecovery { .. }
             | Self::AdmitFlush(_)
+            | Self::ReserveFlushRoom { .. }
             | Self::CommitDeferredCheckpoint { .. }
             | Self::CommitCheckpoint { .. }
             | Self::CommitFinalCheckpoint { .. }

@@ -421,6 +421,10 @@ impl ControlService {
             Request::AdmitFlush(request) => {
                 return self.handle_flush_request(leader, origin, request);
             }
+            Request::ReserveFlushRoom { process, length } => {
+                let is_reserved = self.flushes.reserve_room(process, length, self.clock.now());
+                return leader.reply(origin, Ok(ControlResponse::FlushRoom(is_reserved).into()));
+            }
             Request::ReportLiveness(report) => {
                 self.health.evidence.record_liveness(leader.state(), &report, self.clock.now());
                 return leader.reply(origin, Ok(Response::Done));

@@ -46,6 +46,7 @@ pub(super) fn validate_request(request: &ControlRequest) -> Result<(), Refusal> 
         ControlRequest::ListProcesses { filter: ProcessFilter::Space(space), .. } => {
             validate_name("space", space)
         }
+        &ControlRequest::ReserveFlushRoom { length, .. } => validate_checkpoint_length(length),
         &ControlRequest::AdmitFlush(FlushRequest { length, stored_bytes, .. }) => {
             validate_checkpoint_length(length)?;
             let stored_bytes = stored_bytes.unwrap_or(0);

@@ -39,9 +39,9 @@ use crate::execution::step::Expectation;
 
 /// A call that takes this long while a flush is refused counts as waiting for that flush.
 const BLOCKED_CALL_DURATION: Duration = Duration::from_secs(20);
-/// A `finish` waits for no flush that shortens a replay by less. The recovery deadline allows such a
-/// replay, and each flushed checkpoint takes disk space until the worker has saved three more.
-const MIN_SAVED_REPLAY_TIME: Duration = Duration::from_secs(20);
+/// A `finish` waits for no flush while the replays of the finished handles of its worker take less, in sum. The
+/// recovery deadline allows that, and each flushed checkpoint takes disk space until the worker has saved three more.
+const MAX_FINISHED_REPLAY_TIME: Duration = Duration::from_secs(20);
 
 /// Whether the program waits for a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -226,14 +226,20 @@ impl Checkpointer {
         self.finished_handles.is_flush_due(self.schedule.checkpoint_bytes())
     }
 
-    /// Returns whether a flush can start now, and would shorten a replay from the durable checkpoint much.
-    pub fn is_flush_worth_waiting(&self, context: &Context) -> bool {
-        let unflushed = self.get_unflushed().filter(|_| self.is_live() && !context.is_held);
-        context.router.get_pressure(context.now) == Pressure::Normal
-            && unflushed.is_some_and(|newest| {
-                self.schedule.describe_untrimmed_log(newest.usage).replay_time
-                    >= MIN_SAVED_REPLAY_TIME
-            })
+    /// Returns the length of the newest checkpoint, if its flush can start now and shortens a long replay. A
+    /// successor needs `earlier_replay_time` for the handles that have finished before this one.
+    pub fn get_final_flush_length(
+        &self,
+        context: &Context,
+        earlier_replay_time: Duration,
+    ) -> Option<u64> {
+        let newest = self.get_unflushed().filter(|_| self.is_live() && !context.is_held)?;
+        let length = newest.data.len() as u64;
+        let saved_time = self.schedule.describe_untrimmed_log(newest.usage).replay_time;
+        let is_worthwhile = saved_time >= MAX_FINISHED_REPLAY_TIME
+            || (earlier_replay_time + saved_time >= MAX_FINISHED_REPLAY_TIME
+                && saved_time > self.schedule.fetch_rate.estimate_time(length));
+        is_worthwhile.then_some(length)
     }
 
     /// Returns whether the newest checkpoint has committed.

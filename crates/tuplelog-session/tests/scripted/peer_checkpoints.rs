@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tuplelog_protocol::call::{Gathered, LastCall};
 use tuplelog_protocol::cluster::Pressure;
-use tuplelog_protocol::control::{ControlRequest, Opened};
+use tuplelog_protocol::control::{ControlRequest, ControlResponse, Opened};
 use tuplelog_protocol::ids::{CheckpointId, JobId};
 use tuplelog_protocol::job::AssignmentId;
 use tuplelog_protocol::message::{Request, Response};
@@ -499,9 +499,14 @@ fn fetched_checkpoint_does_not_replace_a_newer_one() {
 
 #[test]
 fn further_handle_flushes_a_checkpoint_that_saves_a_long_replay_before_its_finish() {
-    for (compute_seconds, pressure, is_flushed) in
-        [(6, Pressure::Normal, false), (21, Pressure::Normal, true), (21, Pressure::High, false)]
-    {
+    for (earlier_seconds, compute_seconds, pressure, is_flushed) in [
+        (0, 6, Pressure::Normal, false),
+        (0, 21, Pressure::Normal, true),
+        (13, 6, Pressure::Normal, false),
+        (15, 6, Pressure::Normal, true),
+        (0, 21, Pressure::High, false),
+        (0, 21, Pressure::High, true),
+    ] {
         let worker = Some(AssignmentId { process: 9.into(), epoch: 1.into() });
         let options = SessionOptions { worker, ..create_peer_options(Duration::ZERO) };
         let mut script = Script::open_with(options, create_opened(1));
@@ -516,8 +521,17 @@ fn further_handle_flushes_a_checkpoint_that_saves_a_long_replay_before_its_finis
         report_held(&mut script, id, TransferCost::default());
         script.assert_no_request();
 
+        script.session.set_earlier_replay_time(Duration::from_secs(earlier_seconds));
         script.start_call(Call::Finish);
 
+        if pressure == Pressure::High {
+            let request = script.take_request();
+            assert!(matches!(
+                request.get_control_request(),
+                ControlRequest::ReserveFlushRoom { .. }
+            ));
+            script.reply(&request, ControlResponse::FlushRoom(is_flushed).into());
+        }
         if is_flushed {
             commit_flush(&mut script);
         }

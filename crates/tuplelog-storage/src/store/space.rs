@@ -64,6 +64,7 @@ impl LogStore {
         let get_empty_room_bytes =
             |quota_bytes: u64| quota_bytes.saturating_sub(self.get_write_reserve_bytes() / 4);
         DiskRoom {
+            normal_bytes: put_bytes.saturating_sub(self.get_headroom_bytes()),
             backlog_bytes: put_bytes.saturating_sub(capacity_bytes / FULL_ROOM_DIVISOR),
             demand_bytes: put_bytes.saturating_sub(capacity_bytes / CRITICAL_ROOM_DIVISOR),
             put_bytes,

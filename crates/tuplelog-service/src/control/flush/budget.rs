@@ -31,6 +31,8 @@ const MAX_PUT_BYTES: u64 =
 /// The bytes, before replication, at which the first server reaches each level of pressure.
 #[derive(Clone, Copy, Default)]
 pub(in crate::control) struct ClusterRoom {
+    /// Before `High`.
+    pub normal_bytes: u64,
     /// Before `Full`.
     pub backlog_bytes: u64,
     /// Before `Critical`.
@@ -50,6 +52,7 @@ pub(in crate::control) struct ClusterRoom {
 impl ClusterRoom {
     pub(super) fn intersect(self, other: Self) -> Self {
         Self {
+            normal_bytes: self.normal_bytes.min(other.normal_bytes),
             backlog_bytes: self.backlog_bytes.min(other.backlog_bytes),
             demand_bytes: self.demand_bytes.min(other.demand_bytes),
             put_bytes: self.put_bytes.min(other.put_bytes),
@@ -84,7 +87,7 @@ pub(super) struct Budget {
     capacity: Capacity,
     /// The longest checkpoint for which the servers hold back puts.
     reserved_checkpoint_bytes: u64,
-    /// The permits of puts, and without a call the growth of flushes of one chunk.
+    /// The permits of puts, and without a call the growth of flushes of one chunk, or a reservation.
     grants: BTreeMap<(ProcessId, Option<Sequence>), Grant>,
     granted_bytes: u64,
     /// The first and the last time of a run in which overdue puts did not fit above the floor.
@@ -150,6 +153,24 @@ impl Budget {
         }
         self.add_grant(process, Some(sequence), length, now);
         Ok(())
+    }
+
+    pub fn reserve_room(
+        &mut self,
+        process: ProcessId,
+        length: u64,
+        reserved_bytes: u64,
+        now: Uptime,
+    ) -> bool {
+        // A repeated request has its grant already.
+        let length =
+            length.saturating_sub(self.grants.get(&(process, None)).map_or(0, |it| it.length));
+        let needed_bytes = length.saturating_add(self.granted_bytes + reserved_bytes);
+        let has_room = needed_bytes < self.capacity.room.normal_bytes;
+        if has_room {
+            self.add_grant(process, None, length, now);
+        }
+        has_room
     }
 
     fn has_overdue_room(&mut self, length: u64, reserved_bytes: u64, now: Uptime) -> bool {

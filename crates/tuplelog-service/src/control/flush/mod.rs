@@ -146,6 +146,11 @@ impl FlushAdmission {
         self.budget.permit_put(request, self.reserved_bytes, now)
     }
 
+    /// Reserves room for a flush of `length` bytes, unless that would cause disk pressure.
+    pub fn reserve_room(&mut self, process: ProcessId, length: u64, now: Uptime) -> bool {
+        self.budget.reserve_room(process, length, self.reserved_bytes, now)
+    }
+
     /// Returns the next admission or refusal.
     pub fn poll_reply(&mut self, now: Uptime) -> Option<(Origin, Result<(), Refusal>)> {
         if self.replies.is_empty()

@@ -36,6 +36,7 @@ impl ChunkShares {
             let scale = |byte_count| self.scale_to_cluster(store, byte_count);
             let share_bytes = self.compute_max_share_bytes(store, max_checkpoint_bytes);
             Some(ClusterRoom {
+                normal_bytes: scale(room.normal_bytes)?,
                 backlog_bytes: scale(room.backlog_bytes)?,
                 demand_bytes: scale(room.demand_bytes)?,
                 put_bytes: scale(room.put_bytes)?,

@@ -259,3 +259,15 @@ fn put_does_not_wait_for_a_small_server_that_its_shards_can_do_without() {
     fixture.admission.set_capacity(capacity);
     assert!(fixture.permit_put(0, 80 * MIB, Pressure::Full));
 }
+
+#[test]
+fn reservations_for_finishing_handles_together_cause_no_pressure() {
+    let (mut admission, mut capacity) = (FlushAdmission::default(), create_capacity(1, 200 * MIB));
+    capacity.room.normal_bytes = 40 * MIB;
+    admission.set_capacity(capacity);
+
+    let results =
+        [1, 2, 3, 2].map(|id| admission.reserve_room(ProcessId(id), 15 * MIB, Uptime::ZERO));
+
+    assert_eq!(results, [true, true, false, true]);
+}
