@@ -168,6 +168,22 @@ query_node_resources() {
         sed -nE 's/\(CNT:(\w+)\)/:\1/g; s/\([^)]*\)//g; s/^ *Nodes=(\S+) .* GRES=(\S*).*/\1 \2/p')
 }
 
+# Prints the options of `srun` for the generic resources of node $1, if `gres_by_node` has them. With
+# unequal nodes, Slurm limits `--gres` to the smallest, and may count the `--gpus` on other nodes.
+list_resource_options() {
+    [[ ${gres_by_node[$1]:-} ]] || return 0
+    local IFS=, gres node gpus=() other_resources=() other_nodes=()
+    for gres in ${gres_by_node[$1]}; do
+        if [[ $gres == gpu:* ]]; then gpus+=("${gres#gpu:}"); else other_resources+=("$gres"); fi
+    done
+    for node in "${nodes[@]}"; do
+        [[ $node == "$1" ]] || other_nodes+=("$node")
+    done
+    ((${#gpus[@]} == 0)) || echo "--gpus=${gpus[*]}"
+    ((${#other_resources[@]} == 0)) || echo "--gres=${other_resources[*]}"
+    ((${#other_nodes[@]} == 0)) || echo "--exclude=${other_nodes[*]}"
+}
+
 # Succeeds if another server has run since before the last start of server $1. The exit of server $1
 # was then not caused by an outage of all nodes.
 has_older_running_peer() {
@@ -414,7 +430,7 @@ list_nodes_without_agent() {
 # Each agent has its own step: even with --no-kill, `srun` aborts a whole step when one of its nodes
 # reboots. The data directory holds the id of the agent, and so a drain, so it is named by the node.
 start_missing_steps() {
-    local node script
+    local node script resource_options
     ((SECONDS >= next_step_time)) || return 0
     if is_running "$watcher_step_pid" && [[ ! $(list_nodes_without_agent) ]]; then return; fi
     next_step_time=$((SECONDS + STEP_INTERVAL_SECONDS))
@@ -422,8 +438,9 @@ start_missing_steps() {
     is_running "$watcher_step_pid" || start_watchers
     script=$(print_node_script supervise_agent)
     for node in $(list_nodes_without_agent); do
+        mapfile -t resource_options < <(list_resource_options "$node")
         start_step 1 --job-name="agent-$node" --nodelist="$node" \
-            ${gres_by_node[$node]:+"--gres=${gres_by_node[$node]}"} bash -c "$script" slurm.sh \
+            "${resource_options[@]}" bash -c "$script" slurm.sh \
             "$owner_file" "$owner_record" \
             --cluster "$directory/agent.toml" --data-dir "$directory/agents/$node" \
             --rack "${rack_by_node[$node]}" --slots "$slot_count" "${agent_options[@]}"
@@ -796,15 +813,14 @@ start_agents() {
     done
 }
 
-# Prints the options of `env` that remove Slurm's variables, except those that the job file $1 or the
-# run options ${@:2} name. `run --env '*'` would store them in the job, where the values of this node
+# Prints the options of `env` that remove Slurm's variables, except those that the
+# run options $@ name. `run --env '*'` would store them in the job, where the values of this node
 # and allocation would override those of every agent.
 list_unset_options() {
     local name
     for name in "${!SLURM_@}" "${!SLURMD_@}" {CUDA,ROCR}_VISIBLE_DEVICES GPU_DEVICE_ORDINAL \
         ZE_AFFINITY_MASK; do
-        [[ " ${*:2} " == *" --env"[\ =]"$name "* ]] ||
-            grep -qs "^[^#]*[\"']${name}[\"']" "$1" || echo "--unset=$name"
+        [[ " $* " == *" --env"[\ =]"$name "* ]] || echo "--unset=$name"
     done
 }
 

@@ -44,7 +44,8 @@ SchedulerParameters=sched_interval=2,batch_sched_delay=0,bf_interval=2
 ReturnToService=2
 OverTimeLimit=2
 GresTypes=gpu
-NodeName=node[1-{node_count}] CPUs=2 RealMemory=4000 {resources}
+NodeName=DEFAULT CPUs=2 RealMemory=4000
+{nodes}
 PartitionName=main Nodes=ALL Default=YES MaxTime=INFINITE State=UP
 """
 SHARD_OPTIONS = "--tuple-shards 2 --chunk-shards 2"
@@ -80,19 +81,22 @@ def start_daemon(name: str, *command: str) -> subprocess.Popen[bytes]:
 class SlurmCluster:
     """Keeps its files, and runs its jobs, in the working directory."""
 
-    def __init__(self, node_count: int, gpu_count: int = 0) -> None:
+    def __init__(self, node_count: int, gpu_counts: tuple[int, ...] = ()) -> None:
         directory = Path.cwd()
         self.nodes = [f"node{number}" for number in range(1, node_count + 1)]
         self.node_processes: dict[str, subprocess.Popen[bytes]] = {}
         os.environ["SLURM_CONF"] = str(directory / "slurm.conf")
-        resources = f"Gres=gpu:{gpu_count}" if gpu_count else ""
+        node_lines = [f"NodeName={node}" for node in self.nodes]
+        for node_index, gpu_count in enumerate(gpu_counts):
+            for gpu_index in range(gpu_count):
+                device = directory / f"device-{node_index}-{gpu_index}"
+                device.symlink_to("/dev/null")
+                with open("gres.conf", "a") as file:
+                    print(f"{node_lines[node_index]} Name=gpu File={device}", file=file)
+            node_lines[node_index] += f" Gres=gpu:{gpu_count}"
         Path("slurm.conf").write_text(
-            CONFIGURATION.format(directory=directory, node_count=node_count, resources=resources)
+            CONFIGURATION.format(directory=directory, nodes="\n".join(node_lines))
         )
-        if gpu_count:
-            for index in range(gpu_count):
-                Path(f"gpu{index}").symlink_to("/dev/null")
-            Path("gres.conf").write_text(f"Name=gpu File={directory}/gpu[0-{gpu_count - 1}]\n")
         # No configured plugin uses cgroups; naming a version only skips the detection of a mount.
         Path("cgroup.conf").write_text("CgroupPlugin=cgroup/v1\n")
         hosts = [f"10.77.0.{number} {node}\n" for number, node in enumerate(self.nodes, 1)]

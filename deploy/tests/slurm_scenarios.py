@@ -248,7 +248,7 @@ def variables_of_script_do_not_replace_exported_ones() -> None:
 
 @register_scenario
 def env_pattern_copies_no_slurm_variable_of_batch_host() -> None:
-    SlurmCluster(2, gpu_count=1)
+    SlurmCluster(2, gpu_counts=(1, 1))
     write_job(ENVIRONMENT_PROGRAM, 2)
     run_shell("echo '# Workers read $SLURMD_NODENAME.' >>job.toml")
     wrap_command("tuplelog", '[[ $3 != run ]] || echo -n "$CUDA_VISIBLE_DEVICES" >devices')
@@ -262,17 +262,27 @@ def env_pattern_copies_no_slurm_variable_of_batch_host() -> None:
 
 @register_scenario
 def workers_get_all_gpus_of_their_node() -> None:
-    SlurmCluster(2, gpu_count=2)
     requests = ["--gpus=4 --ntasks-per-gpu=1", "--ntasks=4 --gpus-per-task=1", "--gpus-per-node=2"]
+    check_gpu_requests((2, 2), requests)
+
+
+@register_scenario
+def workers_get_all_gpus_of_unequal_nodes() -> None:
+    check_gpu_requests((2, 1, 2), ["--gpus=5"])
+
+
+def check_gpu_requests(gpu_counts: tuple[int, ...], requests: list[str]) -> None:
+    nodes = SlurmCluster(len(gpu_counts), gpu_counts).nodes
     for index, request in enumerate(requests):
-        write_job(ENVIRONMENT_PROGRAM, 2, space=f"ocean{index}")
-        job_id = submit_job("--nodes=2", *request.split(), TUPLELOG_SLOT_COUNT="1")
+        write_job(ENVIRONMENT_PROGRAM, len(nodes), space=f"ocean{index}")
+        job_id = submit_job(f"--nodes={len(nodes)}", *request.split(), TUPLELOG_SLOT_COUNT="1")
         while get_job(job_id).get("JobState") not in END_STATES:
             assert not re.search("srun: fatal|Invalid generic resource", read_output()), request
             time.sleep(0.5)
         complete_job(job_id)
-        for node in ("node1", "node2"):
-            assert read_environment(node).get("CUDA_VISIBLE_DEVICES") == "0,1", request
+        for node, gpu_count in zip(nodes, gpu_counts, strict=True):
+            expected = ",".join(map(str, range(gpu_count)))
+            assert read_environment(node).get("CUDA_VISIBLE_DEVICES") == expected, request
 
 
 @register_scenario

@@ -7,10 +7,10 @@
 **Cause.** Only the agent lacked `SLURM_JOBID` and the node lists. `run` stored those of the batch script in the job,
 and also `SLURMD_NODENAME` and the others, which are wrong on other nodes and in later allocations.
 
-**Fix.** `run` gets no `SLURM_*` or `SLURMD_*` variable, except those that its options or the job file name in full.
+**Fix.** `run` gets no `SLURM_*` or `SLURMD_*` variable, except those that its options name in full.
 
 **Missed at first.** A model that tested the fix found that `CUDA_VISIBLE_DEVICES` was still copied, and any variable
-that a comment of the job file named. The GPU lists are now removed too, and only a quoted name outside a comment
+that a comment of the job file named. The GPU lists are now removed too, and only `--env NAME`
 counts.
 
 **Cost.** A job that was submitted earlier keeps its stored values.

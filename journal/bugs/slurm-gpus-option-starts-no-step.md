@@ -14,6 +14,10 @@ its node.
 **Failed attempt.** Removing `SLURM_GPUS` alone changed nothing: without a request of its own, the step was still
 refused.
 
+**Missed at first.** The first version used `--gres=gpu:N`, which Slurm refuses on nodes with unequal counts. A model
+that tested the fix found that, and the options that work: `--gpus=N` with an `--exclude` of the other nodes
+(`workers_get_all_gpus_of_unequal_nodes`).
+
 **Cost.** One more query of the controller. Workers lack `SLURM_GPUS`, `SLURM_GPUS_PER_NODE` and the like;
 `SLURM_GPUS_ON_NODE` is not removed.
 
