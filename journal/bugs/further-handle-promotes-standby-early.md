@@ -24,3 +24,12 @@ logged call depends on it. The wait ends a lease after the open, when the origin
 **A related bug**, which the same model saw in the code. A handle stays with the original until the promoted standby changes it, so it did not keep the logs
 of the task handles that it enclosed. After a promotion, every unfinished handle of the owner now does
 (`handle_that_a_promoted_standby_has_yet_to_take_over_keeps_the_logs_that_it_encloses`).
+
+**Bugs of the first version**, found by a model that tested it and did not write it:
+
+| Bug | State |
+|---|---|
+| A waited checkpoint with the restored bytes still promoted at once. | Fixed. |
+| The child of a fork inherited the count of replays, so its first call waited a lease. | Fixed (`child_of_a_fork_does_not_count_the_replays_of_its_parent`). |
+| After a promotion, an unfinished handle that no worker opens again keeps the logs of all later task handles, which fill the disks. | Open (`orphan_pins_handles_after_promotion`). The rule stays: without it, a valid program can lose tuples. |
+| The control shard does not learn of an open that the client has refused. The next successor opens that name, and diverges. | Open (`standby_forgets_refused_open`). No fix was tried. |

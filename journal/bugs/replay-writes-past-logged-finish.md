@@ -12,3 +12,7 @@ diverged only afterwards. Five tuples were lost, and the original program then g
 **Test.** `call_in_place_of_the_finish_of_a_further_handle_diverges`. The tester's scenario passes on real processes.
 
 **Cost.** A program that restores the last checkpoint of a handle must make the same calls before the `finish`. One more poll used to pass.
+
+**A regression of the first version**, found by a model that tested it and did not write it. A take without a key that was withdrawn before the `finish` is in no
+log, so an unchanged successor diverged. Such a call without a timeout now waits without a request, until a signal or another open in its OS process ends it
+(`successor_repeats_a_withdrawn_take_before_the_finish_of_its_handle`). A changed program that makes this call takes nothing, but gets no error either.

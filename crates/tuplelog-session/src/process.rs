@@ -325,7 +325,7 @@ impl Process {
     }
 
     /// Returns whether an earlier incarnation has gone on past such a checkpoint, or has made it durable.
-    fn is_repeated_checkpoint(&self, data: &[u8], durability: Durability) -> bool {
+    pub fn is_repeated_checkpoint(&self, data: &[u8], durability: Durability) -> bool {
         let is_durable = || {
             let mut digest = DigestBuilder::default();
             digest.update(data);
@@ -335,8 +335,7 @@ impl Process {
         match durability {
             Durability::Final => false,
             _ if self.executor.has_logged_finish => true,
-            Durability::Eventual => false,
-            Durability::Immediate => {
+            Durability::Eventual | Durability::Immediate => {
                 self.executor.last_call().sequence == self.saved_sequence
                     && self.checkpointer.is_flushed()
                     && is_durable()

@@ -88,14 +88,17 @@ impl Session {
         self.process.as_ref().is_some_and(|process| process.needs_promotion(&self.context))
     }
 
-    /// Returns whether a checkpoint with `durability` must follow a promotion. The original of a finished
-    /// handle has completed every wait.
-    pub fn needs_promotion_for(&self, durability: Durability) -> bool {
-        match durability {
-            Durability::Eventual => false,
-            Durability::Immediate if self.is_replaying_finished_handle() => false,
-            Durability::Immediate | Durability::Final => self.needs_promotion(),
-        }
+    /// Returns whether a checkpoint of `data` with `durability` must follow a promotion.
+    pub fn needs_promotion_for(&self, data: &[u8], durability: Durability) -> bool {
+        durability != Durability::Eventual
+            && self.needs_promotion()
+            && self.process.as_ref().is_some_and(|it| !it.is_repeated_checkpoint(data, durability))
+    }
+
+    /// Returns whether the call of a finished handle waits without a request, and so learns of no fence.
+    pub fn is_waiting_past_finish(&self) -> bool {
+        self.is_in_call()
+            && self.process.as_ref().is_some_and(|it| it.executor.is_waiting_past_finish())
     }
 
     /// Returns whether this is a standby that has logged calls left to replay.
@@ -135,7 +138,7 @@ impl Session {
         data: Bytes,
         durability: Durability,
     ) -> Result<Option<CheckpointId>, Error> {
-        assert!(!self.needs_promotion_for(durability), "R24 is violated");
+        assert!(!self.needs_promotion_for(&data, durability), "R24 is violated");
         let (process, context) = self.get_idle_process(now)?;
         check_length("checkpoint", data.len(), MAX_CHECKPOINT_BYTES)?;
         let result = process.start_checkpoint(context, data, durability);

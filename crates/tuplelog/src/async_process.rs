@@ -275,7 +275,7 @@ impl AsyncProcess {
         if durability == Durability::Final {
             self.skip_aborted_attempts().await?;
         }
-        if self.inspect_session(|session| session.needs_promotion_for(durability)) {
+        if self.inspect_session(|session| session.needs_promotion_for(&data, durability)) {
             let start = |session: &mut Session| session.start_promotion(Instant::now());
             self.driver.get()?.run(start, |_, progress| progress.output.take()).await?;
         }

@@ -175,6 +175,16 @@ pub(crate) fn record_finish(session: &Session) {
     }
 }
 
+/// Fences a call that has no request, once this OS process has opened its handle again.
+pub(crate) fn fence_replaced_call(session: &mut Session) {
+    if session.is_waiting_past_finish()
+        && let Some(key) = build_key(session.options())
+        && with_handles(|it| it.records.get(&key).map(|it| it.seed)) != Some(session.options().seed)
+    {
+        session.fail(Error::Fenced { process: key.1, current: session.incarnation().next() });
+    }
+}
+
 /// Fails the call of a further handle whose worker should have exited.
 pub(crate) fn fail_orphaned_call(session: &mut Session) {
     if IS_ORPHANED.load(Ordering::Relaxed)

@@ -68,6 +68,7 @@ impl State {
         }
         // The stall monitor wakes a session that is in a call twice a second.
         closed_handles::fail_orphaned_call(self.driver.endpoint_mut());
+        closed_handles::fence_replaced_call(self.driver.endpoint_mut());
         let outcome = self.driver.poll(context);
         self.update_replay_registration();
         let session = self.driver.endpoint_mut();

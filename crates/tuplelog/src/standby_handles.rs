@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -20,6 +20,8 @@ const PROMOTION_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The number of sessions of this OS process for which [`Session::is_standby_behind_log`] holds.
 static REPLAYING_COUNT: AtomicUsize = AtomicUsize::new(0);
+/// The OS process whose sessions that counts.
+static COUNTING_PID: AtomicU32 = AtomicU32::new(0);
 /// The space and the name of each handle whose `finish` was repeated without the control shard.
 static FINISHED_NAMES: Mutex<BTreeSet<(String, String)>> = Mutex::new(BTreeSet::new());
 
@@ -58,6 +60,13 @@ fn with_finished_names<T>(action: impl FnOnce(&mut BTreeSet<(String, String)>) -
     action(&mut FINISHED_NAMES.lock().unwrap_or_else(PoisonError::into_inner))
 }
 
+/// The child of a fork never drives or drops the sessions of its parent.
+fn reset_inherited_count(count: &AtomicUsize, owner_pid: &AtomicU32, pid: u32) {
+    if owner_pid.swap(pid, Ordering::Relaxed) != pid {
+        count.store(0, Ordering::Relaxed);
+    }
+}
+
 /// Records that `session` has finished.
 pub(crate) fn record_finish(session: &Session) {
     let SessionOptions { space, name, .. } = session.options();
@@ -71,6 +80,7 @@ pub(crate) fn record_finish(session: &Session) {
 pub(crate) fn check_open(options: &SessionOptions) -> Result<()> {
     let SessionOptions { space, name, .. } = options;
     with_finished_names(|names| {
+        reset_inherited_count(&REPLAYING_COUNT, &COUNTING_PID, std::process::id());
         if options.assignment.is_some() && options.is_reopened {
             names.clear();
         }
@@ -95,5 +105,19 @@ pub(crate) fn end_standby(standby_path: &Path, cause: &str) {
             unsafe { libc::_exit(libc::EXIT_FAILURE) }
         }
         std::thread::sleep(PROMOTION_CHECK_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn child_of_a_fork_does_not_count_the_replays_of_its_parent() {
+        let (count, owner_pid) = (AtomicUsize::new(1), AtomicU32::new(7));
+        for (pid, expected_count) in [(7, 1), (8, 0)] {
+            reset_inherited_count(&count, &owner_pid, pid);
+            assert_eq!(count.load(Ordering::Relaxed), expected_count);
+        }
     }
 }

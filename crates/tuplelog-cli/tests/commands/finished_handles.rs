@@ -17,6 +17,7 @@ fn spawn_with_worker(cluster: &TestCluster, arguments: &str, name: &str) -> Back
 fn run_worker_with_waited_checkpoints() {
     let mut process = tuplelog::open().unwrap();
     let is_resumed = process.incarnation().0 > 1;
+    process.checkpoint(vec![0]).unwrap();
     process.checkpoint_and_wait(vec![0]).unwrap();
     let mut first = OpenOptions::new().name("first").open().unwrap();
     first.checkpoint_and_wait(vec![is_resumed.into()]).unwrap();
@@ -115,4 +116,26 @@ fn run_worker_with_two_phases() {
 fn finish_flushes_a_checkpoint_once_the_replays_of_several_handles_are_long() {
     let cluster = TestCluster::start(1);
     spawn_with_worker(&cluster, "run --space test --", "run_worker_with_two_phases").expect_exit(0);
+}
+
+/// Ends the take of a thread by opening its handle again. The first worker then crashes.
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_worker_that_fences_a_listener() {
+    let mut process = tuplelog::open().unwrap();
+    let open_listener = || OpenOptions::new().name("listener").open().unwrap();
+    let mut listener = open_listener();
+    let thread = std::thread::spawn(move || listener.take(&template![FieldType::Int, "abort"]));
+    open_listener().finish().unwrap();
+    let result = thread.join().unwrap();
+    assert!(matches!(result, Err(tuplelog::Error::Fenced { .. })), "{result:?}");
+    assert!(process.incarnation().0 > 1, "the first worker crashes");
+    process.finish().unwrap();
+}
+
+#[test]
+fn successor_repeats_a_withdrawn_take_before_the_finish_of_its_handle() {
+    let cluster = TestCluster::start(1);
+    spawn_with_worker(&cluster, "run --space test --", "run_worker_that_fences_a_listener")
+        .expect_exit(0);
 }

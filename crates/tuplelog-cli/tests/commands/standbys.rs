@@ -279,6 +279,7 @@ fn run_worker_with_finished_and_blocked_handles() {
     loader.finish().unwrap();
     assert!(matches!(open_handle("loader"), Err(Error::AlreadyFinished { .. })));
     let mut listener = open_handle("listener").unwrap();
+    listener.checkpoint_and_wait(vec![2]).unwrap();
     let thread = std::thread::spawn(move || {
         listener.take(&template!["stop"]).unwrap();
         listener.finish().unwrap();

@@ -184,6 +184,13 @@ impl CallExecutor {
         self.check_writable(context)
     }
 
+    /// A withdrawn scatter is in no log, so one can precede a logged `finish`. It waits without a request.
+    pub fn is_waiting_past_finish(&self) -> bool {
+        self.has_logged_finish
+            && self.has_completed_frontier()
+            && matches!(self.later_steps.front(), Some(Step::Scatter { timeout: None, .. }))
+    }
+
     fn check_no_logged_finish(&self, context: &Context) -> Result<(), Error> {
         if self.has_logged_finish && self.has_completed_frontier() {
             let sequence = self.last_call.sequence.next();
@@ -238,6 +245,9 @@ impl CallExecutor {
                 return Ok(Some(self.output_shape.build_output(&mut self.tuples)));
             };
             let expectation = step.get_expectation();
+            if self.is_waiting_past_finish() {
+                return Ok(None);
+            }
             self.check_no_logged_finish(context)?;
             // The limit cannot apply during a replay, which stores no checkpoint (R8).
             if self.has_completed_frontier() && !context.is_standby() {
