@@ -15,14 +15,14 @@ import pytest
 # The scripts start in this order, so the longest are first.
 SCRIPTS = [
     "second_crash_on_slow_link",
-    "finished_handles_add_their_replays",
-    "pressure_drops_checkpoint_of_finished_handle",
     "slow_link_delays_recovery",
     "throttled_worker_never_moves",
     "listener_pins_finished_handles",
-    "handles_of_child_fill_the_disk",
     "clean_environment_wrapper_hangs_job",
     "finished_handles_fill_the_disk",
+    "orphan_pins_handles_after_promotion",
+    "standby_forgets_refused_open",
+    "hold_awaits_enclosed_handle",
     "late_handle_mixes_programs",
     "resumed_snapshot_serves_stale_data",
     "sole_replica_serves_live_copy",

@@ -139,3 +139,24 @@ fn successor_repeats_a_withdrawn_take_before_the_finish_of_its_handle() {
     spawn_with_worker(&cluster, "run --space test --", "run_worker_that_fences_a_listener")
         .expect_exit(0);
 }
+
+/// Drains the tasks through a handle, and saves its last checkpoint. The first worker adds a task and crashes.
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_draining_worker() {
+    let mut process = tuplelog::open().unwrap();
+    let mut handle = OpenOptions::new().name("drain").open().unwrap();
+    while handle.try_take(&template!["task"]).unwrap().is_some() {}
+    handle.checkpoint_and_wait(vec![0]).unwrap();
+    handle.finish().unwrap();
+    process.put(tuple!["task"]).unwrap();
+    assert!(process.incarnation().0 > 1, "the first worker crashes");
+    assert!(process.try_take(&template!["task"]).unwrap().is_some());
+    process.finish().unwrap();
+}
+
+#[test]
+fn poll_after_the_last_checkpoint_of_a_finished_handle_finds_nothing() {
+    let cluster = TestCluster::start(1);
+    spawn_with_worker(&cluster, "run --space test --", "run_draining_worker").expect_exit(0);
+}

@@ -279,7 +279,8 @@ fn run_worker_with_finished_and_blocked_handles() {
     loader.finish().unwrap();
     assert!(matches!(open_handle("loader"), Err(Error::AlreadyFinished { .. })));
     let mut listener = open_handle("listener").unwrap();
-    listener.checkpoint_and_wait(vec![2]).unwrap();
+    let mut stage = open_handle("stage").unwrap();
+    stage.checkpoint_and_wait(vec![2]).unwrap();
     let thread = std::thread::spawn(move || {
         listener.take(&template!["stop"]).unwrap();
         listener.finish().unwrap();
@@ -292,6 +293,7 @@ fn run_worker_with_finished_and_blocked_handles() {
     }
     process.put(tuple!["step"]).unwrap();
     thread.join().unwrap();
+    stage.finish().unwrap();
     process.finish().unwrap();
 }
 

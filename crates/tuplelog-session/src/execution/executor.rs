@@ -41,6 +41,9 @@ struct CurrentStep {
     unfetched_count: u64,
 }
 
+/// A program that polls more often in place of a logged `finish` is waiting for a tuple, and has diverged.
+const MAX_REPEATED_POLL_COUNT: u32 = 16;
+
 pub(crate) struct CallExecutor {
     pub fetcher: Fetcher,
     pub watches: Watches,
@@ -50,6 +53,7 @@ pub(crate) struct CallExecutor {
     pub needs_promotion: bool,
     /// Whether a `finish` follows the frontier call, so that no other call may (R31).
     pub has_logged_finish: bool,
+    repeated_poll_count: u32,
     log: ReplayLog,
     pub space: Space,
     planner: Planner,
@@ -80,6 +84,7 @@ impl CallExecutor {
             },
             needs_promotion: false,
             has_logged_finish: opened.finish_state != FinishState::Unfinished,
+            repeated_poll_count: 0,
             log: ReplayLog::default(),
             statistics: RecoveryStatistics::default(),
             space: opened.space.clone(),
@@ -184,6 +189,19 @@ impl CallExecutor {
         self.check_writable(context)
     }
 
+    /// A program that restores the checkpoint just before its `finish` may repeat the polls that had ended
+    /// its loop. Those find nothing again, without a request.
+    fn is_repeated_poll(&self, step: &Step) -> bool {
+        self.has_logged_finish
+            && self.log.frontier() > Sequence(0)
+            && self.statistics.checkpoint_sequence == self.log.frontier()
+            && self.repeated_poll_count < MAX_REPEATED_POLL_COUNT
+            && matches!(
+                step,
+                Step::Keyed { timeout: Some(_), .. } | Step::Scatter { timeout: Some(_), .. }
+            )
+    }
+
     /// A withdrawn scatter is in no log, so one can precede a logged `finish`. It waits without a request.
     pub fn is_waiting_past_finish(&self) -> bool {
         self.has_logged_finish
@@ -245,6 +263,11 @@ impl CallExecutor {
                 return Ok(Some(self.output_shape.build_output(&mut self.tuples)));
             };
             let expectation = step.get_expectation();
+            if self.is_repeated_poll(step) {
+                self.later_steps.pop_front();
+                self.repeated_poll_count += 1;
+                continue;
+            }
             if self.is_waiting_past_finish() {
                 return Ok(None);
             }
