@@ -14,7 +14,7 @@ the first cause below. The change is reverted, so each read has 120 s again.
   None of those can complete its call, and the permits last for up to 10 s.
 
 **Fix.** A reader that arrives 10 s after the oldest one is behind it. A reader keeps its position for twice its last interval, from 2 to 10 s.
-Order of arrival alone was rejected: it differs between the shards, whose memory would fill with parts of calls. Where two shards still disagree, the lowest id takes the permit over.
+Order of arrival alone was rejected: it differs between the shards, whose memory would fill with parts of calls. That bounded the wait in the scenario, but [not on real processes](repeated-large-reads-deadlock.md), and the rule was changed again.
 
 **Cost.** A refused reader that crashes holds up the next large read of an exhausted shard for 2 to 10 s, instead of 0.6 s. No format changes.
 

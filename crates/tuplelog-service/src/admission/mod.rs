@@ -13,6 +13,7 @@
 //!
 //! If memory is exhausted, a put of more tuples than its process took also waits until a call needs one.
 //! Depleted memory still admits a put with a permit, if its process pins several times as many tuples.
+//! It also admits the one read for which a permit was granted.
 //!
 //! The control leader grants the permits of puts from the same budget as flushes. A put needs one
 //! to be admitted as overdue, and to store several chunks on a server that may fill meanwhile.

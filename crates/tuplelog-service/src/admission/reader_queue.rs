@@ -11,7 +11,8 @@ use tuplelog_protocol::ids::{ProcessId, Sequence};
 
 /// How long a reader waits for others that have called at the same time.
 const ELECTION_DURATION: Duration = Duration::from_millis(300);
-/// A reader that arrives this long after the oldest one is behind it, whatever its id.
+/// A round has the readers that wait at its start, or arrive within this time of the oldest one. Later
+/// readers are behind them, whatever their ids.
 const OVERTAKING_DURATION: Duration = Duration::from_secs(10);
 /// A reader that does not repeat its request has crashed or is paused, and holds up no other. The
 /// timeout is twice its last interval, within these limits, because the intervals grow with the load.
@@ -33,8 +34,8 @@ pub(super) struct ReaderQueue {
     readers: BTreeMap<ProcessId, RefusedReader>,
     /// The readers that are not silent, in the order of admission.
     order: Vec<ProcessId>,
-    /// The lowest id in `order` when that was sorted.
-    lowest_process: Option<ProcessId>,
+    /// The readers that arrived by this time are in the current round.
+    cutoff: Option<Instant>,
     sorted_at: Option<Instant>,
 }
 
@@ -60,12 +61,12 @@ impl ReaderQueue {
         let arrivals = (self.readers.iter())
             .filter(|(_, reader)| now < reader.last_seen_at + reader.silence_timeout)
             .map(|(&process, reader)| (process, reader.first_seen_at));
-        let cutoff =
-            arrivals.clone().map(|(_, time)| time).min().unwrap_or(now) + OVERTAKING_DURATION;
-        let early_arrivals = arrivals.clone().filter(|(_, time)| *time < cutoff);
-        let late_arrivals = arrivals.filter(|(_, time)| *time >= cutoff);
+        let oldest_time = arrivals.clone().map(|(_, time)| time).min().unwrap_or(now);
+        self.cutoff.take_if(|cutoff| *cutoff < oldest_time);
+        let cutoff = *self.cutoff.get_or_insert(now.max(oldest_time + OVERTAKING_DURATION));
+        let early_arrivals = arrivals.clone().filter(|(_, time)| *time <= cutoff);
+        let late_arrivals = arrivals.filter(|(_, time)| *time > cutoff);
         self.order = early_arrivals.chain(late_arrivals).map(|(process, _)| process).collect();
-        self.lowest_process = self.order.iter().copied().min();
         self.sorted_at = Some(now);
     }
 
@@ -73,8 +74,13 @@ impl ReaderQueue {
         self.order.iter().take(reader_count).any(|&next| next == process)
     }
 
-    pub fn has_lowest_id(&self, process: ProcessId) -> bool {
-        self.lowest_process == Some(process)
+    /// Returns the first reader whose id is below `limit`, or without a `limit` the first of all.
+    pub fn find_first_below(&self, limit: Option<ProcessId>) -> Option<ProcessId> {
+        self.order.iter().copied().find(|&process| limit.is_none_or(|limit| process < limit))
+    }
+
+    pub fn is_in_current_round(&self, process: ProcessId) -> bool {
+        self.readers.get(&process).is_some_and(|reader| Some(reader.first_seen_at) <= self.cutoff)
     }
 
     pub fn remove_reader(&mut self, process: ProcessId) {

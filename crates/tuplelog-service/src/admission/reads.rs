@@ -8,7 +8,6 @@ use tuplelog_protocol::call::{Access, Call, CallHeader};
 use tuplelog_protocol::cluster::Pressure;
 use tuplelog_protocol::ids::{ProcessId, Sequence};
 use tuplelog_protocol::message::{BusyCause, Refusal};
-use tuplelog_state::tuple::TupleState;
 
 use super::reader_queue::ReaderQueue;
 use super::require_pressure_below;
@@ -22,8 +21,11 @@ const ALLOWED_ROW_COUNT: u64 = 1024;
 const ROOM_BYTES_PER_UNAPPLIED_ROW: u64 = 192;
 /// At `Critical`, this many readers at the front of the queue are admitted.
 const READER_WINDOW_LENGTH: usize = 4;
-/// A permit ends after this long even if its process has not checkpointed.
+/// A permit ends after this long even if its process has not checkpointed, unless the memory is depleted.
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds the reads by which the memory can exceed `Depleted`. If those holders block each other, one more
+/// permit is granted in each `PERMIT_TIMEOUT`, up to twice as many.
+const MAX_PERMIT_COUNT: usize = 3;
 
 /// Lets `process` read on an exhausted shard. It ends when a checkpoint covers call `sequence`.
 #[derive(Clone, Copy, Debug)]
@@ -39,7 +41,8 @@ pub(crate) struct ReadAdmission {
     unapplied_reads: VecDeque<(Origin, u64)>,
     unapplied_row_count: u64,
     refused_readers: ReaderQueue,
-    permit: Option<Permit>,
+    /// In descending order of their processes.
+    permits: Vec<Permit>,
 }
 
 impl ReadAdmission {
@@ -74,12 +77,19 @@ impl ReadAdmission {
         {
             let is_next = self.refused_readers.enqueue_reader(leader.now(), header)
                 && self.refused_readers.is_among_first(header.process, READER_WINDOW_LENGTH);
-            let limit = match self.request_permit(leader.now(), state, header, is_next) {
-                true => Pressure::Depleted,
-                false if is_next => Pressure::Exhausted,
-                false => Pressure::Critical,
-            };
-            require_pressure_below(pressure, limit)?;
+            let is_depleted = leader.get_shard_memory_pressure() == Pressure::Depleted;
+            self.permits.retain(|permit| {
+                let row = state.sessions().get_row(permit.process);
+                (is_depleted || leader.now() < permit.expires_at)
+                    && row.is_ok_and(|row| row.checkpoint.sequence < permit.sequence)
+            });
+            match self.request_permit(leader.now(), header, is_next) {
+                // The parts of incomplete calls may hold the memory, and only a complete one frees any.
+                Some(permit) if is_depleted && permit.sequence == header.sequence => {}
+                Some(_) => require_pressure_below(pressure, Pressure::Depleted)?,
+                None if is_next => require_pressure_below(pressure, Pressure::Exhausted)?,
+                None => return Err(Refusal::Busy(BusyCause::Full)),
+            }
         }
         if max_count > 1 {
             let max_row_count = room_bytes / ROOM_BYTES_PER_UNAPPLIED_ROW;
@@ -101,29 +111,30 @@ impl ReadAdmission {
         }
     }
 
+    /// A process gets a further permit if its id is below those of the holders. So if the shards have
+    /// chosen different readers, the one with the lowest id completes.
     fn request_permit(
         &mut self,
         now: Instant,
-        state: &TupleState,
-        &CallHeader { process, sequence, .. }: &CallHeader,
+        header: &CallHeader,
         is_next: bool,
-    ) -> bool {
-        let is_valid = |permit: &Permit| {
-            let row = state.sessions().get_row(permit.process);
-            now < permit.expires_at
-                && row.is_ok_and(|row| row.checkpoint.sequence < permit.sequence)
-        };
-        let queue = &self.refused_readers;
-        self.permit = match self.permit.filter(is_valid) {
-            // If the shards have chosen different readers, the one with the lowest id completes.
-            Some(permit) if process < permit.process && queue.has_lowest_id(process) => {
-                Some(Permit { process, sequence, ..permit })
-            }
-            None if is_next && queue.is_among_first(process, 1) => {
-                Some(Permit { process, sequence, expires_at: now + PERMIT_TIMEOUT })
-            }
-            permit => permit,
-        };
-        self.permit.is_some_and(|permit| permit.process == process)
+    ) -> Option<Permit> {
+        let CallHeader { process, sequence, .. } = *header;
+        let lowest_holder = self.permits.last().map(|permit| permit.process);
+        let is_stalled = self.permits.last().is_some_and(|permit| now >= permit.expires_at);
+        let max_count = if is_stalled { 2 * MAX_PERMIT_COUNT } else { MAX_PERMIT_COUNT };
+        // A holder that is slow may wait on another shard for a reader of the next round.
+        let may_overtake = self.refused_readers.is_in_current_round(process)
+            || self
+                .permits
+                .last()
+                .is_some_and(|permit| now + PERMIT_TIMEOUT / 2 >= permit.expires_at);
+        if lowest_holder.map_or(is_next, |holder| may_overtake && process < holder)
+            && self.permits.len() < max_count
+            && self.refused_readers.find_first_below(lowest_holder) == Some(process)
+        {
+            self.permits.push(Permit { process, sequence, expires_at: now + PERMIT_TIMEOUT });
+        }
+        self.permits.iter().copied().find(|permit| permit.process == process)
     }
 }

@@ -172,6 +172,47 @@ fn large_read_is_admitted_although_lower_ids_keep_reading() {
     }
 }
 
+/// Parts of calls that wait for other shards can deplete the memory, and only a complete call frees any.
+#[test]
+fn depleted_memory_admits_one_large_read_for_each_checkpoint() {
+    let mut cluster = create_full_cluster(Pressure::Depleted);
+    let [first, second] =
+        ["first", "second"].map(|name| start_new_process(&mut cluster, name, make_large_read()));
+    assert!(!completes_within(&mut cluster, first, 2), "a depleted disk admitted the read");
+    cluster.set_memory_pressure(Pressure::Depleted);
+    assert!(completes_within(&mut cluster, first, 1));
+    assert!(!completes_within(&mut cluster, second, 15));
+
+    cluster.commit_checkpoint(first, "after the read");
+    cluster.deliver_feed();
+
+    assert!(completes_within(&mut cluster, second, 1));
+    cluster.start_call(second, make_large_read());
+    assert!(!completes_within(&mut cluster, second, 15));
+}
+
+#[test]
+fn readers_with_lower_ids_get_few_further_permits_and_end_no_earlier_one() {
+    let mut cluster = create_full_cluster(Pressure::Normal);
+    let readers =
+        Vec::from_iter((0..5).map(|rank| cluster.open_process(&format!("reader-{rank}"))));
+    cluster.set_memory_pressure(Pressure::Depleted);
+    for (rank, is_admitted) in [(3, true), (2, true), (1, true), (0, false), (4, false)] {
+        cluster.start_call(readers[rank], make_large_read());
+        assert_eq!(completes_within(&mut cluster, readers[rank], 1), is_admitted, "rank {rank}");
+    }
+
+    for rank in [1, 2] {
+        cluster.commit_checkpoint(readers[rank], "after the read");
+    }
+    cluster.deliver_feed();
+    assert!(completes_within(&mut cluster, readers[0], 1));
+    cluster.commit_checkpoint(readers[0], "after the read");
+    cluster.deliver_feed();
+
+    assert!(!completes_within(&mut cluster, readers[4], 2));
+}
+
 #[test]
 fn crashed_reader_delays_the_next_large_read_briefly() {
     let mut cluster = create_full_cluster(Pressure::Exhausted);
