@@ -1,4 +1,4 @@
-# `tuplelog tuple take` starved beside another consumer
+# `tuplelog tuple take` starves beside another consumer
 
 **Found by** a model that tested the core, and did not write it.
 
@@ -6,8 +6,8 @@
 
 **Cause.** It waited in calls of 1 s, to handle signals between them. Each call joined the end of the queue of waiters.
 
-**Fix.** It makes one call. After a signal it opens its process again, which fences that call. It prints a match that came first, and finishes.
+**Failed attempt.** 51785c3c made one call. After a signal it opened its process again, to fence that call, print an earlier match and finish. A model that
+tested it, and did not write it, found two regressions. Only a first incarnation bypasses a hold, so an interrupted command in a worker stalled a resume
+for 30 s. And the second open created a deleted space again. The change was reverted.
 
-**Cost.** One more open after a signal. The take of a paused command stays in the queue for up to 30 s, like that of any client, instead of 1 s.
-
-**Tests.** `take_of_a_command_keeps_its_position_in_the_queue` and `interrupted_command_prints_an_earlier_match_and_finishes_its_process`.
+**Still open.** A fix needs a withdrawal that leaves the incarnation usable. `take_of_a_command_keeps_its_position_in_the_queue` is expected to fail.

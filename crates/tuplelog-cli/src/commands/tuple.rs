@@ -23,6 +23,9 @@ use crate::payloads::{ensure_space_exists, list_tuple_page, load_tuples};
 use crate::report::print_notice;
 use crate::signals::{StopSignals, get_exit_code};
 
+/// A wait is a series of calls with this timeout, so that Ctrl-C can end it between two of them
+/// and leave no waiter behind that would take a tuple.
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const UNAVAILABLE_DEADLINE: Duration = Duration::from_secs(20);
 const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const NO_MATCH_EXIT_CODE: u8 = 3;
@@ -89,8 +92,7 @@ pub async fn execute(global: &GlobalOptions, arguments: Arguments) -> anyhow::Re
         Arguments::Put { space, fields } => {
             let tuple = Tuple(fields);
             tuple.validate()?;
-            let name = format_shell_process_name(fastrand::u64(..));
-            let mut process = space.open_process(global, &name).await?;
+            let mut process = space.open_process(global).await?;
             process.put(tuple.clone()).await?;
             process
                 .finish()
@@ -137,12 +139,9 @@ impl SpaceName {
         }
     }
 
-    async fn open_process(
-        &self,
-        global: &GlobalOptions,
-        name: &str,
-    ) -> anyhow::Result<AsyncProcess> {
+    async fn open_process(&self, global: &GlobalOptions) -> anyhow::Result<AsyncProcess> {
         let options = OpenOptions::new().cluster(global.get_cluster_path()?).space(&self.space);
+        let name = format_shell_process_name(fastrand::u64(..));
         Ok(options.name(name).deadline(UNAVAILABLE_DEADLINE).open_async().await?)
     }
 }
@@ -160,57 +159,37 @@ async fn match_tuple(
         result = arguments.space.wait_until_created(global, timeout) => result?,
         signal = signals.receive_signal() => return Ok(get_exit_code(signal)),
     }
-    let name = format_shell_process_name(fastrand::u64(..));
-    let mut process = arguments.space.open_process(global, &name).await?;
-    let remaining = arguments.timeout.map(|timeout| timeout.saturating_sub(start_time.elapsed()));
-    let (mut tuple, signal) = tokio::select! {
-        biased;
-        signal = signals.receive_signal() => (None, Some(signal)),
-        tuple = wait_for_match(&mut process, &template, access, remaining) => (tuple?, None),
-    };
-    if signal.is_some() {
-        // The next incarnation fences the interrupted call, and replays a match that came first.
-        drop(process);
-        process = arguments.space.open_process(global, &name).await?;
-        if process.is_replaying() {
-            tuple = wait_for_match(&mut process, &template, access, Some(Duration::ZERO)).await?;
-        }
-    }
-    let exit_code = match (tuple, signal) {
-        (Some(tuple), _) => {
+    let mut process = arguments.space.open_process(global).await?;
+    let exit_code = loop {
+        let remaining = timeout.saturating_sub(start_time.elapsed()).min(CALL_TIMEOUT);
+        let tuple = match (access, remaining.is_zero()) {
+            (Access::Take, true) => process.try_take(&template).await?,
+            (Access::Read, true) => process.try_read(&template).await?,
+            (Access::Take, false) => process.take_timeout(&template, remaining).await?,
+            (Access::Read, false) => process.read_timeout(&template, remaining).await?,
+        };
+        if let Some(tuple) = tuple {
             global.print_report(&convert_to_json(&tuple), &format_contents(&tuple)).map_err(
                 |cause| {
                     // This is no `io::Error`, so that a broken pipe is reported too.
                     anyhow!(
-                        "cannot print the tuple: {cause}; `tuplelog process history {name}` has it"
+                        "cannot print the tuple: {cause}; `tuplelog process history {}` has it",
+                        process.name()
                     )
                 },
             )?;
-            ExitCode::SUCCESS
+            break ExitCode::SUCCESS;
         }
-        (None, Some(signal)) => get_exit_code(signal),
-        (None, None) => {
+        if remaining.is_zero() {
             global.print_report(&json!(null), "no match")?;
-            ExitCode::from(NO_MATCH_EXIT_CODE)
+            break ExitCode::from(NO_MATCH_EXIT_CODE);
+        }
+        if let Ok(signal) = tokio::time::timeout(Duration::ZERO, signals.receive_signal()).await {
+            break get_exit_code(signal);
         }
     };
     process.finish().await?;
     Ok(exit_code)
-}
-
-/// Makes a single call, because each new one would join the end of the queue of waiters.
-async fn wait_for_match(
-    process: &mut AsyncProcess,
-    template: &Template,
-    access: Access,
-    timeout: Option<Duration>,
-) -> tuplelog::Result<Option<Tuple>> {
-    match (access, timeout) {
-        (Access::Take, None) => process.take(template).await.map(Some),
-        (Access::Read, None) => process.read(template).await.map(Some),
-        (Access::Take, Some(timeout)) => process.take_timeout(template, timeout).await,
-        (Access::Read, Some(timeout)) => process.read_timeout(template, timeout).await,
-    }
 }
 
 /// Returns `None`, which matches every tuple, if `fields` is empty.
