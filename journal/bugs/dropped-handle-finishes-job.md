@@ -15,21 +15,24 @@ which tells a program that it may continue.
 - `tuplelog_close` asks `std::uncaught_exception`, which it finds with `dlsym`. A handle whose call has panicked counts too.
 - Fortran calls the new `tuplelog_fail_process`. Later calls repeat that status and message, until `tuplelog_open`, `tuplelog_finish` or
   `tuplelog_close` frees the handle.
-- No client sees a returned error. So any other close or interruption of an unfinished further handle refuses the `finish` too, unless the handle
-  ended where its log did at the open. A deliberate close repeats in the successor, which may then finish.
+- No client sees a returned error. So any other close or interruption of an unfinished further handle refuses the `finish` too, if it ends the
+  first incarnation of the handle. The successor of a worker that closes it deliberately may then finish.
 
 **Rejected, by reasoning.** Counting every close puts a correct program into a crash loop if it closes a handle, finishes its own process and then
 completes the handle, which the manual of 0.3.0 allows. A panic hook would replace that of the program, and sees no `Err`.
 
-**Still open.** An error that the client cannot see, and that repeats at the same call, is the same sequence of calls as that deliberate close. The
-second worker finishes, and `run` names the handle and exits with 1. That includes C++ with a static standard library.
+**Failed attempt.** The first version counted such a close in any incarnation, unless the handle ended where its log did at the open. A model that tested
+it, and did not write it, closed a listener that polls. Each successor polled beyond the log, so the job failed.
+
+**Still open.** An error that the client cannot see, in a later incarnation of the handle, looks like that deliberate close. The
+worker finishes, and `run` names the handle and exits with 1. That includes C++ with a static standard library.
 `worker_that_drops_a_handle_twice_at_one_position_is_restarted` is expected to fail.
 
 **A lead that changed nothing.** Fortran's `tuplelog_open` of an open variable leaves the old handle allocated: three opens left three threads, with
 right results. Closing it there would free a handle that `handles(i) = process` has copied, so the program must close it, as in C.
 
 **Cost.** A worker that finishes its own process while a further handle is deliberately closed is restarted once, which counts as a failure. If that
-handle has a random name, or a number of calls that depends on timing, it is restarted each time.
+handle has a random name, it is restarted each time.
 
 **Tests.** `worker_is_restarted_after_each_error_of_a_further_handle`, `calls_after_a_mistyped_take_repeat_its_error`,
-`worker_that_drops_a_handle_at_a_new_position_is_restarted` and `worker_may_complete_a_dropped_handle_after_its_own_finish`.
+`worker_that_drops_a_new_handle_is_restarted` and `worker_may_complete_a_dropped_handle_after_its_own_finish`.

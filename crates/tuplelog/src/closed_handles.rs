@@ -64,7 +64,7 @@ fn has_crashed(session: &Session, is_unwinding: bool) -> bool {
         // A handle of a standby is fenced by itself, even after another one has promoted the worker.
         Some(Error::Fenced { .. }) => session.options().standby.is_some(),
         Some(Error::Suspended { .. }) => is_unwinding,
-        None | Some(Error::Interrupted) => is_unwinding || has_ended_at_new_position(session),
+        None | Some(Error::Interrupted) => is_unwinding || is_new_further_handle(session),
         // The next worker would get the same refusal of its open.
         Some(Error::Refused(_) | Error::Configuration(_) | Error::Authentication(_)) => {
             session.incarnation().0 > 0
@@ -73,18 +73,13 @@ fn has_crashed(session: &Session, is_unwinding: bool) -> bool {
     }
 }
 
-/// Returns whether `session` is a further handle, and has not just repeated its previous incarnation.
+/// Returns whether `session` is the first incarnation of a further handle.
 ///
 /// The client does not see an error that the program returns, so any close may be a crash. But a program may
-/// also close a handle, or interrupt a listener, and complete it after its own `finish`. One restart tells
-/// them apart, because a deliberate close repeats.
-fn has_ended_at_new_position(session: &Session) -> bool {
-    let (options, frontier) = (session.options(), session.recovery_statistics().frontier);
-    let must_reach_frontier = !options.is_reopened && session.failure().is_none();
-    options.assignment.is_none()
-        && (session.incarnation().0 == 1
-            || session.sequence() > frontier
-            || (must_reach_frontier && session.sequence() < frontier))
+/// also close a handle, or interrupt a listener, and complete it after its own `finish`. So such an end
+/// restarts the worker only once.
+fn is_new_further_handle(session: &Session) -> bool {
+    session.options().assignment.is_none() && session.incarnation().0 == 1
 }
 
 impl Handles {

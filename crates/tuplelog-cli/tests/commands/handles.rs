@@ -356,15 +356,18 @@ fn expect_three_results(options: &str) {
 }
 
 #[test]
-fn worker_that_drops_a_handle_at_a_new_position_is_restarted() {
-    for put_counts in ["03", "123", "213"] {
+fn worker_that_drops_a_new_handle_is_restarted() {
+    for put_counts in ["03", "23"] {
         expect_three_results(&format!("--env PUT_COUNTS={put_counts}"));
     }
 }
 
 #[test]
 fn worker_may_complete_a_dropped_handle_after_its_own_finish() {
-    expect_three_results("--env PUT_COUNTS=11 --env REOPEN=1");
+    // The number of calls of a listener that polls differs between executions.
+    for put_counts in ["11", "12", "21"] {
+        expect_three_results(&format!("--env PUT_COUNTS={put_counts} --env REOPEN=1"));
+    }
 }
 
 /// It is expected to fail; see journal/bugs/dropped-handle-finishes-job.md.
