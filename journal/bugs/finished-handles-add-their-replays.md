@@ -19,3 +19,7 @@ That workload, with 4 workers, 14 tasks of 7 s and 15 MB each, and a quota of 25
 **Cost.** A worker that saves no checkpoint of its own process keeps one for each further handle, until it finishes or the disk pressure would be `high`.
 
 **Limits.** Each checkpoint of the own process resets the sum, even if the program opens the earlier handles at every start.
+
+**A regression of the first version**, found by a model that tested it and did not write it. Past 20 s, every handle flushed, even 20 MB to save 0.7 s. Those
+checkpoints took the space of the results, and the job hung. A short handle now needs under 5 MB for each saved second, and room for 16 more checkpoints. The
+replays of the others still add up. The times above are those of the first version.

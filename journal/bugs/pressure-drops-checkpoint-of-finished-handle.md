@@ -19,3 +19,6 @@ every disk below `high`. The reservation also keeps simultaneous flushes from fi
 **Cost.** One request and one field in wire 6, and one round trip before such a flush.
 
 **Limits.** If a disk is at `high`, the checkpoint is still dropped. Nothing may free it before the worker finishes, so a long replay is preferred to a hang.
+
+**A regression of the first version**, found by a model that tested it and did not write it. A new leader knows no disk until its first heartbeat, so it refused
+the reservation, and the checkpoint was dropped. It now answers `Busy`.

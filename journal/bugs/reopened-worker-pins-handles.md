@@ -25,3 +25,4 @@ if its task is still pending after both opens, and it reaches the handle only af
 **A regression of the first version**, found by a model that tested it and did not write it. Every restart detaches the handles, which the fix had
 overlooked. After one kill, a successor with a thread pool freed a log before its slow thread had replayed it, and restarted forever. Now a restart keeps the
 logs as before, and one further open, as after a reboot, does too.
+A second tester showed that a promotion still counted as such an open (`promotion_keeps_a_handle_that_an_open_of_the_owner_has_detached`).

@@ -257,12 +257,16 @@ impl Process {
             context.router.get_pressure(context.now),
         ) {
             (None, _) | (_, Pressure::Depleted) => self.send_finish(context),
-            (Some(..=SMALL_CHECKPOINT_BYTES), Pressure::Normal) => {
+            (Some((..=SMALL_CHECKPOINT_BYTES, _)), Pressure::Normal) => {
                 self.checkpointer.await_newest();
                 self.stage = Stage::Flushing(context.now + FINISH_FLUSH_TIMEOUT);
             }
-            (Some(length), _) => {
-                let request = ControlRequest::ReserveFlushRoom { process: context.process, length };
+            (Some((length, spare_bytes)), _) => {
+                let request = ControlRequest::ReserveFlushRoom {
+                    process: context.process,
+                    length,
+                    spare_bytes,
+                };
                 context.send_control(request, Purpose::FlushRoom);
                 self.stage = Stage::Flushing(context.now + FINISH_FLUSH_TIMEOUT);
             }

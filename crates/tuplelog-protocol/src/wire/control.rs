@@ -130,8 +130,8 @@ pub enum ControlRequest {
     /// that record.
     OpenAfter(OpenRecord, Open, OpenGuard),
     /// Reserves disk space for the last checkpoint of a further handle, which outlasts its `finish` (R31), if
-    /// that causes no pressure. The response is `FlushRoom`. It is not logged.
-    ReserveFlushRoom { process: ProcessId, length: u64 },
+    /// even `spare_bytes` more would cause no pressure. The response is `FlushRoom`. It is not logged.
+    ReserveFlushRoom { process: ProcessId, length: u64, spare_bytes: u64 },
 }
 
 /// A response of the control shard. Requests whose description names none get `Response::Done`.

@@ -421,9 +421,11 @@ impl ControlService {
             Request::AdmitFlush(request) => {
                 return self.handle_flush_request(leader, origin, request);
             }
-            Request::ReserveFlushRoom { process, length } => {
-                let is_reserved = self.flushes.reserve_room(process, length, self.clock.now());
-                return leader.reply(origin, Ok(ControlResponse::FlushRoom(is_reserved).into()));
+            Request::ReserveFlushRoom { process, length, spare_bytes } => {
+                let result =
+                    self.flushes.reserve_room(process, length, spare_bytes, self.clock.now());
+                return leader
+                    .reply(origin, result.map(|it| ControlResponse::FlushRoom(it).into()));
             }
             Request::ReportLiveness(report) => {
                 self.health.evidence.record_liveness(leader.state(), &report, self.clock.now());

@@ -42,6 +42,10 @@ const BLOCKED_CALL_DURATION: Duration = Duration::from_secs(20);
 /// A `finish` waits for no flush while the replays of the finished handles of its worker take less, in sum. The
 /// recovery deadline allows that, and each flushed checkpoint takes disk space until the worker has saved three more.
 const MAX_FINISHED_REPLAY_TIME: Duration = Duration::from_secs(20);
+/// A worker can have any number of shorter handles, so their checkpoints must be worth their space,
+const MAX_BYTES_PER_SAVED_SECOND: f64 = 5e6;
+/// and must leave room for this many more.
+const SPARE_CHECKPOINT_COUNT: u64 = 16;
 
 /// Whether the program waits for a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -228,18 +232,21 @@ impl Checkpointer {
 
     /// Returns the length of the newest checkpoint, if its flush can start now and shortens a long replay. A
     /// successor needs `earlier_replay_time` for the handles that have finished before this one.
+    /// The second number is the disk space that the flush must leave.
     pub fn get_final_flush_length(
         &self,
         context: &Context,
         earlier_replay_time: Duration,
-    ) -> Option<u64> {
+    ) -> Option<(u64, u64)> {
         let newest = self.get_unflushed().filter(|_| self.is_live() && !context.is_held)?;
         let length = newest.data.len() as u64;
         let saved_time = self.schedule.describe_untrimmed_log(newest.usage).replay_time;
-        let is_worthwhile = saved_time >= MAX_FINISHED_REPLAY_TIME
-            || (earlier_replay_time + saved_time >= MAX_FINISHED_REPLAY_TIME
-                && saved_time > self.schedule.fetch_rate.estimate_time(length));
-        is_worthwhile.then_some(length)
+        if saved_time >= MAX_FINISHED_REPLAY_TIME {
+            return Some((length, 0));
+        }
+        let is_worthwhile = earlier_replay_time + saved_time >= MAX_FINISHED_REPLAY_TIME
+            && saved_time.as_secs_f64() * MAX_BYTES_PER_SAVED_SECOND > length as f64;
+        is_worthwhile.then_some((length, SPARE_CHECKPOINT_COUNT * length))
     }
 
     /// Returns whether the newest checkpoint has committed.

@@ -136,14 +136,27 @@ impl ControlState {
     /// even under the same epoch. A program can open its own process again, and an agent that has lost the
     /// record of a worker starts it again. No worker has epoch 0.
     pub(super) fn detach_retained_handles(&mut self, owner: ProcessId) {
+        let Process { worker_epoch, epoch, .. } = self.tables.processes[&owner];
+        if worker_epoch != Some(epoch) {
+            self.pin_retained_handles(owner);
+        }
         let process = &self.tables.processes[&owner];
         for id in &process.retention.handles {
             let handle = self.tables.retained_handles.get_mut(id).expect("it is retained");
-            // A thread of a successor can take any number of checkpoints to reach the open.
-            handle.retention.is_transient &= process.worker_epoch == Some(process.epoch);
             if handle.get_opener() == process.get_opener() {
                 handle.worker_epoch = Some(AssignmentEpoch(0));
             }
+        }
+    }
+
+    /// Keeps the retained handles of `owner`, which has a new worker, until it finishes. A thread of that worker
+    /// can take any number of checkpoints to reach an open.
+    pub(super) fn pin_retained_handles(&mut self, owner: ProcessId) {
+        for id in &self.tables.processes[&owner].retention.handles {
+            self.tables
+                .retained_handles
+                .entry(*id)
+                .and_modify(|it| it.retention.is_transient = false);
         }
     }
 

@@ -177,6 +177,7 @@ impl ControlState {
         let id = standby.process;
         let assignment_bytes = self.agents()[&agent].standbys[&id];
         self.record_interruption(id, InterruptionCause::Promotion);
+        self.pin_retained_handles(id);
         self.unassign_process(id);
         let process = self.tables.processes.get_mut(&id).expect("a standby has a process");
         assert!(standby.epoch > process.epoch, "a new assignment ends the standby");

@@ -146,9 +146,15 @@ impl FlushAdmission {
         self.budget.permit_put(request, self.reserved_bytes, now)
     }
 
-    /// Reserves room for a flush of `length` bytes, unless that would cause disk pressure.
-    pub fn reserve_room(&mut self, process: ProcessId, length: u64, now: Uptime) -> bool {
-        self.budget.reserve_room(process, length, self.reserved_bytes, now)
+    /// Reserves room for a flush of `length` bytes, unless `spare_bytes` more would cause disk pressure.
+    pub fn reserve_room(
+        &mut self,
+        process: ProcessId,
+        length: u64,
+        spare_bytes: u64,
+        now: Uptime,
+    ) -> Result<bool, Refusal> {
+        self.budget.reserve_room(process, length, spare_bytes, self.reserved_bytes, now)
     }
 
     /// Returns the next admission or refusal.

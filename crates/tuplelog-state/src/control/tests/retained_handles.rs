@@ -535,3 +535,30 @@ fn handle_that_a_promoted_standby_has_yet_to_take_over_keeps_the_logs_that_it_en
 
     assert!(fixture.has_log(task));
 }
+
+#[test]
+fn promotion_keeps_a_handle_that_an_open_of_the_owner_has_detached() {
+    let mut fixture = Fixture::new();
+    fixture.commit_own_checkpoints(2);
+    let task = fixture.open_and_finish("task");
+    fixture.open_handle("worker-0").unwrap();
+    let standby = fixture.start_standby();
+    let takeover = Takeover {
+        process: standby.process,
+        incarnation: Incarnation(3),
+        token: 9,
+        position: Sequence(1),
+    };
+    fixture
+        .state
+        .run_command(ControlCommand::Promote(Promotion { standby, takeover: Some(takeover) }))
+        .unwrap();
+    fixture.worker = fixture.state.list_assignments(2).remove(0);
+    fixture.report_restore(3);
+    fixture.commit_own_checkpoints(3);
+    fixture.open_and_finish("next");
+
+    fixture.commit_own_checkpoints(1);
+
+    assert!(fixture.has_log(task));
+}
