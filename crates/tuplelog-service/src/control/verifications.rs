@@ -83,8 +83,11 @@ impl Verifications {
                             .is_some_and(|it| it <= max_silence)
                 })
         };
-        let is_restart =
-            standby_agent.is_some() || (!opener.is_open() && opener.incarnation() > Incarnation(0));
+        // A standby that a further handle has promoted runs, although it has not taken over `member` yet.
+        let is_restart = standby_agent.is_some()
+            || (!opener.is_open()
+                && !opener.has_promoted_worker()
+                && opener.incarnation() > Incarnation(0));
         if is_silent || (is_restart && !state.iter_members(job).any(is_running)) {
             let elapsed = silence.unwrap_or(now + MAX_FAILOVER_TIME);
             let cause = match CRASH_HOLD_TIMEOUT.checked_sub(elapsed) {

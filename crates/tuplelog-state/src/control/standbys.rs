@@ -19,6 +19,11 @@ impl Process {
         Some((self.standby_agent?, self.standby_epoch))
     }
 
+    /// Returns whether its current worker is a promoted standby.
+    pub fn has_promoted_worker(&self) -> bool {
+        self.agent.is_some() && self.epoch == self.standby_epoch
+    }
+
     /// Returns the lowest epoch that no assignment or standby has had.
     pub(super) fn get_next_epoch(&self) -> AssignmentEpoch {
         self.epoch.max(self.standby_epoch).next()

@@ -381,3 +381,18 @@ fn checkpoint_of_an_otherwise_silent_original_with_two_handles_ends_its_standby(
     harness.run_with_reports(0.1);
     assert_eq!(harness.list_standbys(), []);
 }
+
+#[test]
+fn second_handle_of_a_promoted_standby_starts_no_hold() {
+    let mut harness = start_job_with(3, build_job(1));
+    let agent = (0..3).find(|&agent| !harness.list_assignments(agent).is_empty()).unwrap();
+    harness.disconnect_machine(agent);
+    harness.run_with_reports(1.5);
+    let standby = harness.list_standbys()[0].1.get_id();
+
+    for _ in 0..2 {
+        harness.call_control(ControlRequest::Promote(Promotion { standby, takeover: None }));
+
+        assert_eq!(harness.leader.state.get_held_revision(JobId(1)), None);
+    }
+}
