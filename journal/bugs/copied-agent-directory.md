@@ -18,6 +18,9 @@ a local file system.
 **Rejected.** Letting the newest start of an agent supersede the others: a delayed poll of a dead predecessor would stop
 the workers of the live agent.
 
+A new id whenever the inode or the boot differs, even under the same name, was considered later and not built. A machine image differs from its original
+only in the boot, so every reboot would leave a lost agent in the cluster, and discard the exits that it had yet to report.
+
 **Cost.** A machine that returns from a reboot under another name is a new agent. Two copies that also have the same
 name are not recognized.
 

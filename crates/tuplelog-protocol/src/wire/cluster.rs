@@ -240,7 +240,7 @@ pub fn find_abandoned_replica<'a>(
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeartbeatReply {
     /// The result of [`find_abandoned_replica`] for a receiver that is not registered. If it is
-    /// present, the heartbeat had no effect, the other fields are empty, and the receiver must stop.
+    /// present, the heartbeat had no effect, and the other fields are empty.
     pub abandoned_replica: Option<ShardId>,
     /// The most that the receiver would store of the largest checkpoint.
     pub checkpoint_reserve_bytes: u64,
