@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use tuplelog_protocol::ids::Sequence;
 use tuplelog_protocol::job::{REPLAY_COMPLETE_LINE, environment};
@@ -18,8 +18,8 @@ use crate::Error;
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Increases with each call of an awaited handle.
-static PROGRESS_COUNT: AtomicU64 = AtomicU64::new(0);
+/// The Unix time in seconds at which this OS process last appended a line only to show its progress.
+static LAST_PROGRESS_SECOND: AtomicU64 = AtomicU64::new(0);
 
 fn get_result_path() -> Option<PathBuf> {
     std::env::var_os(environment::REPLAY_RESULT_FILE).map(PathBuf::from)
@@ -46,27 +46,28 @@ pub(crate) fn find_awaited_call(session: &Session) -> Option<Sequence> {
 
 /// Reports an event of `session`, and returns whether it has repeated its log up to `awaited_call`.
 pub(crate) fn report_replay_progress(session: &Session, awaited_call: Sequence) -> bool {
-    PROGRESS_COUNT.fetch_add(1, Ordering::Relaxed);
     let is_complete = match session.failure() {
         Some(error) => matches!(error, Error::ReplayComplete { .. }),
         // The handle had finished before the replay.
         None if awaited_call == Sequence(u64::MAX) => session.is_finished(),
         None => session.sequence() >= awaited_call.min(session.recovery_statistics().frontier),
     };
-    is_complete
-        && get_result_path().is_some_and(|path| {
-            append_line(&path, &format_awaited_line(session.process_id(), Sequence(0))).is_ok()
-        })
+    let second = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    if !is_complete && LAST_PROGRESS_SECOND.swap(second, Ordering::Relaxed) == second {
+        return false;
+    }
+    let sequence = if is_complete { Sequence(0) } else { awaited_call };
+    let line = format_awaited_line(session.process_id(), sequence);
+    get_result_path().is_some_and(|path| append_line(&path, &line).is_ok()) && is_complete
 }
 
 /// Delays the error that ends the program, whose other threads may still have calls to repeat.
 pub(crate) async fn wait_for_further_handles() {
     let (mut last_progress, mut progress_time) = (None, Instant::now());
-    while let Some(ReplayReport { awaited_handles, failure: None, .. }) = read_report()
+    while let Some(ReplayReport { awaited_handles, line_count, failure: None, .. }) = read_report()
         && !awaited_handles.is_empty()
     {
-        let progress = (awaited_handles.len(), PROGRESS_COUNT.load(Ordering::Relaxed));
-        if last_progress.replace(progress) != Some(progress) {
+        if last_progress.replace(line_count) != Some(line_count) {
             progress_time = Instant::now();
         } else if progress_time.elapsed() >= STALL_TIMEOUT {
             return;
@@ -82,6 +83,10 @@ pub(crate) fn append_replay_result(options: &SessionOptions, error: &Error) -> i
         // The end of the log of a further handle says nothing about that of the replayed process.
         Error::ReplayComplete { .. } if !is_replayed_process(options) => return Ok(()),
         Error::ReplayComplete { .. } => format!("{REPLAY_COMPLETE_LINE}\n"),
+        // Another thread may open a new name while the replayed process waits. An awaited handle stays so.
+        Error::Refused(_) if read_report().is_some_and(|it| it.is_own_log_complete) => {
+            return Ok(());
+        }
         error => format!("{error}\n"),
     };
     append_line(&path, &line)

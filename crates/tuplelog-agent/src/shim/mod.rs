@@ -40,7 +40,7 @@ use self::relay::OutputTail;
 use crate::core::StopSignal;
 use crate::directory::WorkerMetadata;
 use crate::process::{ProcessHandle, ProcessRecord, Signal};
-use crate::procfs::{has_null_input, is_reading_pipe, list_process_trees};
+use crate::procfs::{has_file_input, is_reading_pipe, list_process_trees};
 
 /// The hidden subcommand under which the executable of an agent must call [`run_shim`].
 pub const SHIM_SUBCOMMAND: &str = "shim";
@@ -96,7 +96,7 @@ pub fn run_shim() -> io::Result<()> {
             events.reap_descendants();
             if is_unopened && events.has_descendants {
                 let pids = list_descendants().map(|process| process.pid());
-                events.background_pids = pids.filter(|&pid| has_null_input(pid)).collect();
+                events.background_pids = pids.filter(|&pid| has_file_input(pid)).collect();
             }
             let has_killed = kill_descendants(&mut events, delay);
             let is_incomplete = has_killed || events.descendant_failed_at.is_some();

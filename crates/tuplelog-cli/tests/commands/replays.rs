@@ -17,11 +17,18 @@ fn run_worker() {
         if let Some(path) = std::env::var_os(environment::REPLAY_RESULT_FILE) {
             let read_results = || std::fs::read_to_string(&path).unwrap();
             wait_until("the end of the own log", || read_results().find(REPLAY_COMPLETE_LINE));
+            assert!(OpenOptions::new().name("next-task").open().is_err());
             if std::env::var_os("EXIT").is_some() {
                 std::process::exit(0);
             }
         }
+        let get_result_length = || {
+            Some(std::fs::metadata(std::env::var_os(environment::REPLAY_RESULT_FILE)?).ok()?.len())
+        };
+        let old_length = get_result_length();
         let mut model = OpenOptions::new().name("model").open().unwrap();
+        // Only the file shows the progress of a handle to another OS process.
+        assert!(old_length.is_none() || get_result_length() > old_length);
         model.put(tuple!["sample", std::env::var("SAMPLE").unwrap().as_str()]).unwrap();
         match std::env::var_os("FINISH") {
             Some(_) => model.finish().unwrap(),

@@ -26,6 +26,8 @@ pub struct ReplayReport {
     pub is_own_log_complete: bool,
     /// The further handles that have calls left to repeat, each with the last of those.
     pub awaited_handles: BTreeMap<ProcessId, Sequence>,
+    /// The number of lines, which increases each second in which an awaited handle makes a call.
+    pub line_count: usize,
     /// The first error of any handle.
     pub failure: Option<String>,
 }
@@ -35,6 +37,7 @@ impl ReplayReport {
     pub fn parse(text: &str) -> Self {
         let mut report = Self::default();
         for line in text.lines() {
+            report.line_count += 1;
             match parse_awaited_line(line) {
                 Some((id, Sequence(0))) => _ = report.awaited_handles.remove(&id),
                 Some((id, sequence)) => _ = report.awaited_handles.insert(id, sequence),
