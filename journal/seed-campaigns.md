@@ -136,6 +136,10 @@ cluster still counts them.
 
 At 64e1fba6, none of 4,600 new seeds failed: 3,000 from 8100000, and 800 each from 1008100000 and 3008100000. The stability class was not run.
 
+At 0acfcacd, one of 7,500 new seeds failed: 4,500 from 8200000, and 1,500 each from 1008200000 and 3008200000. That was 1008200979, in which [a hold ended early](bugs/hold-ends-before-abort-is-checked.md).
+
+Of 20 stability seeds from 2000900000, just before ba696a7a, 2000900003 failed with 78% of its speed beside a full disk. It was not traced. Its other 15 variations passed, and all 16 did at e03186ec.
+
 ## The causes of the remaining failures
 
 | Failure | Reproduction | Cause |
@@ -164,3 +168,4 @@ At 64e1fba6, none of 4,600 new seeds failed: 3,000 from 8100000, and 800 each fr
 | de86805 | 311 with standbys, 312, 313 | 519 to 537 | 311 restarted one survivor; the others passed. The longest recovery took 40.5 s, and the longest call 12.4 s |
 | bf3881b6 | 117 and 311 with standbys, 312, on an overloaded machine | 519 to 553 | All three failed, only for calls of 66 to 73 s of [cut-off workers](bugs/isolated-worker-never-moves.md). No survivor restarted, and the longest recovery took 41.5 s |
 | e03186ec | 117 and 311 with standbys, 312, at a load of up to 570 | 523 to 553 | All three passed. No survivor restarted. The longest recoveries took 42.0, 40.4 and 39.9 s, and the longest calls 42.0, 15.7 and 39.9 s |
+| e03186ec | 311 with standbys, five servers and five agents, for 55 minutes | 474 | Passed. The longest recovery and the longest call took 39.8 s |

@@ -128,7 +128,10 @@ impl CallExecutor {
 
     /// Returns whether every logged call has been checked. The frontier call may still be waiting.
     pub fn has_reached_frontier(&self) -> bool {
-        let checked_call = self.current.as_ref().map_or(self.last_call, |current| current.call);
+        // The contents of the puts before an abort are checked only once its record has been fetched.
+        let is_checked = |step: &&CurrentStep| !self.is_aborting || step.held.is_some();
+        let checked_call =
+            self.current.as_ref().filter(is_checked).map_or(self.last_call, |current| current.call);
         checked_call.sequence >= self.log.frontier()
     }
 

@@ -2,8 +2,9 @@
 
 use tuplelog_protocol::control::{ControlRequest, JobChange};
 use tuplelog_protocol::job::{Assignment, JobSpec, JobState};
+use tuplelog_protocol::tuple;
 use tuplelog_scenarios::{Client, Cluster};
-use tuplelog_session::{CallOutput, Durability, Error};
+use tuplelog_session::{Call, CallOutput, Durability, Error};
 
 use crate::jobs::*;
 use crate::resumes::*;
@@ -34,6 +35,34 @@ fn stop_job_with_logs(child_name: Option<&str>) -> Cluster {
     clients.extend(child_name.map(|name| open_child(&mut cluster, name)));
     stop_job(&mut cluster, &clients);
     cluster
+}
+
+#[test]
+fn r26_hold_lasts_until_the_record_of_a_final_abort_is_checked() {
+    let mut cluster = Cluster::default();
+    submit_job(&mut cluster, build_job_spec(2));
+    let workers = start_workers::<2>(&mut cluster);
+    cluster.put_tuple(workers[1], &tuple!["field", 0, vec![1u8]]);
+    cluster.run_call(workers[1], Call::BeginAttempt).unwrap();
+    // It replaces the row of the first put, whose contents only the record of the abort then covers.
+    cluster.put_tuple(workers[1], &tuple!["field", 0, vec![1u8]]);
+    // A short record would arrive with the log, without a fetch.
+    cluster.run_call(workers[1], Call::AbortAttempt(vec![0u8; 300_000].into())).unwrap();
+    stop_job(&mut cluster, &workers);
+    change_job(&mut cluster, JobChange::Resume);
+    cluster.hold_messages(|message| message.as_request().is_some_and(|request| request.is_fetch()));
+    let [first, second] = start_workers(&mut cluster);
+    start_held_put(&mut cluster, first);
+
+    cluster.put_tuple(second, &tuple!["field", 0, vec![2u8]]);
+    cluster.start_call(second, Call::BeginAttempt);
+
+    assert_eq!(cluster.poll_output(first), None);
+    let fetches = cluster.stop_holding();
+    cluster.deliver_messages(&fetches);
+    let result = cluster.poll_output(second);
+    assert!(matches!(result, Some(Err(Error::Divergence { .. }))), "{result:?}");
+    assert_eq!(cluster.poll_output(first), None);
 }
 
 #[test]
