@@ -30,8 +30,18 @@ fn reads_with_65_shapes_of_template_build_each_index_once() {
         (sum_server_cpu_ticks(&cluster) - start_ticks, started_at.elapsed())
     };
     let [first, second]: [(u64, Duration); 2] = [(); 2].map(|()| read_with_each_shape());
-    println!("CPU ticks and time of each cycle: {first:?}, {second:?}");
-    assert!(second.0 < first.0 / 2);
+    // Other load lengthens a cycle, and the timers of the servers use CPU time for as long.
+    let idle_rate = measure_idle_ticks_per_second(&cluster, first.1.max(second.1));
+    println!("CPU ticks and time of each cycle: {first:?}, {second:?}; idle rate: {idle_rate}");
+    let [first_ticks, second_ticks] =
+        [first, second].map(|(ticks, duration)| ticks as f64 - idle_rate * duration.as_secs_f64());
+    assert!(second_ticks.max(0.0) < first_ticks / 2.0);
+}
+
+fn measure_idle_ticks_per_second(cluster: &TestCluster, duration: Duration) -> f64 {
+    let (started_at, start_ticks) = (Instant::now(), sum_server_cpu_ticks(cluster));
+    std::thread::sleep(duration);
+    (sum_server_cpu_ticks(cluster) - start_ticks) as f64 / started_at.elapsed().as_secs_f64()
 }
 
 /// Returns the user time of the servers, which is nearly independent of other load.
