@@ -31,3 +31,4 @@ The test is `exit_code_of_an_output_filter_does_not_fail_its_worker`.
 
 **Tests.** `worker_that_leaves_its_program_running_before_any_open_fails`, `worker_that_detaches_its_program_after_a_shell_command_fails` and
 `failure_of_a_detached_program_fails_its_worker_but_a_stopped_daemon_does_not` fail without their fixes. `worker_killed_inside_a_pipeline_before_its_open_is_not_finished` is expected to fail.
+So is `tools/known_issues/failed_background_program_succeeds.py`.

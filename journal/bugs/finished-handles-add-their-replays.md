@@ -23,3 +23,4 @@ That workload, with 4 workers, 14 tasks of 7 s and 15 MB each, and a quota of 25
 **A regression of the first version**, found by a model that tested it and did not write it. Past 20 s, every handle flushed, even 20 MB to save 0.7 s. Those
 checkpoints took the space of the results, and the job hung. A short handle now needs under 5 MB for each saved second, and room for 16 more checkpoints. The
 replays of the others still add up. The times above are those of the first version.
+`tools/known_issues/finished_handles_add_their_replays.py` is expected to fail.

@@ -16,6 +16,7 @@ import pytest
 SCRIPTS = [
     "second_crash_on_slow_link",
     "slow_link_delays_recovery",
+    "finished_handles_add_their_replays",
     "throttled_worker_never_moves",
     "listener_pins_finished_handles",
     "clean_environment_wrapper_hangs_job",
@@ -45,6 +46,8 @@ SCRIPTS = [
     "output_goes_to_other_user",
     "cooperative_stop_skips_further_handle",
     "branch_cannot_open_setup_handle",
+    "fortran_reopen_leaks_handle",
+    "failed_background_program_succeeds",
 ]
 REQUIRED_COMMANDS = ["ip", "mount", "nft", "tc", "timeout", "tuplelog", "unshare"]
 CONCURRENT_SCRIPT_COUNT = 14
