@@ -35,10 +35,14 @@ have nobody to learn the membership from. They now believe any store. So does a 
 
 **Regression.** A model that tested this fix replaced a server, restored the other two from copies by mistake, and let the replaced one return. Their successor ran
 all the time with 100 puts. Before the fix it had blocked the cluster; now it exited, and a read found none of them. At that moment the disks equal those of
-an intended restore, but believing the store loses nothing, since the restored servers have yet to serve. So a replica now defers only if it has
-restarted since the restore: it opened with a marker, or its boot is later than the first that can follow the copy. And a server that has had a map stays up when it
-is refused. An added server that runs through an intended restore thus retires the restored replicas as before, and the restore has to be repeated without it.
+an intended restore. So a replica now defers only if it has
+restarted since the restore: it opened with a marker. And a server that has had a map stays up when it
+is refused. An added server that runs through an intended restore thus retires the restored replicas as before, and the restore has to be repeated without it. If it was
+paused meanwhile, that loses the writes since the restore: a second tester lost a cluster with 100 puts so, in 3 of 3 runs.
 The test that expected its exit was wrong, and now expects that.
+
+That correction at first also took a later boot number as proof of a restart, which covered reboots. The second tester showed that it counted a boot in which the
+old copies had only waited, and again read none of 100 puts. Only the marker counts now.
 
 **Cost.** A few bytes for each replica in a heartbeat. An old disk whose former peers are all down is retired only when a placement arrives.
 
@@ -52,7 +56,8 @@ their *control* shard, they are a running cluster, and its placements retire the
 one lost a shard, while 6 runs with one or two passed. The disks are then those of a cluster in which a minority was restored by mistake, where that is the
 right result. Closing this takes a command that names the new history. A store also registers if the restored cluster has meanwhile changed the
 placement of each of its shards more often. And a single added server is still believed if the restored servers cannot show a restart: in their first run, if it
-starts while their control shard is down, and after a reboot, if the abandoned history had at least as many starts.
+was running or starts while their control shard is down, and after a reboot
+(`replica_that_was_added_after_a_backup_does_not_retire_the_rebooted_group`, expected to fail).
 
 **Tests.** The two tests `server_that_was_added_after_a_backup_is_refused_*`, `added_replica_retires_a_restored_majority_at_its_first_start`,
 `replica_that_was_added_after_a_backup_does_not_retire_the_restored_group` and

@@ -37,14 +37,11 @@ fn record_response(peer: &mut Peer, peer_boot_id: u64, response: CheckResponse) 
     (peer.check, peer.check_boot_id) = (Some(check), peer_boot_id);
 }
 
-/// Returns whether the log, which lacks `evidence`, is known to have lacked it in an earlier boot too.
-/// Its group may then have acknowledged writes since. In its first boot, a restore may be a mistake.
+/// Returns whether the log, which lacks `evidence`, was admitted without it in an earlier boot, as only a
+/// rollback marker shows. Its group may then have acknowledged writes since.
 fn has_restarted_since_restore(resources: &Resources, evidence: LogMark) -> bool {
-    let own = resources.store.get_mark();
-    let has_that_boot = resources.store.contains_mark(LogMark { sync_count: 0, ..evidence });
-    own.boot_id != evidence.boot_id
-        && (resources.opening_trust == Trust::Trusted
-            || own.boot_epoch > evidence.boot_epoch.saturating_add(has_that_boot.into()))
+    resources.opening_trust == Trust::Trusted
+        && resources.store.get_mark().boot_id != evidence.boot_id
 }
 
 /// Combines two responses of one peer to the same boot, in the order of their arrival.
