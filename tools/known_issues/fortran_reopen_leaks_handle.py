@@ -16,7 +16,7 @@ PROGRAM = """
       use tuplelog_calls
       type(tuplelog_process) :: process
       do i = 1, 10
-        call tuplelog_open(process, name="worker")
+        call tuplelog_open(process, space="job", name="worker")
         if (command_argument_count() > 0 .or. i == 10) call tuplelog_close(process)
       end do
       call execute_command_line("sleep 2; ls /proc/$PPID/task")

@@ -160,3 +160,27 @@ fn poll_after_the_last_checkpoint_of_a_finished_handle_finds_nothing() {
     let cluster = TestCluster::start(1);
     spawn_with_worker(&cluster, "run --space test --", "run_draining_worker").expect_exit(0);
 }
+
+/// Reads a tuple through a handle, and saves its last checkpoint. The first worker then crashes.
+#[test]
+#[ignore = "this is the worker of the other tests"]
+fn run_worker_that_repeats_a_read() {
+    let mut process = tuplelog::open().unwrap();
+    process.put(tuple!["part"]).unwrap();
+    let mut handle = OpenOptions::new().name("phase").open().unwrap();
+    handle.try_read(&template!["part"]).unwrap();
+    handle.checkpoint_and_wait(vec![0]).unwrap();
+    handle.finish().unwrap();
+    assert!(process.incarnation().0 > 1, "the first worker crashes");
+    process.finish().unwrap();
+}
+
+#[test]
+fn read_after_the_last_checkpoint_of_a_finished_handle_diverges() {
+    let cluster = TestCluster::start(1);
+    let (output, error) =
+        spawn_with_worker(&cluster, "run --space test --", "run_worker_that_repeats_a_read")
+            .expect_exit(1);
+    let text = output + &error;
+    assert!(text.contains("LateFinish"), "{text}");
+}

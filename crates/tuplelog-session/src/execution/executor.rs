@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use bytes::Bytes;
-use tuplelog_protocol::call::{Determinant, LastCall};
+use tuplelog_protocol::call::{Access, Determinant, LastCall};
 use tuplelog_protocol::control::{FinishState, Opened};
 use tuplelog_protocol::ids::{CallHash, Sequence, ShardId};
 use tuplelog_protocol::message::Response;
@@ -192,17 +192,20 @@ impl CallExecutor {
         self.check_writable(context)
     }
 
-    /// A program that restores the checkpoint just before its `finish` may repeat the polls that had ended
-    /// its loop. Those find nothing again, without a request.
+    /// A program that restores the checkpoint just before its `finish` may repeat the takes that had ended
+    /// its loop. Those find nothing again, without a request. A read may have matched a tuple that remains.
     fn is_repeated_poll(&self, step: &Step) -> bool {
         self.has_logged_finish
             && self.log.frontier() > Sequence(0)
             && self.statistics.checkpoint_sequence == self.log.frontier()
             && self.repeated_poll_count < MAX_REPEATED_POLL_COUNT
-            && matches!(
-                step,
-                Step::Keyed { timeout: Some(_), .. } | Step::Scatter { timeout: Some(_), .. }
-            )
+            && match step {
+                Step::Keyed { selectors, timeout: Some(_) } => {
+                    selectors.iter().all(|(_, selector)| selector.access == Access::Take)
+                }
+                Step::Scatter { selector, timeout: Some(_), .. } => selector.access == Access::Take,
+                _ => false,
+            }
     }
 
     /// A withdrawn scatter is in no log, so one can precede a logged `finish`. It waits without a request.
