@@ -34,6 +34,7 @@ SCRIPTS = [
     "copied_agents_share_id",
     "partial_restore_cannot_be_confirmed",
     "added_server_starts_before_restored_cluster",
+    "paused_added_server_destroys_restore",
     "batch_exceeds_free_space",
     "blocked_handle_disables_progress_timeout",
     "system_exit_joins_blocked_thread",
