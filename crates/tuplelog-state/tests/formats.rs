@@ -70,12 +70,12 @@ fn logs_of_release_0_3_apply_as_released() {
 }
 
 #[test]
-fn control_logs_of_format_5_apply_as_written() {
+fn control_logs_of_format_5_apply_as_released() {
     replay_logs::<ControlState>(include_bytes!("../testdata/format-5/control.bin"));
 }
 
 #[test]
-fn tuple_logs_of_format_5_apply_as_written() {
+fn tuple_logs_of_format_5_apply_as_released() {
     let logs = include_bytes!("../testdata/format-5/tuple.bin");
     replay_logs::<TupleState>(logs);
     restore_increments(logs, include_bytes!("../testdata/format-5/tuple-increments.bin"));

@@ -46,6 +46,7 @@ pub(super) enum Format1Command {
     Format3(#[serde(with = "InFormat::<3>")] ControlCommand),
     Format4(#[serde(with = "InFormat::<4>")] ControlCommand),
     Format5(#[serde(with = "InFormat::<5>")] ControlCommand),
+    Format6(#[serde(with = "InFormat::<6>")] ControlCommand),
 }
 
 impl ControlState {
@@ -91,7 +92,11 @@ impl ControlState {
             Old::CreateSpace(name, settings, version) => {
                 Current::CreateSpace { name, settings, version }
             }
-            Old::Format2(_) | Old::Format3(_) | Old::Format4(_) | Old::Format5(_) => {
+            Old::Format2(_)
+            | Old::Format3(_)
+            | Old::Format4(_)
+            | Old::Format5(_)
+            | Old::Format6(_) => {
                 unreachable!("the caller unwraps later formats")
             }
         };
