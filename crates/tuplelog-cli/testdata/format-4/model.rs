@@ -24,7 +24,7 @@ fn create_vector(rank: u32, order: Order) -> Array {
 }
 
 /// Calls every collective, with operands that are copied and with operands that are shared.
-fn call_collectives(process: &mut Process, group: &Group, state: f64) -> f64 {
+pub fn call_collectives(process: &mut Process, group: &Group, state: f64) -> f64 {
     let large = Value::from(Array::from_elements(&[4200], &[state; 4200]).unwrap());
     let values = Vec::from_iter((0..group.size()).map(|rank| (state * f64::from(rank)).into()));
     let (group, mut results) = (Some(group), Vec::new());
@@ -42,18 +42,22 @@ fn call_collectives(process: &mut Process, group: &Group, state: f64) -> f64 {
     sum_values(results).sin()
 }
 
+pub fn run_aborted_model(mut process: Process, rank: u32) {
+    // Without `CORRECTED`, the members call different collectives.
+    let reduction = match (rank, std::env::var_os("CORRECTED")) {
+        (0, None) => Reduction::Max,
+        _ => Reduction::Sum,
+    };
+    let total = process.allreduce(rank + 1, reduction, None).unwrap();
+    process.put(tuple!["result", rank, total]).unwrap();
+    process.finish().unwrap();
+}
+
 pub fn run_model() {
     let mut process = tuplelog::open().unwrap();
     let rank = process.rank().unwrap();
     if process.space() == "aborted" {
-        // Without `CORRECTED`, the members call different collectives.
-        let reduction = match (rank, std::env::var_os("CORRECTED")) {
-            (0, None) => Reduction::Max,
-            _ => Reduction::Sum,
-        };
-        let total = process.allreduce(rank + 1, reduction, None).unwrap();
-        process.put(tuple!["result", rank, total]).unwrap();
-        return process.finish().unwrap();
+        return run_aborted_model(process, rank);
     }
     let mut child = OpenOptions::new().name(format!("child-{rank}")).open().unwrap();
     let (first_step, mut state) = match process.restore_variables().unwrap() {

@@ -5,6 +5,8 @@
 mod format_3_model;
 #[path = "../../testdata/format-4/model.rs"]
 mod format_4_model;
+#[path = "../../testdata/format-5/model.rs"]
+mod format_5_model;
 #[path = "../../testdata/format-2/model.rs"]
 mod model;
 
@@ -57,6 +59,12 @@ fn run_format_3_model() {
 #[ignore = "this is the worker of another test"]
 fn run_format_4_model() {
     format_4_model::run_model();
+}
+
+#[test]
+#[ignore = "this is the worker of another test"]
+fn run_format_5_model() {
+    format_5_model::run_model();
 }
 
 /// Version 1 of the collectives refuses these operands.
@@ -134,6 +142,13 @@ fn job_of_format_4_with_vector_keys_completes_its_suspension_and_resumes_to_the_
     resume_model(&cluster, format_4_model::RANK_COUNT);
 }
 
+#[test]
+fn job_of_format_5_with_finished_handles_completes_its_suspension_and_resumes_to_the_same_bits() {
+    let cluster = start_model("format-5/servers.tar.gz", "run_format_5_model");
+    wait_for_suspension(&cluster);
+    resume_model(&cluster, format_5_model::RANK_COUNT);
+}
+
 fn wait_for_suspension(cluster: &TestCluster) {
     wait_until("the end of the suspension", || {
         (cluster.get_json("job list")[1]["state"] == "suspended").then_some(())
@@ -148,6 +163,11 @@ fn job_of_format_3_resumes_after_its_aborted_collective_is_corrected() {
 #[test]
 fn job_of_format_4_resumes_after_its_aborted_collective_is_corrected() {
     resume_aborted_job(&start_model("format-4/servers.tar.gz", "run_format_4_model"));
+}
+
+#[test]
+fn job_of_format_5_resumes_after_its_aborted_collective_is_corrected() {
+    resume_aborted_job(&start_model("format-5/servers.tar.gz", "run_format_5_model"));
 }
 
 fn resume_aborted_job(cluster: &TestCluster) {
